@@ -48,6 +48,10 @@ pub struct WideAreaArguments {
     /// Makes a third of the servers lie.
     #[arg(long, value_delimiter = ',')]
     behaviour: Vec<Behaviour>,
+    /// Models contended machines: a typical server waits up to this long before each poll, and
+    /// every eleventh three times as long. A write or a job takes a quarter of that on average.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    poll_delay_ms: u64,
     /// The pacing interval under load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     round_interval_ms: Option<u64>,
@@ -130,12 +134,17 @@ impl WideAreaArguments {
         let packet_loss_probability = self.loss_percent / 100.0;
         scenario.network =
             NetworkModel::WideArea { uplink_bytes_per_second, packet_loss_probability };
-        scenario.hardware.fill(Hardware {
-            clock_rate: 1.0,
-            chain_duration: Duration::from_secs(2),
-            max_poll_delay: Duration::from_millis(4),
-            mean_operation_duration: Duration::from_millis(1),
-        });
+        for (index, hardware) in scenario.hardware.iter_mut().enumerate() {
+            // 11 is coprime to the cycle of sites, so every site has slow servers.
+            let slowdown_factor = if index % 11 == 10 { 3 } else { 1 };
+            let max_poll_delay = Duration::from_millis(self.poll_delay_ms) * slowdown_factor;
+            *hardware = Hardware {
+                clock_rate: 1.0,
+                chain_duration: Duration::from_secs(2),
+                max_poll_delay,
+                mean_operation_duration: max_poll_delay / 4,
+            };
+        }
         scenario.load = Load {
             events_per_second: self.rate.into(),
             busiest_server_share: 0.25,
