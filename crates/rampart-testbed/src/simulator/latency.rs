@@ -52,6 +52,10 @@ pub struct WideAreaArguments {
     /// every eleventh three times as long. A write or a job takes a quarter of that on average.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=1000))]
     poll_delay_ms: u64,
+    /// Offers the liars fresh valid events at this multiple of the rate, which they propose and
+    /// forward as busy honest servers do. Behaviours with a separate proposer refuse them.
+    #[arg(long, default_value_t = 0, requires = "behaviour")]
+    liar_load_factor: u32,
     /// The pacing interval under load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     round_interval_ms: Option<u64>,
@@ -74,6 +78,8 @@ pub struct LatencyReport {
     /// The quantiles 0.5, 0.99, 0.999 and 1. An event that was never served has `Duration::MAX`.
     pub quantiles: [Duration; 4],
     pub worst_server_p99: Duration,
+    /// The quantiles 0.5 and 0.99 of the server that admitted the most events.
+    pub busiest_server_quantiles: [Duration; 2],
     pub mean_round_duration: Duration,
     /// What a running honest server sends in a second, on average.
     pub traffic: Vec<KindTotals>,
@@ -150,6 +156,7 @@ impl WideAreaArguments {
             busiest_server_share: 0.25,
             resubmission_probability: 0.0,
             early_expiry_probability: 0.0,
+            liar_load_factor: self.liar_load_factor,
         };
         let random = &mut create_random(self.seed, 0);
         let max_faulty = committee.get_max_faulty();
@@ -178,6 +185,8 @@ pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
     println!("events: {} admitted, {} refused", report.admitted_count, report.refused_count);
     println!("latency: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}");
     println!("worst server's p99: {}", format_latency(report.worst_server_p99));
+    let [p50, p99] = report.busiest_server_quantiles.map(format_latency);
+    println!("busiest server: p50 {p50}, p99 {p99}");
     println!("round: {}", format_latency(report.mean_round_duration));
     let byte_rate: u64 = report.traffic.iter().map(|totals| totals.byte_count).sum();
     println!("sent by an honest server: {byte_rate} B/s");
@@ -230,7 +239,9 @@ pub fn measure_latency(
     let mut all_latencies: Vec<_> = latencies.values().flatten().copied().collect();
     all_latencies.sort_unstable();
     let server_p99s = latencies.values().map(|values| get_quantile(values, 0.99));
+    let busiest = latencies.values().max_by_key(|values| values.len()).map_or(&[][..], |it| it);
     Ok(LatencyReport {
+        busiest_server_quantiles: [0.5, 0.99].map(|quantile| get_quantile(busiest, quantile)),
         admitted_count: all_latencies.len(),
         refused_count,
         quantiles: [0.5, 0.99, 0.999, 1.0].map(|quantile| get_quantile(&all_latencies, quantile)),
@@ -258,6 +269,7 @@ impl Simulation {
     ) -> BTreeMap<ServerIndex, Vec<Duration>> {
         let mut latencies = BTreeMap::<_, Vec<_>>::new();
         let obligations = self.workload.obligations.iter();
+        let obligations = obligations.filter(|it| servers.contains(it.server));
         for obligation in obligations.filter(|it| period.contains(&it.submitted_at)) {
             let position = self.checker.find_position(&obligation.event.get_id());
             let get_latency = |server| {

@@ -3,7 +3,7 @@
 use super::wide_area::WideAreaLinks;
 use rampart_core::Message;
 use rampart_types::{ServerIndex, ServerSet};
-use rand::RngExt;
+use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, rc::Rc, time::Duration};
 
@@ -13,7 +13,7 @@ pub enum NetworkModel {
     /// Each link has a constant delay of up to `max_link_delay`, and each transmission an
     /// exponential extra delay, which reorders messages.
     Random { max_link_delay: Duration, mean_jitter: Duration },
-    /// Five sites, limited uplinks and TCP retransmission.
+    /// Five sites, limited uplinks and downlinks, and TCP retransmission.
     WideArea { uplink_bytes_per_second: u64, packet_loss_probability: f64 },
 }
 
@@ -75,6 +75,8 @@ pub struct Transmission {
     pub byte_count: usize,
     /// Whether the adversarial scheduler has postponed it already.
     pub is_postponed: bool,
+    /// Whether it has waited in the queue of the recipient's downlink already.
+    pub has_passed_downlink: bool,
 }
 
 impl Transmission {
@@ -179,6 +181,27 @@ impl Network {
                     + delays[second * self.server_count + first]
             }
             Links::WideArea(links) => links.get_round_trip(first, second),
+        }
+    }
+
+    /// Returns `recipients` in the order in which a server writes `message` to them.
+    pub fn order_recipients(
+        &mut self,
+        recipients: ServerSet,
+        message: &Message,
+    ) -> Vec<ServerIndex> {
+        let mut recipients: Vec<_> = recipients.iter().collect();
+        if matches!(self.links, Links::WideArea(_)) && message.is_bulk() {
+            recipients.shuffle(&mut self.random);
+        }
+        recipients
+    }
+
+    /// Returns the time for which `transmission` still waits for its recipient's downlink.
+    pub fn enter_downlink(&mut self, now: Duration, transmission: &mut Transmission) -> Duration {
+        match (&mut self.links, std::mem::replace(&mut transmission.has_passed_downlink, true)) {
+            (Links::WideArea(links), false) => links.enter_downlink(now, transmission),
+            _ => Duration::ZERO,
         }
     }
 

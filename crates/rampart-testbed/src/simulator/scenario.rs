@@ -52,6 +52,8 @@ pub struct Load {
     pub resubmission_probability: f64,
     /// The probability that an event expires within a few positions.
     pub early_expiry_probability: f64,
+    /// The number of fresh valid events that go to random liars with each event of an honest server.
+    pub liar_load_factor: u32,
 }
 
 /// A defect in the simulator's driver or model, which shows that the checkers detect its effect.
@@ -152,6 +154,7 @@ impl Scenario {
                 busiest_server_share: 0.25,
                 resubmission_probability: 0.1,
                 early_expiry_probability: 0.0,
+                liar_load_factor: 0,
             },
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
@@ -207,6 +210,7 @@ impl Scenario {
             busiest_server_share: choose(random, &[0.0, 0.25, 0.9]),
             resubmission_probability: 0.15,
             early_expiry_probability: 0.05,
+            liar_load_factor: 0,
         };
     }
 

@@ -71,7 +71,8 @@ impl Simulation {
         let byte_count: usize = sizes.iter().sum();
         let process = self.servers[sender.as_usize()].process.as_ref();
         let recipients = process.map_or(recipients, |process| process.connected_peers & recipients);
-        for recipient in recipients.iter() {
+        let Some(last_message) = messages.last() else { return Ok(()) };
+        for recipient in self.network.order_recipients(recipients, last_message) {
             let create_transmission = |range, byte_count| Transmission {
                 sender,
                 recipient,
@@ -79,12 +80,13 @@ impl Simulation {
                 range,
                 byte_count,
                 is_postponed: false,
+                has_passed_downlink: false,
             };
             if self.network.splits_envelopes(sender, recipient) {
                 for (index, size) in sizes.iter().enumerate() {
                     self.transmit(create_transmission(index..index + 1, *size));
                 }
-            } else if !messages.is_empty() {
+            } else {
                 self.transmit(create_transmission(0..messages.len(), byte_count));
             }
         }
@@ -121,6 +123,11 @@ impl Simulation {
             || power_lost_at.is_some_and(|time| sent_at <= time && self.random.random_bool(0.5))
         {
             return;
+        }
+        let now = self.get_time();
+        let delay = self.network.enter_downlink(now, &mut transmission);
+        if !delay.is_zero() {
+            return self.queue.push(now + delay, Action::Deliver { transmission, sent_at });
         }
         if let Some(scheduler) = &mut self.scheduler
             && !transmission.is_postponed

@@ -18,6 +18,8 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 const PACKET_PAYLOAD_BYTES: usize = 1448;
 /// Ethernet, IP and TCP headers, and a share of the TLS record's.
 const PACKET_OVERHEAD_BYTES: usize = 90;
+/// The share of the uplink at which a server paces its bulk messages.
+const BULK_SHARE_OF_UPLINK: f64 = 0.85;
 /// Linux's minimum retransmission timeout, which the last packet of a write waits for.
 const TAIL_LOSS_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -35,9 +37,11 @@ struct Retransmission {
     arrives_at: Duration,
 }
 
-/// One TCP connection for each pair, and one uplink for each server. Downlinks are unlimited.
+/// One TCP connection for each pair, and an uplink and a downlink of equal rate for each server.
 pub struct WideAreaLinks {
     uplinks: Vec<Uplink>,
+    /// The time at which each downlink has passed its queued messages.
+    downlinks: Vec<Duration>,
     retransmissions: Vec<Retransmission>,
     uplink_bytes_per_second: u64,
     packet_loss_probability: f64,
@@ -52,6 +56,7 @@ impl WideAreaLinks {
     ) -> Self {
         Self {
             uplinks: vec![Uplink::default(); server_count],
+            downlinks: vec![Duration::ZERO; server_count],
             retransmissions: vec![Retransmission::default(); server_count * server_count],
             uplink_bytes_per_second,
             packet_loss_probability,
@@ -62,6 +67,22 @@ impl WideAreaLinks {
     pub fn get_round_trip(&self, first: usize, second: usize) -> Duration {
         let get_site = |server: usize| SITE_CYCLE[server % SITE_CYCLE.len()];
         Duration::from_millis(ROUND_TRIPS_MS[get_site(first)][get_site(second)])
+    }
+
+    /// Queues `transmission` on its recipient's downlink, where nothing overtakes, and returns the
+    /// time for which it waits behind other messages.
+    pub fn enter_downlink(&mut self, now: Duration, transmission: &Transmission) -> Duration {
+        let duration = self.compute_wire_duration(transmission);
+        let done_at = &mut self.downlinks[transmission.recipient.as_usize()];
+        let delay = done_at.saturating_sub(now);
+        *done_at = now + delay + duration;
+        delay
+    }
+
+    fn compute_wire_duration(&self, transmission: &Transmission) -> Duration {
+        let packet_count = transmission.byte_count.div_ceil(PACKET_PAYLOAD_BYTES);
+        let wire_bytes = transmission.byte_count + packet_count * PACKET_OVERHEAD_BYTES;
+        Duration::from_secs_f64(wire_bytes as f64 / self.uplink_bytes_per_second as f64)
     }
 
     /// Queues `transmission` on its sender's uplink and returns when it arrives. Control messages
@@ -75,14 +96,14 @@ impl WideAreaLinks {
         let (sender, recipient) =
             (transmission.sender.as_usize(), transmission.recipient.as_usize());
         let packet_count = transmission.byte_count.div_ceil(PACKET_PAYLOAD_BYTES);
-        let wire_bytes = transmission.byte_count + packet_count * PACKET_OVERHEAD_BYTES;
-        let send_duration =
-            Duration::from_secs_f64(wire_bytes as f64 / self.uplink_bytes_per_second as f64);
+        let send_duration = self.compute_wire_duration(transmission);
         let uplink = &mut self.uplinks[sender];
-        uplink.bulk_done_at = uplink.bulk_done_at.max(now) + send_duration;
         let departure = if transmission.get_messages()[0].is_bulk() {
-            uplink.bulk_done_at
+            let started_at = uplink.bulk_done_at.max(now);
+            uplink.bulk_done_at = started_at + send_duration.div_f64(BULK_SHARE_OF_UPLINK);
+            started_at + send_duration
         } else {
+            uplink.bulk_done_at = uplink.bulk_done_at.max(now) + send_duration;
             uplink.control_done_at = uplink.control_done_at.max(now) + send_duration;
             uplink.control_done_at
         };

@@ -8,7 +8,7 @@ use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_types::crypto::verify_events;
 use rampart_types::{EventKind, MAX_BODY_BYTES, Nonce, ServerIndex, ServerSet, VerifiedEvent};
 use rand::distr::{Distribution, weighted::WeightedIndex};
-use rand::{RngExt, seq::SliceRandom};
+use rand::{RngExt, seq::IteratorRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 
@@ -110,6 +110,10 @@ impl Simulation {
             return;
         }
         let (now, server) = (self.get_time(), self.workload.draw_server());
+        for _ in 0..load.liar_load_factor {
+            let liar = self.scenario.liars.keys().copied().choose(&mut self.workload.random);
+            liar.and_then(|liar| self.submit_event(liar));
+        }
         let event = self.submit_event(server);
         self.workload.refused_count += u64::from(event.is_none());
         let random = &mut self.workload.random;
