@@ -19,9 +19,10 @@ pub const MAX_GC_DEPTH: u64 = 1000;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
-    /// Rounds from a leader slot to its certifying round, both included.
+    /// Rounds from a leader slot to its certifying round, both included. 4 selects short waves,
+    /// which commit three rounds earlier than those of 6; see `journal/short-waves.md`.
     pub wave_length: u64,
-    /// Leader slots in each round.
+    /// The leaders of a commit with short waves, and otherwise the leader slots of a round.
     pub leader_slot_count: u64,
     /// Rounds that a commit looks back from the previous commit.
     pub gc_depth: u64,
@@ -42,8 +43,8 @@ pub struct Parameters {
 impl Default for Parameters {
     fn default() -> Self {
         Self {
-            wave_length: 6,
-            leader_slot_count: 2,
+            wave_length: 4,
+            leader_slot_count: 1,
             gc_depth: 40,
             round_payload_bytes: 6_400_000,
             replay_window: 3_600_000,
@@ -180,7 +181,7 @@ impl Parameters {
     /// Checks that every parameter is within its supported range.
     pub fn validate(&self) -> Result<(), GenesisError> {
         let limits = [
-            ("wave_length", self.wave_length, 5..=8),
+            ("wave_length", self.wave_length, 4..=8),
             ("leader_slot_count", self.leader_slot_count, 1..=16),
             ("gc_depth", self.gc_depth, 12..=MAX_GC_DEPTH),
             ("round_payload_bytes", self.round_payload_bytes, 1 << 12..=1 << 24),

@@ -51,7 +51,7 @@ mod verification_share;
 mod wal_record;
 
 pub use budget::compute_max_forward_bytes;
-pub use committer::permute_authors;
+pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use delivery::MAX_UNEXECUTED_COMMITS;
 pub use intake::PENDING_WINDOW_ROUNDS;

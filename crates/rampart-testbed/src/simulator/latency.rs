@@ -2,7 +2,9 @@
 
 use super::command::parse_committee;
 use super::scenario::create_random;
+use super::stages::{STAGE_NAMES, StageIndex};
 use super::traffic::KindTotals;
+use super::workload::Obligation;
 use super::{Hardware, Load, NetworkModel, Scenario, Simulation, Violation};
 use crate::liar::Behaviour;
 use anyhow::ensure;
@@ -10,7 +12,7 @@ use rampart_core::consensus::{ConsensusConfig, ConsensusCounters};
 use rampart_core::ledger::LedgerConfig;
 use rampart_types::{Committee, Parameters, ServerIndex, ServerSet};
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// The time after the measurement at which an event that is not served counts as infinite.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -81,6 +83,8 @@ pub struct LatencyReport {
     /// The quantiles 0.5 and 0.99 of the server that admitted the most events.
     pub busiest_server_quantiles: [Duration; 2],
     pub mean_round_duration: Duration,
+    /// For each of [`STAGE_NAMES`], its mean over all events and over the slowest 2% of them.
+    pub stage_means: [[Duration; 2]; 4],
     /// What a running honest server sends in a second, on average.
     pub traffic: Vec<KindTotals>,
     /// The sums over the running honest servers.
@@ -188,6 +192,10 @@ pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
     let [p50, p99] = report.busiest_server_quantiles.map(format_latency);
     println!("busiest server: p50 {p50}, p99 {p99}");
     println!("round: {}", format_latency(report.mean_round_duration));
+    for (name, means) in STAGE_NAMES.iter().zip(report.stage_means) {
+        let [mean, tail_mean] = means.map(format_latency);
+        println!("  stage {name} (mean, slowest 2%): {mean} / {tail_mean}");
+    }
     let byte_rate: u64 = report.traffic.iter().map(|totals| totals.byte_count).sum();
     println!("sent by an honest server: {byte_rate} B/s");
     for KindTotals { name, message_count, byte_count } in &report.traffic {
@@ -216,6 +224,7 @@ pub fn measure_latency(
     };
     let first_round = get_round(&simulation);
     simulation.traffic.take_totals();
+    simulation.record_messages();
     simulation.run_for(duration)?;
     let round_count = get_round(&simulation) - first_round;
     let mut traffic = simulation.traffic.take_totals();
@@ -247,6 +256,7 @@ pub fn measure_latency(
         quantiles: [0.5, 0.99, 0.999, 1.0].map(|quantile| get_quantile(&all_latencies, quantile)),
         worst_server_p99: server_p99s.max().unwrap_or_default(),
         mean_round_duration: duration.checked_div(round_count).unwrap_or(Duration::MAX),
+        stage_means: simulation.compute_stage_means(servers, warm_up_duration..ended_at),
         traffic,
         counters: COUNTERS
             .iter()
@@ -265,22 +275,53 @@ impl Simulation {
     fn collect_latencies(
         &self,
         servers: ServerSet,
-        period: std::ops::Range<Duration>,
+        period: Range<Duration>,
     ) -> BTreeMap<ServerIndex, Vec<Duration>> {
         let mut latencies = BTreeMap::<_, Vec<_>>::new();
+        for (obligation, latency) in self.iter_latencies(servers, period) {
+            latencies.entry(obligation.server).or_default().push(latency);
+        }
+        latencies.values_mut().for_each(|values| values.sort_unstable());
+        latencies
+    }
+
+    fn compute_stage_means(
+        &self,
+        servers: ServerSet,
+        period: Range<Duration>,
+    ) -> [[Duration; 2]; 4] {
+        let index = StageIndex::new(self, servers);
+        let split_latency = |(obligation, latency): (&Obligation, Duration)| {
+            let id = obligation.event.get_id();
+            let position = self.checker.find_position(&id)?;
+            Some((latency, index.split_latency(&id, position, obligation.submitted_at, latency)?))
+        };
+        let mut events: Vec<_> =
+            self.iter_latencies(servers, period).filter_map(split_latency).collect();
+        events.sort_unstable();
+        std::array::from_fn(|stage| {
+            [&events[..], &events[events.len() * 98 / 100..]].map(|events| {
+                let total: Duration = events.iter().map(|(_, stages)| stages[stage]).sum();
+                total.checked_div(events.len() as u32).unwrap_or_default()
+            })
+        })
+    }
+
+    /// Iterates over the events of `period`, each with its latency to the last of `servers`.
+    fn iter_latencies(
+        &self,
+        servers: ServerSet,
+        period: Range<Duration>,
+    ) -> impl Iterator<Item = (&Obligation, Duration)> {
         let obligations = self.workload.obligations.iter();
-        let obligations = obligations.filter(|it| servers.contains(it.server));
-        for obligation in obligations.filter(|it| period.contains(&it.submitted_at)) {
+        obligations.filter(move |it| period.contains(&it.submitted_at)).map(move |obligation| {
             let position = self.checker.find_position(&obligation.event.get_id());
             let get_latency = |server| {
                 let served_at =
                     position.and_then(|position| self.checker.find_serving_time(server, position));
                 served_at.map_or(Duration::MAX, |time| time.saturating_sub(obligation.submitted_at))
             };
-            let latency = servers.iter().map(get_latency).max().unwrap_or_default();
-            latencies.entry(obligation.server).or_default().push(latency);
-        }
-        latencies.values_mut().for_each(|values| values.sort_unstable());
-        latencies
+            (obligation, servers.iter().map(get_latency).max().unwrap_or_default())
+        })
     }
 }

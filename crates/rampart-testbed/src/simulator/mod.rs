@@ -19,6 +19,7 @@ mod scenario;
 mod scheduler;
 mod server;
 mod simulation;
+mod stages;
 mod traffic;
 mod transport;
 mod wide_area;

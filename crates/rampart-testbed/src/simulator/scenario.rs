@@ -195,8 +195,8 @@ impl Scenario {
     }
 
     fn draw_parameters(&mut self, random: &mut ChaCha8Rng) {
-        self.parameters.wave_length = choose(random, &[5, 6, 6, 6, 6, 7]);
-        self.parameters.leader_slot_count = choose(random, &[1, 2, 2, 2, 3, 4]);
+        self.parameters.wave_length = choose(random, &[5, 4, 4, 4, 4, 4, 4, 6, 6, 7]);
+        self.parameters.leader_slot_count = choose(random, &[1, 1, 1, 2, 2, 3, 4]);
         self.parameters.gc_depth = choose(random, &[12, 12, 13, 16, 20, 40]);
         self.parameters.replay_window = choose(random, &[60, 100_000, 100_000]);
         self.ledger_config.chunk_bytes = choose(random, &[256, 2048, 512 << 10]);

@@ -5,7 +5,7 @@
 //! in flight that reaches a leader, so that the remaining voters and certifiers miss the leaders.
 
 use super::network::Transmission;
-use rampart_core::consensus::{ConsensusMessage, permute_authors};
+use rampart_core::consensus::{ConsensusMessage, FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 use rampart_core::{Context, Message};
 use rampart_types::crypto::Signer;
 use rampart_types::{Round, ServerIndex, ServerSet, Vertex};
@@ -22,7 +22,10 @@ struct RoundState {
     ancestors: BTreeMap<ServerIndex, Vec<ServerSet>>,
     /// Authors whose vertices reach most servers late.
     hidden_authors: ServerSet,
-    leaders: Option<ServerSet>,
+    /// Whether the coin whose shares are in this round is known.
+    has_coin: bool,
+    /// The first leader slots of this round's waves, as far as their coins are known.
+    leaders: ServerSet,
 }
 
 /// Chooses the messages to postpone.
@@ -54,7 +57,7 @@ impl AdversarialScheduler {
                 hidden.into_iter().collect();
             self.rounds.retain(|round, _| *round + RETAINED_ROUND_COUNT >= vertex.round);
         }
-        let mut ancestors = vec![ServerSet::EMPTY; wave_length as usize];
+        let mut ancestors = vec![ServerSet::EMPTY; wave_length.max(FALLBACK_WAVE_LENGTH) as usize];
         ancestors[0].insert(vertex.author);
         if let Some(previous) = self.rounds.get(&(vertex.round - 1)) {
             let parents = vertex.get_strong_parents().iter();
@@ -68,7 +71,7 @@ impl AdversarialScheduler {
             state.ancestors.entry(vertex.author).or_insert(ancestors);
         }
         if is_honest {
-            self.learn_leaders(vertex, vertex.round - (wave_length - 1));
+            self.learn_leaders(vertex);
         }
     }
 
@@ -85,18 +88,17 @@ impl AdversarialScheduler {
         let ancestors = state.ancestors.get(&vertex.author).into_iter().flatten();
         let reaches_leader = ancestors.enumerate().any(|(depth, authors)| {
             let leader_round = self.rounds.get(&(vertex.round - depth as u64));
-            let leaders = leader_round.and_then(|state| state.leaders);
-            leaders.is_some_and(|leaders| !(leaders & *authors).is_empty())
+            leader_round.is_some_and(|state| !(state.leaders & *authors).is_empty())
         });
         self.targeted_count += u64::from(reaches_leader);
         reaches_leader
             || state.hidden_authors.contains(vertex.author) && self.random.random_bool(0.8)
     }
 
-    fn learn_leaders(&mut self, vertex: &Vertex, leader_round: Round) {
-        let Some(state) = self.rounds.get_mut(&leader_round) else { return };
+    fn learn_leaders(&mut self, vertex: &Vertex) {
+        let Some(state) = self.rounds.get_mut(&vertex.round) else { return };
         let is_corrupted = self.corrupted_signers.iter().any(|(index, _)| *index == vertex.author);
-        if state.leaders.is_some() || is_corrupted {
+        if state.has_coin || is_corrupted {
             return;
         }
         let corrupted_shares = self.corrupted_signers.iter();
@@ -105,10 +107,18 @@ impl AdversarialScheduler {
             .chain([(vertex.author, vertex.coin_share)])
             .collect();
         if let Ok(coin) = self.context.verifier.combine_coin(vertex.round, &shares) {
+            state.has_coin = true;
             let federation = &self.context.federation;
-            let slot_count = federation.get_parameters().leader_slot_count as usize;
+            let parameters = federation.get_parameters();
             let authors = permute_authors(&coin, federation.committee).into_iter();
-            state.leaders = Some(authors.take(slot_count).collect());
+            let leaders: ServerSet = authors.take(parameters.leader_slot_count as usize).collect();
+            let wave = Wave::for_commit(parameters, Round(0));
+            let fallback_distance = wave.is_short().then_some(FALLBACK_WAVE_LENGTH - 1);
+            for distance in fallback_distance.into_iter().chain([wave.get_coin_round().0]) {
+                if let Some(state) = self.rounds.get_mut(&(vertex.round - distance)) {
+                    state.leaders |= leaders;
+                }
+            }
         }
     }
 }

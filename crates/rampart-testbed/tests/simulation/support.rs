@@ -1,7 +1,7 @@
 //! Shorthands for scripts.
 
 use rampart_core::Message;
-use rampart_core::consensus::{Admission, ConsensusMessage, permute_authors};
+use rampart_core::consensus::{Admission, ConsensusMessage, Wave, permute_authors};
 use rampart_testbed::liar::Behaviour;
 use rampart_testbed::simulator::{ProcessView, SentMessage, Simulation, Violation};
 use rampart_testbed::simulator::{ROUND_INTERVAL, Scenario};
@@ -122,12 +122,10 @@ pub fn have_proposed(simulation: &Simulation, authors: ServerSet, round: Round) 
 /// Returns the first leader of `round`. A script has all keys, so it knows every coin in advance.
 pub fn predict_leader(simulation: &Simulation, round: Round) -> ServerIndex {
     let scenario = simulation.get_scenario();
-    let certifying_round = round + (scenario.parameters.wave_length - 1);
+    let coin_round = Wave::for_commit(&scenario.parameters, round).get_coin_round();
     let signers = scenario.committee.iter().take(scenario.committee.get_weak_quorum());
-    let sign =
-        |signer| (signer, simulation.get_context(signer).signer.sign_coin_share(certifying_round));
+    let sign = |signer| (signer, simulation.get_context(signer).signer.sign_coin_share(coin_round));
     let shares: Vec<_> = signers.map(sign).collect();
     let verifier = &simulation.get_context(ServerIndex(0)).verifier;
-    permute_authors(&verifier.combine_coin(certifying_round, &shares).unwrap(), scenario.committee)
-        [0]
+    permute_authors(&verifier.combine_coin(coin_round, &shares).unwrap(), scenario.committee)[0]
 }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 const LIAR: ServerIndex = ServerIndex(3);
 
-fn start_with_scripted_liar() -> TestResult<(Simulation, ScriptedLiars)> {
+fn start_with_scripted_liar(wave_length: u64) -> TestResult<(Simulation, ScriptedLiars)> {
     let mut scenario = create_liar_scenario(4, &[]);
-    scenario.parameters.leader_slot_count = 1;
+    (scenario.parameters.wave_length, scenario.parameters.leader_slot_count) = (wave_length, 1);
     let mut simulation = start_simulation(scenario)?;
     let liars = ScriptedLiars::take_over(&mut simulation);
     run_rounds(&mut simulation, 20)?;
@@ -60,7 +60,11 @@ fn create_undecided_slot(
 
 #[test]
 fn direct_and_indirect_decision_of_one_slot_give_identical_checkpoints() -> TestResult {
-    let (mut simulation, mut liars) = start_with_scripted_liar()?;
+    [4, 6].into_iter().try_for_each(decide_directly_and_indirectly)
+}
+
+fn decide_directly_and_indirectly(wave_length: u64) -> TestResult {
+    let (mut simulation, mut liars) = start_with_scripted_liar(wave_length)?;
     let min_round = get_view(&simulation, 0).proposed_round + 3;
     let withheld_vote = create_undecided_slot(&mut simulation, &mut liars, min_round)?;
 
@@ -91,7 +95,7 @@ fn direct_and_indirect_decision_of_one_slot_give_identical_checkpoints() -> Test
 
 #[test]
 fn burst_of_commits_on_f_plus_one_servers_reaches_the_rest_after_liars_stop_liars() -> TestResult {
-    let (mut simulation, mut liars) = start_with_scripted_liar()?;
+    let (mut simulation, mut liars) = start_with_scripted_liar(6)?;
     let mut min_round = get_view(&simulation, 0).proposed_round + 3;
     let mut withheld_votes = Vec::new();
     // Each slot is the anchor of the previous one, so all stay undecided.

@@ -11,29 +11,17 @@ pub struct CoinCombiner {
 }
 
 impl CoinCombiner {
-    /// Returns the coin whose shares are in `certifying_round`, once that round has a quorum.
-    /// A quorum holds `f + 1` honest shares, so the result never waits for more vertices.
-    pub fn try_combine(
-        &mut self,
-        context: &Context,
-        dag: &Dag,
-        certifying_round: Round,
-    ) -> Option<Coin> {
+    /// Returns the coin whose shares are in `round`, once `f + 1` of them are valid. A quorum holds
+    /// that many, so the result never waits for more vertices.
+    pub fn try_combine(&mut self, context: &Context, dag: &Dag, round: Round) -> Option<Coin> {
         let committee = context.federation.committee;
-        let authors = dag.get_authors(certifying_round);
-        if authors.len() < committee.get_quorum() {
-            return None;
-        }
-        loop {
+        let authors = dag.get_authors(round);
+        while (authors - self.invalid_signers).len() >= committee.get_weak_quorum() {
             let signers = (authors - self.invalid_signers).iter().take(committee.get_weak_quorum());
-            let get_share = |signer| {
-                Some((signer, dag.get_first_version(certifying_round, signer)?.coin_share))
-            };
+            let get_share =
+                |signer| Some((signer, dag.get_first_version(round, signer)?.coin_share));
             let shares: Vec<_> = signers.filter_map(get_share).collect();
-            if shares.len() < committee.get_weak_quorum() {
-                return None;
-            }
-            match context.verifier.combine_coin(certifying_round, &shares) {
+            match context.verifier.combine_coin(round, &shares) {
                 Ok(coin) => return Some(coin),
                 Err(error) => {
                     tracing::warn!(%error, "ignoring further coin shares of these servers");
@@ -41,11 +29,12 @@ impl CoinCombiner {
                 }
             }
         }
+        None
     }
 }
 
-/// Returns the permutation of all servers that `coin` selects. Its first elements are the leaders
-/// of the coin's round, and a commit orders the batches of one round by it.
+/// Returns the permutation of all servers that `coin` selects. Its first elements are the leader
+/// slots of the coin's waves, and a commit orders the batches of one round by it.
 pub fn permute_authors(coin: &Coin, committee: Committee) -> Vec<ServerIndex> {
     let mut stream = vec![0; 8 * committee.get_size()];
     blake3::Hasher::new_derive_key("rampart/author-order/v1")

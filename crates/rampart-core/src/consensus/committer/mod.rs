@@ -5,20 +5,26 @@ mod decision;
 mod history;
 mod sequencer;
 #[cfg(test)]
+mod short_wave_tests;
+#[cfg(test)]
 mod tests;
 #[cfg(test)]
 mod text_dag;
+mod wave;
 
 pub use coin::{CoinCombiner, permute_authors};
 pub use history::OrderedBatch;
+pub use wave::{FALLBACK_WAVE_LENGTH, Wave};
 
-use super::{ConsensusCounters, dag::Dag};
+use super::ConsensusCounters;
+use super::dag::{Dag, Node};
 use history::History;
 use rampart_types::{
-    Checkpoint, Coin, CommitIndex, DayCertificate, Federation, ResumeState, Round, ServerIndex,
-    ServerSet,
+    Checkpoint, Coin, CommitIndex, Day, DayCertificate, Federation, ResumeState, Round,
+    ServerIndex, ServerSet,
 };
-use sequencer::{CommittedRound, Sequencer};
+use sequencer::{CommittedRound, DecisionContext, Sequencer};
+use std::collections::BTreeMap;
 
 /// A commit whose batches may not have arrived yet. All servers compute the same value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,23 +101,21 @@ impl Committer {
         self.history.find_latest_round(author)
     }
 
-    /// Decides the slots that the DAG allows. `get_coin` receives a certifying round.
-    pub fn decide_slots(
+    /// Returns the next commit, if the DAG decides it. `get_coin` receives the round of the shares.
+    pub fn pop_commit(
         &mut self,
         federation: &Federation,
         dag: &Dag,
         counters: &mut ConsensusCounters,
         get_coin: impl FnMut(Round) -> Option<Coin>,
-    ) {
-        if self.try_restore(federation, dag) {
-            self.sequencer.decide_slots(federation, dag, counters, get_coin);
+    ) -> Option<OrderedCommit> {
+        if !self.try_restore(federation, dag) {
+            return None;
         }
-    }
-
-    /// Returns the next commit among the decided slots.
-    pub fn pop_commit(&mut self, federation: &Federation, dag: &Dag) -> Option<OrderedCommit> {
-        let CommittedRound { round, coin, author_order, leaders } =
-            self.sequencer.pop_committed_round()?;
+        self.sequencer.collect_coins(federation, dag, get_coin);
+        let CommittedRound { round, coin, author_order, leaders } = self
+            .sequencer
+            .pop_committed_round(&mut DecisionContext { federation, dag, counters })?;
         let parameters = federation.get_parameters();
         // A leader one wave older is in the history of every vertex of `round`, since a quorum voted for it.
         self.resume_state.leaders.retain(|leader| leader.round + parameters.wave_length > round);
@@ -119,9 +123,12 @@ impl Committer {
         let mut day_certificates = Vec::new();
         for leader in leaders {
             self.history.add_leader(dag, author_order.len(), round, leader);
-            let vertex = &dag.get_referenced_round(round).get_node(leader).vertex;
-            self.resume_state.leaders.push(vertex.get_id());
-            day_certificates.extend(vertex.day_certificate.as_deref().cloned());
+            let node = dag.get_referenced_round(round).get_node(leader);
+            self.resume_state.leaders.push(node.vertex.get_id());
+            day_certificates.extend(node.vertex.day_certificate.as_deref().cloned());
+            if Wave::for_commit(parameters, round).is_short() {
+                day_certificates.extend(collect_parent_certificates(federation, dag, node));
+            }
         }
         let mut ranks = vec![0; author_order.len()];
         for (rank, author) in author_order.iter().enumerate() {
@@ -160,4 +167,27 @@ impl Committer {
         }
         true
     }
+}
+
+/// Returns the day certificates of the first `f + 1` strong parents of `leader` that name one day.
+///
+/// An adversary may win every short wave for a faulty leader, which can omit the certificate but
+/// not its honest parents. One of the result is valid, so the ledger verifies them once a day.
+fn collect_parent_certificates(
+    federation: &Federation,
+    dag: &Dag,
+    leader: &Node,
+) -> Vec<DayCertificate> {
+    let Some(vertices) = dag.get_round(leader.vertex.round - 1) else { return Vec::new() };
+    let mut parents: Vec<_> = leader.get_strong_parents().iter().collect();
+    parents.sort_unstable();
+    let mut by_day = BTreeMap::<Day, Vec<&DayCertificate>>::new();
+    for key in parents {
+        if let Some(certificate) = vertices.get_node(key).vertex.day_certificate.as_deref() {
+            by_day.entry(certificate.day).or_default().push(certificate);
+        }
+    }
+    let weak_quorum = federation.committee.get_weak_quorum();
+    let groups = by_day.values().filter_map(|certificates| certificates.get(..weak_quorum));
+    groups.flatten().map(|certificate| (*certificate).clone()).collect()
 }

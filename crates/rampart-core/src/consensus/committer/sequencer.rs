@@ -2,6 +2,7 @@
 
 use super::coin::permute_authors;
 use super::decision::{Ballot, Decision};
+use super::wave::Wave;
 use crate::consensus::ConsensusCounters;
 use crate::consensus::dag::{Dag, DagRound, NodeKey};
 use rampart_types::{Coin, Federation, Round, ServerIndex};
@@ -16,119 +17,139 @@ pub struct CommittedRound {
     pub leaders: Vec<NodeKey>,
 }
 
-/// A round whose coin is known.
-struct Wave {
-    coin: Coin,
-    author_order: Vec<ServerIndex>,
-    /// One element for each leader slot.
-    decisions: Vec<Option<Decision>>,
-    /// The number of voting and certifying vertices at the last direct attempt.
+/// The decided prefix of a wave's slots.
+#[derive(Default)]
+struct WaveProgress {
+    decided_count: usize,
+    leaders: Vec<NodeKey>,
+    /// The number of voting and certifying vertices at the last direct attempt on the next slot.
     evaluated_node_count: usize,
 }
 
-/// The leader slots after the last released round.
+/// What a decision reads and counts.
+pub struct DecisionContext<'a> {
+    pub federation: &'a Federation,
+    pub dag: &'a Dag,
+    pub counters: &'a mut ConsensusCounters,
+}
+
+/// The leader slots after the last released round. A slot is decided only when the next commit
+/// depends on it.
 pub struct Sequencer {
     next_round: Round,
-    waves: BTreeMap<Round, Wave>,
+    /// The coins and their author orders, by the round of their shares.
+    coins: BTreeMap<Round, (Coin, Vec<ServerIndex>)>,
+    waves: BTreeMap<Wave, WaveProgress>,
 }
 
 impl Sequencer {
     /// Starts with the slots after `last_round`.
     pub fn new(last_round: Round) -> Self {
-        Self { next_round: last_round + 1, waves: BTreeMap::new() }
+        Self { next_round: last_round + 1, coins: BTreeMap::new(), waves: BTreeMap::new() }
     }
 
-    /// Decides every slot that it can, highest first so that anchors are known.
-    /// `get_coin` receives a certifying round.
-    pub fn decide_slots(
+    /// Stores the coins that `get_coin` returns for the rounds of their shares. That includes the
+    /// round without a quorum, so that its coin is ready when the quorum arrives.
+    pub fn collect_coins(
         &mut self,
         federation: &Federation,
         dag: &Dag,
-        counters: &mut ConsensusCounters,
         mut get_coin: impl FnMut(Round) -> Option<Coin>,
     ) {
-        let (committee, parameters) = (federation.committee, federation.get_parameters());
-        let wave_length = parameters.wave_length;
-        let last_round = dag.get_quorum_round() - (wave_length - 1);
-        for round in (self.next_round.0..=last_round.0).rev().map(Round) {
-            let certifying_round = round + (wave_length - 1);
-            let anchor = self.find_anchor(round + wave_length);
-            let create_wave = || {
-                let coin = get_coin(certifying_round)?;
-                let slot_count = committee.get_size().min(parameters.leader_slot_count as usize);
-                let author_order = permute_authors(&coin, committee);
-                Some(Wave {
-                    coin,
-                    author_order,
-                    decisions: vec![None; slot_count],
-                    evaluated_node_count: 0,
-                })
-            };
-            let Some(mut wave) = self.waves.remove(&round).or_else(create_wave) else { continue };
-            let count_nodes = |round| dag.get_round(round).map_or(0, DagRound::get_node_count);
-            let node_count = count_nodes(certifying_round - 1) + count_nodes(certifying_round);
-            if anchor.is_some() || node_count != wave.evaluated_node_count {
-                wave.evaluated_node_count = node_count;
-                let slots = wave.decisions.iter_mut().zip(&wave.author_order);
-                for (decision, leader) in slots.filter(|(decision, _)| decision.is_none()) {
-                    let ballot = Ballot::compute(dag, committee, wave_length, round, *leader);
-                    *decision = decide_slot(&ballot, anchor, counters);
-                }
+        let first_wave = Wave::for_commit(federation.get_parameters(), self.next_round);
+        for round in (first_wave.get_coin_round().0..=dag.get_highest_round().0).map(Round) {
+            if !self.coins.contains_key(&round)
+                && let Some(coin) = get_coin(round)
+            {
+                self.coins.insert(round, (coin, permute_authors(&coin, federation.committee)));
             }
-            self.waves.insert(round, wave);
         }
     }
 
-    /// Removes the next round that commits a leader, if all slots up to it are decided.
-    pub fn pop_committed_round(&mut self) -> Option<CommittedRound> {
+    /// Removes the next round that commits a leader, if all slots up to its last leader are decided.
+    pub fn pop_committed_round(&mut self, context: &mut DecisionContext) -> Option<CommittedRound> {
+        let parameters = context.federation.get_parameters();
         loop {
             let round = self.next_round;
-            let decisions: Vec<_> =
-                self.waves.get(&round)?.decisions.iter().copied().collect::<Option<_>>()?;
-            let wave = self.waves.remove(&round)?;
+            let wave = Wave::for_commit(parameters, round);
+            let leader_count = parameters.leader_slot_count as usize;
+            let leaders = self.decide_leaders(context, wave, leader_count)?;
+            let (coin, author_order) = self.coins.remove(&wave.get_coin_round())?;
             self.next_round = round + 1;
-            let get_leader = |decision| match decision {
-                Decision::Commit(leader) => Some(leader),
-                Decision::Skip => None,
-            };
-            let leaders: Vec<_> = decisions.into_iter().filter_map(get_leader).collect();
+            self.waves.retain(|wave, _| wave.round > round);
             if !leaders.is_empty() {
-                return Some(CommittedRound {
-                    round,
-                    coin: wave.coin,
-                    author_order: wave.author_order,
-                    leaders,
-                });
+                return Some(CommittedRound { round, coin, author_order, leaders });
             }
         }
     }
 
-    /// C4: returns the first slot from `first_round` on that is not skipped, if it is committed.
-    fn find_anchor(&self, first_round: Round) -> Option<(Round, NodeKey)> {
-        for round in (first_round.0..).map(Round) {
-            for decision in &self.waves.get(&round)?.decisions {
-                if let Decision::Commit(leader) = (*decision)? {
-                    return Some((round, leader));
-                }
+    /// Returns the first `leader_count` committed slots of `wave`, or all of them if it has fewer.
+    /// Returns `None` while an undecided slot could change the result.
+    fn decide_leaders(
+        &mut self,
+        context: &mut DecisionContext,
+        wave: Wave,
+        leader_count: usize,
+    ) -> Option<Vec<NodeKey>> {
+        let (federation, dag) = (context.federation, context.dag);
+        if dag.get_quorum_round() < wave.get_coin_round() {
+            return None;
+        }
+        let slot_count = wave.get_slot_count(federation.get_parameters(), federation.committee);
+        let count_nodes = |round| dag.get_round(round).map_or(0, DagRound::get_node_count);
+        let node_count =
+            count_nodes(wave.get_voting_round()) + count_nodes(wave.get_voting_round() + 1);
+        loop {
+            let progress = self.waves.entry(wave).or_default();
+            if progress.leaders.len() >= leader_count || progress.decided_count == slot_count {
+                return Some(progress.leaders.iter().copied().take(leader_count).collect());
+            }
+            let author = self.coins.get(&wave.get_coin_round())?.1[progress.decided_count];
+            let has_new_nodes =
+                std::mem::replace(&mut progress.evaluated_node_count, node_count) != node_count;
+            let decision = self.decide_slot(context, wave, author, has_new_nodes)?;
+            let progress = self.waves.entry(wave).or_default();
+            progress.decided_count += 1;
+            progress.evaluated_node_count = 0;
+            if let Decision::Commit(leader) = decision {
+                progress.leaders.push(leader);
             }
         }
-        None
     }
-}
 
-fn decide_slot(
-    ballot: &Ballot,
-    anchor: Option<(Round, NodeKey)>,
-    counters: &mut ConsensusCounters,
-) -> Option<Decision> {
-    let (decision, counter) = match ballot.try_direct_decide() {
-        Some(Decision::Skip) => (Decision::Skip, &mut counters.direct_skip_count),
-        Some(commit) => (commit, &mut counters.direct_commit_count),
-        None => {
-            let (round, leader) = anchor?;
-            (ballot.decide_by_anchor(round, leader), &mut counters.indirect_decision_count)
+    /// Decides the slot of `author` directly if the wave `has_new_nodes`, or else by its anchor.
+    fn decide_slot(
+        &mut self,
+        context: &mut DecisionContext,
+        wave: Wave,
+        author: ServerIndex,
+        has_new_nodes: bool,
+    ) -> Option<Decision> {
+        let (dag, committee) = (context.dag, context.federation.committee);
+        let compute_ballot = || Ballot::compute(dag, committee, wave, author);
+        if has_new_nodes && let Some(decision) = compute_ballot().try_direct_decide() {
+            match decision {
+                Decision::Commit(_) => context.counters.direct_commit_count += 1,
+                Decision::Skip => context.counters.direct_skip_count += 1,
+            }
+            return Some(decision);
         }
-    };
-    *counter += 1;
-    Some(decision)
+        let (anchor_round, anchor) = self.find_anchor(context, wave.get_anchor_wave())?;
+        context.counters.indirect_decision_count += 1;
+        Some(compute_ballot().decide_by_anchor(anchor_round, anchor))
+    }
+
+    /// C4: returns the first slot from `wave` on that is not skipped, if it is committed.
+    fn find_anchor(
+        &mut self,
+        context: &mut DecisionContext,
+        mut wave: Wave,
+    ) -> Option<(Round, NodeKey)> {
+        loop {
+            if let Some(leader) = self.decide_leaders(context, wave, 1)?.first() {
+                return Some((wave.round, *leader));
+            }
+            wave = wave.get_next();
+        }
+    }
 }

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 /// Returns the committed leaders, the ordered batches and the number of indirect decisions.
 fn commit_text(server_count: usize, leaders: &str, text: &str) -> (String, String, u64) {
-    let federation = create_federation(server_count, 1);
+    let federation = create_federation(server_count, 6, 1);
     let dag = TextDag::parse(&federation, text);
     let observer = Observer::new(&federation, &dag, leaders).receive_all(&dag.vertices);
     (
@@ -70,7 +70,7 @@ fn the_anchor_commits_a_slot_only_if_it_reaches_a_certifying_vertex() {
 
 #[test]
 fn direct_and_indirect_decisions_give_identical_commits() {
-    let federation = create_federation(4, 1);
+    let federation = create_federation(4, 6, 1);
     let text = format!(
         "{HIDDEN_CHAIN} 5: A<ABD B<ABD C<ABC D<ABD \n 6: A+<ABD B<ABD C<ABC D<ABD \n 7: A<ABC B<ABC C<ABC \n 8-14: A B C"
     );
@@ -214,11 +214,21 @@ fn write_random_dag(random: &mut ChaCha8Rng, server_count: usize, round_count: u
 
 #[test]
 fn random_dags_commit_identically_in_any_arrival_order_and_after_any_join() {
+    compare_random_dags(6, 2);
+}
+
+#[test]
+fn random_dags_commit_identically_with_short_waves() {
+    compare_random_dags(4, 1);
+    compare_random_dags(4, 2);
+}
+
+fn compare_random_dags(wave_length: u64, leader_slot_count: u64) {
     let (mut indirect_count, mut batch_count) = (0, 0);
     for seed in 0..24 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let server_count = [4, 5, 7][seed as usize % 3];
-        let federation = create_federation(server_count, 2);
+        let federation = create_federation(server_count, wave_length, leader_slot_count);
         let dag = TextDag::parse(&federation, &write_random_dag(&mut random, server_count, 50));
         let leaders: String =
             (0..50).map(|_| (b'A' + random.random_range(0..server_count as u8)) as char).collect();

@@ -1,11 +1,11 @@
 //! DAGs written as text, for tests.
 //!
-//! A line is `ROUNDS: VERTEX ...`, where `ROUNDS` is `3` or `3-6`. A vertex is `NAME[+][<PARENTS]`.
-//! A name is a letter, with one `'` for each twin. `+` adds a batch. Without `<`, the parents are
-//! the unprimed vertices of the previous round. A lowercase parent is not acknowledged, and
-//! `/2:AB` after the parents adds weak edges to round 2.
+//! A line is `ROUNDS: VERTEX ...`, where `ROUNDS` is `3` or `3-6`. A vertex is `NAME[+][*][<PARENTS]`.
+//! A name is a letter, with one `'` for each twin. `+` adds a batch, and `*` a day certificate.
+//! Without `<`, the parents are the unprimed vertices of the previous round. A lowercase parent is
+//! not acknowledged, and `/2:AB` after the parents adds weak edges to round 2.
 
-use super::{Committer, OrderedCommit, permute_authors};
+use super::{Committer, OrderedCommit, Wave, permute_authors};
 use crate::consensus::{ConsensusCounters, dag::Dag, pending::PendingSet};
 use rampart_types::crypto::deal_federation;
 use rampart_types::*;
@@ -14,8 +14,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub fn create_federation(server_count: usize, leader_slot_count: u64) -> Federation {
-    let parameters = Parameters { leader_slot_count, gc_depth: 12, ..Parameters::default() };
+pub fn create_federation(
+    server_count: usize,
+    wave_length: u64,
+    leader_slot_count: u64,
+) -> Federation {
+    let parameters =
+        Parameters { wave_length, leader_slot_count, gc_depth: 12, ..Parameters::default() };
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     Federation::new(deal_federation(server_count, parameters, None, &mut random).0).unwrap()
 }
@@ -75,7 +80,7 @@ impl TextDag {
             self.by_name.keys().filter(|(other, name)| *other + 1 == round && name.len() == 1);
         let default_parents: String = previous_names.map(|(_, name)| name.as_str()).collect();
         let (label, parents) = text.split_once('<').unwrap_or((text, &default_parents));
-        let name = label.trim_end_matches('+');
+        let name = label.trim_end_matches(['+', '*']);
         let groups = parents.split('/').filter(|group| !group.is_empty()).map(|group| match group
             .split_once(':')
         {
@@ -90,10 +95,13 @@ impl TextDag {
             edges: groups.collect(),
             deferred: ServerSet::EMPTY,
             batch: label
-                .ends_with('+')
+                .contains('+')
                 .then(|| BatchHeader::compute(format!("{round}{name}").as_bytes())),
             coin_share: SignatureShare([name.len() as u8; 96]),
-            day_certificate: None,
+            day_certificate: label.contains('*').then(|| {
+                let quorum = QuorumSignature { signers: vec![0], signature: BlsSignature([0; 48]) };
+                Box::new(DayCertificate { day: Day(0), proof_digest: Digest::default(), quorum })
+            }),
         };
         let vertex = Arc::new(Vertex::new(body, |_| Signature::default()));
         vertex.validate(federation).unwrap();
@@ -235,16 +243,18 @@ impl<'a> Observer<'a> {
     }
 
     fn commit_slots(&mut self) {
-        let get_coin = |certifying_round: Round| {
-            let round = certifying_round.0 + 1 - self.federation.get_parameters().wave_length;
+        let get_coin = |coin_round: Round| {
+            let first_wave = Wave::for_commit(self.federation.get_parameters(), Round(1));
+            let round = coin_round.0 + 1 - first_wave.get_coin_round().0;
             let leader =
                 parse_author(&self.leaders[(round as usize).min(self.leaders.len()) - 1..]);
             let mut coins =
                 (0u64..).map(|attempt| Coin(Digest::compute_blake3(&encode(&(round, attempt))).0));
             coins.find(|coin| permute_authors(coin, self.federation.committee)[0] == leader)
         };
-        self.committer.decide_slots(self.federation, &self.dag, &mut self.counters, get_coin);
-        while let Some(commit) = self.committer.pop_commit(self.federation, &self.dag) {
+        while let Some(commit) =
+            self.committer.pop_commit(self.federation, &self.dag, &mut self.counters, get_coin)
+        {
             self.dag.raise_floor(commit.gc_round, commit.gc_round);
             self.pending.raise_floor(commit.gc_round);
             self.commits.push(commit);

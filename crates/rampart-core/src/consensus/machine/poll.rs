@@ -147,15 +147,12 @@ impl Consensus {
             self.forwarder.observe_proposal(round, author, &batch);
         }
         let federation = environment.context.federation.clone();
-        let get_coin =
-            |round| self.coin_combiner.try_combine(&environment.context, &environment.dag, round);
-        self.committer.decide_slots(
+        while let Some(commit) = self.committer.pop_commit(
             &federation,
             &environment.dag,
             &mut environment.counters,
-            get_coin,
-        );
-        while let Some(commit) = self.committer.pop_commit(&federation, &environment.dag) {
+            |round| self.coin_combiner.try_combine(&environment.context, &environment.dag, round),
+        ) {
             for batch in &commit.batches {
                 self.batches.require_batch(environment, batch.round, batch.author, batch.header);
                 if self.batches.is_missing(&batch.header) {

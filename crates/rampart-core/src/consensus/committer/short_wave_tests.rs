@@ -1,0 +1,111 @@
+//! Short waves on DAGs written as text. The slot of round 1 has its supporters in round 2, its
+//! votes and its coin in round 3, and its certifying vertices in round 4.
+
+use super::text_dag::{Observer, TextDag, create_federation};
+
+/// Returns the committed leaders of four servers and the number of indirect decisions.
+fn commit_text(leaders: &str, text: &str) -> (String, u64) {
+    let federation = create_federation(4, 4, 1);
+    let dag = TextDag::parse(&federation, text);
+    let observer = Observer::new(&federation, &dag, leaders).receive_all(&dag.vertices);
+    (observer.format_leaders(), observer.counters.indirect_decision_count)
+}
+
+/// Writes `round` to `round + 3`, in which two servers vote for the slot of D and two abstain.
+fn write_split_votes(round: u64) -> String {
+    let (supporting_round, voting_round, certifying_round) = (round + 1, round + 2, round + 3);
+    format!(
+        "{round}: A B C D \n {supporting_round}: A<ABC B<ABC C<ABC D<ABD \n\
+         {voting_round}: A<ABD B<ABC C<ABC D<ABD \n {certifying_round}: A B C D \n"
+    )
+}
+
+/// B, C and D support 1D, and A supports its twin.
+const SUPPORTED_TWINS: &str = "1: A B C D D' \n 2: A<ABD' B<BCD C<BCD D<BCD \n";
+
+#[test]
+fn commits_in_the_voting_round_on_a_quorum_of_early_certifiers() {
+    assert_eq!(commit_text("B", "1-2: A B C D \n 3: A B").0, "");
+    assert_eq!(commit_text("B", "1-2: A B C D \n 3: A B C").0, "1B");
+    assert_eq!(commit_text("BDA", "1-5: A B C D").0, "1B 2D 3A");
+}
+
+#[test]
+fn twin_early_certifiers_count_as_one_author() {
+    assert_eq!(commit_text("A", "1-2: A B C D \n 3: A D D'").0, "");
+    assert_eq!(commit_text("A", "1: A B C D \n 2: A B C D<BCD \n 3: A B<ABD D D'").0, "");
+}
+
+#[test]
+fn a_leader_with_few_supporters_commits_in_the_certifying_round() {
+    let votes = "1: A B C D \n 2: A<ABD B<ABC C<ABC D<ABD \n 3: A B C D \n";
+    assert_eq!(commit_text("DA", votes).0, "");
+    assert_eq!(commit_text("DA", &format!("{votes} 4: A B C")), ("1D 2A".into(), 0));
+}
+
+#[test]
+fn the_next_author_replaces_an_absent_leader_in_the_same_round() {
+    let (leaders, indirect_count) = commit_text("D", "1-6: A B C");
+    let rounds: String = leaders.chars().filter(char::is_ascii_digit).collect();
+    assert_eq!((rounds.as_str(), leaders.contains('D'), indirect_count), ("1234", false, 0));
+}
+
+#[test]
+fn an_undecided_slot_after_the_leader_does_not_block() {
+    let federation = create_federation(4, 4, 1);
+    let dag = TextDag::parse(&federation, &write_split_votes(1));
+    for leader in ["A", "B", "C"] {
+        let observer = Observer::new(&federation, &dag, leader).receive_all(&dag.vertices);
+        assert!(observer.format_leaders().starts_with(&format!("1{leader}")));
+    }
+}
+
+#[test]
+fn the_anchor_commits_a_slot_that_only_early_certifiers_committed() {
+    let votes = format!("{SUPPORTED_TWINS} 3: A<ABC B<BCD C<BCD");
+    assert_eq!(commit_text("DB", &format!("{votes} D<BCD")), ("1D".into(), 0));
+    let (leaders, indirect_count) = commit_text("DB", &format!("{votes} \n 4-7: A B C"));
+    assert_eq!((leaders.as_str(), indirect_count), ("1D 2B 3B 4B 5B", 1));
+}
+
+#[test]
+fn the_anchor_prefers_a_certifying_vertex_to_an_early_certifier_of_the_twin() {
+    let votes = format!("{SUPPORTED_TWINS} 3: A<ABC B<ABC C<ABC D<BCD \n 4: A<ABC B<ABC C<BCD");
+    assert_eq!(commit_text("DB", &format!("{votes} D<ABC")), ("1D' 2B".into(), 0));
+    let (leaders, indirect_count) = commit_text("DB", &format!("{votes} \n 5-7: A B C"));
+    assert_eq!((leaders.as_str(), indirect_count), ("1D' 2B 3B 4B 5B", 1));
+}
+
+#[test]
+fn a_short_anchor_skips_a_slot_with_split_votes() {
+    let votes = write_split_votes(1);
+    assert_eq!(commit_text("DA", &format!("{votes} 5-6: A B C D")).0, "");
+    let (leaders, indirect_count) = commit_text("DA", &format!("{votes} 5-7: A B C D"));
+    assert!(leaders.ends_with(" 2A 3A 4A 5A") && !leaders.contains('D'), "{leaders}");
+    assert_eq!(indirect_count, 1);
+}
+
+#[test]
+fn a_fallback_anchor_ends_a_chain_of_undecided_short_waves() {
+    let write_chain = |last_round: u64| {
+        let text: String = (1..=last_round).step_by(4).map(write_split_votes).collect();
+        let is_included = |line: &&str| {
+            line.split(':').next().unwrap().trim().parse().is_ok_and(|it: u64| it <= last_round)
+        };
+        text.lines().filter(is_included).collect::<Vec<_>>().join("\n")
+    };
+    assert_eq!(commit_text("D", &write_chain(37)).0, "");
+    let (leaders, indirect_count) = commit_text("D", &write_chain(38));
+    assert_eq!((leaders.split(' ').count(), indirect_count), (32, 8));
+}
+
+#[test]
+fn a_commit_takes_the_day_certificates_of_f_plus_one_parents() {
+    let count_certificates = |first_round: &str| {
+        let federation = create_federation(4, 4, 1);
+        let dag = TextDag::parse(&federation, &format!("1: {first_round} \n 2-4: A B C D"));
+        let observer = Observer::new(&federation, &dag, "D").receive_all(&dag.vertices);
+        observer.commits[1].day_certificates.len()
+    };
+    assert_eq!(["A* B C D", "A* B* C D", "A* B* C* D"].map(count_certificates), [0, 2, 2]);
+}
