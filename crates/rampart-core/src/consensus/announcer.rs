@@ -1,19 +1,44 @@
 //! Delays weak edges to vertices that peers probably lack, and announces those vertices first (V7).
 
-use super::{ConsensusMessage, environment::Environment};
-use rampart_types::{Round, ServerSet};
-use std::collections::BTreeMap;
+use super::{ConsensusMessage, environment::Environment, own_history::OwnHistory};
+use rampart_types::{Round, ServerIndex, ServerSet};
+use std::collections::{BTreeMap, VecDeque};
 
-/// The proposals between the announcement of a vertex and its weak edge.
-const ANNOUNCEMENT_ROUNDS: usize = 4;
+/// The depth of the first weak edge. A vertex that is accepted too late for it is *delayed*.
+const TIMELY_DEPTH: u64 = 2;
+/// The least number of proposals between the announcement of a delayed vertex and its weak edge.
+const MIN_DELAYED_HOLD_ROUNDS: usize = 2;
+/// The same for a vertex of a selective author, or with a held parent.
+const MIN_SUSPECT_HOLD_ROUNDS: usize = 4;
+/// The number of proposals after which a vertex gets its edge even if few peers have announced it.
+const MAX_HOLD_ROUNDS: usize = 12;
 
 /// The announcements about one round.
 #[derive(Default)]
 struct Announcements {
-    /// The authors announced with each recent proposal, latest first.
-    recent: [ServerSet; ANNOUNCEMENT_ROUNDS - 1],
-    /// The authors announced earlier, whose vertices every peer has had time to fetch.
-    released: ServerSet,
+    /// The authors whose vertex was accepted in time for an edge of [`TIMELY_DEPTH`].
+    timely: ServerSet,
+    /// Element `i` holds the authors that this server announced more than `i` proposals ago.
+    announced: VecDeque<ServerSet>,
+    /// The authors that each peer has announced.
+    claims: BTreeMap<ServerIndex, ServerSet>,
+    /// The number of peers that have announced each author.
+    claim_counts: Vec<u16>,
+    /// The authors that a majority has announced.
+    widespread: ServerSet,
+}
+
+impl Announcements {
+    /// Returns the authors that were announced at least `proposal_count` proposals ago.
+    fn get_announced(&self, proposal_count: usize) -> ServerSet {
+        self.announced.get(proposal_count - 1).copied().unwrap_or_default()
+    }
+
+    /// Returns the authors that may get an edge, if they must wait for `min_hold_rounds`.
+    fn get_released(&self, min_hold_rounds: usize) -> ServerSet {
+        (self.get_announced(min_hold_rounds) & self.widespread)
+            | self.get_announced(MAX_HOLD_ROUNDS)
+    }
 }
 
 /// Lets peers fetch a withheld history off the critical path, all rounds at once. An early edge
@@ -24,44 +49,83 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    /// Returns the vertices that the next proposal must not reference, and queues their announcements.
+    /// Notes that `sender` has accepted the vertices of `authors` in `round`.
+    pub fn observe_announcement(
+        &mut self,
+        environment: &Environment,
+        sender: ServerIndex,
+        round: Round,
+        authors: ServerSet,
+    ) {
+        let (committee, base_round) = (environment.get_committee(), environment.get_base_round());
+        let lowest_round = base_round - environment.get_parameters().gc_depth;
+        if !(lowest_round..=base_round).contains(&round) {
+            return;
+        }
+        self.rounds.retain(|round, _| *round >= lowest_round);
+        let announcements = self.rounds.entry(round).or_default();
+        let claims = announcements.claims.entry(sender).or_default();
+        let new_claims = (authors & environment.context.federation.members) - *claims;
+        *claims |= new_claims;
+        announcements.claim_counts.resize(committee.get_size(), 0);
+        for author in new_claims.iter() {
+            let count = &mut announcements.claim_counts[author.as_usize()];
+            *count += 1;
+            if usize::from(*count) + 1 >= committee.get_majority() {
+                announcements.widespread.insert(author);
+            }
+        }
+    }
+
+    /// Returns the vertices from `lowest_round` on that the proposal of `proposal_round` must not
+    /// reference, and queues their announcements.
     ///
-    /// `candidates` holds the unreferenced authors of each round in ascending order. A vertex is held
-    /// if its author is `selective` or if it references a held vertex.
+    /// A vertex outside `history` is held if it is delayed, if its author is `selective`, or if it
+    /// references a held vertex or an equivocator's vertex outside `history`.
     pub fn hold_vertices(
         &mut self,
         environment: &mut Environment,
-        candidates: &[(Round, ServerSet)],
+        history: &OwnHistory,
         selective: ServerSet,
+        lowest_round: Round,
+        proposal_round: Round,
     ) -> BTreeMap<Round, ServerSet> {
+        self.rounds = self.rounds.split_off(&lowest_round);
+        let (excluded, others) = (environment.get_excluded(), environment.get_other_servers());
         let mut held_by_round = BTreeMap::<Round, ServerSet>::new();
-        if let Some((lowest_round, _)) = candidates.first() {
-            self.rounds = self.rounds.split_off(lowest_round);
-        }
-        for &(round, authors) in candidates {
+        for round in (lowest_round.0..=(proposal_round - TIMELY_DEPTH).0).map(Round) {
+            let unreached =
+                (environment.dag.get_authors(round) & others) - history.get_authors(round);
+            if unreached.is_empty() {
+                continue;
+            }
             let announcements = self.rounds.entry(round).or_default();
-            let unreleased = authors - announcements.released;
-            let mut held = unreleased & selective;
-            if !held_by_round.is_empty() {
-                let has_held_parent = |author: &_| {
-                    let vertex = environment.dag.get_first_version(round, *author);
-                    vertex.iter().flat_map(|vertex| &vertex.edges).any(|group| {
-                        let held = held_by_round.get(&(round - u64::from(group.depth)));
-                        held.is_some_and(|held| !(group.parents & *held).is_empty())
-                    })
-                };
-                held |= (unreleased - selective).iter().filter(has_held_parent).collect();
+            if round + TIMELY_DEPTH == proposal_round {
+                announcements.timely = unreached;
             }
-            let new = announcements.recent.iter().fold(held, |new, recent| new - *recent);
-            announcements.recent.rotate_right(1);
-            announcements.released |= std::mem::replace(&mut announcements.recent[0], new);
-            if !new.is_empty() {
-                let announcement = ConsensusMessage::Held { round, authors: Box::new(new) };
-                environment.outbox.broadcast_after_write(announcement);
+            let has_held_parent = |author: &ServerIndex| {
+                let vertex = environment.dag.get_first_version(round, *author);
+                vertex.iter().flat_map(|vertex| &vertex.edges).any(|group| {
+                    let held = held_by_round.get(&(round - u64::from(group.depth)));
+                    held.is_some_and(|held| !(group.parents & *held).is_empty())
+                })
+            };
+            let candidates =
+                unreached - excluded - announcements.get_released(MIN_SUSPECT_HOLD_ROUNDS);
+            let delayed = candidates
+                - announcements.timely
+                - announcements.get_released(MIN_DELAYED_HOLD_ROUNDS);
+            let mut held = delayed | (candidates & selective);
+            held |= (candidates - held).iter().filter(has_held_parent).collect();
+
+            let announced = announcements.get_announced(1);
+            announcements.announced.truncate(MAX_HOLD_ROUNDS - 1);
+            announcements.announced.push_front(announced | held);
+            if !held.is_subset(&announced) {
+                let authors = Box::new(held - announced);
+                environment.outbox.broadcast_after_write(ConsensusMessage::Held { round, authors });
             }
-            if !held.is_empty() {
-                held_by_round.insert(round, held);
-            }
+            held_by_round.insert(round, held | (unreached & excluded));
         }
         held_by_round
     }

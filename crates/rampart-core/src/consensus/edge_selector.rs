@@ -2,23 +2,18 @@
 
 use super::{
     announcer::Announcer, batch_store::BatchStore, committer::Committer, environment::Environment,
-    reputation::Reputation,
+    own_history::OwnHistory, reputation::Reputation,
 };
 use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerSet, hash_parents};
 use std::collections::BTreeMap;
 
-/// What this server's vertices have said about one round.
-#[derive(Default)]
-struct RoundState {
-    referenced: ServerSet,
-    acknowledged: ServerSet,
-}
-
 /// The edges that this server's earlier vertices hold. It references first versions only.
 #[derive(Default)]
 pub struct EdgeSelector {
-    rounds: BTreeMap<Round, RoundState>,
-    announcer: Announcer,
+    /// For each round, the authors whose batches this server has acknowledged.
+    acknowledged: BTreeMap<Round, ServerSet>,
+    history: OwnHistory,
+    pub announcer: Announcer,
 }
 
 /// Returns the strong parents for `round`, whose previous round has a quorum. Returns `None` if
@@ -72,30 +67,31 @@ impl EdgeSelector {
         let lowest_round = (round - environment.get_parameters().gc_depth)
             .max(committer.get_gc_round() + 1)
             .min(round - 1);
-        self.rounds = self.rounds.split_off(&lowest_round);
+        self.acknowledged = self.acknowledged.split_off(&lowest_round);
         let excluded = environment.get_excluded();
-        let find_unreferenced = |round| {
-            let referenced = self.rounds.get(&round).map(|state| state.referenced);
-            (round, environment.dag.get_authors(round) - referenced.unwrap_or_default() - excluded)
-        };
-        let candidates: Vec<_> =
-            (lowest_round.0..round.0 - 1).map(Round).map(find_unreferenced).collect();
-        let held_by_round =
-            self.announcer.hold_vertices(environment, &candidates, reputation.get_selective());
+        self.history.prune_rounds(lowest_round);
+        self.history.add_vertices(&environment.dag, round - 1, strong_parents);
+        let held_by_round = self.announcer.hold_vertices(
+            environment,
+            &self.history,
+            reputation.get_selective(),
+            lowest_round,
+            round,
+        );
         let mut covered = ServerSet::EMPTY;
         let mut edges = Vec::new();
         let mut spare_edge_count = MAX_EDGES_PER_SERVER * environment.get_committee().get_size();
         for parent_round in (lowest_round.0..round.0).rev().map(Round) {
             let Some(vertices) = environment.dag.get_round(parent_round) else { continue };
-            let state = self.rounds.entry(parent_round).or_default();
+            let acknowledged = self.acknowledged.entry(parent_round).or_default();
             let available = batches.get_available(parent_round);
             let depth = (round.0 - parent_round.0) as u16;
             let mut parents = strong_parents;
             if depth > 1 {
                 let unacknowledged =
-                    available - state.acknowledged - committer.get_ordered_authors(parent_round);
-                parents =
-                    ((vertices.authors - state.referenced - covered) | unacknowledged) - excluded;
+                    available - *acknowledged - committer.get_ordered_authors(parent_round);
+                let unreached = vertices.authors - self.history.get_authors(parent_round);
+                parents = ((unreached - covered) | unacknowledged) - excluded;
                 parents -= held_by_round.get(&parent_round).copied().unwrap_or_default();
             }
             // V2: the next vertex gets the edges that do not fit.
@@ -103,9 +99,9 @@ impl EdgeSelector {
                 continue;
             };
             spare_edge_count = remaining_count;
-            state.referenced |= parents;
-            state.acknowledged |= parents & available;
-            covered |= state.referenced;
+            self.history.add_vertices(&environment.dag, parent_round, parents);
+            *acknowledged |= parents & available;
+            covered |= self.history.get_authors(parent_round);
             if !parents.is_empty() {
                 let parents_digest = hash_parents(&vertices.collect_digests(&parents, &[]));
                 let unacknowledged = (parents & vertices.batch_authors) - available;

@@ -30,6 +30,7 @@ mod machine;
 mod mempool;
 mod message;
 mod outbox;
+mod own_history;
 mod pacer;
 mod peers;
 mod pending;

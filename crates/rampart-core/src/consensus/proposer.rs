@@ -17,7 +17,7 @@ pub struct Proposer {
     pub day_certificate: Option<Box<DayCertificate>>,
     pub wait: ProposalWait,
     pacer: Pacer,
-    edge_selector: EdgeSelector,
+    pub edge_selector: EdgeSelector,
     /// The round that can be proposed, and since when.
     ready_since: (Round, Timestamp),
     /// When this process created each of its recent vertices (R5).

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 const EVALUATION_DELAY_ROUNDS: u64 = 3;
 /// The number of rounds above the base round for which observations are kept.
 const LOOKAHEAD_ROUNDS: u64 = 3;
+/// The rounds by which this server may have passed a vertex whose arrival counts as direct.
+const MAX_ARRIVAL_LAG_ROUNDS: u64 = 1;
 /// The points of one offence. A round without an offence removes one.
 const OFFENCE_POINTS: u8 = 3;
 /// An author is distrusted above this score, so that one isolated offence is forgiven.
@@ -93,8 +95,10 @@ impl Reputation {
         round: Round,
         author: ServerIndex,
     ) -> bool {
-        self.get_observations(environment, round)
-            .is_some_and(|observations| observations.direct_authors.insert(author))
+        let is_timely = round + MAX_ARRIVAL_LAG_ROUNDS >= environment.get_own_round();
+        is_timely
+            && (self.get_observations(environment, round))
+                .is_some_and(|observations| observations.direct_authors.insert(author))
     }
 
     /// Notes that `requester` lacks the vertices of `authors` in `round`.

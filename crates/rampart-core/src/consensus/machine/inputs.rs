@@ -75,6 +75,8 @@ impl Consensus {
                 self.intake.receive_proof(environment, sender, versions)
             }
             ConsensusMessage::Held { round, authors } => {
+                let announcer = &mut self.proposer.edge_selector.announcer;
+                announcer.observe_announcement(environment, sender, round, *authors);
                 self.repair.slots.receive_announcement(environment, sender, round, *authors)
             }
             ConsensusMessage::Forward { forward_id, events } => {

@@ -15,6 +15,7 @@ use std::{sync::Arc, time::Duration};
 
 mod admission;
 mod flooding;
+mod parent_selection;
 mod repair;
 
 /// The keys of a federation, by default of four servers. Server 0 is under test.

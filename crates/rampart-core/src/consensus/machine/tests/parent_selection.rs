@@ -1,0 +1,102 @@
+//! The vertices whose weak edges wait for an announcement (V7).
+
+use super::*;
+use crate::consensus::{announcer::Announcer, own_history::OwnHistory};
+
+const STRAGGLER: ServerIndex = ServerIndex(6);
+
+/// Server 0 of seven, which holds round 1 of all peers and rounds 2 and 3 of peers 1 to 5. No vertex
+/// references the straggler's.
+struct Holder {
+    fixture: Fixture,
+    server: Consensus,
+    first_round: Vec<Arc<Vertex>>,
+    announcer: Announcer,
+    history: OwnHistory,
+}
+
+impl Holder {
+    fn new() -> Self {
+        let fixture = Fixture::with_size(7);
+        let first_round = fixture.sign_round(&[]);
+        let second_round = &fixture.sign_round(&first_round[..5])[..5];
+        let third_round = &fixture.sign_round(second_round)[..5];
+        let vertices = first_round.iter().chain(second_round).chain(third_round);
+        let server = fixture.start_server(build_records(vertices));
+        let mut history = OwnHistory::default();
+        history.add_vertices(server.get_dag(), Round(3), server.get_dag().get_authors(Round(3)));
+        Self { fixture, server, first_round, announcer: Announcer::default(), history }
+    }
+
+    fn receive_announcements(&mut self, senders: &[u16]) {
+        for sender in senders.iter().copied().map(ServerIndex) {
+            let authors = [STRAGGLER].into_iter().collect();
+            let environment = &self.server.environment;
+            self.announcer.observe_announcement(environment, sender, Round(1), authors);
+        }
+    }
+
+    /// Returns the first proposal from `first_round` on that may reference the straggler's
+    /// vertex of `round`.
+    fn find_release(&mut self, round: u64, first_round: u64, selective: ServerSet) -> Option<u64> {
+        (first_round..30).find(|proposal_round| {
+            let held = self.announcer.hold_vertices(
+                &mut self.server.environment,
+                &self.history,
+                selective,
+                Round(1),
+                Round(*proposal_round),
+            );
+            held.get(&Round(round)).is_none_or(|authors| !authors.contains(STRAGGLER))
+        })
+    }
+}
+
+#[test]
+fn holds_a_timely_vertex_only_if_its_author_is_selective() {
+    assert_eq!(Holder::new().find_release(1, 3, ServerSet::EMPTY), Some(3));
+
+    let mut holder = Holder::new();
+    holder.receive_announcements(&[1, 2, 3]);
+    assert_eq!(holder.find_release(1, 3, [STRAGGLER].into_iter().collect()), Some(7));
+}
+
+#[test]
+fn holds_a_delayed_vertex_until_a_majority_has_announced_it() {
+    for (senders, expected_round) in [([1, 2, 3], 6), ([1, 2, 2], 16)] {
+        let mut holder = Holder::new();
+        holder.receive_announcements(&senders);
+        assert_eq!(holder.find_release(1, 4, ServerSet::EMPTY), Some(expected_round));
+    }
+}
+
+#[test]
+fn holds_no_vertex_that_the_own_history_reaches() {
+    let mut holder = Holder::new();
+    let authors = [STRAGGLER].into_iter().collect();
+    holder.history.add_vertices(holder.server.get_dag(), Round(1), authors);
+    assert_eq!(holder.find_release(1, 4, authors), Some(4));
+}
+
+#[test]
+fn holds_a_timely_vertex_with_a_held_parent() {
+    let mut holder = Holder::new();
+    let child = holder.fixture.sign_vertex(STRAGGLER.0, &holder.first_round, |_| {});
+    holder.server.environment.dag.insert(child, &[]);
+    holder.receive_announcements(&[1, 2, 3]);
+    assert_eq!(holder.find_release(2, 4, ServerSet::EMPTY), Some(6));
+}
+
+#[test]
+fn a_copy_that_arrives_two_rounds_late_is_not_direct() {
+    let Holder { fixture, mut server, first_round, .. } = Holder::new();
+    let second_round = fixture.sign_round(&first_round);
+    server.environment.authors.observe_vertex(&fixture.sign_vertex(0, &second_round, |_| {}));
+    for (round, is_direct) in [(Round(1), false), (Round(2), true)] {
+        let reputation = &mut server.proposer.reputation;
+        assert_eq!(
+            reputation.observe_direct_vertex(&server.environment, round, STRAGGLER),
+            is_direct
+        );
+    }
+}
