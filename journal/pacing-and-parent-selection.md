@@ -55,5 +55,22 @@ did it. Holding back most liars' vertices made it worse, because their private h
 had not flagged still exposed all of it through one edge. Every peer then fetched it at a round trip for each round. So the
 wait has to follow the edges, not only the authors.
 
-`reveal-late` remains costly under load. Its vertices do arrive from their authors, about as late as those of an honest
-server on a slow link, so the score flaps.
+## Vertices that arrive late from their authors
+
+`reveal-late` remained costly: 391 ms a round on 400 real servers. Its vertices do arrive from their authors, three rounds
+late. We had thought that the selective score flapped. A trace showed that it stayed at 0: the author's copy came just before
+the evaluation, so it counted as direct, although every server had fetched the vertex by then. The favoured servers gave it a
+weak edge, all others fetched it on the critical path, and that let the favoured accept the liar's next vertex in time.
+
+Wide-area model, 100 servers, 200 ms pacing, `--poll-delay-ms 20`. With 33 crashed, a round takes 222 to 227 ms and p99 is 3.1 s.
+
+| Build | Load | `reveal-late`: round, p99 |
+|---|---|---|
+| Before | 1,000/s | 294 ms, 4.0 s |
+| Any vertex that is accepted two rounds late is held, whatever its author's score; a hold ends when a majority has announced the vertex | 300/s | 285 and 333 ms; 3.5 and 5.9 s |
+| Also: a copy counts as direct only until this server has proposed two rounds further | 50/s | 232, 238 and 227 ms; 2.9, 3.0 and 2.8 s |
+
+The first change gained nothing against this liar. It stays for two cases that follow from the code. A chain that arrives after
+the evaluation never raised a score. And a fixed wait of four rounds released a chain of twins that peers had not resolved
+yet. Holding every late vertex needs the server's own history, or a server that lost one packet would withhold its
+acknowledgement of a vertex that its strong parents already reference.
