@@ -9,6 +9,8 @@ import time
 from cluster import (
     RAMPART,
     TESTBED,
+    Cluster,
+    JsonObject,
     print_figures,
     print_report,
     start_cluster,
@@ -21,11 +23,12 @@ LIAR_BEHAVIOURS = {4: "false-history", 5: "stall-history"}
 FRESHNESS_BOUND_SECONDS = 5
 
 
-def observe_return(cluster, core_count):
+def observe_return(cluster: Cluster, core_count: int) -> None:
     """Starts the returning server, and prints when it reaches each stage."""
-    times, positions = [], []
+    times: list[float] = []
+    positions: list[int] = []
 
-    def sample_reference():
+    def sample_reference() -> JsonObject:
         status = cluster.get_status(0)
         times.append(time.monotonic())
         positions.append(status["committed_position"])
@@ -39,7 +42,7 @@ def observe_return(cluster, core_count):
     cluster.start_server(RETURNING_INDEX, ["taskset", "--cpu-list", f"0-{core_count - 1}", RAMPART, "run"])
     initial = cluster.wait_for_status(RETURNING_INDEX, lambda _: True)
     stages = {"labelled_read": time.monotonic() - started_at}
-    peak_anonymous_bytes = peak_resident_bytes = 0
+    peak_anonymous_bytes = peak_resident_bytes = 0.0
     while len(stages) < 4:
         sample_reference()
         requested_at = time.monotonic()
@@ -75,7 +78,7 @@ def observe_return(cluster, core_count):
     )
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--events", type=int, default=30_000_000)
     parser.add_argument("--days", type=int, default=300)

@@ -10,9 +10,11 @@ import socket
 import statistics
 import time
 import urllib.parse
+from collections.abc import Mapping, Sequence
 
 from cluster import (
     RAMPART,
+    Cluster,
     get_percentile,
     print_figures,
     print_report,
@@ -25,7 +27,7 @@ ACCOUNT_COUNT = 100_000
 BINARY_PAGE_HEADERS = {"Accept": "application/vnd.rampart.entries.v1"}
 
 
-def measure_idle_cost(cluster, seconds=5):
+def measure_idle_cost(cluster: Cluster, seconds: float = 5) -> None:
     initial = cluster.get_metrics(0)
     time.sleep(seconds)
     rates = {name: (value - initial.get(name, 0)) / seconds for name, value in cluster.get_metrics(0).items()}
@@ -37,7 +39,7 @@ def measure_idle_cost(cluster, seconds=5):
     )
 
 
-def measure_submissions(cluster, name, event_count, body_size_bytes, json_period):
+def measure_submissions(cluster: Cluster, name: str, event_count: int, body_size_bytes: int, json_period: int) -> None:
     """Sends 12 requests of `event_count` events, far enough apart that the cluster is idle again."""
     path = cluster.directory / "trace.jsonl"
     with open(path, "w") as trace:
@@ -53,7 +55,7 @@ def measure_submissions(cluster, name, event_count, body_size_bytes, json_period
     print_figures(name, p50=latency["p50"], max=latency["max"], failures=failure_count)
 
 
-def measure_reads(cluster, name, paths, headers=None):
+def measure_reads(cluster: Cluster, name: str, paths: Sequence[str], headers: Mapping[str, str] | None = None) -> None:
     """Times each request on a new connection, with the data evicted from the page cache."""
     durations_ms = []
     for path in paths:
@@ -64,7 +66,7 @@ def measure_reads(cluster, name, paths, headers=None):
     print_figures(name, p50=statistics.median(durations_ms), max=max(durations_ms))
 
 
-def measure_history(cluster):
+def measure_history(cluster: Cluster) -> None:
     log_size = cluster.get_status(0)["committed_position"]
     positions = random.sample(range(1, log_size // 2), 50)
     for limit, headers in [(100, None), (10_000, None), (10_000, BINARY_PAGE_HEADERS)]:
@@ -76,7 +78,7 @@ def measure_history(cluster):
     measure_reads(cluster, "status", ["/v1/status"] * 50)
 
 
-def measure_subscribers(cluster, subscriber_count=1000, rate=1000, seconds=8):
+def measure_subscribers(cluster: Cluster, subscriber_count: int = 1000, rate: int = 1000, seconds: int = 8) -> None:
     """Prints how long after the first subscriber the others receive an entry."""
     address = urllib.parse.urlparse(cluster.servers[0]["api_url"])
     first_position = cluster.get_status(0)["committed_position"] + 1
@@ -84,18 +86,19 @@ def measure_subscribers(cluster, subscriber_count=1000, rate=1000, seconds=8):
     for _ in range(subscriber_count):
         connection = socket.create_connection((address.hostname, address.port))
         connection.sendall(f"GET /v1/stream?from={first_position} HTTP/1.1\r\nHost: rampart\r\n\r\n".encode())
-        selector.register(connection, selectors.EVENT_READ)
+        selector.register(connection, selectors.EVENT_READ, connection)
         last_positions[connection] = 0
     bench = cluster.start_bench("--rate", rate, "--seconds", seconds)
     initial, started_at = cluster.get_metrics(0), time.monotonic()
-    first_receive_times, delays_ms, byte_count = {}, [], 0
+    first_receive_times: dict[int, float] = {}
+    delays_ms, byte_count = [], 0
     while bench[0].poll() is None:
         for key, _ in selector.select(0.1):
-            data, now = key.fileobj.recv(1 << 20), time.monotonic()
+            data, now = key.data.recv(1 << 20), time.monotonic()
             assert data, "the server closed a stream"
             byte_count += len(data)
             if match := re.match(rb"id: (\d+)\n", data[data.rfind(b"id: ") :][:32]):
-                position = last_positions[key.fileobj] = int(match[1])
+                position = last_positions[key.data] = int(match[1])
                 delays_ms.append((now - first_receive_times.setdefault(position, now)) * 1e3)
     cpu_seconds = cluster.get_metrics(0)["process_cpu_seconds_total"] - initial["process_cpu_seconds_total"]
     elapsed = time.monotonic() - started_at
@@ -111,7 +114,7 @@ def measure_subscribers(cluster, subscriber_count=1000, rate=1000, seconds=8):
         connection.close()
 
 
-def measure_audit_and_restart(cluster):
+def measure_audit_and_restart(cluster: Cluster) -> None:
     log_size = cluster.get_status(1)["committed_position"]
     cluster.kill_server(1)
     started_at = time.monotonic()
@@ -123,7 +126,7 @@ def measure_audit_and_restart(cluster):
     print_figures("restart", current_s=time.monotonic() - started_at)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--history-rate", type=int, default=200_000, help="events a second, for 10 s")

@@ -8,6 +8,7 @@ import time
 
 from cluster import (
     CLOCK_TICKS_PER_SECOND,
+    Cluster,
     print_figures,
     print_report,
     start_cluster,
@@ -15,7 +16,7 @@ from cluster import (
 )
 
 
-def read_machine_totals():
+def read_machine_totals() -> dict[str, float]:
     """Returns the machine's CPU seconds, context switches, and megabytes written to disks."""
     lines = dict(line.split(None, 1) for line in pathlib.Path("/proc/stat").read_text().splitlines())
     user, nice, system, _, _, irq, softirq = (
@@ -30,7 +31,7 @@ def read_machine_totals():
     }
 
 
-def print_round_costs(initial, final):
+def print_round_costs(initial: dict[str, float], final: dict[str, float]) -> None:
     """Prints one server's work in a mean round between two readings of its metrics."""
     increases = {name: value - initial.get(name, 0) for name, value in final.items()}
     round_count = max(increases["round"], 1)
@@ -44,7 +45,7 @@ def print_round_costs(initial, final):
     )
 
 
-def measure_costs(cluster, seconds):
+def measure_costs(cluster: Cluster, seconds: float) -> None:
     """Prints the machine's totals and the cores of each thread name, as rates over `seconds`."""
     readers = {"machine": read_machine_totals, "threads": cluster.read_thread_cpu_seconds}
     initial_totals = {name: (time.monotonic(), read()) for name, read in readers.items()}
@@ -53,11 +54,11 @@ def measure_costs(cluster, seconds):
     print_round_costs(initial_metrics, cluster.get_metrics(1))
     for name, (started_at, initial) in initial_totals.items():
         elapsed = time.monotonic() - started_at
-        rates = {key: (total - initial[key]) / elapsed for key, total in readers[name]().items()}
+        rates = {key: (total - initial.get(key, 0)) / elapsed for key, total in readers[name]().items()}
         print_figures(f"  {name}", **{key: rate for key, rate in rates.items() if rate >= 0.01})
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("server_count", type=int)
     parser.add_argument("phases", nargs="+", metavar="RATE:SECONDS", help="loads, one after the other")

@@ -4,7 +4,13 @@
 import argparse
 import time
 
-from cluster import print_figures, print_report, start_cluster, wait_for_report
+from cluster import (
+    JsonObject,
+    print_figures,
+    print_report,
+    start_cluster,
+    wait_for_report,
+)
 
 NORMAL_SECONDS = 10
 RECOVERY_SECONDS = 20
@@ -12,11 +18,11 @@ RECOVERY_SECONDS = 20
 NORMAL_LATENCY_FACTOR = 1.5
 
 
-def get_p99(second):
-    return (second["latency_ms"] or {}).get("p99", 0)
+def get_p99(second: JsonObject) -> int:
+    return int((second["latency_ms"] or {}).get("p99", 0))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=10)
     parser.add_argument("--rate", type=int, default=30_000, help="the normal rate")
@@ -25,10 +31,11 @@ def main():
     arguments = parser.parse_args()
     end_second = NORMAL_SECONDS + arguments.seconds
     with start_cluster(arguments.servers, "--accounts", 1_000_000) as cluster:
-        normal = cluster.start_bench("--rate", arguments.rate, "--seconds", end_second + RECOVERY_SECONDS)
+        normal_bench = cluster.start_bench("--rate", arguments.rate, "--seconds", end_second + RECOVERY_SECONDS)
         time.sleep(NORMAL_SECONDS)
-        excess = cluster.start_bench("--rate", arguments.rate * (arguments.factor - 1), "--seconds", arguments.seconds)
-        normal, excess = wait_for_report(normal), wait_for_report(excess)
+        excess_rate = arguments.rate * (arguments.factor - 1)
+        excess_bench = cluster.start_bench("--rate", excess_rate, "--seconds", arguments.seconds)
+        normal, excess = wait_for_report(normal_bench), wait_for_report(excess_bench)
     print_report("normal", normal)
     print_report("excess", excess)
     series = normal["time_series"]
