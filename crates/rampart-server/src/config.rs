@@ -10,7 +10,13 @@ use std::{fmt, net::SocketAddr, ops::RangeInclusive, str::FromStr, time::Duratio
 pub const CONFIG_VERSION: u32 = 1;
 /// Below this size of a group commit's batches, a second copy costs less than a second `fdatasync`.
 const MIN_SHARED_PAYLOAD_BYTES: usize = 64 << 10;
-const DEFAULT_FRESHNESS_BOUND_MS: u64 = 5_000;
+/// The default freshness bound for rounds up to [`BASE_ROUND_INTERVAL`].
+const BASE_FRESHNESS_BOUND: Duration = Duration::from_secs(5);
+/// The default round interval of 400 servers.
+const BASE_ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// The growth of the default freshness bound with the round interval. It exceeds the 25 rounds of
+/// the base, because the rounds of a larger committee overrun their interval by more.
+const FRESHNESS_GROWTH_FACTOR: u32 = 50;
 
 /// A host and port. The host is an IP address, or a DNS name that is resolved at each dial.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,8 +197,8 @@ impl Config {
         }
     }
 
-    /// Returns the defaults for `committee` with this configuration's overrides.
-    pub fn build_consensus_config(&self, committee: Committee) -> ConsensusConfig {
+    /// Returns the defaults for `committee` with this configuration's round intervals.
+    fn build_paced_config(&self, committee: Committee) -> ConsensusConfig {
         let mut config = ConsensusConfig::for_committee(committee);
         config.round_interval =
             self.round_interval_ms.map_or(config.round_interval, Duration::from_millis);
@@ -200,6 +206,12 @@ impl Config {
             .idle_round_interval_ms
             .map_or(config.idle_round_interval, Duration::from_millis)
             .max(config.round_interval);
+        config
+    }
+
+    /// Returns the defaults for `committee` with this configuration's overrides.
+    pub fn build_consensus_config(&self, committee: Committee) -> ConsensusConfig {
+        let mut config = self.build_paced_config(committee);
         config.upload_bytes_per_second =
             self.upload_bytes_per_second.unwrap_or(config.upload_bytes_per_second);
         config.verification_job_count = self.get_worker_thread_count();
@@ -218,9 +230,16 @@ impl Config {
         StorageConfig { min_shared_payload_bytes, ..StorageConfig::default() }
     }
 
-    /// Returns the bound of rule R5.
+    /// Returns the bound of rule R5. Its default follows the configured rounds and not the
+    /// observed ones, which liars could lengthen.
     pub fn get_freshness_bound(&self) -> Duration {
-        Duration::from_millis(self.freshness_bound_ms.unwrap_or(DEFAULT_FRESHNESS_BOUND_MS))
+        let compute_default = || {
+            let committee = Committee::new(self.peers.len());
+            let interval = committee.map(|size| self.build_paced_config(size).idle_round_interval);
+            let excess = interval.unwrap_or_default().saturating_sub(BASE_ROUND_INTERVAL);
+            BASE_FRESHNESS_BOUND + excess * FRESHNESS_GROWTH_FACTOR
+        };
+        self.freshness_bound_ms.map_or_else(compute_default, Duration::from_millis)
     }
 
     /// Returns the size limit of each worker pool.
@@ -238,7 +257,7 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 15] = [
     (
         "freshness_bound_ms",
         "5000",
-        "The server is `current` while it has everything that was saved this long ago.",
+        "A `current` server has all that was saved this long ago. The default grows with long rounds.",
     ),
     (
         "round_interval_ms",

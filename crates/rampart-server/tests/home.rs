@@ -34,6 +34,20 @@ fn defaults_apply_to_absent_keys() {
 }
 
 #[test]
+fn the_default_freshness_bound_grows_with_the_round_interval() {
+    let get_bound_seconds = |server_count, round_interval_ms, freshness_bound_ms| {
+        let peers = vec!["host:1".parse().unwrap(); server_count];
+        let config = Config { peers, round_interval_ms, freshness_bound_ms, ..Config::default() };
+        config.get_freshness_bound().as_secs_f64()
+    };
+    assert_eq!(get_bound_seconds(4, None, None), 5.0);
+    assert_eq!(get_bound_seconds(400, None, None), 5.0);
+    assert_eq!(get_bound_seconds(1000, None, None), 20.0);
+    assert_eq!(get_bound_seconds(1000, Some(700), None), 30.0);
+    assert_eq!(get_bound_seconds(1000, Some(700), Some(2000)), 2.0);
+}
+
+#[test]
 fn a_written_config_is_read_back() {
     let mut config = Config::default();
     assert_eq!(Config::from_toml(&config.to_toml()).unwrap(), config);
