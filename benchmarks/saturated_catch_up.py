@@ -35,7 +35,7 @@ def main() -> None:
                 status, live_status = cluster.get_status(index), cluster.get_status(0)
                 lag = live_status["committed_position"] - status["committed_position"]
                 if arguments.time_series:
-                    print_figures("  lag", entries=lag, rounds=live_status["round"] - status["round"])
+                    print_figures("  lag", entries=lag, position=status["committed_position"], round=live_status["round"])
             elapsed, metrics = time.monotonic() - started_at, cluster.get_metrics(index)
         finally:
             bench.kill()
@@ -49,6 +49,7 @@ def main() -> None:
         entries_per_second=(status["committed_position"] - initial["committed_position"]) / elapsed,
         live_per_second=(live_status["committed_position"] - initial_live_position) / elapsed,
         received_mb=metrics["peer_received_bytes_total"] / 1e6,
+        downloaded_mb=metrics["downloaded_bytes_total"] / 1e6,
         timeouts=int(metrics["request_timeouts_total"]),
     )
 

@@ -220,6 +220,7 @@ fn build_ledger_config(
             consensus.upload_bytes_per_second,
             server_count,
         ),
+        chunk_bytes: LedgerConfig::compute_chunk_bytes(consensus.upload_bytes_per_second),
         // A queued job for each running one keeps all cores busy.
         max_verification_job_count: config.get_worker_thread_count() * 2,
         ..defaults

@@ -27,10 +27,16 @@ pub struct LedgerConfig {
 }
 
 impl LedgerConfig {
-    /// Returns the serving rate for an uplink: half of it up to 16 servers, falling to an eighth
+    /// Returns the serving rate for an uplink: all of it up to 8 servers, falling to an eighth
     /// at 64. Liars can keep that rate in use, and a larger committee has more sources.
     pub fn compute_serving_rate(upload_bytes_per_second: u64, server_count: usize) -> u64 {
-        upload_bytes_per_second / server_count.clamp(16, 64) as u64 * 8
+        upload_bytes_per_second / server_count.clamp(8, 64) as u64 * 8
+    }
+
+    /// Returns the chunk size for a link, which a source with the same link sends well within
+    /// `request_timeout` under load. A chunk that outlasts its timeout is sent twice.
+    pub fn compute_chunk_bytes(upload_bytes_per_second: u64) -> usize {
+        (upload_bytes_per_second / 16).clamp(32 << 10, Self::default().chunk_bytes as u64) as usize
     }
 }
 

@@ -19,6 +19,9 @@ pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(2);
 /// The limit of paced turns between two polls.
 const MAX_BULK_TURNS_PER_PASS: usize = 256;
+/// History is guaranteed the bulk budget divided by this, and competes with batches for the rest.
+/// With only its turn among all peers, catch-up would be slower than a load that fills the uplinks.
+const HISTORY_GUARANTEE_DIVISOR: u64 = 3;
 /// The time between two checks of keepalives and timeouts.
 const TIMER_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -54,6 +57,10 @@ impl EventLoop {
                 inbound: Inbound::new(setup.inboxes, committee, &setup.settings),
                 bulk_scheduler: BulkScheduler::new(
                     setup.settings.upload_bytes_per_second,
+                    setup.settings.coalescing_delay,
+                ),
+                history_scheduler: BulkScheduler::new(
+                    setup.settings.upload_bytes_per_second / HISTORY_GUARANTEE_DIVISOR,
                     setup.settings.coalescing_delay,
                 ),
                 settings: setup.settings,
@@ -202,6 +209,11 @@ impl EventLoop {
         for peer in peers {
             self.update_link(peer, |link, context| link.write(context, includes_bulk));
         }
+        for _ in 0..MAX_BULK_TURNS_PER_PASS {
+            let LinkContext { history_scheduler, rng, .. } = &mut self.context;
+            let Some(peer) = history_scheduler.pop_turn(rng, now) else { break };
+            self.update_link(peer, Link::write_history);
+        }
         // The limit keeps a fast uplink from delaying reads and later priority messages.
         for _ in 0..MAX_BULK_TURNS_PER_PASS {
             let LinkContext { bulk_scheduler, rng, .. } = &mut self.context;
@@ -272,6 +284,9 @@ impl EventLoop {
                     self.peers_to_write.insert(peer);
                 } else if link.has_bulk_output() {
                     self.context.bulk_scheduler.add_peer(peer);
+                    if link.queue.has_history_message() {
+                        self.context.history_scheduler.add_peer(peer);
+                    }
                 }
                 Some(result)
             }

@@ -67,6 +67,8 @@ pub(super) struct LinkContext {
     pub peers: Arc<PeerTable>,
     pub inbound: Inbound,
     pub bulk_scheduler: BulkScheduler,
+    /// Gives further turns to links with history, whatever the balance of `bulk_scheduler`.
+    pub history_scheduler: BulkScheduler,
     pub rng: rand_chacha::ChaCha8Rng,
     pub read_buffer: Box<[u8]>,
     pub write_buffer: Vec<u8>,
@@ -172,6 +174,17 @@ impl Link {
             }
         }
         Ok(())
+    }
+
+    /// Writes history on its guaranteed budget. The bytes count against the bulk budget too.
+    pub fn write_history(&mut self, context: &mut LinkContext) -> Result<(), LinkError> {
+        if self.is_writable && self.queue.has_history_message() && !self.tls.wants_write() {
+            let initial_bytes = self.queue.get_bulk_byte_count();
+            self.encrypt_frames(context, context.history_scheduler.get_balance(context.now))?;
+            let written_bytes = initial_bytes - self.queue.get_bulk_byte_count();
+            context.history_scheduler.spend(written_bytes, context.now);
+        }
+        self.write(context, false)
     }
 
     fn encrypt_frames(&mut self, context: &mut LinkContext, bulk_balance: usize) -> io::Result<()> {

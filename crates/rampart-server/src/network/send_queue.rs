@@ -6,11 +6,11 @@ use rampart_core::{Message, Timestamp};
 use rampart_types::encode;
 use std::{collections::VecDeque, time::Duration};
 
-/// Each of a peer's two queues takes another message while it holds less than this.
+/// Each of a peer's queues takes another message while it holds less than this.
 const GUARANTEED_QUEUE_BYTES: usize = 256 << 10;
 /// The limit of the priority queue while all queues together are below [`SHARED_QUEUE_BYTES`].
 const MAX_PRIORITY_QUEUE_BYTES: usize = 4 << 20;
-/// The limit of the bulk queue while all queues together are below [`SHARED_QUEUE_BYTES`].
+/// The limit of the bulk queue and of the history queue while all queues together are below [`SHARED_QUEUE_BYTES`].
 pub(super) const MAX_BULK_QUEUE_BYTES: usize = 32 << 20;
 /// Counts a shared buffer once for each peer, so the memory in use is lower.
 const SHARED_QUEUE_BYTES: usize = 192 << 20;
@@ -22,17 +22,31 @@ const MESSAGE_OVERHEAD_BYTES: usize = 96;
 /// The length of the queues that a drained link keeps allocated.
 const RETAINED_QUEUE_CAPACITY: usize = 4;
 
+/// Selects the queue of a message.
+#[derive(Clone, Copy)]
+enum MessageClass {
+    Priority,
+    /// Stored data for a peer that catches up. It is paced, and overtakes other bulk messages.
+    History,
+    Bulk,
+}
+
 /// A message whose encoding all recipients share.
 #[derive(Clone)]
 pub(super) struct EncodedMessage {
     bytes: Bytes,
-    is_bulk: bool,
+    class: MessageClass,
 }
 
 impl EncodedMessage {
     pub fn new(message: &Message) -> Self {
         let bytes = Bytes::from(encode(message).into_boxed_slice());
-        Self { is_bulk: message.is_bulk() || bytes.len() > MAX_PAYLOAD_BYTES, bytes }
+        let class = match message {
+            _ if !message.is_bulk() && bytes.len() <= MAX_PAYLOAD_BYTES => MessageClass::Priority,
+            Message::Ledger(_) => MessageClass::History,
+            Message::Consensus(_) => MessageClass::Bulk,
+        };
+        Self { bytes, class }
     }
 }
 
@@ -53,22 +67,26 @@ impl Queue {
     }
 }
 
-/// A priority queue and a bulk queue.
+/// One queue for each [`MessageClass`].
 #[derive(Default)]
 pub(super) struct SendQueue {
     priority: Queue,
+    history: Queue,
     bulk: Queue,
     /// The rest of the bulk message whose first fragment is sent.
     unsent_fragments: Bytes,
+    /// Whether `unsent_fragments` came from `history`.
+    is_sending_history: bool,
 }
 
 impl SendQueue {
     /// Queues `message` and returns `true`, unless its queue is full. `total_bytes` is the sum of
     /// [`Self::get_byte_count`] over all peers.
     pub fn push(&mut self, message: &EncodedMessage, total_bytes: usize, now: Timestamp) -> bool {
-        let (queue, max_bytes) = match message.is_bulk {
-            true => (&mut self.bulk, MAX_BULK_QUEUE_BYTES),
-            false => (&mut self.priority, MAX_PRIORITY_QUEUE_BYTES),
+        let (queue, max_bytes) = match message.class {
+            MessageClass::Priority => (&mut self.priority, MAX_PRIORITY_QUEUE_BYTES),
+            MessageClass::History => (&mut self.history, MAX_BULK_QUEUE_BYTES),
+            MessageClass::Bulk => (&mut self.bulk, MAX_BULK_QUEUE_BYTES),
         };
         let is_draining = (queue.messages.front())
             .is_none_or(|(_, queued_at)| now - *queued_at < MAX_DRAINING_QUEUE_DELAY);
@@ -86,7 +104,7 @@ impl SendQueue {
     /// old messages would only delay the catch-up that a slow peer needs.
     pub fn drop_older_than(&mut self, cutoff: Timestamp) -> u64 {
         let mut dropped_count = 0;
-        for queue in [&mut self.priority, &mut self.bulk] {
+        for queue in [&mut self.priority, &mut self.history, &mut self.bulk] {
             while queue.messages.front().is_some_and(|(_, queued_at)| *queued_at < cutoff) {
                 queue.pop_message();
                 dropped_count += 1;
@@ -104,12 +122,15 @@ impl SendQueue {
         }
     }
 
-    /// Appends frames to `output` until it has about `max_bytes`, from the bulk queue.
+    /// Appends frames to `output` until it has about `max_bytes`, from the history queue and then
+    /// from the bulk queue.
     pub fn write_bulk_frames(&mut self, output: &mut Vec<u8>, max_bytes: usize) {
         while output.len() < max_bytes {
             let max_length = (max_bytes - output.len()).min(MAX_PAYLOAD_BYTES);
             if self.unsent_fragments.is_empty() {
-                let Some(bytes) = self.bulk.pop_message() else { break };
+                self.is_sending_history = !self.history.messages.is_empty();
+                let message = self.history.pop_message().or_else(|| self.bulk.pop_message());
+                let Some(bytes) = message else { break };
                 if bytes.len() <= max_length {
                     write_frame(output, FrameKind::Message, &bytes);
                     continue;
@@ -131,9 +152,15 @@ impl SendQueue {
         self.priority.byte_count + self.get_bulk_byte_count()
     }
 
-    /// Returns the size of the waiting bulk messages.
+    /// Returns the size of the waiting bulk messages, history included.
     pub fn get_bulk_byte_count(&self) -> usize {
-        self.bulk.byte_count + self.unsent_fragments.len()
+        self.history.byte_count + self.bulk.byte_count + self.unsent_fragments.len()
+    }
+
+    /// Returns whether a history message is queued or partly sent.
+    pub fn has_history_message(&self) -> bool {
+        !self.history.messages.is_empty()
+            || self.is_sending_history && !self.unsent_fragments.is_empty()
     }
 
     /// Returns whether a priority message waits.
@@ -147,6 +174,7 @@ mod tests {
     use super::super::frame::{Frame, FrameDecoder};
     use super::*;
     use rampart_core::consensus::{ConsensusMessage, Payload};
+    use rampart_core::ledger::LedgerMessage;
 
     fn encode_batch(length: usize) -> EncodedMessage {
         let payload = Payload(vec![7; length].into());
@@ -173,6 +201,19 @@ mod tests {
             }
         }
         assert_eq!(lengths, [encode(&request).len(), 100_006]);
+    }
+
+    #[test]
+    fn history_overtakes_queued_batches() {
+        let proof = Payload(vec![7; 50_000].into());
+        let message = Message::Ledger(LedgerMessage::DayProof { day: Default::default(), proof });
+        let mut queue = SendQueue::default();
+        queue.push(&encode_batch(100_000), 0, Timestamp::ZERO);
+        queue.push(&EncodedMessage::new(&message), 0, Timestamp::ZERO);
+        queue.write_bulk_frames(&mut Vec::new(), 40_000);
+        assert!(queue.has_history_message());
+        queue.write_bulk_frames(&mut Vec::new(), 20_000);
+        assert!(!queue.has_history_message() && queue.get_bulk_byte_count() > 80_000);
     }
 
     #[test]
