@@ -65,5 +65,6 @@ define_scenario_tests! {
     lossy_links_keep_committing: "lossy-links",
     distant_server_is_not_censored: "distant-server",
     absent_server_resumes_catch_up: "long-absence",
+    server_catches_up_over_saturated_uplinks: "saturated-uplinks",
     fast_liars_cannot_shorten_days: "fast-liars",
 }

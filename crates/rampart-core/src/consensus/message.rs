@@ -54,4 +54,6 @@ pub enum ConsensusMessage {
     RecoveryReply { nonce: u64, round: Round, latest_vertex: Option<Arc<Vertex>> },
     /// Two signed versions of one (round, author).
     Equivocation([Arc<Vertex>; 2]),
+    /// Whether the sender is too far behind to use the batches of new vertices.
+    PauseBatches { is_paused: bool },
 }

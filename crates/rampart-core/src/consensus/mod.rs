@@ -12,6 +12,7 @@
 mod announcer;
 mod authors;
 mod batch_fetcher;
+mod batch_pauses;
 mod batch_store;
 mod budget;
 mod certifier;

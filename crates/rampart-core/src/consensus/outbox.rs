@@ -79,14 +79,26 @@ impl Outbox {
         self.buffered_bytes >= MAX_BUFFERED_BYTES
     }
 
-    /// Starts a group commit of the buffered records. Its messages go to `recipients`.
-    pub fn start_write(&mut self, recipients: ServerSet, prune_round: Option<Round>) {
+    /// Starts a group commit of the buffered records. Its messages go to `recipients`, of
+    /// which `paused_peers` get no batch.
+    pub fn start_write(
+        &mut self,
+        recipients: ServerSet,
+        paused_peers: ServerSet,
+        prune_round: Option<Round>,
+    ) {
         let write = WalWrite { records: std::mem::take(&mut self.records), prune_round };
         let mut messages = std::mem::take(&mut self.held_messages);
         messages.sort_by_key(Message::is_bulk);
-        let has_effect = !recipients.is_empty() && !messages.is_empty();
+        let without_batches = Envelope {
+            recipients: recipients & paused_peers,
+            messages: messages.iter().filter(|message| !message.is_bulk()).cloned().collect(),
+        };
         let envelopes =
-            has_effect.then_some(Envelope { recipients, messages }).into_iter().collect();
+            [Envelope { recipients: recipients - paused_peers, messages }, without_batches]
+                .into_iter()
+                .filter(|envelope| !envelope.recipients.is_empty() && !envelope.messages.is_empty())
+                .collect();
         self.push(ConsensusOutput::Write(PendingWrite::new(write, envelopes)));
         (self.buffered_bytes, self.write_due_at, self.is_writing) = (0, None, true);
     }

@@ -42,12 +42,16 @@ impl Consensus {
         match message {
             ConsensusMessage::Vertex(vertex) => {
                 if vertex.author == sender {
+                    self.batch_pauses.set_paused(sender, false);
                     self.proposer.observe_direct_vertex(environment, vertex.round, sender);
                 }
                 self.intake.receive_vertex(environment, sender, vertex);
             }
             ConsensusMessage::Batch(payload) => {
                 self.batches.receive_batch(environment, sender, payload.0)
+            }
+            ConsensusMessage::PauseBatches { is_paused } => {
+                self.batch_pauses.set_paused(sender, is_paused)
             }
             ConsensusMessage::CheckpointShare { commit_index, share } => {
                 self.certifier.add_share(environment, sender, commit_index, share)
@@ -128,6 +132,7 @@ impl Consensus {
             self.forwarder.handle_disconnect(&self.environment, &mut self.mempool, peer);
         }
         if event == LinkEvent::Connected {
+            self.batch_pauses.set_paused(peer, false);
             self.recovery.send_requests([peer].into_iter().collect(), &mut self.environment.outbox);
             for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
             {

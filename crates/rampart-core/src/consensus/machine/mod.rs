@@ -10,7 +10,7 @@ mod tests;
 
 use super::{
     Admission, ConsensusInput, ConsensusOutput, batch_fetcher::BatchFetcher,
-    batch_store::BatchStore,
+    batch_pauses::BatchPauses, batch_store::BatchStore,
 };
 use super::{
     certifier::Certifier, committer::CoinCombiner, committer::Committer, dag::Dag,
@@ -43,6 +43,7 @@ pub struct Consensus {
     repair: Repair,
     batches: BatchStore,
     batch_fetcher: BatchFetcher,
+    batch_pauses: BatchPauses,
     mempool: Mempool,
     forwarder: Forwarder,
     proposer: Proposer,

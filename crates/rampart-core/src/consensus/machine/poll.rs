@@ -46,6 +46,8 @@ impl Consensus {
         self.mempool.adjust_queue_limit(&self.environment);
         self.batches.start_jobs(&mut self.environment);
         self.resolve_stall();
+        let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
+        self.batch_pauses.send_requests(&mut self.environment, is_dag_out_of_reach);
         self.update_serving_limits();
         self.report_status(has_advanced);
         self.schedule_next_poll();
@@ -225,9 +227,11 @@ impl Consensus {
         }
         self.writing_own_round = environment.get_own_round();
         self.certifier.start_write();
-        environment
-            .outbox
-            .start_write(environment.get_other_servers(), starts_segment.then_some(floor));
+        environment.outbox.start_write(
+            environment.get_other_servers(),
+            self.batch_pauses.get_paused_peers(),
+            starts_segment.then_some(floor),
+        );
     }
 
     fn request_missing(&mut self) {

@@ -43,6 +43,7 @@ impl Consensus {
             repair: Repair::default(),
             batches: BatchStore::new(&config),
             batch_fetcher: BatchFetcher::new(config.upload_bytes_per_second),
+            batch_pauses: Default::default(),
             mempool: Mempool::new(&config),
             forwarder: Forwarder::new(committee, peers.draw_nonce()),
             proposer: Proposer::new(committee),

@@ -14,6 +14,7 @@ use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
 mod admission;
+mod batch_pauses;
 mod flooding;
 mod parent_selection;
 mod repair;
@@ -192,7 +193,7 @@ fn stores_an_own_batch_for_the_highest_round_that_proposes_it() {
 
     assert!(batches.get_available(Round(3)).contains(ServerIndex(3)));
     assert!(batches.get_batch(&header).is_some());
-    environment.outbox.start_write(ServerSet::EMPTY, None);
+    environment.outbox.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
     let mut stored_rounds = Vec::new();
     for output in environment.outbox.take_outputs() {
         if let ConsensusOutput::Write(write) = output {

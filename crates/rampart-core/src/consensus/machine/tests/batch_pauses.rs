@@ -1,0 +1,57 @@
+//! The batches that a peer gets while it catches up.
+
+use super::*;
+use crate::consensus::Payload;
+
+/// Broadcasts a batch behind a small message, and returns the recipients of each.
+fn list_recipients(server: &mut Consensus) -> [Vec<u16>; 2] {
+    let outbox = &mut server.environment.outbox;
+    outbox.broadcast_after_write(ConsensusMessage::Batch(Payload(vec![1].into())));
+    outbox.broadcast_after_write(ConsensusMessage::Tips(Vec::new()));
+    outbox.schedule_write(Timestamp::ZERO);
+    let mut recipients = [ServerSet::EMPTY; 2];
+    for output in server.poll_outputs(Timestamp::ZERO) {
+        let ConsensusOutput::Write(write) = output else { continue };
+        for envelope in write.complete(|_| Ok::<_, ()>(())).unwrap() {
+            for message in &envelope.messages {
+                let index = usize::from(message.is_bulk());
+                recipients[index] |= envelope.recipients;
+            }
+        }
+    }
+    server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
+    recipients.map(|peers| peers.iter().map(|peer| peer.0).collect())
+}
+
+#[test]
+fn a_paused_peer_gets_no_batch_until_it_resumes_or_proposes() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let resume = ConsensusMessage::PauseBatches { is_paused: false };
+    for message in [resume, ConsensusMessage::Vertex(fixture.sign_vertex(3, &[], |_| {}))] {
+        let pause = ConsensusMessage::PauseBatches { is_paused: true };
+        receive_message(&mut server, Timestamp::ZERO, 3, pause);
+        assert_eq!(list_recipients(&mut server), [vec![1, 2, 3], vec![1, 2]]);
+        receive_message(&mut server, Timestamp::ZERO, 3, message);
+        assert_eq!(list_recipients(&mut server), [vec![1, 2, 3], vec![1, 2, 3]]);
+    }
+}
+
+#[test]
+fn a_pause_is_repeated_after_the_stall_timeout_and_ended_once() {
+    let Consensus { environment, batch_pauses, .. } = &mut Fixture::new().start_server(Vec::new());
+    environment.outbox.take_outputs();
+    let timeout = environment.timing.get_stall_timeout();
+    for (now, is_dag_out_of_reach, expected_count) in [
+        (Timestamp::ZERO, false, 0),
+        (Timestamp::ZERO, true, 1),
+        (timeout / 2, true, 0),
+        (timeout, true, 1),
+        (timeout, false, 1),
+        (timeout * 3, false, 0),
+    ] {
+        environment.now = now;
+        batch_pauses.send_requests(environment, is_dag_out_of_reach);
+        assert_eq!(environment.outbox.take_outputs().len(), expected_count, "at {now:?}");
+    }
+}
