@@ -4,6 +4,7 @@ It is then killed and restarted on its intact disk. Each server stores about 220
 
 import argparse
 import bisect
+import shutil
 import time
 
 from cluster import (
@@ -23,8 +24,8 @@ LIAR_BEHAVIOURS = {4: "false-history", 5: "stall-history"}
 FRESHNESS_BOUND_SECONDS = 5
 
 
-def observe_return(cluster: Cluster, core_count: int) -> None:
-    """Starts the returning server, and prints when it reaches each stage."""
+def observe_return(cluster: Cluster, core_count: int, max_day_count: int) -> None:
+    """Starts the returning server, and prints when it reaches each stage. At most `max_day_count` proofs count."""
     times: list[float] = []
     positions: list[int] = []
 
@@ -42,6 +43,7 @@ def observe_return(cluster: Cluster, core_count: int) -> None:
     cluster.start_server(RETURNING_INDEX, ["taskset", "--cpu-list", f"0-{core_count - 1}", RAMPART, "run"])
     initial = cluster.wait_for_status(RETURNING_INDEX, lambda _: True)
     stages = {"labelled_read": time.monotonic() - started_at}
+    target_day = min(target["day"], initial["day"] + max_day_count)
     peak_anonymous_bytes = peak_resident_bytes = 0.0
     while len(stages) < 4:
         sample_reference()
@@ -54,7 +56,7 @@ def observe_return(cluster: Cluster, core_count: int) -> None:
         for stage, is_reached in [
             ("downloaded", status["committed_position"] >= target["committed_position"]),
             ("current", is_current),
-            ("proofs_verified", status["verified_day"] >= target["day"]),
+            ("proofs_verified", status["verified_day"] >= target_day),
         ]:
             if is_reached:
                 stages.setdefault(stage, requested_at - started_at)
@@ -66,13 +68,14 @@ def observe_return(cluster: Cluster, core_count: int) -> None:
         "return",
         stored=initial["committed_position"],
         missed=missed_count,
-        missed_days=target["day"] - initial["day"],
+        missed_days=target_day - initial["day"],
         **{f"{stage}_s": seconds for stage, seconds in stages.items()},
         entries_per_second=missed_count / stages["downloaded"],
         cpu_s=metrics["process_cpu_seconds_total"],
         proof_cpu_s=metrics["prover_cpu_seconds_total"],
         anonymous_mib=peak_anonymous_bytes / 2**20,
         resident_mib=peak_resident_bytes / 2**20,
+        ledger_busy_s=metrics["ledger_poll_seconds_sum"],
         invalid_replies=int(metrics["invalid_replies_total"]),
         timeouts=int(metrics["request_timeouts_total"]),
     )
@@ -87,13 +90,18 @@ def main() -> None:
     parser.add_argument("--live-rate", type=int, default=30_000)
     parser.add_argument("--live-seconds", type=int, default=120)
     parser.add_argument("--cores", type=int, default=8, help="the cores of the returning server")
+    parser.add_argument("--restarts", type=int, default=3)
+    parser.add_argument("--directory", help="keeps the history, so that later runs only wipe the returning server")
     arguments = parser.parse_args()
     options = ["--accounts", arguments.accounts, "--day-seconds", 0.5, "--day-iterations", arguments.day_iterations]
-    with start_cluster(SERVER_COUNT, *options, "--round-interval-ms", 20) as cluster:
+    with start_cluster(SERVER_COUNT, *options, "--round-interval-ms", 20, directory=arguments.directory) as cluster:
         cluster.kill_server(RETURNING_INDEX)
-        rate = arguments.events / arguments.days
-        bench = cluster.start_bench("--rate", rate, "--seconds", arguments.days, "--exclude", RETURNING_INDEX)
-        print_report("history", wait_for_report(bench))
+        if cluster.get_status(0)["committed_position"] > arguments.events / 2:
+            shutil.rmtree(cluster.get_home(RETURNING_INDEX) / "data")
+        else:
+            rate = arguments.events / arguments.days
+            bench = cluster.start_bench("--rate", rate, "--seconds", arguments.days, "--exclude", RETURNING_INDEX)
+            print_report("history", wait_for_report(bench))
         cluster.wait_for_status(0, lambda status: status["day"] >= arguments.days, 3 * arguments.days + 60)
         accomplices = ",".join(map(str, LIAR_BEHAVIOURS))
         for index, behaviour in LIAR_BEHAVIOURS.items():
@@ -104,10 +112,10 @@ def main() -> None:
             *["--rate", arguments.live_rate, "--seconds", arguments.live_seconds],
             *["--exclude", f"{accomplices},{RETURNING_INDEX}"],
         )
-        observe_return(cluster, arguments.cores)
-        for _ in range(3):
+        observe_return(cluster, arguments.cores, arguments.days)
+        for _ in range(arguments.restarts):
             cluster.kill_server(RETURNING_INDEX)
-            observe_return(cluster, arguments.cores)
+            observe_return(cluster, arguments.cores, arguments.days)
         if bench[0].poll() is not None:
             print("warning: the load ended before the last restart; raise --live-seconds")
         print_report("live", wait_for_report(bench))

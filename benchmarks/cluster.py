@@ -124,7 +124,7 @@ class Cluster:
 
     def evict_page_cache(self, index: int) -> None:
         """Drops the cached pages of server `index`'s data directory."""
-        for path in (self.get_home(index) / "data").iterdir():
+        for path in self.get_home(index).glob("data/*"):
             with contextlib.suppress(FileNotFoundError), open(path) as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -154,9 +154,10 @@ def wait_for_report(bench: Bench) -> JsonObject:
 
 
 @contextlib.contextmanager
-def start_cluster(server_count: int, *options: object) -> Iterator[Cluster]:
-    """Runs `rampart cluster up` with `options` in a temporary directory."""
-    with tempfile.TemporaryDirectory(prefix="rampart-benchmark-") as directory:
+def start_cluster(server_count: int, *options: object, directory: str | None = None) -> Iterator[Cluster]:
+    """Runs `rampart cluster up` with `options` in `directory`, or else in a temporary one."""
+    with tempfile.TemporaryDirectory(prefix="rampart-benchmark-") as temporary_directory:
+        directory = directory or temporary_directory
         run_command(RAMPART, "cluster", "up", "--detach", "--dir", directory, "--servers", server_count, *options)
         cluster = Cluster(directory)
         try:
