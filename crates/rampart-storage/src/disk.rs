@@ -46,6 +46,6 @@ pub trait DiskFile: Send + Sync {
     fn map(&self) -> io::Result<Bytes>;
 
     /// Evicts the synced pages of `range` from the page cache. A folio (up to 2 MiB) that extends
-    /// beyond either end of `range` may stay.
+    /// beyond either end of `range` may stay. Writeback of the other pages starts, without a wait.
     fn evict_cache(&self, range: Range<u64>) -> io::Result<()>;
 }

@@ -56,8 +56,10 @@ pub(super) struct Log {
     /// The commits that follow `head`, without gaps. Consensus bounds their number.
     executed_commits: VecDeque<ExecutedCommit>,
     unsynced_blocks: Vec<ServedBlock>,
-    /// Stored entries that the replay set lacks since the start.
+    /// Covers the stored entries that the replay set lacks since the start or a download.
     unread_range: PositionRange,
+    /// The log size at which the running download ends, or 0.
+    pub download_end: Position,
 }
 
 impl Log {
@@ -83,6 +85,7 @@ impl Log {
             executed_commits: VecDeque::new(),
             unsynced_blocks: Vec::new(),
             unread_range: PositionRange { first: Position(1), last: head.log_size },
+            download_end: Position(0),
         })
     }
 
@@ -117,7 +120,9 @@ impl Log {
         let first_live_position =
             self.head.log_size + 1 - federation.get_parameters().replay_window;
         self.unread_range.first = self.unread_range.first.max(first_live_position);
-        if !self.is_rebuilding_replay_set() {
+        let is_deferred =
+            self.queued_commits.is_empty() && self.expires_during_download(self.unread_range.last);
+        if !self.is_rebuilding_replay_set() || is_deferred {
             return Ok(());
         }
         let PositionRange { first, last } = self.unread_range;
@@ -130,6 +135,12 @@ impl Log {
         self.unread_range.first = first + entries.len() as u64;
         effects.schedule_poll(effects.now);
         Ok(())
+    }
+
+    /// Returns whether all events up to `position` have expired when the download ends. The replay
+    /// set then needs them only if a commit is executed before that.
+    fn expires_during_download(&self, position: Position) -> bool {
+        position + self.context.federation.get_parameters().replay_window < self.download_end
     }
 
     /// Executes queued commits and reports their checkpoints.
@@ -237,7 +248,11 @@ impl Log {
         }
         self.executed_commits.clear();
         self.executor.advance_to(new_head.log_size, new_head.day);
-        self.executor.record_certified(&block.entries);
+        if self.expires_during_download(new_head.log_size) {
+            self.unread_range.last = new_head.log_size;
+        } else {
+            self.executor.record_certified(&block.entries);
+        }
         self.append_block(block, None)?;
         self.frontier = self.read_stored_frontier()?;
         Ok(())

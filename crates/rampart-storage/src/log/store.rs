@@ -23,6 +23,9 @@ const MAX_PENDING_TIP_COUNT: usize = 3;
 /// The size at which encoded frames are written, so that the buffer stays in the CPU cache.
 const WRITE_BUFFER_BYTES: usize = 512 << 10;
 
+/// The size at which blocks that wait for a common fsync start their way to the disk.
+const WRITEBACK_BYTES: u64 = 2 << 20;
+
 /// The durable log of certified entries.
 pub struct LogStore {
     log: Arc<Log>,
@@ -33,6 +36,8 @@ pub struct LogStore {
     frozen_tip: Arc<LogTip>,
     /// The offset at which the page cache was last trimmed.
     evicted_offset: u64,
+    /// The offset at which writeback was last started.
+    writeback_offset: u64,
     buffer: Vec<u8>,
 }
 
@@ -52,6 +57,7 @@ impl LogStore {
             tip,
             synced_offset,
             evicted_offset,
+            writeback_offset: synced_offset,
             buffer: Vec::new(),
         }
     }
@@ -146,6 +152,12 @@ impl LogStore {
             file.evict_cache(0..file_offset)?;
             self.log.segments.create_segment(self.tip.end_offset)?;
             (file, file_offset) = self.log.segments.locate(self.tip.end_offset)?;
+        }
+        // The disk then works while a download encodes its next blocks, and the fsync waits for little.
+        let dirty_bytes = self.tip.end_offset - self.writeback_offset.max(self.synced_offset);
+        if dirty_bytes >= WRITEBACK_BYTES {
+            file.evict_cache(file_offset - dirty_bytes..file_offset)?;
+            self.writeback_offset = self.tip.end_offset;
         }
         let mut headers = Vec::<FrameHeader>::new();
         let mut entry_index = 0;

@@ -45,6 +45,29 @@ fn joiner_obtains_log_days_accounts_and_replay_set() {
 }
 
 #[test]
+fn commit_in_the_middle_of_a_long_download_skips_duplicates() {
+    let mut federation = TestFederation::start(4, 3);
+    let votes = federation.create_votes(50);
+    federation.commit(&votes);
+    federation.commit_votes(39, 50);
+    federation.network.start(JOINER);
+    federation.network.link_model = Box::new(|_, _, message| match message {
+        LedgerMessage::Entries { range, .. } if range.first > Position(500) => None,
+        _ => LINK_DELAY,
+    });
+    federation.set_target(JOINER);
+    federation.network.run_for(Duration::from_secs(10));
+    let stored_index = get_stored_index(&federation.network, JOINER);
+    assert!(stored_index >= 10);
+    assert!(federation.network.get_process(JOINER).status.is_rebuilding_replay_set);
+
+    federation.send_commit(JOINER, stored_index + 1, &votes, &[]);
+    federation.network.run_until(|network| !network.get_process(JOINER).checkpoints.is_empty());
+    let checkpoint = federation.network.get_process(JOINER).checkpoints[0];
+    assert_eq!(checkpoint.log_size, Position(50 * stored_index));
+}
+
+#[test]
 fn target_without_new_entries_is_reached_at_the_head_of_a_peer() {
     let mut federation = TestFederation::start(4, 3);
     federation.commit_votes(5, 0);

@@ -112,6 +112,7 @@ impl CatchUp {
         if let Some(target) = &self.target {
             log.certify(target)?;
         }
+        log.download_end = self.get_target_size().unwrap_or_default();
         self.append_blocks(log, sources, effects)?;
         let head = log.get_head();
         if self.get_target_index() <= Some(head.commit_index) {

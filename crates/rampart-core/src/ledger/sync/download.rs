@@ -10,7 +10,7 @@ use crate::ledger::{
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, MAX_EVENT_BYTES, Position, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::{time::Duration, vec};
 
 enum Stage {
     Requested,
@@ -23,6 +23,13 @@ struct Slot {
     last: Position,
     fetch: Fetch,
     stage: Stage,
+}
+
+/// The entries of a verified chunk that are in no block yet.
+struct VerifiedChunk {
+    entries: vec::IntoIter<Entry>,
+    leaf_hashes: vec::IntoIter<Digest>,
+    byte_count: usize,
 }
 
 /// Every position after the frontier, up to `end`, is in exactly one of `slots` and `gaps`.
@@ -39,10 +46,7 @@ pub(super) struct Download {
     /// The first and last positions of the ranges that are not requested yet.
     gaps: BTreeMap<Position, Position>,
     /// Verified entries that wait for a certified state at which a block can end.
-    entries: VecDeque<Entry>,
-    leaf_hashes: VecDeque<Digest>,
-    /// The last position and the byte count of each chunk in `entries`.
-    verified_chunks: VecDeque<(Position, usize)>,
+    verified_chunks: VecDeque<VerifiedChunk>,
 }
 
 impl Download {
@@ -56,8 +60,6 @@ impl Download {
             frontier,
             slots: BTreeMap::new(),
             gaps: BTreeMap::new(),
-            entries: VecDeque::new(),
-            leaf_hashes: VecDeque::new(),
             verified_chunks: VecDeque::new(),
         }
     }
@@ -201,25 +203,30 @@ impl Download {
         let entry_bytes = byte_count.div_ceil(entries.len());
         self.mean_entry_bytes =
             Some(self.mean_entry_bytes.unwrap_or(entry_bytes).midpoint(entry_bytes));
-        self.entries.extend(entries);
-        self.leaf_hashes.extend(leaf_hashes);
-        self.verified_chunks.push_back((self.get_verified_size(), byte_count));
+        let (entries, leaf_hashes) = (entries.into_iter(), leaf_hashes.into_iter());
+        self.verified_chunks.push_back(VerifiedChunk { entries, leaf_hashes, byte_count });
         Some(state)
     }
 
     /// Removes the entries up to `state`, whose log size must be at most the verified size.
     pub fn take_block(&mut self, state: CertifiedState) -> CertifiedBlock {
         let log_size = state.certificate.checkpoint.log_size;
-        let entry_count = self.entries.partition_point(|entry| entry.position <= log_size);
-        self.verified_chunks.retain(|(last, _)| *last > log_size);
-        CertifiedBlock {
-            entries: self.entries.drain(..entry_count).collect(),
-            leaf_hashes: self.leaf_hashes.drain(..entry_count).collect(),
-            state,
+        let count_entries = |chunk: &VerifiedChunk| {
+            chunk.entries.as_slice().partition_point(|entry| entry.position <= log_size)
+        };
+        let total_count = self.verified_chunks.iter().map(count_entries).sum();
+        let (mut entries, mut leaf_hashes) =
+            (Vec::with_capacity(total_count), Vec::with_capacity(total_count));
+        for chunk in &mut self.verified_chunks {
+            let entry_count = count_entries(chunk);
+            entries.extend(chunk.entries.by_ref().take(entry_count));
+            leaf_hashes.extend(chunk.leaf_hashes.by_ref().take(entry_count));
         }
+        self.verified_chunks.retain(|chunk| chunk.entries.len() > 0);
+        CertifiedBlock { entries, leaf_hashes, state }
     }
 
     fn count_verified_bytes(&self) -> usize {
-        self.verified_chunks.iter().map(|(_, byte_count)| byte_count).sum()
+        self.verified_chunks.iter().map(|chunk| chunk.byte_count).sum()
     }
 }
