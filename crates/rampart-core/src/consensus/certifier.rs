@@ -1,13 +1,17 @@
 //! Signs checkpoints and gathers commit certificates (L5), and starts catch-up when a certificate
 //! is out of reach (R4).
+//!
+//! A share goes to a few aggregators, which broadcast the aggregate. That takes two link delays,
+//! but waits for no vertex, and a share that one link loses delays only one aggregator.
 
-use super::{ConsensusMessage, ConsensusOutput, environment::Environment};
+use super::{ConsensusMessage, ConsensusOutput, environment::Environment, permute_authors};
 use crate::ledger::LedgerRequest;
-use crate::{ShareCollector, Timestamp};
+use crate::{Context, ShareCollector, Timestamp};
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, ServerIndex, ServerSet, SignatureShare, Statement,
+    Checkpoint, Coin, CommitCertificate, CommitIndex, Committee, Digest, QuorumSignature,
+    ServerIndex, ServerSet, SignatureShare, Statement,
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The number of commits above the last certified one for which shares are kept, in GC depths.
 const SHARE_WINDOW_GC_DEPTHS: u64 = 2;
@@ -26,6 +30,14 @@ struct ExecutedCommit {
     checkpoint: Checkpoint,
     executed_at: Timestamp,
     own_share: OwnShare,
+    aggregators: ServerSet,
+}
+
+/// Returns the servers that collect the shares of the checkpoint at `index`.
+fn select_aggregators(committee: Committee, index: CommitIndex) -> ServerSet {
+    let seed = Coin(Digest::compute_blake3(&index.0.to_le_bytes()).0);
+    let count = committee.get_size().isqrt() + 2;
+    permute_authors(&seed, committee).into_iter().take(count).collect()
 }
 
 /// The checkpoints that await a certificate.
@@ -36,6 +48,9 @@ pub struct Certifier {
     executed_index: CommitIndex,
     executed: BTreeMap<CommitIndex, ExecutedCommit>,
     collectors: BTreeMap<CommitIndex, ShareCollector>,
+    /// The first aggregate of each peer, which is verified once its commit is executed.
+    aggregates: BTreeMap<CommitIndex, BTreeMap<ServerIndex, QuorumSignature>>,
+    /// The senders of an invalid share or aggregate.
     invalid_signers: ServerSet,
     /// The highest verified certificate.
     highest: Option<CommitCertificate>,
@@ -43,6 +58,9 @@ pub struct Certifier {
     behind_since: Option<Timestamp>,
     catch_up_index: CommitIndex,
     next_request_at: Timestamp,
+    write_started_at: Timestamp,
+    /// The moving average of the duration of a group commit.
+    write_duration: Duration,
 }
 
 impl Certifier {
@@ -105,9 +123,14 @@ impl Certifier {
     }
 
     /// Takes the ledger's checkpoint of the next commit.
-    pub fn add_checkpoint(&mut self, checkpoint: Checkpoint, now: Timestamp) {
+    pub fn add_checkpoint(&mut self, environment: &Environment, checkpoint: Checkpoint) {
         self.executed_index = self.executed_index.max(checkpoint.commit_index);
-        let commit = ExecutedCommit { checkpoint, executed_at: now, own_share: OwnShare::Unsigned };
+        let commit = ExecutedCommit {
+            checkpoint,
+            executed_at: environment.now,
+            own_share: OwnShare::Unsigned,
+            aggregators: select_aggregators(environment.get_committee(), checkpoint.commit_index),
+        };
         self.executed.insert(checkpoint.commit_index, commit);
     }
 
@@ -119,9 +142,24 @@ impl Certifier {
         index: CommitIndex,
         share: SignatureShare,
     ) {
-        let window = SHARE_WINDOW_GC_DEPTHS * environment.get_parameters().gc_depth;
-        if index > self.certified_index && index <= self.certified_index + window {
+        if self.is_in_window(environment, index) {
             self.collectors.entry(index).or_default().insert(sender, share);
+        }
+    }
+
+    /// Takes a peer's aggregate. Unlike a certificate it starts no catch-up, so a server that
+    /// executes a few commits late still certifies each of them.
+    pub fn add_aggregate(
+        &mut self,
+        environment: &Environment,
+        sender: ServerIndex,
+        index: CommitIndex,
+        quorum: QuorumSignature,
+    ) {
+        if self.is_in_window(environment, index)
+            && quorum.decode_signers(environment.get_committee()).is_ok()
+        {
+            self.aggregates.entry(index).or_default().entry(sender).or_insert(quorum);
         }
     }
 
@@ -151,36 +189,38 @@ impl Certifier {
         self.executed_index = self.executed_index.max(index);
         self.executed = self.executed.split_off(&(index + 1));
         self.collectors = self.collectors.split_off(&(index + 1));
+        self.aggregates = self.aggregates.split_off(&(index + 1));
         if index > self.get_highest_index() {
             self.highest = Some(certificate.clone());
         }
     }
 
-    /// Signs the new checkpoints. A share leaves with the next vertex, after the group commit that
-    /// makes the commit's vertices and batches durable, so that a restart recomputes the same entries.
+    /// Signs the new checkpoints. A share leaves after the group commit that makes the commit's
+    /// vertices and batches durable, so that a restart recomputes the same entries.
+    ///
+    /// That group commit starts at once, unless two of them would not fit a round. The share then
+    /// waits for that of the next vertex.
     pub fn sign_checkpoints(&mut self, environment: &mut Environment) {
-        for (index, commit) in self
+        let round_duration = environment.timing.get_round_duration();
+        let is_disk_slow = self.write_duration * 2 > round_duration;
+        let write_delay = if is_disk_slow { round_duration * 2 } else { Duration::ZERO };
+        for commit in self
             .executed
-            .iter_mut()
-            .filter(|(_, commit)| matches!(commit.own_share, OwnShare::Unsigned))
+            .values_mut()
+            .filter(|commit| matches!(commit.own_share, OwnShare::Unsigned))
         {
             let share = environment
                 .context
                 .signer
                 .sign_statement(&Statement::Checkpoint(commit.checkpoint));
             commit.own_share = OwnShare::Buffered(share);
-            environment.outbox.broadcast_after_write(ConsensusMessage::CheckpointShare {
-                commit_index: *index,
-                share,
-            });
-            environment
-                .outbox
-                .schedule_write(environment.now + environment.timing.get_round_duration() * 2);
+            environment.outbox.schedule_write(environment.now + write_delay);
         }
     }
 
     /// Notes that a group commit has taken the buffered shares.
-    pub fn start_write(&mut self) {
+    pub fn start_write(&mut self, now: Timestamp) {
+        self.write_started_at = now;
         for commit in self.executed.values_mut() {
             if let OwnShare::Buffered(share) = commit.own_share {
                 commit.own_share = OwnShare::Writing(share);
@@ -188,12 +228,21 @@ impl Certifier {
         }
     }
 
-    /// Counts the own shares that the completed group commit has released.
-    pub fn complete_write(&mut self, own_index: ServerIndex) {
+    /// Sends and counts the own shares that the completed group commit has made durable.
+    pub fn complete_write(&mut self, environment: &mut Environment) {
+        let sample = environment.now.saturating_sub(self.write_started_at);
+        self.write_duration = (self.write_duration * 7 + sample) / 8;
         for (index, commit) in &mut self.executed {
             if let OwnShare::Writing(share) = commit.own_share {
                 commit.own_share = OwnShare::Durable(share);
-                self.collectors.entry(*index).or_default().insert(own_index, share);
+                self.collectors
+                    .entry(*index)
+                    .or_default()
+                    .insert(environment.context.own_index, share);
+                environment.outbox.multicast(
+                    commit.aggregators & environment.get_other_servers(),
+                    vec![ConsensusMessage::CheckpointShare { commit_index: *index, share }],
+                );
             }
         }
     }
@@ -201,12 +250,18 @@ impl Certifier {
     /// Gives the ledger the highest certificate that it can store, or a target for catch-up.
     pub fn certify_checkpoints(&mut self, environment: &mut Environment) {
         let aggregated = self.executed.iter().rev().find_map(|(index, commit)| {
-            let statement = Statement::Checkpoint(commit.checkpoint);
-            let quorum = self.collectors.get(index)?.try_aggregate(
-                &environment.context,
-                &statement,
-                &mut self.invalid_signers,
-            )?;
+            let (context, statement) =
+                (&environment.context, Statement::Checkpoint(commit.checkpoint));
+            let aggregates = self.aggregates.remove(index).unwrap_or_default();
+            let quorum =
+                find_valid_aggregate(context, &statement, aggregates, &mut self.invalid_signers)
+                    .or_else(|| {
+                        self.collectors.get(index)?.try_aggregate(
+                            context,
+                            &statement,
+                            &mut self.invalid_signers,
+                        )
+                    })?;
             Some(CommitCertificate { checkpoint: commit.checkpoint, quorum })
         });
         let reached = self
@@ -217,6 +272,7 @@ impl Certifier {
         if let Some(certificate) =
             certificates.max_by_key(|certificate| certificate.checkpoint.commit_index)
         {
+            self.send_aggregate(environment, &certificate);
             self.advance_to(&certificate);
             environment
                 .outbox
@@ -251,6 +307,30 @@ impl Certifier {
             .is_some_and(|highest| highest.checkpoint.gc_round > reachable_gc_round)
     }
 
+    /// Broadcasts `certificate` if it covers a checkpoint that this server aggregates, and sends it
+    /// to the aggregators that will get no share from this server. A faulty aggregator can
+    /// therefore not keep a certificate from some servers by sending it to others first.
+    fn send_aggregate(&self, environment: &mut Environment, certificate: &CommitCertificate) {
+        let (commit_index, others) =
+            (certificate.checkpoint.commit_index, environment.get_other_servers());
+        let mut recipients = ServerSet::EMPTY;
+        for (_, commit) in self.executed.range(..=commit_index) {
+            if commit.aggregators.contains(environment.context.own_index) {
+                recipients = others;
+            } else if !matches!(commit.own_share, OwnShare::Durable(_)) {
+                recipients |= commit.aggregators;
+            }
+        }
+        let quorum = Box::new(certificate.quorum.clone());
+        let message = ConsensusMessage::CheckpointAggregate { commit_index, quorum };
+        environment.outbox.multicast(recipients, vec![message]);
+    }
+
+    fn is_in_window(&self, environment: &Environment, index: CommitIndex) -> bool {
+        let window = SHARE_WINDOW_GC_DEPTHS * environment.get_parameters().gc_depth;
+        index > self.certified_index && index <= self.certified_index + window
+    }
+
     fn get_highest_index(&self) -> CommitIndex {
         self.highest.as_ref().map_or(CommitIndex(0), |highest| highest.checkpoint.commit_index)
     }
@@ -275,4 +355,27 @@ impl Certifier {
                 .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));
         }
     }
+}
+
+/// Returns the first of `aggregates` that signs `statement`. The senders of the others are added to
+/// `invalid_signers`, so each faulty server causes at most one failed verification.
+fn find_valid_aggregate(
+    context: &Context,
+    statement: &Statement,
+    aggregates: BTreeMap<ServerIndex, QuorumSignature>,
+    invalid_signers: &mut ServerSet,
+) -> Option<QuorumSignature> {
+    for (sender, quorum) in aggregates {
+        if invalid_signers.contains(sender) {
+            continue;
+        }
+        match context.verifier.verify_quorum(statement, &quorum) {
+            Ok(()) => return Some(quorum),
+            Err(error) => {
+                tracing::warn!(%sender, %error, "ignoring further shares and aggregates of this server");
+                invalid_signers.insert(sender);
+            }
+        }
+    }
+    None
 }

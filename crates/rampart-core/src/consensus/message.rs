@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_types::{
-    CommitCertificate, CommitIndex, Digest, Round, ServerSet, SignatureShare, Vertex, VertexId,
+    CommitCertificate, CommitIndex, Digest, QuorumSignature, Round, ServerSet, SignatureShare,
+    Vertex, VertexId,
 };
 use std::sync::Arc;
 
@@ -26,6 +27,8 @@ pub enum ConsensusMessage {
     Batch(Payload),
     /// The sender's signature of its checkpoint at `commit_index`.
     CheckpointShare { commit_index: CommitIndex, share: SignatureShare },
+    /// A quorum's signature of the checkpoint at `commit_index`, from one of its aggregators.
+    CheckpointAggregate { commit_index: CommitIndex, quorum: Box<QuorumSignature> },
     /// A commit certificate. It also answers a request for data that the sender has deleted.
     Certificate(Box<CommitCertificate>),
     /// Asks for a certificate and for checkpoint shares above `certified_index`.

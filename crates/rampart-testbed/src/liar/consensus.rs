@@ -151,8 +151,10 @@ impl LyingConsensus {
         let first_index = envelopes.len();
         for message in envelope.messages {
             match &message {
-                Message::Consensus(ConsensusMessage::CheckpointShare { .. })
-                    if self.plan.has_behaviour(Behaviour::NoShares) => {}
+                Message::Consensus(
+                    ConsensusMessage::CheckpointShare { .. }
+                    | ConsensusMessage::CheckpointAggregate { .. },
+                ) if self.plan.has_behaviour(Behaviour::NoShares) => {}
                 Message::Consensus(ConsensusMessage::RecoveryRequest { .. })
                     if self.proposer.is_some() => {}
                 Message::Consensus(ConsensusMessage::Vertex(vertex))

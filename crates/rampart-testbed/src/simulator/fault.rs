@@ -37,7 +37,10 @@ impl MessageClass {
     pub fn contains(self, message: &Message) -> bool {
         let class = match message {
             Message::Consensus(ConsensusMessage::Vertex(_)) => Self::Vertices,
-            Message::Consensus(ConsensusMessage::CheckpointShare { .. })
+            Message::Consensus(
+                ConsensusMessage::CheckpointShare { .. }
+                | ConsensusMessage::CheckpointAggregate { .. },
+            )
             | Message::Ledger(LedgerMessage::DayShare { .. }) => Self::Shares,
             _ if message.is_bulk() => Self::Bulk,
             _ => Self::Others,

@@ -47,9 +47,10 @@ fn joiner_at_a_certificate_gets_vertices_that_later_commits_put_below_the_gc_rou
         let last_index = get_view(&simulation, 2).executed.unwrap().commit_index + 1;
         let rule = LinkRule::new(build_set([2]), build_set(0..4), LinkEffect::Drop(1.0));
         simulation.add_rule(rule.with_selector(move |message| match message {
-            Message::Consensus(ConsensusMessage::CheckpointShare { commit_index, .. }) => {
-                *commit_index > last_index
-            }
+            Message::Consensus(
+                ConsensusMessage::CheckpointShare { commit_index, .. }
+                | ConsensusMessage::CheckpointAggregate { commit_index, .. },
+            ) => *commit_index > last_index,
             Message::Consensus(ConsensusMessage::Certificate(it)) => {
                 it.checkpoint.commit_index > last_index
             }

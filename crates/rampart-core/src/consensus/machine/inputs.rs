@@ -22,11 +22,11 @@ impl Consensus {
             ConsensusInput::WriteCompleted => {
                 self.environment.outbox.complete_write();
                 self.responder.durable_own_round = self.writing_own_round;
-                self.certifier.complete_write(self.environment.context.own_index);
+                self.certifier.complete_write(&mut self.environment);
             }
             ConsensusInput::Verified(result) => self.handle_verification(result),
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
-                self.certifier.add_checkpoint(checkpoint, self.environment.now)
+                self.certifier.add_checkpoint(&self.environment, checkpoint)
             }
             ConsensusInput::Ledger(LedgerReport::Certified(state)) => {
                 self.advance_to_stored(&state)
@@ -55,6 +55,9 @@ impl Consensus {
             }
             ConsensusMessage::CheckpointShare { commit_index, share } => {
                 self.certifier.add_share(environment, sender, commit_index, share)
+            }
+            ConsensusMessage::CheckpointAggregate { commit_index, quorum } => {
+                self.certifier.add_aggregate(environment, sender, commit_index, *quorum)
             }
             ConsensusMessage::Certificate(certificate) => {
                 self.certifier.receive_certificate(environment, sender, *certificate)

@@ -226,7 +226,7 @@ impl Consensus {
             }
         }
         self.writing_own_round = environment.get_own_round();
-        self.certifier.start_write();
+        self.certifier.start_write(environment.now);
         environment.outbox.start_write(
             environment.get_other_servers(),
             self.batch_pauses.get_paused_peers(),
