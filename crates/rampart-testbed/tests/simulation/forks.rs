@@ -180,7 +180,10 @@ fn excluded_liar_still_completes_a_round_that_a_joiner_skipped() -> TestResult {
     simulation.start_server(ServerIndex(2))?;
     simulation
         .run_until("the joiner has the DAG", |it| get_view(it, 2).consensus.round == round)?;
-    liars.send_vertex(&mut simulation, &twin, build_set([2]))?;
+    // The joiner has fetched whichever version reached its peers first.
+    for version in find_vertices(&simulation, build_set([3]), round).iter().chain([&twin]) {
+        liars.send_vertex(&mut simulation, version, build_set([2]))?;
+    }
     simulation.run_until("all exclude the liar", |it| {
         (0..3).all(|server| count_equivocators(it, server) == 1)
     })?;
