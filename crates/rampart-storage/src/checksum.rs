@@ -6,7 +6,7 @@
 use crate::Disk;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 /// The format version of every file in a data directory.
 pub const FORMAT_VERSION: u8 = 2;
@@ -15,6 +15,13 @@ pub(crate) const SEAL_BYTES: usize = 5;
 
 pub(crate) fn compute_checksum(bytes: &[u8], seed: u64) -> u32 {
     xxh3_64_with_seed(bytes, seed) as u32
+}
+
+/// Returns [`compute_checksum`] of the concatenation of `parts`, with seed 0.
+pub(crate) fn compute_checksum_of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u32 {
+    let mut hasher = Xxh3Default::new();
+    parts.into_iter().for_each(|part| hasher.update(part));
+    hasher.digest() as u32
 }
 
 pub(crate) fn append_checksum(bytes: &mut Vec<u8>, start: usize, seed: u64) {

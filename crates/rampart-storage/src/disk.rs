@@ -36,6 +36,12 @@ pub trait DiskFile: Send + Sync {
     /// Writes all of `bytes` at `offset`. A failed call may have written a part.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Like [`DiskFile::write_at`] for the concatenation of `parts`, which the caller syncs next and
+    /// does not expect to read. It may bypass the page cache if it starts and ends at page boundaries.
+    fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.write_at(offset, &parts.concat())
+    }
+
     /// Truncates the file, or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
 

@@ -1,5 +1,7 @@
 //! [`Disk`] on a directory of the operating system.
 
+#[cfg(target_os = "linux")]
+use crate::direct_writer::DirectWriter;
 use crate::{Disk, DiskFile, atomic_file::create_directory};
 use bytes::Bytes;
 use std::{
@@ -97,6 +99,9 @@ fn list_regular_files(path: &Path) -> io::Result<BTreeMap<String, u64>> {
 pub(crate) struct OpenFile {
     file: File,
     path: PathBuf,
+    /// Opened by the first write that can use it.
+    #[cfg(target_os = "linux")]
+    direct_writer: std::sync::OnceLock<Option<DirectWriter>>,
 }
 
 impl OpenFile {
@@ -109,7 +114,12 @@ impl OpenFile {
     }
 
     fn open(path: &Path, options: &OpenOptions) -> io::Result<Self> {
-        Ok(Self { file: options.open(path).map_err(add_context("open", path))?, path: path.into() })
+        Ok(Self {
+            file: options.open(path).map_err(add_context("open", path))?,
+            path: path.into(),
+            #[cfg(target_os = "linux")]
+            direct_writer: Default::default(),
+        })
     }
 
     fn sync_all(&self) -> io::Result<()> {
@@ -139,6 +149,19 @@ impl DiskFile for OpenFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset).map_err(add_context("write", &self.path))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        if DirectWriter::is_suitable(offset, parts)
+            && let Some(writer) = self.direct_writer.get_or_init(|| DirectWriter::open(&self.file))
+        {
+            match writer.write_parts(offset, parts) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                result => return result.map_err(add_context("write", &self.path)),
+            }
+        }
+        self.write_at(offset, &parts.concat())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

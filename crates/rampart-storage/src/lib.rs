@@ -9,6 +9,8 @@ pub mod audit;
 mod checksum;
 mod config;
 mod data_directory;
+#[cfg(target_os = "linux")]
+mod direct_writer;
 mod disk;
 mod file_disk;
 mod log;

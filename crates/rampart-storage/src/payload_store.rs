@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_types::Round;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     io,
     ops::Range,
     sync::{
@@ -25,8 +25,17 @@ pub(crate) struct PayloadStore {
     config: StorageConfig,
     /// The durable length, up to the first missing byte.
     length: AtomicU64,
-    /// The batches that the log may still append, by memory address.
-    recent_batches: Mutex<BTreeMap<usize, RecentBatch>>,
+    recent_batches: Mutex<RecentBatches>,
+}
+
+/// The batches that the log may still append, and those that it appended last, for live readers.
+#[derive(Default)]
+struct RecentBatches {
+    by_offset: BTreeMap<u64, RecentBatch>,
+    offsets_by_address: BTreeMap<usize, u64>,
+    /// The offsets and lengths of the batches that the log has appended, oldest first.
+    logged_batches: VecDeque<(u64, u64)>,
+    logged_bytes: u64,
 }
 
 struct RecentBatch {
@@ -71,9 +80,9 @@ impl PayloadStore {
         self.config.min_shared_payload_bytes.is_some_and(|minimum| byte_count >= minimum.max(1))
     }
 
-    /// Durably appends `buffer`, which is the concatenation of `batches`, and returns its offset.
-    /// Pads `buffer`. Only one thread may append.
-    pub fn append(&self, buffer: &mut Vec<u8>, batches: &[(Round, &Bytes)]) -> io::Result<u64> {
+    /// Durably appends the concatenation of `batches`, and returns its offset. Only one thread may
+    /// append.
+    pub fn append(&self, batches: &[(Round, &Bytes)]) -> io::Result<u64> {
         let start_offset = self.get_length();
         let segment_start = self.segments.get_last_start();
         if segment_start
@@ -83,50 +92,56 @@ impl PayloadStore {
             self.segments.create_segment(start_offset)?;
         }
         let (file, file_offset) = self.segments.locate(start_offset)?;
-        let file_length = (file_offset + buffer.len() as u64).next_multiple_of(ALIGNMENT_BYTES);
-        buffer.resize((file_length - file_offset) as usize, 0);
-        file.write_at(file_offset, buffer)?;
+        let mut parts: Vec<_> = batches.iter().map(|(_, bytes)| &bytes[..]).collect();
+        let end_offset = file_offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        let file_length = end_offset.next_multiple_of(ALIGNMENT_BYTES);
+        parts.push(&[0; ALIGNMENT_BYTES as usize][..(file_length - end_offset) as usize]);
+        file.write_uncached(file_offset, &parts)?;
         file.sync()?;
-        self.length.store(start_offset + buffer.len() as u64, Ordering::Release);
-        self.add_recent_batches(start_offset, batches);
-        // Live readers follow the log, which trails this store by the latency of a commit.
-        let cached_bytes = 2 * self.config.cached_tail_bytes;
-        let eviction_step = (cached_bytes / 8).max(1);
+        self.length.store(start_offset + file_length - file_offset, Ordering::Release);
+        self.recent_batches.lock().insert_batches(start_offset, batches);
+        let eviction_step = (self.config.cached_tail_bytes / 4).max(1);
         if file_offset / eviction_step != file_length / eviction_step {
-            file.evict_cache(0..file_length.saturating_sub(cached_bytes))?;
+            file.evict_cache(0..file_length)?;
         }
         Ok(start_offset)
     }
 
-    fn add_recent_batches(&self, mut offset: u64, batches: &[(Round, &Bytes)]) {
-        let mut recent_batches = self.recent_batches.lock();
-        for &(round, bytes) in batches {
-            let batch = RecentBatch { bytes: bytes.clone(), offset, round };
-            recent_batches.insert(bytes.as_ptr().addr(), batch);
-            offset += bytes.len() as u64;
-        }
-    }
-
     /// Releases the memory of the batches at or below `prune_round`. Their bytes stay on disk.
     pub fn release_batches(&self, prune_round: Round) {
-        self.recent_batches.lock().retain(|_, batch| batch.round > prune_round);
+        let recent = &mut *self.recent_batches.lock();
+        recent.by_offset.retain(|_, batch| batch.round > prune_round);
+        recent.offsets_by_address.retain(|_, offset| recent.by_offset.contains_key(offset));
     }
 
-    /// Returns the offset of each slice that points into a recently appended batch.
+    /// Returns the offset of each slice that points into a recently appended batch. The caller
+    /// appends the slices to the log, so their batches are released after `cached_tail_bytes` more.
     pub fn find_offsets<'a>(
         &self,
         slices: impl Iterator<Item = Option<&'a [u8]>>,
     ) -> Vec<Option<u64>> {
-        let recent_batches = self.recent_batches.lock();
+        let recent = &mut *self.recent_batches.lock();
+        recent.release_logged(self.config.cached_tail_bytes);
         // Consecutive slices are mostly in the same batch.
         let mut batch: Option<&RecentBatch> = None;
         let mut find_offset = |slice: &[u8]| {
             batch.and_then(|batch| batch.find_offset(slice)).or_else(|| {
-                batch = recent_batches.range(..=slice.as_ptr().addr()).next_back().map(|(_, b)| b);
-                batch?.find_offset(slice)
+                let (_, offset) =
+                    recent.offsets_by_address.range(..=slice.as_ptr().addr()).next_back()?;
+                let batch = batch.insert(&recent.by_offset[offset]);
+                let slice_offset = batch.find_offset(slice)?;
+                recent.logged_batches.push_back((*offset, batch.bytes.len() as u64));
+                recent.logged_bytes += batch.bytes.len() as u64;
+                Some(slice_offset)
             })
         };
         slices.map(|slice| find_offset(slice?)).collect()
+    }
+
+    /// Like [`Self::read_range`], but copies from memory where possible.
+    pub fn read_cached_range(&self, range: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        let cached_bytes = self.recent_batches.lock().copy_range(range.clone());
+        cached_bytes.map_or_else(|| self.read_range(range), |bytes| Ok(Some(bytes)))
     }
 
     /// Returns the bytes of `range`, or `None` if any is missing.
@@ -144,6 +159,43 @@ impl PayloadStore {
             }
         }
         Ok(Some(bytes))
+    }
+}
+
+impl RecentBatches {
+    fn insert_batches(&mut self, mut offset: u64, batches: &[(Round, &Bytes)]) {
+        for &(round, bytes) in batches.iter().filter(|(_, bytes)| !bytes.is_empty()) {
+            self.by_offset.insert(offset, RecentBatch { bytes: bytes.clone(), offset, round });
+            if let Some(old_offset) = self.offsets_by_address.insert(bytes.as_ptr().addr(), offset)
+            {
+                self.by_offset.remove(&old_offset);
+            }
+            offset += bytes.len() as u64;
+        }
+    }
+
+    /// Releases the batches that the log has appended, except the last `retained_bytes`.
+    fn release_logged(&mut self, retained_bytes: u64) {
+        while let Some((offset, length)) =
+            self.logged_batches.pop_front_if(|_| self.logged_bytes > retained_bytes)
+        {
+            self.logged_bytes -= length;
+            if let Some(batch) = self.by_offset.remove(&offset) {
+                self.offsets_by_address.remove(&batch.bytes.as_ptr().addr());
+            }
+        }
+    }
+
+    fn copy_range(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        let (mut bytes, mut offset) = (Vec::new(), range.start);
+        while offset < range.end {
+            let (_, batch) = self.by_offset.range(..=offset).next_back()?;
+            let end_offset = range.end.min(batch.offset + batch.bytes.len() as u64);
+            let part = (offset - batch.offset) as usize..(end_offset - batch.offset) as usize;
+            bytes.extend_from_slice(batch.bytes.get(part).filter(|part| !part.is_empty())?);
+            offset = end_offset;
+        }
+        Some(bytes)
     }
 }
 

@@ -78,3 +78,19 @@ fn mapped_account_file_survives_its_replacement() {
     write_account_file(&path, build_accounts(1)).unwrap();
     assert!(build_accounts(50).iter().all(|(key, age)| file.get_age(key) == Some(*age)));
 }
+
+#[test]
+fn uncached_writes_of_any_alignment_replace_cached_pages() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = FileDisk::open(directory.path()).unwrap().create_file("file").unwrap();
+    for (seed, (offset, length)) in
+        (1..).zip([(4096, 9 << 20), (0, 4 << 20), (8192, 1 << 20), (5, 1 << 20), (0, 100)])
+    {
+        let bytes: Vec<_> = (0..length).map(|index: usize| (index * seed % 251) as u8).collect();
+        file.write_at(offset, &[0xff; 4096]).unwrap();
+        file.write_uncached(offset, &bytes.chunks(70_001).collect::<Vec<_>>()).unwrap();
+        assert!(file.read_at(offset, length).unwrap() == bytes, "{length} bytes at {offset}");
+    }
+    let read_only_file = FileDisk::open_read_only(directory.path()).unwrap().open_file("file");
+    assert!(read_only_file.unwrap().write_uncached(0, &[&[0; 1 << 20]]).is_err());
+}

@@ -97,7 +97,7 @@ impl SharedFrame {
         let mut events = Vec::new();
         for runs in self.runs.chunk_by(|left, right| left.get_end_offset() == right.offset) {
             let range = runs[0].offset..runs[runs.len() - 1].get_end_offset();
-            let Some(bytes) = payloads.read_range(range)? else { return Ok(None) };
+            let Some(bytes) = payloads.read_cached_range(range)? else { return Ok(None) };
             events.extend_from_slice(&bytes);
         }
         if compute_checksum(&events, 0) != self.checksum {

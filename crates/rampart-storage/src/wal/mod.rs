@@ -130,7 +130,7 @@ impl Wal {
             is_incomplete,
             ..GroupHeader::default()
         };
-        match SharedBatches::store(&self.payloads, records, &mut self.buffer)? {
+        match SharedBatches::store(&self.payloads, records)? {
             Some((records, shared)) => {
                 encode_group(header, &records, Some(shared), &mut self.buffer)?
             }
@@ -138,7 +138,7 @@ impl Wal {
         }
         let (file, offset) = self.active_file.as_mut().expect("opening starts a segment");
         let range = *offset..*offset + self.buffer.len() as u64;
-        file.write_at(range.start, &self.buffer)?;
+        file.write_uncached(range.start, &[&self.buffer])?;
         file.sync()?;
         *offset = range.end;
         self.next_sequence += 1;

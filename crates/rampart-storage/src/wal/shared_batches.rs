@@ -1,6 +1,7 @@
 //! Moves the batches of a group commit to the payload store, and restores them from it.
 
-use crate::{checksum::compute_checksum, payload_store::PayloadStore};
+use crate::checksum::{compute_checksum, compute_checksum_of_parts};
+use crate::payload_store::PayloadStore;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_core::consensus::{Payload, WalRecord};
@@ -21,7 +22,6 @@ impl SharedBatches {
     pub fn store(
         payloads: &PayloadStore,
         records: &[WalRecord],
-        buffer: &mut Vec<u8>,
     ) -> io::Result<Option<(Vec<WalRecord>, Self)>> {
         let batches = records.iter().filter_map(|record| match record {
             WalRecord::Batch { round, payload } => Some((*round, &payload.0)),
@@ -31,10 +31,8 @@ impl SharedBatches {
             return Ok(None);
         }
         let batches: Vec<_> = batches.collect();
-        buffer.clear();
-        batches.iter().for_each(|(_, bytes)| buffer.extend_from_slice(bytes));
-        let checksum = compute_checksum(buffer, 0);
-        let offset = payloads.append(buffer, &batches)?;
+        let checksum = compute_checksum_of_parts(batches.iter().map(|(_, bytes)| &bytes[..]));
+        let offset = payloads.append(&batches)?;
         let lengths = batches.iter().map(|(_, bytes)| bytes.len() as u32).collect();
         let records = records.iter().map(|record| match record {
             WalRecord::Batch { round, .. } => {
