@@ -17,6 +17,9 @@ const BASE_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// The growth of the default freshness bound with the round interval. It exceeds the 25 rounds of
 /// the base, because the rounds of a larger committee overrun their interval by more.
 const FRESHNESS_GROWTH_FACTOR: u32 = 50;
+/// The default `verification_load_percent` grows in proportion to the cores beyond this count.
+/// Cores that are counted but busy with other work must not keep a server from deferring batches.
+const VERIFICATION_REFERENCE_CORE_COUNT: usize = 4;
 
 /// A host and port. The host is an IP address, or a DNS name that is resolved at each dial.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,11 +218,11 @@ impl Config {
         config.upload_bytes_per_second =
             self.upload_bytes_per_second.unwrap_or(config.upload_bytes_per_second);
         config.verification_job_count = self.get_worker_thread_count();
-        // The server's other threads need about one of the cores.
-        let spare_core_count = config.verification_job_count.saturating_sub(1).max(1) as u32;
-        config.verification_load_percent = self
-            .verification_load_percent
-            .map_or(config.verification_load_percent * spare_core_count, |percent| percent as u32);
+        let scale = config.verification_job_count.max(VERIFICATION_REFERENCE_CORE_COUNT);
+        let default_percent = config.verification_load_percent * scale as u32
+            / VERIFICATION_REFERENCE_CORE_COUNT as u32;
+        config.verification_load_percent =
+            self.verification_load_percent.map_or(default_percent, |percent| percent as u32);
         config
     }
 
@@ -273,7 +276,7 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 15] = [
     ("worker_thread_count", "4", "The size limit of each worker pool. Default: the core count."),
     (
         "verification_load_percent",
-        "70",
+        "50",
         "Above this load, in percent of a thread, some batches are left to other verifiers.",
     ),
     (

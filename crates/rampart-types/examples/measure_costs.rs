@@ -62,6 +62,13 @@ fn measure_events(federation: Arc<Federation>) -> Result<(), Box<dyn Error>> {
     let verifier = FederationVerifier::new(federation)?;
     print_cost("derive a test account", 1, || AccountSigner::for_test_account(1));
     print_cost("derive a test account and sign", 1, || sign_vote(1, &other_id));
+    let bytes: Vec<u8> = valid_events.iter().flat_map(|event| event.as_bytes().to_vec()).collect();
+    let bytes = bytes::Bytes::from(bytes);
+    print_cost("decode an event", 2048, || {
+        let mut rest = bytes.clone();
+        (0..2048).map(|_| Event::decode_next(&other_id, &mut rest)).collect::<Vec<_>>()
+    });
+    print_cost("decode an event among 2,048", 2048, || Event::decode_all(&other_id, bytes.clone()));
     for (size, invalid_count) in
         [(1, 0), (8, 0), (128, 0), (1024, 0), (2048, 0), (2048, 1), (2048, 2048)]
     {

@@ -32,16 +32,23 @@ pub struct Batch {
 impl Batch {
     /// Decodes `bytes` without checking signatures.
     pub fn decode(federation_id: &FederationId, bytes: Bytes) -> Result<Self, EventError> {
-        Self::decode_with_header(federation_id, BatchHeader::compute(&bytes), bytes)
+        let events = Event::decode_all(federation_id, bytes.clone())?;
+        Ok(Self { header: BatchHeader::compute(&bytes), bytes, events })
     }
 
-    /// Like [`Batch::decode`], for a caller that has computed `header` from `bytes`.
-    pub fn decode_with_header(
+    /// Decodes each of `payloads`, whose headers the caller has computed. Their events are hashed
+    /// together, because one batch rarely fills the vector lanes.
+    pub fn decode_each(
         federation_id: &FederationId,
-        header: BatchHeader,
-        bytes: Bytes,
-    ) -> Result<Self, EventError> {
-        Ok(Self { header, events: Event::decode_all(federation_id, bytes.clone())?, bytes })
+        payloads: Vec<(BatchHeader, Bytes)>,
+    ) -> Vec<Result<Self, EventError>> {
+        let split_events = |(header, bytes): (_, Bytes)| {
+            Ok(Self { header, events: Event::split_all(bytes.clone())?, bytes })
+        };
+        let mut batches: Vec<Result<_, _>> = payloads.into_iter().map(split_events).collect();
+        let events = batches.iter_mut().flatten().flat_map(|batch| &mut batch.events);
+        Event::compute_hashes(federation_id, events);
+        batches
     }
 }
 

@@ -68,6 +68,15 @@ pub enum EntryError {
 }
 
 impl Entry {
+    /// Returns the event, or `None` for a `day_end` entry.
+    #[inline]
+    pub fn get_event(&self) -> Option<&Event> {
+        match &self.content {
+            EntryContent::Event { event, .. } => Some(event),
+            EntryContent::DayEnd(_) => None,
+        }
+    }
+
     /// Returns the event's ID, or the hash of a `day_end` entry's content.
     pub fn get_id(&self) -> EventId {
         match &self.content {
@@ -126,6 +135,14 @@ impl Entry {
         position: Position,
         buffer: &mut Bytes,
     ) -> Result<Self, EntryError> {
+        Self::split_next(position, buffer, |buffer| Event::decode_next(federation_id, buffer))
+    }
+
+    fn split_next(
+        position: Position,
+        buffer: &mut Bytes,
+        split_event: impl FnOnce(&mut Bytes) -> Result<Event, EventError>,
+    ) -> Result<Self, EntryError> {
         let malformed = || EntryError::Malformed(position);
         let day = Day(buffer.try_get_u32_le().map_err(|_| malformed())?);
         let content = match buffer.try_get_u8().map_err(|_| malformed())? {
@@ -135,8 +152,7 @@ impl Entry {
             }
             tag => EntryContent::Event {
                 verdict: *Verdict::ALL.get(usize::from(tag)).ok_or_else(malformed)?,
-                event: Event::decode_next(federation_id, buffer)
-                    .map_err(|error| EntryError::Event(position, error))?,
+                event: split_event(buffer).map_err(|error| EntryError::Event(position, error))?,
             },
         };
         Ok(Self { position, day, content })
@@ -151,8 +167,13 @@ impl Entry {
         let mut entries = Vec::new();
         while !buffer.is_empty() {
             let position = first_position + entries.len() as u64;
-            entries.push(Self::decode_next(federation_id, position, &mut buffer)?);
+            entries.push(Self::split_next(position, &mut buffer, Event::split_next)?);
         }
+        let events = entries.iter_mut().filter_map(|entry| match &mut entry.content {
+            EntryContent::Event { event, .. } => Some(event),
+            EntryContent::DayEnd(_) => None,
+        });
+        Event::compute_hashes(federation_id, events);
         Ok(entries)
     }
 

@@ -33,6 +33,12 @@ pub const EVENT_NAMESPACE: &[u8] = b"rampart/event/v1";
 /// The size of the signed message: federation ID, fields and body hash.
 pub const EVENT_MESSAGE_BYTES: usize = 32 + FIELD_BYTES + 32;
 const FIELD_BYTES: usize = 52;
+/// The size of `len(namespace) || namespace || message`.
+const SIGNED_BYTES: usize = 1 + EVENT_NAMESPACE.len() + EVENT_MESSAGE_BYTES;
+/// The number of events that are hashed together, which keeps them in the CPU cache.
+const EVENTS_PER_HASH_CHUNK: usize = 256;
+/// The largest number of messages that one pass of the vector code hashes.
+const HASH_LANE_COUNT: usize = 32;
 
 /// What an event does. The discriminant is its binary encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,24 +116,71 @@ impl Event {
         federation_id: &FederationId,
         buffer: &mut Bytes,
     ) -> Result<Self, EventError> {
-        let bytes = buffer.split_to(Self::get_encoded_length(buffer)?);
-        let body_hash = Digest::compute_sha256(&[&bytes[EVENT_OVERHEAD_BYTES..]]);
-        let id = compute_id(&build_message(federation_id, &bytes, &body_hash));
-        Ok(Self { bytes, id, body_hash })
+        let mut event = Self::split_next(buffer)?;
+        event.body_hash = Digest::compute_sha256(&[event.get_body()]);
+        event.id = compute_id(&event.build_message(federation_id));
+        Ok(event)
     }
 
     /// Decodes a concatenation of events without copying them.
     pub fn decode_all(
         federation_id: &FederationId,
-        mut buffer: Bytes,
+        buffer: Bytes,
     ) -> Result<Vec<Self>, EventError> {
-        let mut events = Vec::new();
-        while !buffer.is_empty() {
-            events.push(Self::decode_next(federation_id, &mut buffer)?);
-        }
-        // A batch stays in memory for two GC depths.
-        events.shrink_to_fit();
+        let mut events = Self::split_all(buffer)?;
+        Self::compute_hashes(federation_id, &mut events);
         Ok(events)
+    }
+
+    /// Removes the first event from `buffer`. It is invalid until [`Self::compute_hashes`].
+    pub(crate) fn split_next(buffer: &mut Bytes) -> Result<Self, EventError> {
+        let bytes = buffer.split_to(Self::get_encoded_length(buffer)?);
+        Ok(Self { bytes, id: EventId::default(), body_hash: Digest::default() })
+    }
+
+    /// Applies [`Self::split_next`] to all of `buffer`.
+    pub(crate) fn split_all(mut buffer: Bytes) -> Result<Vec<Self>, EventError> {
+        // A batch stays in memory for many rounds, so its vector gets the exact size.
+        let (mut event_count, mut offset) = (0, 0);
+        while offset < buffer.len() {
+            offset += Self::get_encoded_length(&buffer[offset..])?;
+            event_count += 1;
+        }
+        let mut events = Vec::with_capacity(event_count);
+        while !buffer.is_empty() {
+            events.push(Self::split_next(&mut buffer)?);
+        }
+        Ok(events)
+    }
+
+    /// Sets the body hash and the ID of each of `events`, computed in vector lanes.
+    pub(crate) fn compute_hashes<'a>(
+        federation_id: &FederationId,
+        events: impl IntoIterator<Item = &'a mut Self>,
+    ) {
+        let mut events: Vec<_> = events.into_iter().collect();
+        let mut signed_bytes = Vec::with_capacity(events.len().min(EVENTS_PER_HASH_CHUNK));
+        for chunk in events.chunks_mut(EVENTS_PER_HASH_CHUNK) {
+            // All lanes of a pass run for as long as its longest message.
+            chunk.sort_unstable_by_key(|event| event.bytes.len());
+            let (short_events, long_events) = chunk.split_at_mut(count_lane_events(chunk));
+            let bodies: Vec<_> = short_events.iter().map(|event| event.get_body()).collect();
+            let body_hashes = Digest::compute_sha256_each(&[], &bodies);
+            for (event, body_hash) in short_events.iter_mut().zip(body_hashes) {
+                event.body_hash = body_hash;
+            }
+            for event in long_events {
+                event.body_hash = Digest::compute_sha256(&[event.get_body()]);
+            }
+            signed_bytes.clear();
+            signed_bytes.extend(
+                chunk.iter().map(|event| build_signed_bytes(&event.build_message(federation_id))),
+            );
+            let messages: Vec<_> = signed_bytes.iter().map(|bytes| &bytes[..]).collect();
+            for (event, id) in chunk.iter_mut().zip(Digest::compute_sha256_each(&[], &messages)) {
+                event.id = EventId(id.0);
+            }
+        }
     }
 
     /// Validates the first event in `buffer` and returns its length, without hashing it.
@@ -142,17 +195,30 @@ impl Event {
         require_length(EVENT_OVERHEAD_BYTES + body_length)
     }
 
+    /// Loads the header and the signature of each of `events` into the CPU cache. The loop is
+    /// short and its loads are independent, so the CPU overlaps their cache misses.
+    pub fn prefetch_headers<'a>(events: impl IntoIterator<Item = &'a Self>) {
+        let read_bytes = |event: &Self| {
+            let bytes = &event.bytes[..EVENT_OVERHEAD_BYTES];
+            bytes[0] ^ bytes[EVENT_OVERHEAD_BYTES / 2] ^ bytes[EVENT_OVERHEAD_BYTES - 1]
+        };
+        std::hint::black_box(events.into_iter().map(read_bytes).fold(0, u8::wrapping_add));
+    }
+
     /// Returns the binary encoding.
+    #[inline]
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
     }
 
     /// Returns the SHA-256 hash of the signed bytes.
+    #[inline]
     pub fn get_id(&self) -> EventId {
         self.id
     }
 
     /// Returns the header fields.
+    #[inline]
     pub fn get_header(&self) -> EventHeader {
         EventHeader {
             account: AccountKey(read_array(&self.bytes, 1)),
@@ -163,11 +229,13 @@ impl Event {
     }
 
     /// Returns the account's signature.
+    #[inline]
     pub fn get_signature(&self) -> Signature {
         Signature(read_array(&self.bytes, FIELD_BYTES))
     }
 
     /// Returns the opaque body.
+    #[inline]
     pub fn get_body(&self) -> &[u8] {
         &self.bytes[EVENT_OVERHEAD_BYTES..]
     }
@@ -201,6 +269,7 @@ impl std::ops::Deref for VerifiedEvent {
     }
 }
 
+#[inline]
 fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
     *bytes[offset..].first_chunk().expect("the event length was validated")
 }
@@ -232,6 +301,24 @@ fn build_message(
     message
 }
 
-fn compute_id(message: &[u8]) -> EventId {
-    EventId(Digest::compute_sha256(&[&[EVENT_NAMESPACE.len() as u8], EVENT_NAMESPACE, message]).0)
+fn build_signed_bytes(message: &[u8; EVENT_MESSAGE_BYTES]) -> [u8; SIGNED_BYTES] {
+    let mut bytes = [EVENT_NAMESPACE.len() as u8; SIGNED_BYTES];
+    bytes[1..=EVENT_NAMESPACE.len()].copy_from_slice(EVENT_NAMESPACE);
+    bytes[1 + EVENT_NAMESPACE.len()..].copy_from_slice(message);
+    bytes
+}
+
+fn compute_id(message: &[u8; EVENT_MESSAGE_BYTES]) -> EventId {
+    EventId(Digest::compute_sha256(&[&build_signed_bytes(message)]).0)
+}
+
+/// Returns how many of `events`, which are sorted by size, have their bodies hashed in vector
+/// lanes. That ends at the first pass that would leave more than half of its lanes' work unused.
+fn count_lane_events(events: &[&mut Event]) -> usize {
+    let count_blocks = |event: &&mut Event| (event.get_body().len() + 9).div_ceil(64);
+    let is_efficient = |pass: &&[&mut Event]| {
+        let block_count: usize = pass.iter().map(count_blocks).sum();
+        2 * block_count >= HASH_LANE_COUNT * pass.last().map_or(0, count_blocks)
+    };
+    events.chunks(HASH_LANE_COUNT).take_while(is_efficient).map(<[_]>::len).sum()
 }

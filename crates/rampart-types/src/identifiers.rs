@@ -185,6 +185,10 @@ impl Digest {
     /// Returns the SHA-256 hash of `prefix || message` for each of `messages`. Independent hashes
     /// share vector lanes, which is about three times as fast as one at a time.
     pub fn compute_sha256_each(prefix: &[u8], messages: &[&[u8]]) -> Vec<Self> {
+        // The library compares the prefixes of all lanes. On the dangling pointer of an empty slice,
+        // the masked load of glibc's AVX-512 `memcmp` takes longer than the hash.
+        static MAPPED_BYTES: [u8; 64] = [0; 64];
+        let prefix = if prefix.is_empty() { &MAPPED_BYTES[..0] } else { prefix };
         let mut hashes = vec![[0; 32]; messages.len()];
         tape_sha256::hash_many_prefixed(prefix, messages, &mut hashes);
         hashes.into_iter().map(Self).collect()

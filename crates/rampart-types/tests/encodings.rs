@@ -144,6 +144,27 @@ proptest! {
     }
 
     #[test]
+    fn events_that_are_hashed_together_have_their_own_hashes(
+        body_lengths in collection::vec(prop_oneof![6 => Just(40), 3 => 0..700_usize, 1 => 0..MAX_BODY_BYTES], 0..300),
+    ) {
+        let header = build_event(EventKind::Vote, 1, &[]).get_header();
+        let build = |(index, length): (usize, &usize)| {
+            Event::new(&FEDERATION_ID, &header, &vec![index as u8; *length], |_| Signature::default())
+        };
+        let events = body_lengths.iter().enumerate().map(build).collect::<Result<Vec<_>, _>>()?;
+        let encode_batch = |events: &[Event]| {
+            let parts: Vec<_> = events.iter().map(|event| &event.as_bytes()[..]).collect();
+            (BatchHeader::compute(&parts.concat()), Bytes::from(parts.concat()))
+        };
+        let mut payloads: Vec<_> = events.chunks(20).map(encode_batch).collect();
+        payloads.insert(0, (BatchHeader::compute(&[1]), Bytes::from_static(&[1])));
+        let batches = Batch::decode_each(&FEDERATION_ID, payloads);
+        prop_assert!(batches[0].is_err());
+        let decoded: Vec<_> = batches.into_iter().flatten().flat_map(|batch| batch.events).collect();
+        prop_assert_eq!(decoded, events);
+    }
+
+    #[test]
     fn event_round_trips(
         kind in 0..EventKind::ALL.len(),
         expiry_position in 0..=MAX_JSON_INTEGER,

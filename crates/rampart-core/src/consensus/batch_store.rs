@@ -3,16 +3,19 @@
 use super::intake::PENDING_WINDOW_ROUNDS;
 use super::interface::PayloadPurpose;
 use super::{
-    ConsensusConfig, Payload, WalRecord, environment::Environment,
+    ConsensusConfig, Dag, Payload, WalRecord, environment::Environment,
     verification_pool::VerificationPool,
 };
 use bytes::Bytes;
-use rampart_types::{Batch, BatchHeader, Digest, Round, ServerIndex, ServerSet};
+use rampart_types::{Batch, BatchHeader, CommitIndex, Digest, Round, ServerIndex, ServerSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// The number of batches that one peer may send ahead of their vertices.
 const MAX_UNCLAIMED_BATCHES: usize = 2 * PENDING_WINDOW_ROUNDS as usize;
+
+/// A batch, with the round and the author of a vertex that proposes it.
+pub type Proposal = (Round, ServerIndex, BatchHeader);
 
 #[derive(Default)]
 enum State {
@@ -30,6 +33,10 @@ struct Slot {
     round: Round,
     /// The first versions that propose the batch and wait for it.
     proposals: Vec<(Round, ServerIndex)>,
+    /// The first (round, author) that needed the batch.
+    first_claim: Option<(Round, ServerIndex)>,
+    /// Whether another one needs it too, so that it may be ordered again.
+    has_other_claims: bool,
 }
 
 /// The batches that accepted vertices propose, and those that arrived before their vertices.
@@ -41,6 +48,12 @@ pub struct BatchStore {
     /// For each round, the authors whose first version's batch is verified and stored.
     available: BTreeMap<Round, ServerSet>,
     newly_available: Vec<(Round, ServerIndex, Arc<Batch>)>,
+    /// The ordered batches that are not in the stored log yet, with the indexes of their commits.
+    ordered_batches: VecDeque<(CommitIndex, Proposal)>,
+    /// The newest batches of the stored log, which slow peers can still fetch.
+    retained_batches: VecDeque<Proposal>,
+    retained_bytes: usize,
+    max_retained_bytes: usize,
     pub pool: VerificationPool,
 }
 
@@ -53,21 +66,26 @@ impl BatchStore {
             unclaimed: BTreeMap::new(),
             available: BTreeMap::new(),
             newly_available: Vec::new(),
+            ordered_batches: VecDeque::new(),
+            retained_batches: VecDeque::new(),
+            retained_bytes: 0,
+            max_retained_bytes: config.retained_batch_bytes,
             pool: VerificationPool::new(config),
         }
     }
 
     /// Starts the verification jobs that are due.
     pub fn start_jobs(&mut self, environment: &mut Environment) {
-        let weak_quorum = environment.get_committee().get_weak_quorum();
-        self.pool.start_jobs(environment, |dag, header| {
-            let mut proposals = self.slots.get(header).into_iter().flat_map(|slot| &slot.proposals);
-            proposals.any(|(round, author)| {
-                dag.get_round(*round).is_some_and(|vertices| {
-                    vertices.get_acknowledgers(*author).len() >= weak_quorum
-                })
-            })
-        });
+        let is_acknowledged = build_acknowledgement_test(&self.slots, environment);
+        self.pool.start_jobs(environment, is_acknowledged);
+    }
+
+    /// Stores the deferred batches that `f + 1` servers acknowledge.
+    pub fn store_acknowledged(&mut self, environment: &mut Environment) {
+        let is_acknowledged = build_acknowledgement_test(&self.slots, environment);
+        for batch in self.pool.review_deferred(environment, is_acknowledged) {
+            self.complete_verification(environment, batch.header, Some(batch));
+        }
     }
 
     /// Returns the verified batch with `header`.
@@ -202,6 +220,36 @@ impl BatchStore {
         self.store_batch(environment, batch);
     }
 
+    /// Records that the commit `commit_index` orders `proposal`.
+    pub fn observe_ordering(&mut self, commit_index: CommitIndex, proposal: Proposal) {
+        self.ordered_batches.push_back((commit_index, proposal));
+    }
+
+    /// Deletes the batches of the commits up to `stored_index`, except the newest ones and those
+    /// that another proposal needs. A peer that lacks one downloads its entries from the log (R4).
+    pub fn release_stored(&mut self, stored_index: CommitIndex) {
+        while let Some((_, proposal)) =
+            self.ordered_batches.pop_front_if(|(index, _)| *index <= stored_index)
+        {
+            self.retained_bytes += proposal.2.size as usize;
+            self.retained_batches.push_back(proposal);
+        }
+        while let Some((round, author, header)) =
+            self.retained_batches.pop_front_if(|(_, _, header)| {
+                self.retained_bytes > self.max_retained_bytes || !self.slots.contains_key(header)
+            })
+        {
+            self.retained_bytes -= header.size as usize;
+            let has_no_other_use = |slot: &Slot| {
+                (slot.round, slot.first_claim) == (round, Some((round, author)))
+                    && !slot.has_other_claims
+            };
+            if self.slots.get(&header).is_some_and(has_no_other_use) {
+                self.slots.remove(&header);
+            }
+        }
+    }
+
     /// Deletes the batches that no round above `prune_round` proposes.
     pub fn prune(&mut self, prune_round: Round) {
         self.available = self.available.split_off(&(prune_round + 1));
@@ -226,6 +274,8 @@ impl BatchStore {
         header: BatchHeader,
     ) -> &mut Slot {
         let slot = self.slots.entry(header).or_default();
+        slot.has_other_claims |=
+            *slot.first_claim.get_or_insert((round, author)) != (round, author);
         if round > slot.round {
             slot.round = round;
             self.headers_by_round.entry(round).or_default().push(header);
@@ -256,5 +306,20 @@ impl BatchStore {
                 self.newly_available.push((round, author, batch.clone()));
             }
         }
+    }
+}
+
+/// Returns a test of whether `f + 1` servers acknowledge a proposal of a batch in `slots`.
+fn build_acknowledgement_test<'a>(
+    slots: &'a BTreeMap<BatchHeader, Slot>,
+    environment: &Environment,
+) -> impl Fn(&Dag, &BatchHeader) -> bool + use<'a> {
+    let weak_quorum = environment.get_committee().get_weak_quorum();
+    move |dag, header| {
+        let mut proposals = slots.get(header).into_iter().flat_map(|slot| &slot.proposals);
+        proposals.any(|(round, author)| {
+            dag.get_round(*round)
+                .is_some_and(|vertices| vertices.get_acknowledgers(*author).len() >= weak_quorum)
+        })
     }
 }

@@ -1,13 +1,12 @@
 //! The configuration, inputs and outputs of the consensus machine.
 
-use super::{ConsensusMessage, Equivocation, PendingWrite};
+use super::{ConsensusMessage, Equivocation, PendingWrite, VerificationJob, VerificationResult};
 use crate::ledger::{LedgerReport, LedgerRequest};
-use crate::{Context, Envelope, LinkEvent, Timestamp};
-use bytes::Bytes;
+use crate::{Envelope, LinkEvent, Timestamp};
 use rampart_types::{
-    Batch, BatchHeader, CommitIndex, Committee, Round, ServerIndex, ServerSet, VerifiedEvent,
+    BatchHeader, CommitIndex, Committee, Round, ServerIndex, ServerSet, VerifiedEvent,
 };
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 /// Local settings. They affect speed and never agreement.
 #[derive(Clone, Debug)]
@@ -24,6 +23,8 @@ pub struct ConsensusConfig {
     /// The mean number of running verification jobs, in percent, above which the server leaves
     /// some batches to other verifiers.
     pub verification_load_percent: u32,
+    /// The bytes of batches that stay in memory for slow peers after the log has stored them.
+    pub retained_batch_bytes: usize,
 }
 
 impl ConsensusConfig {
@@ -36,7 +37,8 @@ impl ConsensusConfig {
             idle_round_interval: round_interval.max(Duration::from_millis(200)),
             upload_bytes_per_second: 25_000_000,
             verification_job_count: 1,
-            verification_load_percent: 70,
+            verification_load_percent: 50,
+            retained_batch_bytes: 16 << 20,
         }
     }
 }
@@ -83,50 +85,6 @@ pub enum ConsensusOutput {
 pub(super) enum PayloadPurpose {
     Batch(BatchHeader),
     Forward { sender: ServerIndex, size: usize },
-}
-
-/// Payloads of many authors, whose event signatures are verified together.
-pub struct VerificationJob {
-    pub(super) payloads: Vec<(PayloadPurpose, Bytes)>,
-    /// Batches that `f + 1` servers acknowledge. An honest one has verified their signatures.
-    pub(super) acknowledged_payloads: Vec<(PayloadPurpose, Bytes)>,
-}
-
-/// The decoded batch for each valid payload of a job, and `None` for each invalid one.
-#[derive(Debug)]
-pub struct VerificationResult {
-    pub(super) batches: Vec<(PayloadPurpose, Option<Arc<Batch>>)>,
-}
-
-impl VerificationJob {
-    /// Decodes the payloads and verifies every event's signature.
-    pub fn run(self, context: &Context) -> VerificationResult {
-        let decode = |(purpose, bytes)| {
-            let id = &context.federation.id;
-            let batch = match purpose {
-                PayloadPurpose::Batch(header) => Batch::decode_with_header(id, header, bytes),
-                PayloadPurpose::Forward { .. } => Batch::decode(id, bytes),
-            };
-            (purpose, batch.ok().map(Arc::new))
-        };
-        let mut batches: Vec<_> = self.payloads.into_iter().map(decode).collect();
-        let (mut events, mut batch_indexes) = (Vec::new(), Vec::new());
-        for (index, (_, batch)) in batches.iter().enumerate() {
-            events.extend(batch.iter().flat_map(|batch| &batch.events));
-            batch_indexes.resize(events.len(), index);
-        }
-        for event_index in context.verifier.find_invalid_events(&events) {
-            batches[batch_indexes[event_index]].1 = None;
-        }
-        batches.extend(self.acknowledged_payloads.into_iter().map(decode));
-        VerificationResult { batches }
-    }
-}
-
-impl std::fmt::Debug for VerificationJob {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "VerificationJob({} payloads)", self.payloads.len())
-    }
 }
 
 /// Whether the server takes submissions.

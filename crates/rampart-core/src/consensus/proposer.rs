@@ -80,6 +80,7 @@ impl Proposer {
             select_strong_parents(environment, &self.reputation, round, now < wait_until)?;
         self.wait = ProposalWait::Input;
 
+        batches.store_acknowledged(environment);
         let proposed = mempool.take_batch(environment, round);
         let body = VertexBody {
             round,

@@ -7,8 +7,8 @@ use super::{
 };
 use crate::Timestamp;
 use bytes::Bytes;
-use rampart_types::BatchHeader;
-use std::{collections::VecDeque, time::Duration};
+use rampart_types::{Batch, BatchHeader};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// The payload size at which a job starts without waiting: about 1,000 typical events.
 const JOB_BYTES: usize = 256 << 10;
@@ -21,18 +21,28 @@ const MIN_PROPOSAL_MARGIN: Duration = Duration::from_millis(4);
 /// The shortest sample of the jobs' load, which keeps one burst from lowering the share.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(100);
 
+struct QueuedPayload {
+    purpose: PayloadPurpose,
+    bytes: Bytes,
+    /// Whether this is a deferred batch whose acknowledgements did not arrive in time.
+    is_overdue: bool,
+}
+
 /// The payloads that wait for a verification job. The authors' budgets bound their size.
 pub struct VerificationPool {
-    payloads: VecDeque<(PayloadPurpose, Bytes)>,
+    payloads: VecDeque<QueuedPayload>,
     byte_count: usize,
+    /// The batches outside `share`, which the next job only decodes.
+    deferred_payloads: Vec<(BatchHeader, Bytes)>,
     due_at: Timestamp,
     /// Until this time, a job that is not full would finish well before the next proposal.
     held_until: Timestamp,
     running_job_count: usize,
     max_job_count: usize,
     share: VerificationShare,
-    /// The batches outside `share`, each with the time at which it is verified after all.
-    deferred: Vec<(Timestamp, BatchHeader, Bytes)>,
+    /// The decoded batches that wait for `f + 1` acknowledgements, each with the time at which it
+    /// is verified after all.
+    deferred_batches: Vec<(Timestamp, Arc<Batch>)>,
     next_review_at: Timestamp,
 }
 
@@ -42,43 +52,42 @@ impl VerificationPool {
         Self {
             payloads: VecDeque::new(),
             byte_count: 0,
+            deferred_payloads: Vec::new(),
             due_at: Timestamp::ZERO,
             held_until: Timestamp::ZERO,
             running_job_count: 0,
             max_job_count: config.verification_job_count,
             share: VerificationShare::new(config.verification_load_percent),
-            deferred: Vec::new(),
+            deferred_batches: Vec::new(),
             next_review_at: Timestamp::ZERO,
         }
     }
 
     /// Queues `bytes` for verification.
     pub fn push(&mut self, environment: &Environment, purpose: PayloadPurpose, bytes: Bytes) {
+        self.start_pooling(environment);
         match purpose {
             PayloadPurpose::Batch(header)
                 if !self.share.contains(environment.context.own_index, &header) =>
             {
-                let delay = environment.timing.get_active_round_duration() * MAX_DEFERRED_ROUNDS;
-                self.deferred.push((environment.now + delay, header, bytes));
+                self.deferred_payloads.push((header, bytes));
             }
-            _ => self.enqueue_payload(environment, purpose, bytes),
+            _ => self.enqueue_payload(QueuedPayload { purpose, bytes, is_overdue: false }),
         }
     }
 
-    fn enqueue_payload(
-        &mut self,
-        environment: &Environment,
-        purpose: PayloadPurpose,
-        bytes: Bytes,
-    ) {
-        if self.payloads.is_empty() {
+    fn start_pooling(&mut self, environment: &Environment) {
+        if self.payloads.is_empty() && self.deferred_payloads.is_empty() {
             self.due_at = environment.now + environment.timing.get_pooling_delay();
         }
-        self.byte_count += bytes.len();
-        match purpose {
-            PayloadPurpose::Batch(_) => self.payloads.push_back((purpose, bytes)),
+    }
+
+    fn enqueue_payload(&mut self, payload: QueuedPayload) {
+        self.byte_count += payload.bytes.len();
+        match payload.purpose {
+            PayloadPurpose::Batch(_) => self.payloads.push_back(payload),
             // The origin's timeout is running, and no other server verifies these events yet.
-            PayloadPurpose::Forward { .. } => self.payloads.push_front((purpose, bytes)),
+            PayloadPurpose::Forward { .. } => self.payloads.push_front(payload),
         }
     }
 
@@ -95,24 +104,32 @@ impl VerificationPool {
         self.held_until = proposal_due_at.unwrap_or_default().saturating_sub(margin);
     }
 
-    /// Records that a job has finished.
-    pub fn complete_job(&mut self, now: Timestamp) {
+    /// Records that a job has finished, and takes the batches that it only decoded.
+    pub fn complete_job(&mut self, environment: &Environment, deferred_batches: Vec<Arc<Batch>>) {
+        let now = environment.now;
         self.share.observe_jobs(self.running_job_count, now);
         self.running_job_count = self.running_job_count.saturating_sub(1);
+        if !deferred_batches.is_empty() {
+            let due_at = now + environment.timing.get_active_round_duration() * MAX_DEFERRED_ROUNDS;
+            self.deferred_batches.extend(deferred_batches.into_iter().map(|batch| (due_at, batch)));
+            self.next_review_at = now;
+        }
     }
 
-    /// Returns when [`Self::start_jobs`] has work without a further input.
+    /// Returns when [`Self::start_jobs`] or a review has work without a further input.
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        let review_at = (!self.deferred.is_empty()).then_some(self.next_review_at);
+        let review_at = (!self.deferred_batches.is_empty()).then_some(self.next_review_at);
         self.get_job_deadline().into_iter().chain(review_at).min()
     }
 
     /// Returns when a job that is not full starts. It never runs beside another job.
     fn get_job_deadline(&self) -> Option<Timestamp> {
-        match self.payloads.front().filter(|_| self.running_job_count == 0)?.0 {
-            PayloadPurpose::Batch(_) => Some(self.due_at.max(self.held_until)),
+        match self.payloads.front().map(|payload| payload.purpose) {
+            _ if self.running_job_count > 0 => None,
+            None if self.deferred_payloads.is_empty() => None,
+            None | Some(PayloadPurpose::Batch(_)) => Some(self.due_at.max(self.held_until)),
             // Forwarded events that miss the proposal lose a whole round.
-            PayloadPurpose::Forward { .. } => Some(self.due_at),
+            Some(PayloadPurpose::Forward { .. }) => Some(self.due_at),
         }
     }
 
@@ -126,48 +143,63 @@ impl VerificationPool {
         is_acknowledged: impl Fn(&Dag, &BatchHeader) -> bool,
     ) {
         self.share.observe_jobs(self.running_job_count, environment.now);
-        if environment.now >= self.next_review_at {
-            self.review_deferred(environment, &is_acknowledged);
-        }
         while (self.byte_count >= JOB_BYTES && self.running_job_count < self.max_job_count)
             || self.get_job_deadline().is_some_and(|due_at| due_at <= environment.now)
         {
+            let mut deferred_payloads = std::mem::take(&mut self.deferred_payloads);
             let (mut payloads, mut job_bytes) = (Vec::new(), 0);
             while let Some(payload) = self.payloads.pop_front_if(|_| job_bytes < JOB_BYTES) {
-                job_bytes += payload.1.len();
-                payloads.push(payload);
+                let QueuedPayload { purpose, bytes, is_overdue } = payload;
+                self.byte_count -= bytes.len();
+                match purpose {
+                    PayloadPurpose::Batch(header) if is_acknowledged(&environment.dag, &header) => {
+                        deferred_payloads.push((header, bytes));
+                    }
+                    _ => {
+                        self.share.observe_deferrals(0, usize::from(is_overdue));
+                        job_bytes += bytes.len();
+                        payloads.push((purpose, bytes));
+                    }
+                }
             }
-            self.byte_count -= job_bytes;
             self.running_job_count += 1;
-            let (acknowledged_payloads, payloads): (Vec<_>, _) = payloads.into_iter().partition(|(purpose, _)| {
-                matches!(purpose, PayloadPurpose::Batch(header) if is_acknowledged(&environment.dag, header))
-            });
-            environment.counters.unverified_batch_count += acknowledged_payloads.len() as u64;
-            environment
-                .outbox
-                .push(ConsensusOutput::Verify(VerificationJob { payloads, acknowledged_payloads }));
+            let job = VerificationJob { payloads, deferred_payloads };
+            environment.outbox.push(ConsensusOutput::Verify(job));
         }
     }
 
-    /// Adapts the share, and queues the deferred batches that are acknowledged or overdue.
-    fn review_deferred(
+    /// Returns whether the periodic call of [`Self::review_deferred`] is due.
+    pub fn is_review_due(&self, now: Timestamp) -> bool {
+        now >= self.next_review_at
+    }
+
+    /// Adapts the share, queues the overdue deferred batches for verification, and returns those
+    /// for which `is_acknowledged` holds: an honest server has verified their signatures.
+    pub fn review_deferred(
         &mut self,
-        environment: &Environment,
+        environment: &mut Environment,
         is_acknowledged: impl Fn(&Dag, &BatchHeader) -> bool,
-    ) {
+    ) -> Vec<Arc<Batch>> {
         let (dag, now) = (&environment.dag, environment.now);
         let round_duration = environment.timing.get_active_round_duration();
         self.next_review_at = now + round_duration / REVIEWS_PER_ROUND;
+        self.share.observe_jobs(self.running_job_count, now);
         self.share.adjust_percent(
             round_duration.max(MIN_SAMPLE_DURATION),
             environment.get_committee().get_weak_quorum(),
             || dag.get_authors(dag.get_quorum_round() - 2).len(),
         );
-        let is_ready = |(due_at, header, _): &mut (Timestamp, _, _)| {
-            *due_at <= now || is_acknowledged(dag, header)
-        };
-        for (_, header, bytes) in self.deferred.extract_if(.., is_ready).collect::<Vec<_>>() {
-            self.enqueue_payload(environment, PayloadPurpose::Batch(header), bytes);
+        let acknowledged =
+            self.deferred_batches.extract_if(.., |(_, batch)| is_acknowledged(dag, &batch.header));
+        let acknowledged: Vec<_> = acknowledged.map(|(_, batch)| batch).collect();
+        let overdue = self.deferred_batches.extract_if(.., |(due_at, _)| *due_at <= now);
+        for (_, batch) in overdue.collect::<Vec<_>>() {
+            self.start_pooling(environment);
+            let (purpose, bytes) = (PayloadPurpose::Batch(batch.header), batch.bytes.clone());
+            self.enqueue_payload(QueuedPayload { purpose, bytes, is_overdue: true });
         }
+        self.share.observe_deferrals(acknowledged.len(), 0);
+        environment.counters.unverified_batch_count += acknowledged.len() as u64;
+        acknowledged
     }
 }

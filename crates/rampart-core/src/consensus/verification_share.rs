@@ -11,6 +11,12 @@ use std::time::Duration;
 const STEP_PERCENT: usize = 5;
 /// The smallest share gives a batch this many verifiers, in percent of `f + 1`.
 const MIN_VERIFIER_PERCENT: usize = 135;
+/// The smallest share rises by this much after a sample in which deferred batches timed out.
+const MARGIN_STEP_PERCENT: usize = 10;
+/// The samples after which that rise falls by one percent.
+const SAMPLES_PER_MARGIN_PERCENT: usize = 4;
+/// One timeout is tolerated for this many deferred batches that were acknowledged.
+const ACKNOWLEDGED_PER_TIMEOUT: usize = 8;
 /// 2^32 divided by the golden ratio. Its multiples are evenly spread for any range of indexes.
 const INDEX_MULTIPLIER: u32 = 0x9e37_79b9;
 
@@ -25,6 +31,12 @@ pub struct VerificationShare {
     observed_at: Timestamp,
     /// The sum of all jobs' durations in the current sample, waits for a core included.
     busy_time: Duration,
+    /// The deferred batches of the current sample that `f + 1` servers acknowledged.
+    acknowledged_count: usize,
+    /// The deferred batches of the current sample that this server had to verify after all.
+    timeout_count: usize,
+    /// The samples for which the smallest share stays raised. Live servers may acknowledge nothing.
+    margin_sample_count: usize,
 }
 
 impl VerificationShare {
@@ -37,6 +49,9 @@ impl VerificationShare {
             sample_started_at: Timestamp::ZERO,
             observed_at: Timestamp::ZERO,
             busy_time: Duration::ZERO,
+            acknowledged_count: 0,
+            timeout_count: 0,
+            margin_sample_count: 0,
         }
     }
 
@@ -58,6 +73,12 @@ impl VerificationShare {
         self.observed_at = now;
     }
 
+    /// Records the outcomes of deferred batches.
+    pub fn observe_deferrals(&mut self, acknowledged_count: usize, timeout_count: usize) {
+        self.acknowledged_count += acknowledged_count;
+        self.timeout_count += timeout_count;
+    }
+
     /// Changes the share by one step if the sample has lasted `sample_duration`. The share keeps
     /// more than `weak_quorum` verifiers for each batch among `live_server_count` servers.
     pub fn adjust_percent(
@@ -73,12 +94,25 @@ impl VerificationShare {
         let busy_time = std::mem::take(&mut self.busy_time);
         self.load_percent = (busy_time.as_micros() * 100 / elapsed.as_micros()) as u32;
         let percent = match self.load_percent > self.target_load_percent {
-            true => self.percent - STEP_PERCENT,
+            true => self.percent.saturating_sub(STEP_PERCENT),
             false => self.percent + STEP_PERCENT,
         };
         let min_percent = weak_quorum * MIN_VERIFIER_PERCENT / live_server_count().max(1);
-        self.percent = percent.max(min_percent).min(100);
+        self.percent = percent.max(min_percent + self.update_margin(min_percent)).min(100);
         self.sample_started_at = self.observed_at;
+    }
+
+    /// Ends the sample of deferrals, and returns the percentage that is added to `min_percent`.
+    fn update_margin(&mut self, min_percent: usize) -> usize {
+        let lacks_verifiers = std::mem::take(&mut self.timeout_count) * ACKNOWLEDGED_PER_TIMEOUT
+            > std::mem::take(&mut self.acknowledged_count);
+        let max_sample_count = 100usize.saturating_sub(min_percent) * SAMPLES_PER_MARGIN_PERCENT;
+        self.margin_sample_count = match lacks_verifiers {
+            true => self.margin_sample_count + MARGIN_STEP_PERCENT * SAMPLES_PER_MARGIN_PERCENT,
+            false => self.margin_sample_count.saturating_sub(1),
+        }
+        .min(max_sample_count);
+        self.margin_sample_count / SAMPLES_PER_MARGIN_PERCENT
     }
 }
 
@@ -113,5 +147,21 @@ mod tests {
         }
         run_samples(&mut share, 0, 400);
         assert!(count_verifiers(&share, 400).iter().all(|count| *count == 400));
+    }
+
+    #[test]
+    fn share_rises_while_live_servers_withhold_acknowledgements() {
+        let mut share = VerificationShare::new(70);
+        let mut short_sample_count = 0;
+        for _ in 0..1000 {
+            let lacks_verifiers = 267 * share.percent / 100 < 134;
+            short_sample_count += usize::from(lacks_verifiers);
+            share.observe_deferrals(usize::from(!lacks_verifiers), usize::from(lacks_verifiers));
+            share.observe_jobs(1, share.observed_at + SAMPLE);
+            share.adjust_percent(SAMPLE, 134, || 400);
+        }
+        assert!(short_sample_count < 30, "{short_sample_count} samples lacked verifiers");
+        (0..10).for_each(|_| run_samples(&mut share, 1, 400));
+        assert_eq!(share.percent, 45);
     }
 }

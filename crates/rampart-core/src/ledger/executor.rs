@@ -19,6 +19,9 @@ pub enum EventOutcome {
     Expired,
 }
 
+/// The number of events whose cache misses overlap.
+pub(super) const PREFETCHED_EVENT_COUNT: usize = 128;
+
 /// The deterministic state that decides the next entry. The ledger and the audit share it.
 pub struct Executor {
     application: Box<dyn Application>,
@@ -52,6 +55,11 @@ impl Executor {
     /// Returns the day of the next entry.
     pub fn get_day(&self) -> Day {
         self.day
+    }
+
+    /// Loads into the CPU cache what executing `events` reads in the replay set.
+    pub(super) fn prefetch_ids(&self, events: &[&Event]) {
+        self.replay_set.prefetch_slots(events.iter().copied());
     }
 
     /// Executes the next ordered event. After an error the executor must not be used again.
@@ -99,8 +107,9 @@ impl Executor {
 
     /// Adds certified entries at or below the log size to the replay set, in any order.
     pub(super) fn record_certified(&mut self, entries: &[Entry]) {
-        for entry in entries {
-            if let EntryContent::Event { event, .. } = &entry.content {
+        for chunk in entries.chunks(PREFETCHED_EVENT_COUNT) {
+            self.replay_set.prefetch_slots(chunk.iter().filter_map(Entry::get_event));
+            for event in chunk.iter().filter_map(Entry::get_event) {
                 self.replay_set.insert(event);
             }
         }

@@ -1,6 +1,7 @@
 //! The log: stored certified blocks, followed by executed commits that wait for a certificate.
 
 use super::effects::Effects;
+use super::executor::PREFETCHED_EVENT_COUNT;
 use super::{
     Application, CertifiedBlock, Commit, EventOutcome, Executor, HaltReason, LedgerOutput,
     LedgerReport, LedgerStore, MAX_CHUNK_BYTES, PositionRange, ServedBlock, StoreError,
@@ -8,15 +9,13 @@ use super::{
 use crate::{Context, Timestamp};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayEnd, Digest, Entry,
+    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayEnd, Digest, Entry, Event,
     Position, ResumeState,
 };
 use std::{collections::VecDeque, sync::Arc};
 
 /// A poll starts no further commit after this many events, so that certificates are not delayed.
 const MAX_EVENTS_PER_POLL: usize = 20_000;
-/// The number of events whose account lookups overlap their cache misses.
-const PREFETCHED_EVENT_COUNT: usize = 128;
 
 /// The end of the stored log. All fields are 0 before the first block.
 #[derive(Clone, Copy, Debug, Default)]
@@ -169,10 +168,13 @@ impl Log {
         commit: Commit,
         effects: &mut Effects,
     ) -> Result<ExecutedCommit, StoreError> {
-        let mut entries = Vec::with_capacity(count_events(&commit));
+        let mut entries = Vec::with_capacity(count_events(&commit) + 1);
+        let mut leaf_hashes = Vec::with_capacity(entries.capacity());
         let get_registration_day = |account: &_| self.store.get_registration_day(account);
         let events: Vec<_> = commit.batches.iter().flat_map(|batch| &batch.events).collect();
         for chunk in events.chunks(PREFETCHED_EVENT_COUNT) {
+            Event::prefetch_headers(chunk.iter().copied());
+            self.executor.prefetch_ids(chunk);
             self.store.prefetch_accounts(chunk);
             for event in chunk {
                 match self.executor.execute_event(event, &get_registration_day)? {
@@ -181,6 +183,7 @@ impl Log {
                     EventOutcome::Expired => effects.counters.expired_event_count += 1,
                 }
             }
+            leaf_hashes.extend(Entry::compute_leaf_hashes(&entries[leaf_hashes.len()..]));
         }
         effects.counters.executed_event_count += entries.len() as u64;
         // D4: the first valid certificate of the current day ends it, after the commit's events.
@@ -192,7 +195,7 @@ impl Log {
         if let Some(certificate) = day_certificate {
             entries.push(self.executor.end_day(DayEnd { certificate, coin: commit.coin }));
         }
-        let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+        leaf_hashes.extend(entries[leaf_hashes.len()..].iter().map(Entry::compute_leaf_hash));
         self.frontier.extend_and_visit(&leaf_hashes, |_, _, _| {});
         let checkpoint = Checkpoint {
             commit_index: commit.index,
@@ -224,8 +227,12 @@ impl Log {
         let mut block = CertifiedBlock { entries: Vec::new(), leaf_hashes: Vec::new(), state };
         let mut own_vertex_created_at = None;
         for mut commit in self.executed_commits.drain(..commit_count) {
-            block.entries.append(&mut commit.entries);
-            block.leaf_hashes.append(&mut commit.leaf_hashes);
+            if block.entries.is_empty() {
+                (block.entries, block.leaf_hashes) = (commit.entries, commit.leaf_hashes);
+            } else {
+                block.entries.append(&mut commit.entries);
+                block.leaf_hashes.append(&mut commit.leaf_hashes);
+            }
             own_vertex_created_at = own_vertex_created_at.max(commit.own_vertex_created_at);
         }
         Ok(self.append_block(block, own_vertex_created_at)?)

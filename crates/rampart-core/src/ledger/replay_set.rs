@@ -2,10 +2,52 @@
 
 use foldhash::quality::FixedState;
 use rampart_types::{Event, Position};
-use std::collections::{HashSet, VecDeque};
+use std::{collections::VecDeque, hash::BuildHasher, hint::black_box};
 
 /// The number of buckets that cover one replay window.
 const BUCKET_COUNT: u64 = 64;
+/// The limit on the slots of a table before its first growth.
+const MAX_INITIAL_SLOT_COUNT: u64 = 1 << 17;
+/// The value of an unused slot.
+const EMPTY_KEY: u128 = 0;
+
+/// A hash set with linear probing. An insertion costs one cache miss, which can be prefetched.
+#[derive(Default)]
+struct KeyTable {
+    slots: Vec<u128>,
+    key_count: usize,
+}
+
+impl KeyTable {
+    fn get_first_index(&self, key: u128, hasher: &FixedState) -> usize {
+        ((u128::from(hasher.hash_one(key)) * self.slots.len() as u128) >> 64) as usize
+    }
+
+    /// Adds `key` and returns whether it was absent. A slot must be unused.
+    fn insert(&mut self, key: u128, hasher: &FixedState) -> bool {
+        let mut index = self.get_first_index(key, hasher);
+        while self.slots[index] != EMPTY_KEY {
+            if self.slots[index] == key {
+                return false;
+            }
+            index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
+        }
+        self.slots[index] = key;
+        self.key_count += 1;
+        true
+    }
+
+    /// Grows the table to at least `min_slot_count` slots if three quarters of it are used.
+    fn reserve_slot(&mut self, min_slot_count: usize, hasher: &FixedState) {
+        if 4 * self.key_count >= 3 * self.slots.len() {
+            let slots = vec![EMPTY_KEY; min_slot_count.max(self.slots.len() * 2)];
+            let old_table = std::mem::replace(self, Self { slots, key_count: 0 });
+            for key in old_table.slots.into_iter().filter(|key| *key != EMPTY_KEY) {
+                self.insert(key, hasher);
+            }
+        }
+    }
+}
 
 /// Event IDs in buckets by expiry position. The ID covers that position, so a lookup reads one
 /// bucket, and expiry drops whole buckets.
@@ -17,7 +59,7 @@ pub(super) struct ReplaySet {
     bucket_span: u64,
     /// The index of `buckets[0]`.
     first_bucket_index: u64,
-    buckets: VecDeque<HashSet<u128, FixedState>>,
+    buckets: VecDeque<KeyTable>,
     /// Secretly seeded, so that nobody can choose IDs that collide in the tables.
     hasher: FixedState,
 }
@@ -32,13 +74,33 @@ impl ReplaySet {
     /// Adds `event` and returns whether it was absent. An event of a dropped bucket is not kept.
     /// Its expiry position must be at most one replay window beyond the next position.
     pub fn insert(&mut self, event: &Event) -> bool {
-        let bucket_index = event.get_header().expiry_position.0 / self.bucket_span;
-        let Some(offset) = bucket_index.checked_sub(self.first_bucket_index) else { return true };
-        while self.buckets.len() as u64 <= offset {
-            self.buckets.push_back(HashSet::with_hasher(self.hasher.clone()));
+        let Some(offset) = self.get_bucket_offset(event) else { return true };
+        if self.buckets.len() <= offset {
+            self.buckets.resize_with(offset + 1, KeyTable::default);
         }
-        let key = u128::from_le_bytes(event.get_id().0.as_chunks().0[0]);
-        self.buckets[offset as usize].insert(key)
+        // A bucket holds `bucket_span` IDs on average.
+        let initial_slot_count = (self.bucket_span * 8 / 5).clamp(8, MAX_INITIAL_SLOT_COUNT);
+        let table = &mut self.buckets[offset];
+        table.reserve_slot(initial_slot_count as usize, &self.hasher);
+        table.insert(compute_key(event), &self.hasher)
+    }
+
+    /// Loads into the CPU cache what [`Self::insert`] reads for `events`. The loads of the second
+    /// pass are independent, so the CPU overlaps their cache misses.
+    pub fn prefetch_slots<'a>(&self, events: impl Iterator<Item = &'a Event>) {
+        let find_slot = |event| {
+            let table = self.buckets.get(self.get_bucket_offset(event)?)?;
+            table.slots.get(table.get_first_index(compute_key(event), &self.hasher)..)
+        };
+        let probes: Vec<_> = events.filter_map(find_slot).collect();
+        let read_slots =
+            |slots: &[u128]| *slots.first().unwrap_or(&0) ^ *slots.get(3).unwrap_or(&0);
+        black_box(probes.into_iter().map(read_slots).fold(0, u128::wrapping_add));
+    }
+
+    fn get_bucket_offset(&self, event: &Event) -> Option<usize> {
+        let bucket_index = event.get_header().expiry_position.0 / self.bucket_span;
+        Some(bucket_index.checked_sub(self.first_bucket_index)? as usize)
     }
 
     /// Drops the buckets whose events cannot take a position after `log_size`.
@@ -48,6 +110,10 @@ impl ReplaySet {
         self.buckets.drain(..self.buckets.len().min(expired_count as usize));
         self.first_bucket_index = first_bucket_index;
     }
+}
+
+fn compute_key(event: &Event) -> u128 {
+    u128::from_le_bytes(event.get_id().0.as_chunks().0[0]).max(EMPTY_KEY + 1)
 }
 
 #[cfg(test)]
@@ -75,8 +141,19 @@ mod tests {
             if position >= WINDOW {
                 assert!(!set.insert(&create_event(position + 1)));
             }
-            let id_count: usize = set.buckets.iter().map(HashSet::len).sum();
+            let id_count: usize = set.buckets.iter().map(|table| table.key_count).sum();
             assert!(id_count as u64 <= WINDOW + set.bucket_span);
+        }
+    }
+
+    #[test]
+    fn a_table_keeps_its_keys_while_it_grows() {
+        let (mut table, hasher) = (KeyTable::default(), FixedState::with_seed(1));
+        for expected in [true, false] {
+            for key in 1..5000 {
+                table.reserve_slot(8, &hasher);
+                assert_eq!(table.insert(key, &hasher), expected, "key {key}");
+            }
         }
     }
 }

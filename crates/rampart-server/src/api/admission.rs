@@ -251,7 +251,9 @@ fn resolve_block(api: &Api, block: &CertifiedBlock) {
         if pending.get_event_count() == 0 {
             break;
         }
-        if let Some(saved) = SavedFields::from_entry(entry)
+        // Most entries are not pending here, and their bytes are not in the CPU cache.
+        if pending.get_event(&entry.get_id()).is_some()
+            && let Some(saved) = SavedFields::from_entry(entry)
             && let Some(admitted_at) = pending.resolve_event(&entry.get_id(), Outcome::Saved(saved))
         {
             api.metrics.record_latency(now - admitted_at, now);

@@ -63,7 +63,7 @@ struct PendingEvent {
 
 /// The pending events by ID. Duplicates share one record.
 pub(super) struct PendingTable {
-    events: HashMap<EventId, PendingEvent>,
+    events: HashMap<EventId, Box<PendingEvent>, foldhash::fast::RandomState>,
     max_event_count: usize,
     byte_count: usize,
     /// No pending event expires before this position.
@@ -73,7 +73,7 @@ pub(super) struct PendingTable {
 impl PendingTable {
     pub fn new(max_event_count: usize) -> Self {
         let min_expiry_position = Position(u64::MAX);
-        Self { events: HashMap::new(), max_event_count, byte_count: 0, min_expiry_position }
+        Self { events: HashMap::default(), max_event_count, byte_count: 0, min_expiry_position }
     }
 
     pub fn get_event_count(&self) -> usize {
@@ -95,7 +95,8 @@ impl PendingTable {
             self.min_expiry_position =
                 self.min_expiry_position.min(event.get_header().expiry_position);
             let waiters = Vec::with_capacity(1);
-            PendingEvent { event: event.clone(), waiters, admitted_at: now, submitted_at: now }
+            let event = event.clone();
+            Box::new(PendingEvent { event, waiters, admitted_at: now, submitted_at: now })
         });
         pending.waiters.push(waiter);
     }
@@ -104,7 +105,7 @@ impl PendingTable {
     /// its interval.
     pub fn claim_resubmission(&mut self, id: &EventId, now: Instant) -> bool {
         let is_due =
-            |pending: &&mut PendingEvent| now - pending.submitted_at >= RESUBMISSION_INTERVAL;
+            |pending: &&mut Box<PendingEvent>| now - pending.submitted_at >= RESUBMISSION_INTERVAL;
         self.events.get_mut(id).filter(is_due).map(|pending| pending.submitted_at = now).is_some()
     }
 
@@ -121,11 +122,11 @@ impl PendingTable {
         if self.min_expiry_position > position {
             return Vec::new();
         }
-        let get_expiry = |pending: &PendingEvent| pending.event.get_header().expiry_position;
+        let events = self.events.values().map(|pending| &*pending.event);
+        let get_expiry = |event: &Event| event.get_header().expiry_position;
         self.min_expiry_position =
-            self.events.values().map(get_expiry).min().unwrap_or(Position(u64::MAX));
-        let expiring = self.events.values().filter(|pending| get_expiry(pending) <= position);
-        expiring.map(|pending| Event::clone(&pending.event)).collect()
+            events.clone().map(get_expiry).min().unwrap_or(Position(u64::MAX));
+        events.filter(|event| get_expiry(event) <= position).cloned().collect()
     }
 
     /// Drops the waiters of ended requests, and the events that are past their retention.

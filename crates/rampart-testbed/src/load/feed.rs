@@ -214,8 +214,7 @@ impl<'a> Reader<'a> {
             self.session.recorder.add_record(Record::Days(trace));
         }
         (self.position, self.advanced_at) = (last_entry.position, Instant::now());
-        self.delayed_leaves
-            .push_back((self.advanced_at, entries.iter().map(Entry::compute_leaf_hash).collect()));
+        self.delayed_leaves.push_back((self.advanced_at, Entry::compute_leaf_hashes(entries)));
     }
 
     fn extend_tree(&mut self, delay: Duration) {
@@ -224,21 +223,19 @@ impl<'a> Reader<'a> {
             self.delayed_leaves.pop_front_if(|(read_at, _)| read_at.elapsed() >= delay)
         {
             let size = Position(self.frontier.get_size());
-            let mut sizes = recorder
-                .list_certified_sizes(size + 1..=size + leaves.len() as u64)
-                .into_iter()
-                .peekable();
-            for leaf in leaves {
-                self.frontier.push(leaf);
-                if let Some(size) = sizes.next_if_eq(&Position(self.frontier.get_size())) {
-                    recorder.add_root(
-                        RootSource::Feed,
-                        self.server,
-                        size,
-                        &self.frontier.compute_root(),
-                    );
-                }
+            let mut leaves = &leaves[..];
+            for size in recorder.list_certified_sizes(size + 1..=size + leaves.len() as u64) {
+                let prefix;
+                (prefix, leaves) = leaves.split_at((size.0 - self.frontier.get_size()) as usize);
+                self.frontier.extend_and_visit(prefix, |_, _, _| {});
+                recorder.add_root(
+                    RootSource::Feed,
+                    self.server,
+                    size,
+                    &self.frontier.compute_root(),
+                );
             }
+            self.frontier.extend_and_visit(leaves, |_, _, _| {});
         }
     }
 

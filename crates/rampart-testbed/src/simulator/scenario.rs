@@ -178,6 +178,7 @@ impl Scenario {
         };
         scenario.fault_duration = ROUND_INTERVAL * choose(random, &[40, 60, 60, 100, 160]);
         scenario.draw_parameters(random);
+        scenario.draw_batch_handling(&mut create_random(!seed, 0));
         scenario.draw_hardware(random);
         scenario.draw_faulty_servers(random);
         scenario.faults = draw_faults(&scenario, random);
@@ -212,6 +213,12 @@ impl Scenario {
             early_expiry_probability: 0.05,
             liar_load_factor: 0,
         };
+    }
+
+    fn draw_batch_handling(&mut self, random: &mut ChaCha8Rng) {
+        let config = &mut self.consensus_config;
+        config.retained_batch_bytes = choose(random, &[0, 2048, config.retained_batch_bytes]);
+        config.verification_load_percent = choose(random, &[0, config.verification_load_percent]);
     }
 
     fn draw_hardware(&mut self, random: &mut ChaCha8Rng) {

@@ -199,7 +199,7 @@ impl Consensus {
     }
 
     fn handle_verification(&mut self, result: VerificationResult) {
-        self.batches.pool.complete_job(self.environment.now);
+        self.batches.pool.complete_job(&self.environment, result.deferred_batches);
         for (purpose, batch) in result.batches {
             match purpose {
                 PayloadPurpose::Batch(header) => {
@@ -237,5 +237,6 @@ impl Consensus {
         self.environment.dag.raise_floor(checkpoint.gc_round, prune_round);
         self.intake.raise_floor(checkpoint.gc_round);
         self.batches.prune(prune_round);
+        self.batches.release_stored(checkpoint.commit_index);
     }
 }

@@ -22,6 +22,9 @@ impl Consensus {
     pub(super) fn run_components(&mut self) {
         self.environment.peers.decay_penalties(self.environment.now);
         self.accept_vertices();
+        if self.batches.pool.is_review_due(self.environment.now) {
+            self.batches.store_acknowledged(&mut self.environment);
+        }
         self.order_commits();
         let committee = self.environment.get_committee();
         self.recovery.try_finish(
@@ -157,6 +160,8 @@ impl Consensus {
         ) {
             for batch in &commit.batches {
                 self.batches.require_batch(environment, batch.round, batch.author, batch.header);
+                self.batches
+                    .observe_ordering(commit.index, (batch.round, batch.author, batch.header));
                 if self.batches.is_missing(&batch.header) {
                     self.batch_fetcher.fetch_ordered(environment, batch);
                 }

@@ -1,7 +1,6 @@
 //! One server's reaction to damaged records and to faulty peers.
 
 use super::Consensus;
-use crate::consensus::interface::PayloadPurpose;
 use crate::consensus::{
     ConsensusConfig, ConsensusInput, ConsensusMessage, ConsensusOutput, WalContents, WalRecord,
 };
@@ -18,6 +17,7 @@ mod batch_pauses;
 mod flooding;
 mod parent_selection;
 mod repair;
+mod verification;
 
 /// The keys of a federation, by default of four servers. Server 0 is under test.
 struct Fixture {
@@ -312,38 +312,4 @@ fn a_cached_edge_hash_does_not_match_other_parents() {
         assert!(server.get_dag().matches_group(Round(1), &group, &[]));
         assert!(!server.get_dag().matches_group(Round(1), &other_group, &[]));
     }
-}
-
-#[test]
-fn a_saturated_server_defers_some_batches_and_verifies_them_if_nobody_else_does() {
-    let fixture = Fixture::new();
-    let mut rounds = vec![fixture.sign_round(&[])];
-    rounds[0].insert(0, fixture.sign_vertex(0, &[], |_| {}));
-    (0..2).for_each(|index| rounds.push(fixture.sign_round(&rounds[index])));
-    let mut server = fixture.start_server(build_records(rounds.iter().flatten()));
-    let Consensus { environment, batches, .. } = &mut server;
-    // Submits `seeds` as batches, advances the time and returns the number of payloads to verify.
-    let mut run_pool = |seeds: std::ops::Range<u8>, delay_ms, completes_job| {
-        if completes_job {
-            batches.pool.complete_job(environment.now);
-        }
-        for bytes in seeds.map(|seed| vec![seed]) {
-            let purpose = PayloadPurpose::Batch(BatchHeader::compute(&bytes));
-            batches.pool.push(environment, purpose, bytes.into());
-        }
-        environment.now += Duration::from_millis(delay_ms);
-        batches.start_jobs(environment);
-        let count_payloads = |output| match output {
-            ConsensusOutput::Verify(job) => job.payloads.len(),
-            _ => 0,
-        };
-        environment.outbox.take_outputs().into_iter().map(count_payloads).sum::<usize>()
-    };
-    assert_eq!(run_pool(0..100, 1, false), 100);
-    (0..10).for_each(|_| assert_eq!(run_pool(0..0, 100, false), 0));
-
-    let immediate_count = run_pool(100..200, 1, true);
-    assert!((50..85).contains(&immediate_count), "{immediate_count}");
-    assert_eq!(run_pool(0..0, 5, true), 0);
-    assert_eq!(run_pool(0..0, 15, false) + run_pool(0..0, 1, false), 100 - immediate_count);
 }
