@@ -72,8 +72,26 @@ events a second, where p99 is the maximum of about 60 events:
 | Of any round | 2.1, 1.9 and 4.4 s |
 | Also: all missing rounds of a chain are requested together | 2.2, 1.9 and 3.8 s |
 
-A chain of twins still costs two round trips a link. The remedy would be in parent selection: no optional edge to a vertex
-whose history holds excluded authors' vertices that few servers have. It is not built.
+## Chains of twins
+
+Under `equivocate-in-turn` single rounds took over a second. A trace showed why. One slow honest server counted as late, so the
+trusted authors were one short of a quorum, and servers took whichever late author they had. That was a liar whose vertex
+referenced four rounds of an equivocator's twins. Each link cost the others a digest list and a twin from a distant source.
+
+Model of 61 servers at 150 ms with `--poll-delay-ms 20` and short waves, 12 s, p99 in seconds by seed:
+
+| Version | p99 | Mean |
+|---|---|---|
+| Before | 2.6, 2.6, 2.2, 3.4 | 2.7 |
+| The forked slots below a missing twin are requested with it | 2.4, 3.5, 2.2, 2.6 | 2.7 |
+| Instead: a late author's vertex that would add an equivocator's to the own history completes a quorum only after a timeout | 2.8, 2.4, 2.3, 2.8 | 2.6 |
+| Both (chosen) | 2.5, 1.8, 2.3, 2.6 | 2.3 |
+
+The seeds differ more than the versions do, so only the sum is a likely gain. What remains of the tail is slots that are decided by an anchor.
+
+Three changes to the scores failed, on a slightly earlier build with p99 of 3.9, 2.5 and 2.4 s. Scoring a strong edge to an unreferenced
+equivocator or selective author as an offence gave 2.5, 3.8 and 2.7 s: the score reacts five rounds after the chain has done its harm.
+Avoiding only the worst selective authors when not all can be spared changed nothing. Scoring a vertex that stays pending gave 3.3, 2.2 and 2.9 s.
 
 ## The twin allowance
 

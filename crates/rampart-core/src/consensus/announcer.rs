@@ -1,6 +1,7 @@
 //! Delays weak edges to vertices that peers probably lack, and announces those vertices first (V7).
 
-use super::{ConsensusMessage, environment::Environment, own_history::OwnHistory};
+use super::own_history::{OwnHistory, find_children};
+use super::{ConsensusMessage, environment::Environment};
 use rampart_types::{Round, ServerIndex, ServerSet};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -77,6 +78,11 @@ impl Announcer {
         }
     }
 
+    /// Returns the authors whose vertex of `round` a majority has announced.
+    pub fn get_widespread(&self, round: Round) -> ServerSet {
+        self.rounds.get(&round).map(|announcements| announcements.widespread).unwrap_or_default()
+    }
+
     /// Returns the vertices from `lowest_round` on that the proposal of `proposal_round` must not
     /// reference, and queues their announcements.
     ///
@@ -103,20 +109,13 @@ impl Announcer {
             if round + TIMELY_DEPTH == proposal_round {
                 announcements.timely = unreached;
             }
-            let has_held_parent = |author: &ServerIndex| {
-                let vertex = environment.dag.get_first_version(round, *author);
-                vertex.iter().flat_map(|vertex| &vertex.edges).any(|group| {
-                    let held = held_by_round.get(&(round - u64::from(group.depth)));
-                    held.is_some_and(|held| !(group.parents & *held).is_empty())
-                })
-            };
             let candidates =
                 unreached - excluded - announcements.get_released(MIN_SUSPECT_HOLD_ROUNDS);
             let delayed = candidates
                 - announcements.timely
                 - announcements.get_released(MIN_DELAYED_HOLD_ROUNDS);
             let mut held = delayed | (candidates & selective);
-            held |= (candidates - held).iter().filter(has_held_parent).collect();
+            held |= find_children(&environment.dag, round, candidates - held, &held_by_round);
 
             let announced = announcements.get_announced(1);
             announcements.announced.truncate(MAX_HOLD_ROUNDS - 1);

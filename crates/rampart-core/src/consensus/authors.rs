@@ -99,6 +99,11 @@ impl Authors {
         excluded.map(|(author, _)| *author).collect()
     }
 
+    /// Returns the round of the latest proof against `author`.
+    pub fn get_equivocation_round(&self, author: ServerIndex) -> Option<Round> {
+        self.equivocations.get(&author).map(|proof| proof.first.round)
+    }
+
     /// Iterates over the latest proof against each equivocator.
     pub fn iter_equivocations(&self) -> impl Iterator<Item = &Equivocation> {
         self.equivocations.values()

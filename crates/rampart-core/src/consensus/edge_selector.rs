@@ -1,8 +1,12 @@
 //! Chooses the edges and acknowledgements of this server's next vertex (V1, V7).
 
 use super::{
-    announcer::Announcer, batch_store::BatchStore, committer::Committer, environment::Environment,
-    own_history::OwnHistory, reputation::Reputation,
+    announcer::Announcer,
+    batch_store::BatchStore,
+    committer::Committer,
+    environment::Environment,
+    own_history::{OwnHistory, find_children},
+    reputation::Reputation,
 };
 use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerSet, hash_parents};
 use std::collections::BTreeMap;
@@ -16,41 +20,70 @@ pub struct EdgeSelector {
     pub announcer: Announcer,
 }
 
-/// Returns the strong parents for `round`, whose previous round has a quorum. Returns `None` if
-/// `may_wait` is set and trusted authors that are still to arrive can complete the quorum.
-pub fn select_strong_parents(
-    environment: &Environment,
-    reputation: &Reputation,
-    round: Round,
-    may_wait: bool,
-) -> Option<ServerSet> {
-    let quorum = environment.get_committee().get_quorum();
-    let received = environment.dag.get_authors(round - 1);
-    let excluded = environment.get_excluded();
-    let accomplices =
-        reputation.find_accomplices(environment, round - 1) & environment.get_other_servers();
-    let distrusted = reputation.get_distrusted() | excluded | accomplices;
-    let mut parents = received - distrusted;
-    if parents.len() < quorum && round > Round(1) {
-        if may_wait
-            && ((received | environment.dag.get_authors(round - 2)) - distrusted).len() >= quorum
-        {
-            return None;
-        }
-        let mut reserves: Vec<_> = (received & distrusted).iter().collect();
-        reserves.sort_by_key(|author| {
-            (
-                excluded.contains(*author),
-                reputation.get_selective().contains(*author),
-                reputation.get_score(*author),
-            )
-        });
-        parents |= reserves.into_iter().take(quorum - parents.len()).collect();
-    }
-    Some(parents)
-}
-
 impl EdgeSelector {
+    /// Returns the authors on which the next proposal builds only after a timeout: the selective
+    /// ones, and the late ones whose recent vertex would add an equivocator's to this server's history.
+    pub fn find_avoided(&self, environment: &Environment, reputation: &Reputation) -> ServerSet {
+        let (dag, excluded) = (&environment.dag, environment.get_excluded());
+        let mut avoided = reputation.get_selective();
+        if excluded.is_empty() {
+            return avoided;
+        }
+        let lowest_round = self.history.get_lowest_round().max(dag.get_floor() + 1);
+        let mut tainted_by_round = BTreeMap::new();
+        for round in (lowest_round.0..=dag.get_quorum_round().0).map(Round) {
+            let unreached = dag.get_authors(round) - self.history.get_authors(round);
+            let suspects =
+                (unreached & reputation.get_distrusted()) - self.announcer.get_widespread(round);
+            let tainted =
+                (unreached & excluded) | find_children(dag, round, suspects, &tainted_by_round);
+            if !tainted.is_empty() {
+                tainted_by_round.insert(round, tainted);
+            }
+            if round >= environment.get_own_round() {
+                avoided |= tainted;
+            }
+        }
+        avoided
+    }
+
+    /// Returns the strong parents for `round`, whose previous round has a quorum. Returns `None` if
+    /// `may_wait` is set and trusted authors that are still to arrive can complete the quorum.
+    pub fn select_strong_parents(
+        &self,
+        environment: &Environment,
+        reputation: &Reputation,
+        round: Round,
+        may_wait: bool,
+    ) -> Option<ServerSet> {
+        let quorum = environment.get_committee().get_quorum();
+        let received = environment.dag.get_authors(round - 1);
+        let excluded = environment.get_excluded();
+        let accomplices =
+            reputation.find_accomplices(environment, round - 1) & environment.get_other_servers();
+        let distrusted = reputation.get_distrusted() | excluded | accomplices;
+        let mut parents = received - distrusted;
+        if parents.len() < quorum && round > Round(1) {
+            if may_wait
+                && ((received | environment.dag.get_authors(round - 2)) - distrusted).len()
+                    >= quorum
+            {
+                return None;
+            }
+            let mut reserves: Vec<_> = (received & distrusted).iter().collect();
+            let avoided = self.find_avoided(environment, reputation);
+            reserves.sort_by_key(|author| {
+                (
+                    excluded.contains(*author),
+                    avoided.contains(*author),
+                    reputation.get_score(*author),
+                )
+            });
+            parents |= reserves.into_iter().take(quorum - parents.len()).collect();
+        }
+        Some(parents)
+    }
+
     /// Returns the edge groups of this server's vertex of `round`, and queues its announcements.
     ///
     /// A weak edge goes to a vertex whose batch awaits this server's acknowledgement, and to an

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 /// The rounds below the quorum round on which a proposal may still build.
 const MAX_FILLED_ROUNDS: u64 = 2;
-/// The rounds after the last proposal at which selective authors may complete a quorum.
-const SELECTIVE_TIMEOUT_ROUNDS: u32 = 3;
+/// The rounds after the last proposal at which avoided authors may complete a quorum.
+const AVOIDANCE_TIMEOUT_ROUNDS: u32 = 3;
 
 /// What the next proposal waits for.
 #[derive(Clone, Debug)]
@@ -54,13 +54,13 @@ impl Pacer {
 
     /// Returns the round of the next proposal if it may be made now, and otherwise what it waits for.
     ///
-    /// Building on an equivocator (V8) or on a `selective` author (V7) makes other servers fetch its
+    /// Building on an equivocator (V8) or on an author that `find_avoided` returns (V7) makes other servers fetch its
     /// vertex on the critical path. Their vertices complete a quorum only after a timeout, and no
     /// server skips a round because of them: that round would then lack a quorum without them.
     pub fn schedule_proposal(
         &self,
         environment: &Environment,
-        selective: ServerSet,
+        find_avoided: impl FnOnce() -> ServerSet,
     ) -> Result<Round, ProposalWait> {
         let (dag, now, quorum) =
             (&environment.dag, environment.now, environment.get_committee().get_quorum());
@@ -76,12 +76,12 @@ impl Pacer {
                 Err(ProposalWait::Input)
             };
         };
-        let excluded = environment.get_excluded();
+        let (excluded, suspects) = (environment.get_excluded(), find_avoided());
         let live = dag.get_authors(own_round)
             | dag.get_authors(own_round - 1)
             | dag.get_authors(own_round - 2);
-        let avoided = if (live - excluded - selective).len() >= quorum {
-            excluded | selective
+        let avoided = if (live - excluded - suspects).len() >= quorum {
+            excluded | suspects
         } else {
             excluded
         };
@@ -103,7 +103,7 @@ impl Pacer {
             match (find_quorum(avoided).or_else(find_entered), find_quorum(excluded)) {
                 (Some(round), _) => return Ok(round + 1),
                 (None, Some(round)) => {
-                    (round, environment.timing.get_round_duration() * SELECTIVE_TIMEOUT_ROUNDS)
+                    (round, environment.timing.get_round_duration() * AVOIDANCE_TIMEOUT_ROUNDS)
                 }
                 (None, None) => (quorum_round, environment.timing.get_stall_timeout()),
             };

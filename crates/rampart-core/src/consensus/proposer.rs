@@ -1,6 +1,6 @@
 //! Creates this server's vertices (V4, V5).
 
-use super::edge_selector::{EdgeSelector, select_strong_parents};
+use super::edge_selector::EdgeSelector;
 use super::{
     ConsensusMessage, Payload, batch_store::BatchStore, committer::Committer,
     environment::Environment,
@@ -68,7 +68,8 @@ impl Proposer {
         committer: &Committer,
     ) -> Option<Arc<Vertex>> {
         let now = environment.now;
-        let schedule = self.pacer.schedule_proposal(environment, self.reputation.get_selective());
+        let find_avoided = || self.edge_selector.find_avoided(environment, &self.reputation);
+        let schedule = self.pacer.schedule_proposal(environment, find_avoided);
         let round = schedule.map_err(|wait| self.wait = wait).ok()?;
         if self.ready_since.0 != round {
             self.ready_since = (round, now);
@@ -76,8 +77,12 @@ impl Proposer {
         }
         let wait_until = self.ready_since.1 + environment.timing.get_pacing_interval() / 2;
         self.wait = ProposalWait::Timer(wait_until);
-        let parents =
-            select_strong_parents(environment, &self.reputation, round, now < wait_until)?;
+        let parents = self.edge_selector.select_strong_parents(
+            environment,
+            &self.reputation,
+            round,
+            now < wait_until,
+        )?;
         self.wait = ProposalWait::Input;
 
         batches.store_acknowledged(environment);

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const IMMEDIATE_LIST_COUNT: usize = 4;
 /// That wait, in repair intervals.
 const GUESS_WAIT_INTERVALS: u32 = 3;
+/// The number of rounds below a missing twin that are requested with it.
+const MAX_PREFETCH_ROUNDS: u64 = 8;
 
 /// The pending vertices that reference versions other than this server's first ones.
 #[derive(Default)]
@@ -20,6 +22,8 @@ pub struct TwinFetcher {
     mismatch_counts: BTreeMap<Round, usize>,
     /// When the latest request for each twin times out.
     requested_until: BTreeMap<VertexId, Timestamp>,
+    /// The slots that [`Self::prefetch_chains`] has requested.
+    prefetched: BTreeMap<Round, ServerSet>,
 }
 
 impl TwinFetcher {
@@ -56,6 +60,7 @@ impl TwinFetcher {
         slots: &SlotFetcher,
     ) {
         self.mismatch_counts = self.mismatch_counts.split_off(&environment.dag.get_floor());
+        self.prefetched = self.prefetched.split_off(&environment.dag.get_floor());
         self.requested_until.retain(|_, until| *until > environment.now);
         let mut due_ids = Vec::new();
         self.forked_ids.retain(|id| {
@@ -143,6 +148,7 @@ impl TwinFetcher {
     ) {
         let timeout =
             environment.peers.get_round_trip(peer) + environment.timing.get_repair_interval();
+        let mut requested_ids = Vec::new();
         for id in twins {
             let is_held =
                 environment.dag.find_node(id).is_some() || intake.pending.add_source(id, peer);
@@ -152,7 +158,44 @@ impl TwinFetcher {
                 *balance -= 1;
                 self.requested_until.insert(*id, environment.now + timeout);
                 intake.request_version(environment, peer, *id);
+                requested_ids.push(*id);
             }
+        }
+        self.prefetch_chains(environment, intake, peer, &requested_ids, balance);
+    }
+
+    /// Asks `peer` once for its first versions of the forked slots below `twins`, which are probably
+    /// their ancestors. Following such a chain link by link costs two round trips a round.
+    fn prefetch_chains(
+        &mut self,
+        environment: &mut Environment,
+        intake: &mut Intake,
+        peer: ServerIndex,
+        twins: &[VertexId],
+        balance: &mut usize,
+    ) {
+        let mut requests = BTreeMap::<Round, ServerSet>::new();
+        for id in twins {
+            let Some(fork_round) = environment.authors.get_equivocation_round(id.author) else {
+                continue;
+            };
+            let lowest_round =
+                fork_round.max(id.round - MAX_PREFETCH_ROUNDS).max(environment.dag.get_floor() + 1);
+            for round in (lowest_round.0..id.round.0).rev().map(Round) {
+                let versions =
+                    environment.dag.get_round(round).map(|it| it.get_versions(id.author));
+                if *balance == 0
+                    || versions.is_some_and(|versions| versions.len() > 1)
+                    || !self.prefetched.entry(round).or_default().insert(id.author)
+                {
+                    break;
+                }
+                *balance -= 1;
+                requests.entry(round).or_default().insert(id.author);
+            }
+        }
+        for (round, authors) in requests {
+            intake.request_vertices(environment, peer, round, authors);
         }
     }
 }

@@ -100,3 +100,23 @@ fn a_copy_that_arrives_two_rounds_late_is_not_direct() {
         );
     }
 }
+
+#[test]
+fn avoids_a_late_author_whose_vertex_references_an_unreached_equivocator() {
+    let fixture = Fixture::with_size(7);
+    let first_round: Vec<_> = (0..7).map(|it| fixture.sign_vertex(it, &[], |_| {})).collect();
+    let mut vertices = first_round.clone();
+    vertices.extend((1..=4).map(|author| fixture.sign_vertex(author, &first_round[..5], |_| {})));
+    vertices.push(fixture.sign_vertex(5, &first_round, |_| {}));
+    let mut server = fixture.start_server(build_records(&vertices));
+    let Consensus { environment, proposer, .. } = &mut server;
+    // Most vertices of round 2 lack authors 5 and 6, and two such offences make them late.
+    (0..2).for_each(|_| proposer.reputation.evaluate_round(environment, Round(4)));
+    assert!(proposer.edge_selector.find_avoided(environment, &proposer.reputation).is_empty());
+
+    let twin = fixture.sign_vertex(STRAGGLER.0, &[], |body| body.coin_share.0[0] = 1);
+    environment.authors.report_equivocation(&first_round[6], &twin, Round(1));
+
+    let avoided = proposer.edge_selector.find_avoided(environment, &proposer.reputation);
+    assert_eq!(avoided, [ServerIndex(5), STRAGGLER].into_iter().collect());
+}

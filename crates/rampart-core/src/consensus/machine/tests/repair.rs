@@ -324,3 +324,29 @@ fn requests_all_rounds_of_a_hidden_chain_together() {
     });
     assert_eq!(request_count, 9);
 }
+
+#[test]
+fn requests_the_forked_slots_below_a_missing_twin_with_it() {
+    let fixture = Fixture::with_size(7);
+    let mut rounds = vec![fixture.sign_round(&[])];
+    (0..2).for_each(|index| rounds.push(fixture.sign_round(&rounds[index])));
+    let mut server = fixture.start_server(build_records(rounds.iter().flatten()));
+    let sign_twin = |parents| fixture.sign_vertex(6, parents, |body| body.coin_share.0[0] = 1);
+    server.environment.authors.report_equivocation(&rounds[0][5], &sign_twin(&[]), Round(3));
+    let mut parents = rounds[2].clone();
+    parents[5] = sign_twin(&rounds[1]);
+    let child = fixture.sign_vertex(1, &parents, |_| {});
+    let digests = parents.iter().map(|parent| parent.get_digest().0).collect();
+    let list = ConsensusMessage::Parents { vertex: child.get_id(), depth: 1, digests };
+    receive_from_authors(&mut server, Timestamp::ZERO, &[child]);
+    server.poll_outputs(Timestamp::ZERO);
+
+    receive_message(&mut server, Timestamp::ZERO, 1, list);
+
+    let requests = poll_messages(&mut server, Timestamp::ZERO).into_iter();
+    let requested_rounds = requests.filter_map(|(_, request)| match request {
+        ConsensusMessage::VerticesRequest { round, .. } => Some(round.0),
+        _ => None,
+    });
+    assert_eq!(requested_rounds.collect::<Vec<_>>(), [1, 2]);
+}
