@@ -67,9 +67,8 @@ impl ServerSet {
         })
     }
 
-    /// Returns the elements of `items` whose index is a member. Every member must be in range.
-    pub fn select_items<T: Copy>(&self, items: &[T]) -> Vec<T> {
-        let mut selected = Vec::with_capacity(self.len());
+    /// Appends the elements of `items` whose index is a member. Every member must be in range.
+    pub fn select_items<T: Copy>(&self, items: &[T], selected: &mut Vec<T>) {
         for (mut word, items) in self.0.into_iter().zip(items.chunks(64)) {
             selected.extend((0..word.count_ones()).map(|_| {
                 let bit = word.trailing_zeros();
@@ -77,7 +76,16 @@ impl ServerSet {
                 items[bit as usize]
             }));
         }
-        selected
+    }
+
+    /// Returns the bitmap. Bit `i` of word `w` is server `64 w + i`.
+    pub fn as_words(&self) -> &[u64] {
+        &self.0
+    }
+
+    /// Reads the leading words of a bitmap, as [`Self::as_words`] returns them.
+    pub fn from_words(mut words: impl Iterator<Item = u64>) -> Self {
+        Self(std::array::from_fn(|_| words.next().unwrap_or(0)))
     }
 
     /// Returns the little-endian bitmap for a committee of `server_count` servers.

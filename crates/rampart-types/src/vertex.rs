@@ -49,9 +49,18 @@ fn get_padded_parent_count(parent_count: usize) -> usize {
 /// Hashes the digests of an edge group's parents, given in author order and padded with zeros.
 /// The group's bitmap fixes their number, so the padding is unambiguous.
 pub fn hash_parents(digests: &[[u8; 32]]) -> Digest {
-    let padded_count = get_padded_parent_count(digests.len());
+    hash_padded_digests(digests.len(), |buffer| buffer.extend_from_slice(digests))
+}
+
+/// Returns [`hash_parents`] of the elements of `digests` whose index is in `parents`.
+pub fn hash_selected_parents(parents: &ServerSet, digests: &[[u8; 32]]) -> Digest {
+    hash_padded_digests(parents.len(), |buffer| parents.select_items(digests, buffer))
+}
+
+fn hash_padded_digests(parent_count: usize, append: impl FnOnce(&mut Vec<[u8; 32]>)) -> Digest {
+    let padded_count = get_padded_parent_count(parent_count);
     let mut padded_digests = Vec::with_capacity(padded_count);
-    padded_digests.extend_from_slice(digests);
+    append(&mut padded_digests);
     padded_digests.resize(padded_count, [0; 32]);
     Digest::compute_blake3(padded_digests.as_flattened())
 }

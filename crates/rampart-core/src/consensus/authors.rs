@@ -23,19 +23,26 @@ impl Equivocation {
 /// The long-lived records of all authors.
 pub struct Authors {
     latest_vertices: Vec<Option<Arc<Vertex>>>,
+    /// The rounds of `latest_vertices`, contiguous because every poll reads all of them.
+    latest_rounds: Vec<Round>,
     equivocations: BTreeMap<ServerIndex, Equivocation>,
 }
 
 impl Authors {
     /// Starts with no known vertex.
     pub fn new(committee: Committee) -> Self {
-        Self { latest_vertices: vec![None; committee.get_size()], equivocations: BTreeMap::new() }
+        Self {
+            latest_vertices: vec![None; committee.get_size()],
+            latest_rounds: vec![Round(0); committee.get_size()],
+            equivocations: BTreeMap::new(),
+        }
     }
 
     /// Keeps a correctly signed `vertex` if it is its author's highest.
     pub fn observe_vertex(&mut self, vertex: &Arc<Vertex>) {
         if vertex.round > self.get_latest_round(vertex.author) {
             self.latest_vertices[vertex.author.as_usize()] = Some(vertex.clone());
+            self.latest_rounds[vertex.author.as_usize()] = vertex.round;
         }
     }
 
@@ -46,13 +53,12 @@ impl Authors {
 
     /// Returns the round of [`Self::get_latest_vertex`], or 0.
     pub fn get_latest_round(&self, author: ServerIndex) -> Round {
-        self.get_latest_vertex(author).map_or(Round(0), |vertex| vertex.round)
+        self.latest_rounds[author.as_usize()]
     }
 
     /// Returns the highest round that `f + 1` authors have reached, which liars cannot inflate.
     pub fn compute_network_round(&self, committee: Committee) -> Round {
-        let mut rounds: Vec<_> =
-            committee.iter().map(|author| self.get_latest_round(author)).collect();
+        let mut rounds = self.latest_rounds.clone();
         *rounds.select_nth_unstable(committee.get_size() - committee.get_weak_quorum()).1
     }
 

@@ -7,8 +7,9 @@ use super::{
     verification_pool::VerificationPool,
 };
 use bytes::Bytes;
+use foldhash::quality::FixedState;
 use rampart_types::{Batch, BatchHeader, CommitIndex, Digest, Round, ServerIndex, ServerSet};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 /// The number of batches that one peer may send ahead of their vertices.
@@ -41,7 +42,10 @@ struct Slot {
 
 /// The batches that accepted vertices propose, and those that arrived before their vertices.
 pub struct BatchStore {
-    slots: BTreeMap<BatchHeader, Slot>,
+    /// Never iterated, so its order affects nothing.
+    slots: HashMap<BatchHeader, Slot, FixedState>,
+    /// The size of each stored batch. A liar can propose its digest with another size.
+    stored_sizes: HashMap<Digest, u32, FixedState>,
     /// The keys of `slots` by the rounds in which they were claimed, for pruning.
     headers_by_round: BTreeMap<Round, Vec<BatchHeader>>,
     unclaimed: BTreeMap<ServerIndex, VecDeque<(BatchHeader, Bytes)>>,
@@ -58,10 +62,11 @@ pub struct BatchStore {
 }
 
 impl BatchStore {
-    /// Returns an empty store.
-    pub fn new(config: &ConsensusConfig) -> Self {
+    /// Returns an empty store. `hash_seed` is secret, so that nobody can choose colliding headers.
+    pub fn new(config: &ConsensusConfig, hash_seed: u64) -> Self {
         Self {
-            slots: BTreeMap::new(),
+            slots: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            stored_sizes: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
             headers_by_round: BTreeMap::new(),
             unclaimed: BTreeMap::new(),
             available: BTreeMap::new(),
@@ -98,8 +103,7 @@ impl BatchStore {
 
     /// Returns the verified batch with `digest`.
     pub fn find_batch(&self, digest: Digest) -> Option<&Arc<Batch>> {
-        let headers = BatchHeader { digest, size: 0 }..=BatchHeader { digest, size: u32::MAX };
-        self.slots.range(headers).find_map(|(header, _)| self.get_batch(header))
+        self.get_batch(&BatchHeader { digest, size: *self.stored_sizes.get(&digest)? })
     }
 
     /// Returns whether the batch with `header` is claimed and has not arrived.
@@ -125,6 +129,7 @@ impl BatchStore {
     /// Restores a batch whose record in the write-ahead log has `round`.
     pub fn restore_batch(&mut self, batch: Arc<Batch>, round: Round) {
         self.headers_by_round.entry(round).or_default().push(batch.header);
+        self.stored_sizes.insert(batch.header.digest, batch.header.size);
         let slot = self.slots.entry(batch.header).or_default();
         (slot.state, slot.round) = (State::Stored(batch), slot.round.max(round));
     }
@@ -140,6 +145,7 @@ impl BatchStore {
                 environment.outbox.append_record(WalRecord::Batch { round: slot.round, payload });
             }
             slot.state = State::Stored(batch);
+            self.stored_sizes.insert(header.digest, header.size);
             self.publish_proposals(&header);
         }
     }
@@ -245,7 +251,7 @@ impl BatchStore {
                     && !slot.has_other_claims
             };
             if self.slots.get(&header).is_some_and(has_no_other_use) {
-                self.slots.remove(&header);
+                self.remove_slot(&header);
             }
         }
     }
@@ -260,9 +266,15 @@ impl BatchStore {
             if let Some(slot) = self.slots.get_mut(&header) {
                 slot.proposals.retain(|(round, _)| *round > prune_round);
                 if slot.round <= prune_round {
-                    self.slots.remove(&header);
+                    self.remove_slot(&header);
                 }
             }
+        }
+    }
+
+    fn remove_slot(&mut self, header: &BatchHeader) {
+        if let Some(Slot { state: State::Stored(_), .. }) = self.slots.remove(header) {
+            self.stored_sizes.remove(&header.digest);
         }
     }
 
@@ -311,7 +323,7 @@ impl BatchStore {
 
 /// Returns a test of whether `f + 1` servers acknowledge a proposal of a batch in `slots`.
 fn build_acknowledgement_test<'a>(
-    slots: &'a BTreeMap<BatchHeader, Slot>,
+    slots: &'a HashMap<BatchHeader, Slot, FixedState>,
     environment: &Environment,
 ) -> impl Fn(&Dag, &BatchHeader) -> bool + use<'a> {
     let weak_quorum = environment.get_committee().get_weak_quorum();
@@ -319,7 +331,7 @@ fn build_acknowledgement_test<'a>(
         let mut proposals = slots.get(header).into_iter().flat_map(|slot| &slot.proposals);
         proposals.any(|(round, author)| {
             dag.get_round(*round)
-                .is_some_and(|vertices| vertices.get_acknowledgers(*author).len() >= weak_quorum)
+                .is_some_and(|vertices| vertices.count_acknowledgers(*author) >= weak_quorum)
         })
     }
 }

@@ -15,9 +15,9 @@ pub const FORWARDS_PER_BATCH: usize = 3;
 pub fn compute_allowance(environment: &Environment, round: Round, author: ServerIndex) -> usize {
     let federation = &environment.context.federation;
     let earlier_rounds = ((round - (WINDOW_ROUNDS - 1)).0..round.0).map(Round);
-    let earlier_batches =
-        earlier_rounds.filter_map(|round| environment.dag.get_first_version(round, author)?.batch);
-    let spent_bytes: usize = earlier_batches.map(|header| header.size as usize).sum();
+    let spent_bytes: usize = earlier_rounds
+        .filter_map(|round| Some(environment.dag.get_round(round)?.get_batch_size(author)))
+        .sum();
     let window_bytes =
         WINDOW_ROUNDS as usize * federation.get_author_bytes_per_round() + MAX_EVENT_BYTES;
     window_bytes.saturating_sub(spent_bytes).min(federation.get_max_batch_bytes())

@@ -1,7 +1,9 @@
 //! The accepted vertices (V3), stored by round with their edges as bitmaps (V1).
 
+use super::server_matrix::ServerMatrix;
 use rampart_types::{
     Committee, Digest, EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexId, hash_parents,
+    hash_selected_parents,
 };
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,19 +102,45 @@ impl Node {
     }
 }
 
+/// The accepted versions of one (round, author). Only twins need an allocation.
+enum Versions {
+    One(Node),
+    Any(Vec<Node>),
+}
+
+impl Versions {
+    fn as_slice(&self) -> &[Node] {
+        match self {
+            Self::One(node) => std::slice::from_ref(node),
+            Self::Any(nodes) => nodes,
+        }
+    }
+
+    fn push(&mut self, node: Node) {
+        *self = match std::mem::replace(self, Self::Any(Vec::new())) {
+            Self::One(first) => Self::Any(vec![first, node]),
+            Self::Any(nodes) if nodes.is_empty() => Self::One(node),
+            Self::Any(mut nodes) => {
+                nodes.push(node);
+                Self::Any(nodes)
+            }
+        };
+    }
+}
+
 /// The accepted vertices of one round.
 pub struct DagRound {
     /// The authors with at least one accepted version.
     pub authors: ServerSet,
     /// The authors whose first version proposes a batch.
     pub batch_authors: ServerSet,
-    versions: Vec<Vec<Node>>,
+    versions: Vec<Versions>,
     /// The first versions' digests, contiguous because every edge hash reads most of them.
     first_digests: Vec<[u8; 32]>,
-    /// For each first version with a batch, the authors that acknowledge it. Counting may stop at a majority.
-    acknowledgers: Vec<ServerSet>,
-    /// The batch authors whose `acknowledgers` are below a majority.
-    counted_authors: ServerSet,
+    /// The sizes of the first versions' batches, contiguous because each budget check reads 7 rounds.
+    batch_sizes: Vec<u32>,
+    /// A row for each acknowledger, and a column for the batch of each first version.
+    acknowledgements: ServerMatrix,
     node_count: usize,
     /// Sets of first versions with their edge hash, indexed by that hash. Authors that received
     /// the same vertices in time have equal edges.
@@ -124,10 +152,10 @@ impl DagRound {
         Self {
             authors: ServerSet::EMPTY,
             batch_authors: ServerSet::EMPTY,
-            versions: (0..server_count).map(|_| Vec::new()).collect(),
+            versions: (0..server_count).map(|_| Versions::Any(Vec::new())).collect(),
             first_digests: vec![[0; 32]; server_count],
-            acknowledgers: Vec::new(),
-            counted_authors: ServerSet::EMPTY,
+            batch_sizes: vec![0; server_count],
+            acknowledgements: ServerMatrix::default(),
             node_count: 0,
             edge_hashes: Default::default(),
         }
@@ -135,7 +163,7 @@ impl DagRound {
 
     /// Returns the accepted versions of `author`.
     pub fn get_versions(&self, author: ServerIndex) -> &[Node] {
-        self.versions.get(author.as_usize()).map_or(&[], Vec::as_slice)
+        self.versions.get(author.as_usize()).map_or(&[], Versions::as_slice)
     }
 
     /// Returns the node of `key`, which must come from this round.
@@ -161,14 +189,25 @@ impl DagRound {
         self.node_count
     }
 
-    /// Returns the servers that acknowledge the batch of the first version, or a majority of them.
+    /// Returns the size of the batch of the first version, or 0.
+    pub fn get_batch_size(&self, author: ServerIndex) -> usize {
+        self.batch_sizes[author.as_usize()] as usize
+    }
+
+    /// Returns the servers that acknowledge the batch of the first version.
     pub fn get_acknowledgers(&self, author: ServerIndex) -> ServerSet {
-        self.acknowledgers.get(author.as_usize()).copied().unwrap_or_default()
+        self.acknowledgements.get_column(author)
+    }
+
+    /// Returns the length of [`Self::get_acknowledgers`], at a fraction of its cost.
+    pub fn count_acknowledgers(&self, author: ServerIndex) -> usize {
+        self.acknowledgements.count_column(author)
     }
 
     /// Returns the digests of `authors`' first versions, with `substitutes` replacing theirs.
     pub fn collect_digests(&self, authors: &ServerSet, substitutes: &[VertexId]) -> Vec<[u8; 32]> {
-        let mut digests = authors.select_items(&self.first_digests);
+        let mut digests = Vec::with_capacity(authors.len());
+        authors.select_items(&self.first_digests, &mut digests);
         for substitute in substitutes.iter().filter(|id| authors.contains(id.author)) {
             let index = authors.iter().take_while(|author| *author < substitute.author).count();
             digests[index] = substitute.digest.0;
@@ -184,29 +223,11 @@ impl DagRound {
             return true;
         }
         let is_match =
-            hash_parents(&self.collect_digests(&group.parents, &[])) == group.parents_digest;
+            hash_selected_parents(&group.parents, &self.first_digests) == group.parents_digest;
         if is_match {
             self.edge_hashes[index].set(entry);
         }
         is_match
-    }
-
-    fn add_acknowledgements(
-        &mut self,
-        acknowledger: ServerIndex,
-        authors: ServerSet,
-        majority: usize,
-    ) {
-        // Stopping at a majority only saves work, so the population count runs on a fraction of
-        // the insertions.
-        let checks_count = acknowledger.0.is_multiple_of(16);
-        for author in (authors & self.counted_authors).iter() {
-            let acknowledgers = &mut self.acknowledgers[author.as_usize()];
-            acknowledgers.insert(acknowledger);
-            if checks_count && acknowledgers.len() >= majority {
-                self.counted_authors.remove(author);
-            }
-        }
     }
 }
 
@@ -328,29 +349,24 @@ impl Dag {
         let live_parents = twin_parents.iter().filter(|id| id.round > self.floor).map(resolve);
         let twin_parents = live_parents.filter(|(_, key)| key.version > 0).collect();
         let node = Node { vertex: vertex.clone(), twin_parents, floor: self.floor };
+        let server_count = self.committee.get_size();
         for (round, group) in self.get_live_groups(&vertex) {
             let acknowledged = node.get_parents(group).first_versions - group.unacknowledged;
             let parents = self.rounds.get_mut(&round).expect("the edge group matched");
-            parents.add_acknowledgements(
-                vertex.author,
-                acknowledged,
-                self.committee.get_majority(),
-            );
+            let authors = acknowledged & parents.batch_authors;
+            parents.acknowledgements.insert(server_count, vertex.author, &authors);
         }
-        let server_count = self.committee.get_size();
         let vertices =
             self.rounds.entry(vertex.round).or_insert_with(|| DagRound::new(server_count));
         let versions = &mut vertices.versions[vertex.author.as_usize()];
-        let key = NodeKey { author: vertex.author, version: versions.len() };
-        versions.reserve_exact(1);
+        let key = NodeKey { author: vertex.author, version: versions.as_slice().len() };
         versions.push(node);
         vertices.node_count += 1;
         if vertices.authors.insert(vertex.author) {
             vertices.first_digests[vertex.author.as_usize()] = vertex.get_digest().0;
-            if vertex.batch.is_some() {
+            if let Some(header) = vertex.batch {
                 vertices.batch_authors.insert(vertex.author);
-                vertices.counted_authors.insert(vertex.author);
-                vertices.acknowledgers.resize(server_count, ServerSet::EMPTY);
+                vertices.batch_sizes[vertex.author.as_usize()] = header.size;
             }
             if vertices.authors.len() >= self.committee.get_quorum() {
                 self.quorum_round = self.quorum_round.max(vertex.round);

@@ -216,7 +216,9 @@ impl Intake {
         if sender == author {
             self.proofs.resend_proofs(environment, author, excluded);
         }
-        self.proofs.inform_author(environment, &vertex, excluded);
+        if !excluded.is_empty() {
+            self.proofs.inform_author(environment, &vertex, excluded);
+        }
         if other_version.is_some() || excluded.contains(author) {
             let credit = &mut self.request_credits[sender.as_usize()];
             let Some(remaining) = credit.checked_sub(1) else { return };

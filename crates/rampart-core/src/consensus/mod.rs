@@ -2,7 +2,7 @@
 //!
 //! | Role | Modules |
 //! |---|---|
-//! | Receive vertices | `intake`, `pending`, `twin_budget`, `twin_guesses`, `dag`, `authors`, `proof_exchange` |
+//! | Receive vertices | `intake`, `pending`, `twin_budget`, `twin_guesses`, `dag`, `server_matrix`, `authors`, `proof_exchange` |
 //! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher`, `responder` |
 //! | Receive batches | `batch_store`, `batch_fetcher`, `verification_pool`, `budget` |
 //! | Propose | `mempool`, `congestion`, `forwarder`, `proposer`, `pacer`, `edge_selector`, `reputation` |
@@ -42,6 +42,7 @@ mod recovery;
 mod repair;
 mod reputation;
 mod responder;
+mod server_matrix;
 mod slot_fetcher;
 mod timing;
 mod token_bucket;

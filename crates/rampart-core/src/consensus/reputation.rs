@@ -1,7 +1,7 @@
 //! Scores authors by how they disseminate their vertices (V7). The scores affect only which
 //! optional edges this server chooses.
 
-use super::environment::Environment;
+use super::{environment::Environment, server_matrix::ServerMatrix};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 
@@ -186,13 +186,13 @@ fn find_unreceived(
 ) -> ServerSet {
     let Some(children) = environment.dag.get_round(round + 1) else { return ServerSet::EMPTY };
     let present = authors & environment.dag.get_authors(round);
-    let mut absence_counts = vec![0; environment.get_committee().get_size()];
-    for (_, node) in children.iter().filter(|(key, _)| key.version == 0) {
-        for author in (present - node.vertex.get_strong_parents() - node.vertex.deferred).iter() {
-            absence_counts[author.as_usize()] += 1;
-        }
+    let (mut absences, server_count) =
+        (ServerMatrix::default(), environment.get_committee().get_size());
+    for (key, node) in children.iter().filter(|(key, _)| key.version == 0) {
+        let absent = present - node.vertex.get_strong_parents() - node.vertex.deferred;
+        absences.insert(server_count, key.author, &absent);
     }
     let unreceived =
-        present.iter().filter(|author| absence_counts[author.as_usize()] >= min_absence_count);
+        present.iter().filter(|author| absences.count_column(*author) >= min_absence_count);
     (authors - present) | unreceived.collect()
 }

@@ -4,6 +4,7 @@
 //! A server that joins at a checkpoint therefore rebuilds it from the resume state.
 
 use crate::consensus::dag::{Dag, NodeKey, NodeSet};
+use crate::consensus::server_matrix::ServerMatrix;
 use rampart_types::{BatchHeader, Federation, Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 
@@ -22,8 +23,8 @@ struct HistoryRound {
     members: NodeSet,
     /// The authors of which one version's batch is ordered.
     ordered: ServerSet,
-    /// Indexed by author; empty in a round without batches.
-    first_acknowledgers: Vec<ServerSet>,
+    /// A row for each acknowledger, and a column for the batch of each first version.
+    first_acknowledgers: ServerMatrix,
     twin_acknowledgers: BTreeMap<NodeKey, ServerSet>,
 }
 
@@ -78,12 +79,8 @@ impl History {
                     let history = self.rounds.entry(parent_round).or_default();
                     let acknowledged = group.parents - group.unacknowledged - history.ordered;
                     let batch_authors = dag.get_referenced_round(parent_round).batch_authors;
-                    if !batch_authors.is_empty() {
-                        history.first_acknowledgers.resize(server_count, ServerSet::EMPTY);
-                    }
-                    for author in (parents.first_versions & acknowledged & batch_authors).iter() {
-                        history.first_acknowledgers[author.as_usize()].insert(node.vertex.author);
-                    }
+                    let authors = parents.first_versions & acknowledged & batch_authors;
+                    history.first_acknowledgers.insert(server_count, node.vertex.author, &authors);
                     for key in
                         parents.twins.into_iter().filter(|key| acknowledged.contains(key.author))
                     {
@@ -116,18 +113,16 @@ impl History {
             let threshold =
                 if is_old { committee.get_weak_quorum() } else { committee.get_majority() };
             let vertices = dag.get_referenced_round(round);
-            let first_versions =
-                (vertices.batch_authors - history.ordered).iter().filter_map(|author| {
-                    Some((
-                        NodeKey::for_first_version(author),
-                        history.first_acknowledgers.get(author.as_usize())?,
-                    ))
-                });
-            let twins =
-                history.twin_acknowledgers.iter().map(|(key, acknowledgers)| (*key, acknowledgers));
+            let matrix = &history.first_acknowledgers;
+            let first_versions = (vertices.batch_authors - history.ordered)
+                .iter()
+                .filter(|author| matrix.count_column(*author) >= threshold)
+                .map(|it| (NodeKey::for_first_version(it), matrix.get_column(it)));
+            let twins = (history.twin_acknowledgers.iter())
+                .filter(|(_, acknowledgers)| acknowledgers.len() >= threshold)
+                .map(|(key, acknowledgers)| (*key, *acknowledgers));
             let mut eligible: Vec<_> = first_versions
                 .chain(twins)
-                .filter(|(_, acknowledgers)| acknowledgers.len() >= threshold)
                 .map(|(key, acknowledgers)| (&vertices.get_node(key).vertex, acknowledgers))
                 .collect();
             // Version numbers are local, so the lowest digest breaks a tie between twins.
@@ -140,7 +135,7 @@ impl History {
                         round,
                         author: vertex.author,
                         header,
-                        acknowledgers: *acknowledgers,
+                        acknowledgers,
                     });
                 }
             }

@@ -41,7 +41,7 @@ impl Consensus {
             recovery: Recovery::new(signing_floor, own_vertex, peers.draw_nonce()),
             intake: Intake::new(committee),
             repair: Repair::default(),
-            batches: BatchStore::new(&config),
+            batches: BatchStore::new(&config, peers.draw_nonce()),
             batch_fetcher: BatchFetcher::new(config.upload_bytes_per_second),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config),
