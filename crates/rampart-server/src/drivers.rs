@@ -7,7 +7,9 @@ use crate::pool::{Priority, WorkerPool};
 use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
 use anyhow::{Context as _, Result};
 use prometheus_client::metrics::histogram::Histogram;
-use rampart_core::consensus::{ConsensusInput, ConsensusOutput, PendingWrite, VerificationJob};
+use rampart_core::consensus::{
+    ConsensusInput, ConsensusOutput, PendingWrite, VerificationJob, WalRecord,
+};
 use rampart_core::ledger::{JobKind, LedgerInput, LedgerJob, LedgerOutput};
 use rampart_core::{Machine, Timestamp};
 use rampart_storage::{LogMaintenance, Wal};
@@ -17,13 +19,22 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
 
 const MAINTENANCE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after writing ahead, in multiples of that write's duration. A group commit may wait
+/// for such a write, so a disk with a slow fsync does fewer of them.
+const WRITE_AHEAD_PAUSE_FACTOR: u32 = 2;
+
+enum WalTask {
+    /// A group commit, with the time at which consensus started it.
+    Commit(PendingWrite, Timestamp),
+    WriteAhead(Vec<WalRecord>),
+}
 
 /// The queues and pools that connect a server's threads.
 pub(crate) struct Drivers {
     handle: ServerHandle,
     network: Network,
-    /// Consensus has at most one outstanding write.
-    wal_writes: Mailbox<PendingWrite>,
+    /// Consensus has at most one outstanding group commit, and bounds the records ahead of it.
+    wal_writes: Mailbox<WalTask>,
     /// Separate from the API's workers, so that clients cannot delay acknowledgements.
     batch_verifiers: Arc<WorkerPool>,
     /// Separate from `proof_verifiers`, so that past days cannot delay the current one.
@@ -93,7 +104,12 @@ impl Drivers {
             for output in outputs {
                 match output {
                     ConsensusOutput::Send(envelope) => envelopes.push(envelope),
-                    ConsensusOutput::Write(write) => self.wal_writes.push(write),
+                    ConsensusOutput::Write(write) => {
+                        self.wal_writes.push(WalTask::Commit(write, read_clock()))
+                    }
+                    ConsensusOutput::WriteAhead(records) => {
+                        self.wal_writes.push(WalTask::WriteAhead(records))
+                    }
                     ConsensusOutput::Verify(job) => self.spawn_verification_job(job),
                     ConsensusOutput::Ledger(request) => {
                         requests.push(LedgerInput::Request(request).into());
@@ -121,18 +137,41 @@ impl Drivers {
         });
     }
 
-    /// Makes each group commit durable and then sends the messages that waited for it.
+    /// Does the group commits, and between them makes the next one's leading records durable.
     pub fn run_wal(&self, mut wal: Wal) -> Result<()> {
-        let shared = &self.handle.0;
-        while let Some(writes) = self.wal_writes.take_all(Timestamp::MAX) {
-            for write in writes {
-                let started_at = read_clock();
-                let result = write.complete(|write| wal.write(write));
-                self.network.send(result.context("cannot write the write-ahead log")?);
-                shared.inboxes.consensus.push(ConsensusInput::WriteCompleted.into());
-                shared.metrics.wal_write_seconds.observe((read_clock() - started_at).as_secs_f64());
+        let (mut deadline, mut paused_until) = (Timestamp::MAX, Timestamp::ZERO);
+        while let Some(tasks) = self.wal_writes.take_all(deadline) {
+            for task in tasks {
+                match task {
+                    WalTask::Commit(write, started_at) => {
+                        self.commit_group(&mut wal, write, started_at)?
+                    }
+                    WalTask::WriteAhead(records) => wal.append_records(records),
+                }
             }
+            let started_at = read_clock();
+            if started_at >= paused_until {
+                wal.write_appended_records().context("cannot write the write-ahead log")?;
+                let now = read_clock();
+                paused_until = now + (now - started_at) * WRITE_AHEAD_PAUSE_FACTOR;
+            }
+            deadline = if wal.has_appended_records() { paused_until } else { Timestamp::MAX };
         }
+        Ok(())
+    }
+
+    /// Makes `write` durable and then sends the messages that waited for it.
+    fn commit_group(
+        &self,
+        wal: &mut Wal,
+        write: PendingWrite,
+        started_at: Timestamp,
+    ) -> Result<()> {
+        let shared = &self.handle.0;
+        let result = write.complete(|write| wal.write(write));
+        self.network.send(result.context("cannot write the write-ahead log")?);
+        shared.inboxes.consensus.push(ConsensusInput::WriteCompleted.into());
+        shared.metrics.wal_write_seconds.observe((read_clock() - started_at).as_secs_f64());
         Ok(())
     }
 

@@ -37,7 +37,7 @@ impl Metrics {
             histogram
         };
         let wal_write_seconds =
-            add_histogram("wal_write_seconds", "Write and fsync of one group commit");
+            add_histogram("wal_write_seconds", "Wait, write and fsync of one group commit");
         let ledger_poll_seconds =
             add_histogram("ledger_poll_seconds", "One step of the ledger, with its fsync");
         let consensus_poll_seconds =

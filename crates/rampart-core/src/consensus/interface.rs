@@ -1,6 +1,8 @@
 //! The configuration, inputs and outputs of the consensus machine.
 
-use super::{ConsensusMessage, Equivocation, PendingWrite, VerificationJob, VerificationResult};
+use super::{
+    ConsensusMessage, Equivocation, PendingWrite, VerificationJob, VerificationResult, WalRecord,
+};
 use crate::ledger::{LedgerReport, LedgerRequest};
 use crate::{Envelope, LinkEvent, Timestamp};
 use rampart_types::{
@@ -25,6 +27,8 @@ pub struct ConsensusConfig {
     pub verification_load_percent: u32,
     /// The bytes of batches that stay in memory for slow peers after the log has stored them.
     pub retained_batch_bytes: usize,
+    /// The size of buffered batches at which records go to the disk ahead of their group commit.
+    pub write_ahead_bytes: usize,
 }
 
 impl ConsensusConfig {
@@ -39,6 +43,7 @@ impl ConsensusConfig {
             verification_job_count: 1,
             verification_load_percent: 50,
             retained_batch_bytes: 16 << 20,
+            write_ahead_bytes: 192 << 10,
         }
     }
 }
@@ -72,6 +77,9 @@ pub enum ConsensusOutput {
     Send(Envelope),
     /// A group commit. At most one is outstanding. After a failed write the driver stops polling.
     Write(PendingWrite),
+    /// The leading records of the next group commit, which the driver may make durable earlier.
+    /// No group commit is outstanding, and no input reports the completion.
+    WriteAhead(Vec<WalRecord>),
     /// Signature checks for a worker thread.
     Verify(VerificationJob),
     /// An input for the ledger. Order matters, and none may be dropped; consensus bounds their number.

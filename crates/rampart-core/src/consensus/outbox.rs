@@ -18,7 +18,10 @@ pub struct Outbox {
     outputs: Vec<ConsensusOutput>,
     unicasts: BTreeMap<ServerIndex, Vec<Message>>,
     records: Vec<WalRecord>,
+    /// The size of the records since the last group commit, including those written ahead.
     buffered_bytes: usize,
+    /// The size of the batches in `records`.
+    batch_bytes: usize,
     /// The broadcasts that wait for the next group commit.
     held_messages: Vec<Message>,
     write_due_at: Option<Timestamp>,
@@ -47,7 +50,10 @@ impl Outbox {
     /// Adds `record` to the next group commit.
     pub fn append_record(&mut self, record: WalRecord) {
         self.buffered_bytes += match &record {
-            WalRecord::Batch { payload, .. } => payload.0.len(),
+            WalRecord::Batch { payload, .. } => {
+                self.batch_bytes += payload.0.len();
+                payload.0.len()
+            }
             _ => RECORD_BYTES,
         };
         self.records.push(record);
@@ -79,6 +85,15 @@ impl Outbox {
         self.buffered_bytes >= MAX_BUFFERED_BYTES
     }
 
+    /// Hands the buffered records to the driver if they hold `min_batch_bytes` of batches, so that
+    /// the next vertex waits only for the fsync of the remainder.
+    pub fn write_ahead(&mut self, min_batch_bytes: usize) {
+        if self.batch_bytes >= min_batch_bytes && !self.is_writing {
+            self.batch_bytes = 0;
+            self.outputs.push(ConsensusOutput::WriteAhead(std::mem::take(&mut self.records)));
+        }
+    }
+
     /// Starts a group commit of the buffered records. Its messages go to `recipients`, of
     /// which `paused_peers` get no batch.
     pub fn start_write(
@@ -101,6 +116,7 @@ impl Outbox {
                 .collect();
         self.push(ConsensusOutput::Write(PendingWrite::new(write, envelopes)));
         (self.buffered_bytes, self.write_due_at, self.is_writing) = (0, None, true);
+        self.batch_bytes = 0;
     }
 
     /// Records that the outstanding group commit is durable.

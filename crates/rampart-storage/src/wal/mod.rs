@@ -16,7 +16,7 @@ use rampart_core::{
 };
 use rampart_types::Round;
 use shared_batches::SharedBatches;
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{borrow::Cow, collections::VecDeque, io, sync::Arc};
 
 const FILE_PREFIX: &str = "wal-";
 /// The limit on pruned files that keep their disk blocks. Further ones are truncated.
@@ -36,6 +36,8 @@ pub struct Wal {
     recycled_files: Vec<u32>,
     empty_files: Vec<u32>,
     buffer: Vec<u8>,
+    /// The leading records of the next group.
+    appended_records: Vec<WalRecord>,
     failure: Option<StoreError>,
 }
 
@@ -58,11 +60,31 @@ impl Segment {
 }
 
 impl Wal {
-    /// Makes `write` durable with one `fdatasync`, or two if its batches go to the payload store.
-    /// Segments are pruned oldest first. After a failure, every later call fails too.
+    /// Adds `records` to the next group commit.
+    pub fn append_records(&mut self, records: Vec<WalRecord>) {
+        self.appended_records.extend(records);
+    }
+
+    /// Returns whether appended records are not durable yet.
+    pub fn has_appended_records(&self) -> bool {
+        !self.appended_records.is_empty()
+    }
+
+    /// Makes the appended records durable, if there are any.
+    pub fn write_appended_records(&mut self) -> Result<(), StoreError> {
+        if self.has_appended_records() { self.write(&WalWrite::default()) } else { Ok(()) }
+    }
+
+    /// Makes the appended records and `write` durable with one `fdatasync`, or two if their batches
+    /// go to the payload store. Segments are pruned oldest first. After a failure, every later call
+    /// fails too.
     pub fn write(&mut self, write: &WalWrite) -> Result<(), StoreError> {
+        let mut write = Cow::Borrowed(write);
+        if self.has_appended_records() {
+            write.to_mut().records.splice(..0, self.appended_records.drain(..));
+        }
         if self.failure.is_none()
-            && let Err(error) = self.write_and_prune(write)
+            && let Err(error) = self.write_and_prune(&write)
         {
             self.failure = Some(StoreError::Io(error.to_string()));
         }

@@ -64,6 +64,7 @@ impl Wal {
             recycled_files: Vec::new(),
             empty_files: Vec::new(),
             buffer: Vec::new(),
+            appended_records: Vec::new(),
             failure: None,
         };
         match intact_groups.last() {

@@ -169,6 +169,11 @@ impl Simulation {
                     Err(error) => self.handle_storage_error(server, error)?,
                 }
             }
+            Task::WriteAhead => {
+                if let Err(error) = self.get_process(server).wal.write_appended_records() {
+                    self.handle_storage_error(server, error)?;
+                }
+            }
             Task::Release(envelopes) => {
                 self.get_process(server).has_outstanding_write = false;
                 self.send_envelopes(server, envelopes)?;
@@ -203,6 +208,10 @@ impl Simulation {
             match output {
                 ConsensusOutput::Send(envelope) => self.send_envelope(server, envelope)?,
                 ConsensusOutput::Write(pending) => self.start_write(server, pending)?,
+                ConsensusOutput::WriteAhead(records) => {
+                    self.get_process(server).wal.append_records(records);
+                    self.schedule_operation(server, Task::WriteAhead);
+                }
                 ConsensusOutput::Verify(job) => {
                     self.get_process(server).outstanding_job_count += 1;
                     self.schedule_operation(server, Task::Verify(job));

@@ -134,6 +134,7 @@ impl Scenario {
             consensus_config: ConsensusConfig {
                 round_interval: ROUND_INTERVAL,
                 idle_round_interval: ROUND_INTERVAL * 2,
+                write_ahead_bytes: 256,
                 ..ConsensusConfig::for_committee(committee)
             },
             ledger_config: LedgerConfig {

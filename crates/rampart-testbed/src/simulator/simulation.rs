@@ -21,6 +21,8 @@ pub enum Task {
     Poll(MachineKind),
     /// Performs a group commit.
     Write(Box<PendingWrite>),
+    /// Makes the records that precede the next group commit durable.
+    WriteAhead,
     /// Sends the messages of a completed group commit.
     Release(Vec<Envelope>),
     Verify(VerificationJob),

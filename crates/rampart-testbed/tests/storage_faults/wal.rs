@@ -60,6 +60,22 @@ fn check_complete(contents: &WalContents, completed_round: u64) -> u64 {
 }
 
 #[test]
+fn appended_records_precede_the_next_group_commit() {
+    let disk = create_disk();
+    let mut wal = open_disk(&disk).unwrap().wal;
+    wal.append_records(build_write(1).records);
+    wal.write_appended_records().unwrap();
+    assert!(!wal.has_appended_records());
+    wal.append_records(build_write(2).records);
+    wal.append_records(build_write(3).records);
+    // Round 4 starts a segment.
+    wal.write(&build_write(4)).unwrap();
+    wal.append_records(build_write(5).records);
+    drop(wal);
+    assert_eq!(check_complete(&open_disk(&disk).unwrap().wal_contents, 4), 4);
+}
+
+#[test]
 fn power_loss_at_every_operation_keeps_completed_writes() {
     let operation_count = create_written_disk(30).get_operation_count();
     for seed in 0..operation_count * 13 {

@@ -31,6 +31,10 @@ struct Schedule {
     next_repair_at: Timestamp,
     last_stall_check_at: Timestamp,
     certified_at: Timestamp,
+    /// Whether the last poll ended after its proposal, so that the next one must do the rest.
+    is_poll_unfinished: bool,
+    /// Whether the quorum round has risen since the last complete poll.
+    has_advanced: bool,
     /// The floor and the time at the start of the current segment of the write-ahead log.
     segment_start: (Round, Timestamp),
 }
@@ -64,6 +68,8 @@ pub struct Consensus {
     reported_admission: Option<Admission>,
     /// The limits that the ledger has last been given.
     serving_limits: ServingLimits,
+    /// See [`super::ConsensusConfig::write_ahead_bytes`].
+    write_ahead_bytes: usize,
 }
 
 impl Consensus {

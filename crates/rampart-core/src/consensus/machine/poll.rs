@@ -25,7 +25,6 @@ impl Consensus {
         if self.batches.pool.is_review_due(self.environment.now) {
             self.batches.store_acknowledged(&mut self.environment);
         }
-        self.order_commits();
         let committee = self.environment.get_committee();
         self.recovery.try_finish(
             committee,
@@ -33,13 +32,17 @@ impl Consensus {
             &mut self.environment.outbox,
             self.environment.now,
         );
-        self.certifier.certify_checkpoints(&mut self.environment);
-        if self.recovery.may_sign() {
-            self.certifier.sign_checkpoints(&mut self.environment);
+        // The vertex that completes a quorum also completes a commit and a certificate. Every peer
+        // waits for the proposal, so the driver gets it before that work starts.
+        let is_continuation = std::mem::take(&mut self.schedule.is_poll_unfinished);
+        if self.sign_and_write() && !is_continuation {
+            self.schedule.is_poll_unfinished = true;
+            self.schedule.deadline = self.environment.now;
+            return;
         }
-        let has_advanced = self.observe_progress();
-        self.propose_vertex();
-        self.write_records();
+        self.order_commits();
+        self.certifier.certify_checkpoints(&mut self.environment);
+        self.environment.outbox.write_ahead(self.write_ahead_bytes);
         self.request_missing();
         let distrusted =
             self.proposer.reputation.get_distrusted() | self.environment.get_excluded();
@@ -52,6 +55,7 @@ impl Consensus {
         let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
         self.batch_pauses.send_requests(&mut self.environment, is_dag_out_of_reach);
         self.update_serving_limits();
+        let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
         self.report_status(has_advanced);
         self.schedule_next_poll();
     }
@@ -180,8 +184,8 @@ impl Consensus {
         );
     }
 
-    /// Updates the pacing mode and the round estimate, and returns whether the quorum round rose.
-    fn observe_progress(&mut self) -> bool {
+    /// Updates the pacing mode and the round estimate.
+    fn observe_progress(&mut self) {
         let environment = &mut self.environment;
         let quorum_round = environment.dag.get_quorum_round();
         let has_advanced = environment.timing.observe_round(quorum_round, environment.now);
@@ -191,8 +195,23 @@ impl Consensus {
         environment.timing.set_active(has_local_work || quorum_round < self.active_until);
         if has_advanced {
             self.intake.twins.lower_allowance();
+            self.schedule.has_advanced = true;
         }
-        has_advanced
+    }
+
+    /// Signs the shares and the vertex that are due, and returns whether a group commit has started.
+    fn sign_and_write(&mut self) -> bool {
+        if self.recovery.may_sign() {
+            self.certifier.sign_checkpoints(&mut self.environment);
+        }
+        self.observe_progress();
+        self.propose_vertex();
+        let write_deadline = self.environment.outbox.get_write_deadline();
+        let is_write_due = write_deadline.is_some_and(|due_at| due_at <= self.environment.now);
+        if is_write_due {
+            self.write_records();
+        }
+        is_write_due
     }
 
     fn propose_vertex(&mut self) {
@@ -217,9 +236,6 @@ impl Consensus {
 
     fn write_records(&mut self) {
         let environment = &mut self.environment;
-        if environment.outbox.get_write_deadline().is_none_or(|due_at| due_at > environment.now) {
-            return;
-        }
         let (floor, (segment_floor, segment_started_at)) =
             (environment.dag.get_floor(), self.schedule.segment_start);
         let starts_segment = floor >= segment_floor + environment.get_parameters().gc_depth / 2

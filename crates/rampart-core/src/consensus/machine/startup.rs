@@ -63,6 +63,7 @@ impl Consensus {
             writing_own_round: own_round,
             reported_admission: None,
             serving_limits: Default::default(),
+            write_ahead_bytes: config.write_ahead_bytes,
             environment: Environment {
                 context,
                 now,

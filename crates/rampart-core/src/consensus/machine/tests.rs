@@ -18,6 +18,7 @@ mod flooding;
 mod parent_selection;
 mod repair;
 mod verification;
+mod writes;
 
 /// The keys of a federation, by default of four servers. Server 0 is under test.
 struct Fixture {

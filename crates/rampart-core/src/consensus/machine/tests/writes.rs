@@ -1,0 +1,56 @@
+//! What a proposal waits for.
+
+use super::*;
+use crate::consensus::Payload;
+
+/// Returns a server that has made its first proposal durable.
+fn start_proposing_server(fixture: &Fixture) -> Consensus {
+    let mut server = fixture.start_server(Vec::new());
+    for (peer, message) in poll_messages(&mut server, Timestamp::ZERO) {
+        if let ConsensusMessage::RecoveryRequest { nonce } = message {
+            let (round, latest_vertex) = (Round(0), None);
+            let reply = ConsensusMessage::RecoveryReply { nonce, round, latest_vertex };
+            receive_message(&mut server, Timestamp::ZERO, peer, reply);
+        }
+    }
+    server.poll_outputs(Timestamp::ZERO);
+    server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
+    server.poll_outputs(Timestamp::ZERO);
+    assert_eq!(server.environment.get_own_round(), Round(1));
+    server
+}
+
+#[test]
+fn a_proposal_reaches_the_driver_before_the_rest_of_its_poll() {
+    let fixture = Fixture::new();
+    let mut server = start_proposing_server(&fixture);
+    let now = Duration::from_millis(300);
+    for vertex in fixture.sign_round(&[]) {
+        receive_message(&mut server, now, vertex.author.0, ConsensusMessage::Vertex(vertex));
+    }
+
+    assert!(matches!(server.poll_outputs(now)[..], [ConsensusOutput::Write(_)]));
+    assert_eq!(server.get_deadline(), now);
+    assert!(matches!(server.poll_outputs(now)[..], [.., ConsensusOutput::Status(_)]));
+    assert!(server.get_deadline() > now);
+}
+
+#[test]
+fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
+    let mut server = start_proposing_server(&Fixture::new());
+    let half_payload = Payload(vec![0; server.write_ahead_bytes / 2].into());
+    let append_and_poll = |server: &mut Consensus| {
+        let record = WalRecord::Batch { round: Round(1), payload: half_payload.clone() };
+        server.environment.outbox.append_record(record);
+        server.poll_outputs(Timestamp::ZERO).into_iter().find_map(|output| match output {
+            ConsensusOutput::WriteAhead(records) => Some(records.len()),
+            _ => None,
+        })
+    };
+    assert_eq!([(); 4].map(|_| append_and_poll(&mut server)), [None, Some(2), None, Some(2)]);
+
+    server.environment.outbox.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
+    assert_eq!([(); 2].map(|_| append_and_poll(&mut server)), [None, None]);
+    server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
+    assert_eq!(append_and_poll(&mut server), Some(3));
+}
