@@ -60,6 +60,11 @@ impl NodeSet {
         }
     }
 
+    /// Returns the distinct authors of the members.
+    pub fn get_authors(&self) -> ServerSet {
+        self.first_versions | self.twins.iter().map(|key| key.author).collect()
+    }
+
     /// Returns the distinct authors of the members that are also in `other`.
     pub fn get_common_authors(&self, other: &Self) -> ServerSet {
         let mut authors = self.first_versions & other.first_versions;
@@ -139,6 +144,11 @@ pub struct DagRound {
     first_digests: Vec<[u8; 32]>,
     /// The sizes of the first versions' batches, contiguous because each budget check reads 7 rounds.
     batch_sizes: Vec<u32>,
+    /// The bitmap words of the first versions' strong edges, contiguous because an undecided slot
+    /// reads all of them after each arrival.
+    strong_edge_words: Vec<u64>,
+    /// The twins, and the first versions with a twin parent. Bitmaps do not describe their edges.
+    forked_nodes: NodeSet,
     /// A row for each acknowledger, and a column for the batch of each first version.
     acknowledgements: ServerMatrix,
     node_count: usize,
@@ -155,6 +165,8 @@ impl DagRound {
             versions: (0..server_count).map(|_| Versions::Any(Vec::new())).collect(),
             first_digests: vec![[0; 32]; server_count],
             batch_sizes: vec![0; server_count],
+            strong_edge_words: vec![0; server_count * server_count.div_ceil(64)],
+            forked_nodes: NodeSet::default(),
             acknowledgements: ServerMatrix::default(),
             node_count: 0,
             edge_hashes: Default::default(),
@@ -179,14 +191,39 @@ impl DagRound {
         })
     }
 
-    /// Returns whether some author has more than one accepted version.
-    pub fn has_twins(&self) -> bool {
-        self.node_count > self.authors.len()
-    }
-
     /// Returns the number of accepted vertices, twins included.
     pub fn get_node_count(&self) -> usize {
         self.node_count
+    }
+
+    /// Returns the vertices whose strong parents include members of `parents` by at least
+    /// `min_author_count` authors, which must be positive.
+    pub fn find_children(&self, parents: &NodeSet, min_author_count: usize) -> NodeSet {
+        let mut children = NodeSet::default();
+        if parents.first_versions.len() + parents.twins.len() < min_author_count {
+            return children;
+        }
+        let rows = self.strong_edge_words.chunks_exact(self.versions.len().div_ceil(64));
+        for (author, row) in (0..).map(ServerIndex).zip(rows) {
+            let words = row.iter().zip(parents.first_versions.as_words());
+            let count: u32 = words.map(|(edges, parents)| (edges & parents).count_ones()).sum();
+            if count as usize >= min_author_count {
+                children.first_versions.insert(author);
+            }
+        }
+        children.first_versions -= self.forked_nodes.first_versions;
+        for key in self.forked_nodes.iter() {
+            let authors = self.get_node(key).get_strong_parents().get_common_authors(parents);
+            if authors.len() >= min_author_count {
+                children.insert(key);
+            }
+        }
+        children
+    }
+
+    /// Returns all versions of all authors.
+    pub fn get_nodes(&self) -> NodeSet {
+        NodeSet { first_versions: self.authors, twins: self.forked_nodes.twins.clone() }
     }
 
     /// Returns the size of the batch of the first version, or 0.
@@ -360,10 +397,16 @@ impl Dag {
             self.rounds.entry(vertex.round).or_insert_with(|| DagRound::new(server_count));
         let versions = &mut vertices.versions[vertex.author.as_usize()];
         let key = NodeKey { author: vertex.author, version: versions.as_slice().len() };
+        if key.version > 0 || !node.twin_parents.is_empty() {
+            vertices.forked_nodes.insert(key);
+        }
         versions.push(node);
         vertices.node_count += 1;
         if vertices.authors.insert(vertex.author) {
             vertices.first_digests[vertex.author.as_usize()] = vertex.get_digest().0;
+            let word_count = server_count.div_ceil(64);
+            vertices.strong_edge_words[vertex.author.as_usize() * word_count..][..word_count]
+                .copy_from_slice(&vertex.get_strong_parents().as_words()[..word_count]);
             if let Some(header) = vertex.batch {
                 vertices.batch_authors.insert(vertex.author);
                 vertices.batch_sizes[vertex.author.as_usize()] = header.size;

@@ -12,19 +12,6 @@ pub enum Decision {
     Skip,
 }
 
-/// Returns the version for which every vertex of the round after `round` votes, whatever its edges.
-/// That holds if `voters` name one version and the other vertices of `round` are no quorum.
-fn find_inherited_vote(
-    dag: &Dag,
-    committee: Committee,
-    round: Round,
-    voters: &BTreeMap<NodeKey, NodeSet>,
-) -> Option<NodeKey> {
-    let (version, nodes) = voters.first_key_value().filter(|_| voters.len() == 1)?;
-    let other_count = dag.get_round(round)?.get_node_count() - nodes.first_versions.len();
-    (other_count < committee.get_quorum()).then_some(*version)
-}
-
 /// The votes of one round's vertices on a leader slot.
 pub struct Ballot<'a> {
     dag: &'a Dag,
@@ -57,11 +44,16 @@ impl<'a> Ballot<'a> {
             parent_voters = std::mem::take(&mut voters);
             abstainers = ServerSet::EMPTY;
             let Some(vertices) = dag.get_round(round + distance) else { continue };
-            if !vertices.has_twins()
-                && let Some(version) =
-                    find_inherited_vote(dag, committee, round + (distance - 1), &parent_voters)
-            {
-                voters.entry(version).or_default().first_versions = vertices.authors;
+            if parent_voters.len() <= 1 {
+                let mut others = vertices.get_nodes();
+                for (version, nodes) in &parent_voters {
+                    let children = vertices.find_children(nodes, 1);
+                    others = others.subtract(&children);
+                    if !children.get_authors().is_empty() {
+                        voters.insert(*version, children);
+                    }
+                }
+                abstainers = others.get_authors();
                 continue;
             }
             for (key, node) in vertices.iter() {
@@ -86,29 +78,14 @@ impl<'a> Ballot<'a> {
         if self.abstainers.len() >= quorum {
             return Some(Decision::Skip);
         }
-        for (version, voters) in &self.voters {
-            let early_certifiers = voters.iter().filter(|key| self.certifies_early(*key, *version));
-            if early_certifiers.map(|key| key.author).collect::<ServerSet>().len() >= quorum {
-                return Some(Decision::Commit(*version));
-            }
-        }
-        let certifying_vertices = self.dag.get_round(self.voting_round + 1)?;
-        // Every vertex has a quorum of strong parents, so unanimous votes need no edge to be read.
-        if let Some((version, _)) = self.voters.first_key_value()
-            && self.voters.len() == 1
-            && self.abstainers.is_empty()
-        {
-            let has_quorum = certifying_vertices.authors.len() >= quorum;
-            return has_quorum.then_some(Decision::Commit(*version));
-        }
-        let mut certifiers = BTreeMap::<NodeKey, ServerSet>::new();
-        for (key, node) in certifying_vertices.iter() {
-            if let Some(version) = self.find_certified_version(&node.get_strong_parents()) {
-                certifiers.entry(version).or_default().insert(key.author);
-            }
-        }
-        let (version, _) = certifiers.into_iter().find(|(_, authors)| authors.len() >= quorum)?;
-        Some(Decision::Commit(version))
+        let certifying_vertices = self.dag.get_round(self.voting_round + 1);
+        let (version, _) = self.voters.iter().find(|(version, voters)| {
+            self.find_early_certifiers(**version).get_authors().len() >= quorum
+                || certifying_vertices.is_some_and(|vertices| {
+                    vertices.find_children(voters, quorum).get_authors().len() >= quorum
+                })
+        })?;
+        Some(Decision::Commit(*version))
     }
 
     /// C4: commits if the strong history of the committed `anchor` holds a certifying vertex, or
@@ -130,10 +107,9 @@ impl<'a> Ballot<'a> {
         });
         let certified = certified.or_else(|| {
             let reached_voters = self.collect_strong_parents(certifying_round, &reached);
-            self.voters.iter().find_map(|(version, voters)| {
-                let unreached = voters.subtract(&reached_voters);
-                let reached = voters.subtract(&unreached);
-                reached.iter().any(|key| self.certifies_early(key, *version)).then_some(*version)
+            self.voters.keys().copied().find(|version| {
+                let early_certifiers = self.find_early_certifiers(*version);
+                !early_certifiers.get_common_authors(&reached_voters).is_empty()
             })
         });
         certified.map_or(Decision::Skip, Decision::Commit)
@@ -148,14 +124,17 @@ impl<'a> Ballot<'a> {
         parents
     }
 
-    /// Returns whether `q` strong parents of `voter`, which votes for `version`, support `version`.
-    /// Every vertex of the voting round then has a supporting parent, so none abstains.
-    fn certifies_early(&self, voter: NodeKey, version: NodeKey) -> bool {
-        self.supporters.get(&version).is_some_and(|supporters| {
-            let node = self.dag.get_referenced_round(self.voting_round).get_node(voter);
-            let common_authors = node.get_strong_parents().get_common_authors(supporters);
-            common_authors.len() >= self.committee.get_quorum()
-        })
+    /// Returns the voters for `version` that have `q` strong parents which support it. If one
+    /// exists, every vertex of the voting round has a supporting parent, so none abstains.
+    fn find_early_certifiers(&self, version: NodeKey) -> NodeSet {
+        let (Some(supporters), Some(voters)) =
+            (self.supporters.get(&version), self.voters.get(&version))
+        else {
+            return NodeSet::default();
+        };
+        let vertices = self.dag.get_referenced_round(self.voting_round);
+        let children = vertices.find_children(supporters, self.committee.get_quorum());
+        children.subtract(&children.subtract(voters))
     }
 
     /// Returns the version for which `q` of `parents` vote. At most one version of a slot is ever

@@ -114,10 +114,10 @@ fn releases_a_batch_once_its_only_proposal_is_in_the_stored_log() {
     let context = harness.fixture.contexts[0].clone();
     let config = ConsensusConfig::for_committee(context.federation.committee);
     let retained_batch_bytes = harness.sign_batch(0).len();
-    harness.server.batches = crate::consensus::batch_store::BatchStore::new(&ConsensusConfig {
-        retained_batch_bytes,
-        ..config
-    });
+    harness.server.batches = crate::consensus::batch_store::BatchStore::new(
+        &ConsensusConfig { retained_batch_bytes, ..config },
+        0,
+    );
     let headers = [0, 1, 2, 3].map(|seed| harness.propose_batch(4 + u64::from(seed), seed));
     harness.propose_batch(9, 1);
     harness.start_jobs(1);
