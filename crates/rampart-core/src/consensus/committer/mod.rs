@@ -3,9 +3,15 @@
 mod coin;
 mod decision;
 mod history;
+#[cfg(test)]
+mod reference_rule;
+#[cfg(test)]
+mod sequence_search_tests;
 mod sequencer;
 #[cfg(test)]
 mod short_wave_tests;
+#[cfg(test)]
+mod slot_search_tests;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]

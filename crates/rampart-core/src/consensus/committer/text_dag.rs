@@ -25,6 +25,19 @@ pub fn create_federation(
     Federation::new(deal_federation(server_count, parameters, None, &mut random).0).unwrap()
 }
 
+/// Returns a checkpoint from which a committer resumes after `commit`.
+pub fn build_checkpoint(commit: &OrderedCommit) -> Checkpoint {
+    Checkpoint {
+        commit_index: commit.index,
+        gc_round: commit.gc_round,
+        log_size: Position(0),
+        log_root: Digest::default(),
+        day: Day(0),
+        committee_digest: Digest::default(),
+        resume_digest: commit.resume_state.compute_digest(),
+    }
+}
+
 fn parse_author(name: &str) -> ServerIndex {
     ServerIndex(u16::from(name.as_bytes()[0].to_ascii_uppercase() - b'A'))
 }
@@ -156,16 +169,7 @@ impl<'a> Observer<'a> {
 
     /// Starts as a server that has downloaded the log up to `commit`.
     pub fn join_after(&mut self, commit: &OrderedCommit) {
-        let checkpoint = Checkpoint {
-            commit_index: commit.index,
-            gc_round: commit.gc_round,
-            log_size: Position(0),
-            log_root: Digest::default(),
-            day: Day(0),
-            committee_digest: Digest::default(),
-            resume_digest: commit.resume_state.compute_digest(),
-        };
-        self.committer.resume(&checkpoint, &commit.resume_state);
+        self.committer.resume(&build_checkpoint(commit), &commit.resume_state);
         self.dag.raise_floor(commit.gc_round, commit.gc_round);
     }
 
