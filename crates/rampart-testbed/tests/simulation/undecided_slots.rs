@@ -3,7 +3,7 @@
 use crate::puppet::{ScriptedLiars, collect_ids};
 use crate::support::*;
 use rampart_core::{Message, consensus::ConsensusMessage};
-use rampart_testbed::simulator::{LinkEffect, LinkRule, Simulation};
+use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
 use rampart_types::{Round, ServerIndex, ServerSet, Vertex};
 use std::sync::Arc;
 
@@ -124,5 +124,42 @@ fn burst_of_commits_on_f_plus_one_servers_reaches_the_rest_after_liars_stop_liar
     assert!(messages.any(
         |(sent, message)| sent.time > paused_at && matches!(message, ConsensusMessage::Tips(_))
     ));
+    Ok(())
+}
+
+#[test]
+fn a_fallback_anchor_decides_a_period_of_short_waves_after_a_power_loss() -> TestResult {
+    let (mut simulation, mut liars) = start_with_scripted_liar(4)?;
+    let min_round = get_view(&simulation, 0).proposed_round + 3;
+    // Each slot is the anchor of the previous one, and the last one has a fallback anchor.
+    let list_chain = |first_round: u64| (first_round..first_round + 32).step_by(4).map(Round);
+    let has_honest_leaders = |first_round: &u64| {
+        list_chain(*first_round).all(|round| predict_leader(&simulation, round) != LIAR)
+    };
+    let first_round = (min_round.0..).filter(|round| round % 32 < 4).find(has_honest_leaders);
+    let first_round = first_round.unwrap();
+    let honest = build_set(0..3);
+    simulation
+        .run_until("the chain is next", |it| have_proposed(it, honest, Round(first_round - 4)))?;
+    let mut event_ids = Vec::new();
+    for round in list_chain(first_round) {
+        event_ids.extend(simulation.submit_event(ServerIndex(0)).map(|event| event.get_id()));
+        create_undecided_slot(&mut simulation, &mut liars, round)?;
+    }
+    let gc_depth = simulation.get_scenario().parameters.gc_depth;
+    let checkpoint = simulation.get_checker().get_latest_checkpoint().unwrap();
+    assert_eq!(checkpoint.gc_round + gc_depth, Round(first_round - 1));
+    assert!(gc_depth < 32 && !event_ids.is_empty(), "gc_depth {gc_depth}, {event_ids:?}");
+
+    liars.stop_liars(&mut simulation);
+    for server in honest.iter() {
+        simulation.crash_server(server, CrashKind::PowerLoss);
+        simulation.start_server(server)?;
+    }
+    simulation.run_until("the events of the period are saved", |it| {
+        event_ids.iter().all(|id| it.get_checker().find_position(id).is_some())
+    })?;
+    assert!(get_view(&simulation, 0).consensus.counters.indirect_decision_count >= 8);
+    simulation.converge()?;
     Ok(())
 }
