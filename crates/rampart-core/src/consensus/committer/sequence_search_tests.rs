@@ -4,7 +4,7 @@
 //! chosen, which is a round earlier than a real adversary can.
 
 use super::reference_rule::{NodeIndex, Outcome, ReferenceDag, Slot, scale_seed_count};
-use super::text_dag::{build_checkpoint, create_federation};
+use super::text_dag::{Observer, TextDag, build_checkpoint, create_federation};
 use super::{Committer, OrderedCommit, permute_authors};
 use crate::consensus::{ConsensusCounters, dag::Dag};
 use rampart_types::*;
@@ -222,4 +222,15 @@ fn attacked_dags_commit_every_round_identically_on_all_servers() {
             && coverage.max_commit_delay_rounds > 32,
         "{coverage:?}"
     );
+}
+
+/// Only the vertices of D reach 1D before round 3, so D can sign them after 3A has revealed the coin.
+#[test]
+fn a_leader_that_no_honest_server_supports_can_commit() {
+    let federation = create_federation(4, 4, 1);
+    let text = "1: A B C D \n 2: A<ABC B<ABC C<ABC D<ABD \n 3: A<ABC B<BCD C<BCD D<BCD \n\
+                4: A<BCD B<BCD C<BCD";
+    let dag = TextDag::parse(&federation, text);
+    let observer = Observer::new(&federation, &dag, "DB").receive_all(&dag.vertices);
+    assert!(observer.format_leaders().starts_with("1D"));
 }

@@ -4,7 +4,7 @@
 //! possible class, and the search chooses the class of each honest vertex.
 
 use super::decision::{Ballot, Decision};
-use super::reference_rule::{NodeIndex, Outcome, ReferenceDag, Slot};
+use super::reference_rule::{NodeIndex, Outcome, ReferenceDag, Slot, scale_seed_count};
 use super::text_dag::create_federation;
 use super::wave::Wave;
 use crate::consensus::dag::Dag;
@@ -178,7 +178,6 @@ fn every_short_wave_of_four_servers_has_one_decision() {
         search.search_wave(ReferenceDag { federation: &federation, nodes: Vec::new() });
         dag_count += search.dag_count;
     }
-    println!("{dag_count} DAGs");
     assert!(dag_count > 10_000, "{dag_count} DAGs");
 }
 
@@ -186,7 +185,7 @@ fn every_short_wave_of_four_servers_has_one_decision() {
 fn random_waves_of_four_to_seven_servers_have_one_decision() {
     for (server_count, length) in (4..=7).flat_map(|count| [(count, 4), (count, 6)]) {
         let federation = create_federation(server_count, length, 1);
-        for seed in 0..super::reference_rule::scale_seed_count(250) {
+        for seed in 0..scale_seed_count(250) {
             let mut random = ChaCha8Rng::seed_from_u64(seed);
             let mut is_faulty: Vec<_> =
                 (0..server_count).map(|author| author < (server_count - 1) / 3).collect();
