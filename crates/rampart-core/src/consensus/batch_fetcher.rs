@@ -7,13 +7,18 @@ use super::{
 };
 use crate::Timestamp;
 use rampart_types::{BatchHeader, Round, ServerIndex, ServerSet};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The number of rounds for which the acknowledgements of a missing batch are watched.
 const WATCHED_ROUNDS: u64 = 8;
 /// The rounds between two requests to an author. A batch that nobody has may be in transit on the
 /// author's slow link, where duplicates would do harm.
 const AUTHOR_RETRY_ROUNDS: u32 = 8;
+/// The rounds for which a batch that `f + 1` servers acknowledge counts as in transit, beyond the
+/// duration of its broadcast. The commit that needs the batch comes about three rounds later.
+const TRANSIT_ROUNDS: u32 = 1;
+/// The inverse of the share of a peer's uplink that a reply can expect.
+const REPLY_SLOWDOWN: usize = 8;
 /// The failed attempts after which an ordered batch is requested from more peers at once.
 const SINGLE_ATTEMPT_COUNT: u32 = 2;
 
@@ -40,6 +45,8 @@ pub struct BatchFetcher {
     author_requests: BTreeMap<ServerIndex, (BatchHeader, Timestamp)>,
     /// Limits requested bytes, so that replies cannot fill this server's link.
     budget: TokenBucket,
+    /// Peers are taken to have the same rate as this server.
+    link_bytes_per_second: f64,
 }
 
 impl BatchFetcher {
@@ -49,6 +56,7 @@ impl BatchFetcher {
             fetches: BTreeMap::new(),
             author_requests: BTreeMap::new(),
             budget: TokenBucket::new(link_bytes_per_second as f64 / 2.0),
+            link_bytes_per_second: link_bytes_per_second.max(1) as f64,
         }
     }
 
@@ -65,8 +73,9 @@ impl BatchFetcher {
         author: ServerIndex,
         header: BatchHeader,
     ) {
-        let retry =
-            Retry::new(environment.now + environment.timing.get_active_round_duration() * 3);
+        let delay = environment.timing.get_active_round_duration() * 3
+            + compute_broadcast_duration(environment, &header, self.link_bytes_per_second);
+        let retry = Retry::new(environment.now + delay);
         self.fetches.insert((round, author, header), Fetch { sources: Sources::Author, retry });
     }
 
@@ -113,10 +122,9 @@ impl BatchFetcher {
                 .get_round(round)
                 .map_or(ServerSet::EMPTY, |vertices| vertices.get_acknowledgers(author));
             if matches!(fetch.sources, Sources::Author) && acknowledgers.len() >= weak_quorum {
-                *fetch = Fetch {
-                    sources: Sources::Acknowledgers,
-                    retry: Retry::new(now + round_duration / 2),
-                };
+                let delay = round_duration * TRANSIT_ROUNDS
+                    + compute_broadcast_duration(environment, &header, self.link_bytes_per_second);
+                *fetch = Fetch { sources: Sources::Acknowledgers, retry: Retry::new(now + delay) };
             }
             if matches!(fetch.sources, Sources::Author)
                 && fetch.retry.is_due(now)
@@ -134,11 +142,16 @@ impl BatchFetcher {
                 self.author_requests.insert(author, (header, until));
             }
             let cost = if is_author_request { 0 } else { header.size as usize };
+            let reply_duration = Duration::from_secs_f64(
+                (cost * REPLY_SLOWDOWN) as f64 / self.link_bytes_per_second,
+            );
             for _ in 0..fetch.get_fan_out() {
                 if self.budget.get_balance(burst_bytes.max(1), now) == 0 {
                     break;
                 }
-                let Some(peer) = fetch.start_attempt(environment, author, acknowledgers) else {
+                let Some(peer) =
+                    fetch.start_attempt(environment, author, acknowledgers, reply_duration)
+                else {
                     break;
                 };
                 self.budget.spend(cost, now);
@@ -149,6 +162,16 @@ impl BatchFetcher {
             true
         });
     }
+}
+
+/// Returns the time in which an author sends the batch `header` to all peers.
+fn compute_broadcast_duration(
+    environment: &Environment,
+    header: &BatchHeader,
+    link_bytes_per_second: f64,
+) -> Duration {
+    let byte_count = header.size as usize * environment.get_committee().get_size();
+    Duration::from_secs_f64(byte_count as f64 / link_bytes_per_second)
 }
 
 impl Fetch {
@@ -170,6 +193,7 @@ impl Fetch {
         environment: &mut Environment,
         author: ServerIndex,
         acknowledgers: ServerSet,
+        reply_duration: Duration,
     ) -> Option<ServerIndex> {
         let (now, round_duration) =
             (environment.now, environment.timing.get_active_round_duration());
@@ -177,9 +201,9 @@ impl Fetch {
             Sources::Author => {
                 ([author].into_iter().collect(), round_duration * AUTHOR_RETRY_ROUNDS)
             }
-            Sources::Acknowledgers => (acknowledgers, round_duration / 2),
+            Sources::Acknowledgers => (acknowledgers, round_duration),
             Sources::Ordered(committed) => (**committed, round_duration / 2),
         };
-        self.retry.start_attempt(&mut environment.peers, sources, slack, now)
+        self.retry.start_attempt(&mut environment.peers, sources, slack + reply_duration, now)
     }
 }

@@ -44,7 +44,7 @@ pub fn get_judged_rounds(round: Round) -> RangeInclusive<Round> {
 /// Returns whether fewer than `f + 1` servers acknowledge this server's batch of `round`.
 pub fn lacks_acknowledgements(environment: &Environment, round: Round) -> bool {
     environment.dag.get_round(round).is_some_and(|vertices| {
-        vertices.get_acknowledgers(environment.context.own_index).len()
+        vertices.count_acknowledgers(environment.context.own_index)
             < environment.get_committee().get_weak_quorum()
     })
 }

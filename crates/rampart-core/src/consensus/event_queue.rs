@@ -5,6 +5,7 @@ use rampart_types::Event;
 use std::collections::VecDeque;
 
 /// An admitted event.
+#[derive(Clone)]
 pub struct QueuedEvent {
     pub event: Event,
     pub admitted_at: Timestamp,
@@ -40,6 +41,11 @@ impl EventQueue {
     /// Returns when the oldest event that no relay has failed was admitted.
     pub fn get_oldest_unfailed_admission(&self) -> Option<Timestamp> {
         self.events.iter().find(|queued| queued.failure_count == 0).map(|queued| queued.admitted_at)
+    }
+
+    /// Returns the smallest of the first few events.
+    pub fn find_small_event(&self) -> Option<&QueuedEvent> {
+        self.events.iter().take(8).min_by_key(|queued| queued.get_size())
     }
 
     /// Adds an event at the index that its admission time gives it.

@@ -1,30 +1,27 @@
 //! Spreads a hot server's events over the batches of nearby peers (B5).
 //!
 //! The origin stays responsible: it watches for the relay's batch, its acknowledgements and its
-//! delivery, and sends the events elsewhere if one of them is late.
+//! delivery, and sends the events elsewhere if one of them is late. It prefers relays that have
+//! proven themselves on a probe, a copy of one event, so that first contact with a liar costs no time.
 
 use super::batch_store::BatchStore;
 use super::budget::FORWARDS_PER_BATCH;
 use super::event_queue::QueuedEvent;
+use super::relay_table::RelayTable;
 use super::{ConsensusMessage, Payload, environment::Environment, mempool::Mempool};
 use crate::Timestamp;
 use rampart_types::{Batch, Committee, MAX_EVENT_BYTES, Round, ServerIndex, ServerSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The rounds within which a relay must propose the events, and its batch gain a majority. Pacing
 /// and deferred verification each take a round, and a false timeout removes a relay from use.
 const RELAY_TIMEOUT_ROUNDS: u64 = 5;
-/// The rounds for which a relay is avoided after its first failure. Each further one doubles them.
-const AVOIDANCE_ROUNDS: u64 = 4;
-/// The number of deliveries that cancel one failure.
-const DELIVERIES_PER_FAILURE: u32 = 16;
-/// The number of failures at which the avoidance stops growing.
-const MAX_FAILURE_COUNT: u32 = 12;
-/// The cost of a relay that has not delivered yet. Reusing proven relays limits exposure to liars.
-const UNPROVEN_RELAY_COST: Duration = Duration::from_millis(30);
-/// The random part of a relay's cost, which keeps origins from all choosing the same relays.
-const RELAY_COST_SPREAD: Duration = Duration::from_millis(20);
+/// The number of probes with which a server starts. Later it sends one with each forward.
+const INITIAL_PROBE_COUNT: usize = 8;
+/// The age, in rounds, at which events go even to relays that have failed. A server that is too
+/// slow to see any relay succeed in time depends on that.
+const LAST_RESORT_AGE_ROUNDS: u32 = 16;
 
 enum Progress {
     Sent {
@@ -42,20 +39,14 @@ struct Forward {
     progress: Progress,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Relay {
-    available_at: Timestamp,
-    avoided_until: Round,
-    failure_count: u32,
-    /// The deliveries since the last failure.
-    delivery_count: u32,
-}
-
 /// The forwarded events that are not delivered yet, and the record of each relay.
 pub struct Forwarder {
     forwards: BTreeMap<(ServerIndex, u64), Forward>,
+    /// The number of copies in `forwards` for each ID, until one of them is delivered. A probe
+    /// has no entry.
+    copy_counts: BTreeMap<u64, usize>,
     next_forward_id: u64,
-    relays: Vec<Relay>,
+    relays: RelayTable,
 }
 
 impl Forwarder {
@@ -63,8 +54,9 @@ impl Forwarder {
     pub fn new(committee: Committee, first_forward_id: u64) -> Self {
         Self {
             forwards: BTreeMap::new(),
+            copy_counts: BTreeMap::new(),
             next_forward_id: first_forward_id,
-            relays: vec![Relay::default(); committee.get_size()],
+            relays: RelayTable::new(committee),
         }
     }
 
@@ -84,38 +76,80 @@ impl Forwarder {
         let (now, round_duration) =
             (environment.now, environment.timing.get_active_round_duration());
         let max_delay = environment.timing.get_round_duration() * 3;
-        let has_excess = |mempool: &Mempool| {
-            mempool.queue.get_byte_count() > target_bytes * 2 / 3
-                || mempool
-                    .queue
-                    .get_oldest_admission()
-                    .is_some_and(|admitted_at| admitted_at + max_delay < now)
+        let is_older = |mempool: &Mempool, age| {
+            mempool.queue.get_oldest_admission().is_some_and(|admitted_at| admitted_at + age < now)
         };
-        if !has_excess(mempool) || environment.timing.is_stalled(now) {
+        let has_excess = |mempool: &Mempool, max_bytes| {
+            mempool.queue.get_byte_count() > 0 && mempool.get_own_bytes() > max_bytes
+                || is_older(mempool, max_delay)
+        };
+        if !has_excess(mempool, target_bytes * 2 / 3) || environment.timing.is_stalled(now) {
             return;
         }
-        let mut relays = self.rank_relays(environment, distrusted, target_bytes).into_iter();
-        while has_excess(mempool)
-            && let Some(relay) = relays.next()
-        {
+        let allows_failed = is_older(mempool, round_duration * LAST_RESORT_AGE_ROUNDS);
+        let probe = mempool.queue.find_small_event().filter(|_| !allows_failed).cloned();
+        let relays = self.relays.rank_relays(environment, distrusted, target_bytes);
+        let (mut proven, mut unproven): (VecDeque<_>, VecDeque<_>) =
+            relays.into_iter().partition(|relay| self.relays.is_proven(*relay));
+        let mut probe_count = INITIAL_PROBE_COUNT.saturating_sub(self.forwards.len());
+        while has_excess(mempool, target_bytes * 2 / 3) {
+            let mut recipients: ServerSet = proven.pop_front().into_iter().collect();
+            // Without a proven relay, the own batch takes as much as the uplink allows.
+            if recipients.is_empty() && has_excess(mempool, target_bytes * 3 / 2) {
+                // Under a backlog, a second copy would take the capacity that other events need.
+                let copy_count = if is_older(mempool, round_duration) { 1 } else { 2 };
+                let usable =
+                    unproven.iter().filter(|it| allows_failed || !self.relays.has_failed(**it));
+                recipients = usable.copied().take(copy_count).collect();
+                unproven.retain(|relay| !recipients.contains(*relay));
+            }
+            if recipients.is_empty() {
+                probe_count += 1;
+                break;
+            }
             let events =
                 mempool.queue.take_oldest(target_bytes / FORWARDS_PER_BATCH, MAX_EVENT_BYTES);
-            let bytes = events
-                .iter()
-                .map(|queued| &queued.event.as_bytes()[..])
-                .collect::<Vec<_>>()
-                .concat();
-            let forward_id = self.next_forward_id;
-            self.next_forward_id = forward_id.wrapping_add(1);
-            self.relays[relay.as_usize()].available_at = now + round_duration / 2;
-            environment.counters.forwarded_event_count += events.len() as u64;
-            environment.outbox.send(
-                relay,
-                ConsensusMessage::Forward { forward_id, events: Payload(bytes.into()) },
-            );
-            let progress = Progress::Sent { round: environment.get_base_round(), sent_at: now };
-            self.forwards.insert((relay, forward_id), Forward { events, progress });
+            self.copy_counts.insert(self.next_forward_id, recipients.len());
+            self.send_forward(environment, mempool, recipients, events);
+            probe_count += 1;
         }
+        let is_idle = |relay: &ServerIndex| {
+            self.forwards.range((*relay, 0)..=(*relay, u64::MAX)).next().is_none()
+        };
+        let probed: ServerSet = unproven.into_iter().filter(is_idle).take(probe_count).collect();
+        if let Some(probe) = probe.filter(|_| !probed.is_empty()) {
+            self.send_forward(environment, mempool, probed, vec![probe]);
+        }
+    }
+
+    /// Sends `events` to each of `relays` with the ID `next_forward_id`.
+    fn send_forward(
+        &mut self,
+        environment: &mut Environment,
+        mempool: &mut Mempool,
+        relays: ServerSet,
+        events: Vec<QueuedEvent>,
+    ) {
+        let slices: Vec<_> = events.iter().map(|queued| &queued.event.as_bytes()[..]).collect();
+        let payload = Payload(slices.concat().into());
+        let (now, forward_id) = (environment.now, self.next_forward_id);
+        self.next_forward_id = forward_id.wrapping_add(1);
+        for relay in relays.iter() {
+            self.relays.observe_forward(environment, relay);
+            environment.counters.forwarded_event_count += events.len() as u64;
+            let message = ConsensusMessage::Forward { forward_id, events: payload.clone() };
+            environment.outbox.send(relay, message);
+            let progress = Progress::Sent { round: environment.get_base_round(), sent_at: now };
+            self.forwards.insert((relay, forward_id), Forward { events: events.clone(), progress });
+        }
+        mempool.link_budget.add_overhead(payload.0.len() * relays.len());
+    }
+
+    /// Removes one copy of `forward_id`, and returns whether its events must be queued again.
+    fn release_copy(&mut self, forward_id: u64) -> bool {
+        let Some(copy_count) = self.copy_counts.get_mut(&forward_id) else { return false };
+        *copy_count -= 1;
+        *copy_count == 0 && self.copy_counts.remove(&forward_id).is_some()
     }
 
     /// Takes back the events that `relay` has no room for.
@@ -126,6 +160,7 @@ impl Forwarder {
         relay: ServerIndex,
         forward_id: u64,
     ) {
+        self.relays.observe_refusal(environment, relay);
         let Some(forward) = self.forwards.remove(&(relay, forward_id)) else { return };
         let waited = match forward.progress {
             Progress::Sent { sent_at, .. } => environment.now.saturating_sub(sent_at),
@@ -134,10 +169,11 @@ impl Forwarder {
         let round_duration = environment.timing.get_active_round_duration();
         // A refusal just before the timeout would delay events as much as a failure, without penalty.
         if waited > environment.peers.get_round_trip(relay) + round_duration * 3 / 2 {
-            return self.fail_forward(environment, mempool, relay, forward);
+            return self.fail_forward(environment, mempool, (relay, forward_id), forward);
         }
-        self.relays[relay.as_usize()].available_at = environment.now + round_duration * 3 / 2;
-        mempool.requeue_refused(environment, forward.events);
+        if self.release_copy(forward_id) {
+            mempool.requeue(environment, forward.events);
+        }
     }
 
     /// Takes back the events that a disconnected `relay` has not proposed.
@@ -151,8 +187,8 @@ impl Forwarder {
             |_: &_, forward: &mut Forward| matches!(forward.progress, Progress::Sent { .. });
         let forwards: Vec<_> =
             self.forwards.extract_if((relay, 0)..=(relay, u64::MAX), is_unproposed).collect();
-        for (_, forward) in forwards {
-            self.fail_forward(environment, mempool, relay, forward);
+        for (key, forward) in forwards {
+            self.fail_forward(environment, mempool, key, forward);
         }
     }
 
@@ -170,12 +206,8 @@ impl Forwarder {
         let delivered = self.forwards.extract_if((author, 0)..=(author, u64::MAX), |_, forward| {
             forward.is_contained_in(batch)
         });
-        if delivered.count() > 0 {
-            let relay = &mut self.relays[author.as_usize()];
-            relay.delivery_count = relay.delivery_count.saturating_add(1);
-            if relay.delivery_count.is_multiple_of(DELIVERIES_PER_FAILURE) {
-                relay.failure_count = relay.failure_count.saturating_sub(1);
-            }
+        if delivered.map(|((_, forward_id), _)| self.copy_counts.remove(&forward_id)).count() > 0 {
+            self.relays.observe_delivery(author);
         }
     }
 
@@ -197,13 +229,16 @@ impl Forwarder {
                         && !is_verifying_batch(environment, batches, round, *relay)
                 }
                 Progress::Proposed { round } => {
+                    if !self.relays.is_proven(*relay) && has_majority(environment, round, *relay) {
+                        self.relays.observe_majority(*relay);
+                    }
                     round <= gc_round || lacks_acknowledgements(environment, round, *relay)
                 }
             };
         let late: Vec<_> = self.forwards.extract_if(.., is_late).collect();
-        for ((relay, _), forward) in late {
+        for (key, forward) in late {
             environment.counters.forward_retry_count += 1;
-            self.fail_forward(environment, mempool, relay, forward);
+            self.fail_forward(environment, mempool, key, forward);
         }
     }
 
@@ -211,58 +246,16 @@ impl Forwarder {
         &mut self,
         environment: &Environment,
         mempool: &mut Mempool,
-        relay: ServerIndex,
+        (relay, forward_id): (ServerIndex, u64),
         mut forward: Forward,
     ) {
-        let (state, round) = (&mut self.relays[relay.as_usize()], environment.get_base_round());
-        if state.avoided_until <= round {
-            state.avoided_until = round + (AVOIDANCE_ROUNDS << state.failure_count);
-            state.failure_count = (state.failure_count + 1).min(MAX_FAILURE_COUNT);
-            state.delivery_count = 0;
-        }
-        for queued in &mut forward.events {
-            queued.failure_count += 1;
-        }
-        mempool.requeue(forward.events);
-    }
-
-    /// Returns the usable relays, cheapest first.
-    fn rank_relays(
-        &self,
-        environment: &mut Environment,
-        distrusted: ServerSet,
-        target_bytes: usize,
-    ) -> Vec<ServerIndex> {
-        let round = environment.get_base_round();
-        let live = (environment.dag.get_authors(round) | environment.dag.get_authors(round - 1))
-            & environment.peers.get_reachable();
-        let mut costs = Vec::new();
-        for peer in (live - distrusted).iter() {
-            let relay = &self.relays[peer.as_usize()];
-            if relay.available_at > environment.now || relay.avoided_until > round {
-                continue;
+        self.relays.observe_failure(environment, relay);
+        if self.release_copy(forward_id) {
+            for queued in &mut forward.events {
+                queued.failure_count = queued.failure_count.saturating_add(1);
             }
-            // A relay whose last batch was full will probably refuse, which costs a round trip.
-            let last_batch =
-                environment.authors.get_latest_vertex(peer).and_then(|vertex| vertex.batch);
-            let fullness = last_batch
-                .map_or(0.0, |header| f64::from(header.size) / target_bytes as f64)
-                .min(2.0);
-            let load_cost =
-                environment.timing.get_active_round_duration().mul_f64(fullness * fullness / 3.0);
-            let trust_cost = match relay.delivery_count {
-                0 => {
-                    UNPROVEN_RELAY_COST
-                        + environment.timing.get_active_round_duration() * relay.failure_count
-                }
-                _ => UNPROVEN_RELAY_COST * relay.failure_count,
-            };
-            let distance_cost = environment.peers.get_round_trip(peer) / 2
-                + environment.peers.draw_duration(RELAY_COST_SPREAD);
-            costs.push((load_cost + trust_cost + distance_cost, peer));
+            mempool.requeue(environment, forward.events);
         }
-        costs.sort_unstable();
-        costs.into_iter().map(|(_, peer)| peer).collect()
     }
 }
 
@@ -279,16 +272,18 @@ impl Forward {
     }
 }
 
+fn has_majority(environment: &Environment, round: Round, author: ServerIndex) -> bool {
+    environment.dag.get_round(round).is_some_and(|vertices| {
+        vertices.count_acknowledgers(author) >= environment.get_committee().get_majority()
+    })
+}
+
 /// Returns whether the batch of (`round`, `relay`) lacks a majority although its timeout has passed
 /// and later batches have one. Without the comparison, overload would make every relay look faulty.
 fn lacks_acknowledgements(environment: &Environment, round: Round, relay: ServerIndex) -> bool {
-    let has_majority = |round, author| {
-        let vertices = environment.dag.get_round(round);
-        vertices.is_some_and(|vertices| {
-            vertices.get_acknowledgers(author).len() >= environment.get_committee().get_majority()
-        })
-    };
-    if round + RELAY_TIMEOUT_ROUNDS > environment.get_base_round() || has_majority(round, relay) {
+    if round + RELAY_TIMEOUT_ROUNDS > environment.get_base_round()
+        || has_majority(environment, round, relay)
+    {
         return false;
     }
     let later_authors = environment
@@ -296,7 +291,7 @@ fn lacks_acknowledgements(environment: &Environment, round: Round, relay: Server
         .get_round(round + 1)
         .map_or(ServerSet::EMPTY, |vertices| vertices.batch_authors);
     let acknowledged_count =
-        later_authors.iter().filter(|author| has_majority(round + 1, *author)).count();
+        later_authors.iter().filter(|author| has_majority(environment, round + 1, *author)).count();
     2 * acknowledged_count >= later_authors.len()
         || round + 2 * RELAY_TIMEOUT_ROUNDS <= environment.get_base_round()
 }

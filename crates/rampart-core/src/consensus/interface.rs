@@ -1,5 +1,6 @@
 //! The configuration, inputs and outputs of the consensus machine.
 
+use super::relay_queue::ForwardHeader;
 use super::{
     ConsensusMessage, Equivocation, PendingWrite, VerificationJob, VerificationResult, WalRecord,
 };
@@ -92,7 +93,7 @@ pub enum ConsensusOutput {
 #[derive(Clone, Copy, Debug)]
 pub(super) enum PayloadPurpose {
     Batch(BatchHeader),
-    Forward { sender: ServerIndex, size: usize },
+    Forward(ForwardHeader),
 }
 
 /// Whether the server takes submissions.

@@ -4,19 +4,19 @@ use super::budget::compute_allowance;
 use super::committer::OrderedCommit;
 use super::congestion::{CongestionLimit, get_judged_rounds, lacks_acknowledgements};
 use super::event_queue::{EventQueue, QueuedEvent};
-use super::queue_limit::{MAX_QUEUED_BYTES, QueueLimit};
-use super::{ConsensusConfig, environment::Environment, token_bucket::TokenBucket};
+use super::queue_limit::{MAX_QUEUED_BYTES, PERIODS_PER_DELAY, QueueLimit};
+use super::relay_queue::{ForwardHeader, RelayQueue};
+use super::{ConsensusConfig, environment::Environment, link_budget::LinkBudget};
 use crate::Timestamp;
-use rampart_types::{Batch, Round, VerifiedEvent};
+use rampart_types::{Batch, Committee, Round, VerifiedEvent};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The shortest waiting time of the oldest event at which submissions are refused.
 const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(750);
-/// The share of the uplink for this server's batches. Vertices, repair and clients use the rest.
-const PAYLOAD_SHARE_OF_UPLINK: f64 = 0.7;
-/// The number of failed relays after which an event waits for this server's own batch.
+/// The number of failed relays after which an event waits for this server's own batch although
+/// such batches have lately passed the GC round. Otherwise one failure suffices.
 const MAX_RELAY_FAILURES: u8 = 4;
 /// The number of times that a batch passes the GC round unordered before its events are forwarded too.
 const FORWARDING_EXPIRY_COUNT: u32 = 2;
@@ -39,33 +39,30 @@ pub struct Mempool {
     /// Events that may be forwarded.
     pub queue: EventQueue,
     queue_limit: QueueLimit,
-    /// The oldest events that too many relays have failed.
+    /// The oldest events that relays have failed or kept refusing.
     unforwardable: EventQueue,
-    /// Verified events that peers have forwarded. Their origins remain responsible for them.
-    relayed: VecDeque<Arc<Batch>>,
-    /// The size of `relayed` and of the forwarded events that are being verified.
-    relayed_bytes: usize,
+    pub relayed: RelayQueue,
+    /// The size of this server's own events in its last batch.
+    last_own_bytes: usize,
     unordered: BTreeMap<Round, UnorderedBatch>,
     /// Own batches that passed the GC round unordered.
     expired: VecDeque<UnorderedBatch>,
-    uplink: TokenBucket,
+    pub link_budget: LinkBudget,
     congestion_limit: CongestionLimit,
 }
 
 impl Mempool {
     /// Returns an empty mempool.
-    pub fn new(config: &ConsensusConfig) -> Self {
+    pub fn new(config: &ConsensusConfig, committee: Committee) -> Self {
         Self {
             queue: EventQueue::default(),
             queue_limit: QueueLimit::default(),
             unforwardable: EventQueue::default(),
-            relayed: VecDeque::new(),
-            relayed_bytes: 0,
+            relayed: RelayQueue::new(committee),
+            last_own_bytes: 0,
             unordered: BTreeMap::new(),
             expired: VecDeque::new(),
-            uplink: TokenBucket::new(
-                config.upload_bytes_per_second as f64 * PAYLOAD_SHARE_OF_UPLINK,
-            ),
+            link_budget: LinkBudget::new(config),
             congestion_limit: CongestionLimit::default(),
         }
     }
@@ -82,32 +79,36 @@ impl Mempool {
         }
     }
 
-    /// Takes back events that a relay refused. Refusals are normal under load, so one counts as a
-    /// failure only for an event far older than admission allows. If none counted, a few relays
-    /// that refuse in turn could keep an event out of this server's own batches indefinitely.
-    pub fn requeue_refused(&mut self, environment: &Environment, mut events: Vec<QueuedEvent>) {
-        let max_age = compute_overload_delay(environment) * 2;
-        for queued in &mut events {
-            queued.failure_count += u8::from(queued.admitted_at + max_age < environment.now);
-        }
-        self.requeue(events);
-    }
-
-    /// Takes back events from a relay.
-    pub fn requeue(&mut self, events: Vec<QueuedEvent>) {
+    /// Takes back events that a relay refused or failed. Refusals are normal under load, so only an
+    /// event that is old by then waits for an own batch. Without that, a few relays that refuse
+    /// in turn could keep it out of this server's own batches indefinitely.
+    pub fn requeue(&mut self, environment: &Environment, events: Vec<QueuedEvent>) {
+        let max_age = compute_overload_delay(environment) * 3 / 4;
+        let has_expired_batch = !self.expired.is_empty()
+            || self.unordered.values().any(|unordered| unordered.expiry_count > 0);
         for queued in events {
-            let queue = if queued.failure_count < MAX_RELAY_FAILURES {
-                &mut self.queue
-            } else {
-                &mut self.unforwardable
+            let needs_own_batch = match has_expired_batch {
+                true => queued.failure_count >= MAX_RELAY_FAILURES,
+                false => queued.failure_count > 0 || queued.admitted_at + max_age < environment.now,
             };
+            let queue = if needs_own_batch { &mut self.unforwardable } else { &mut self.queue };
             queue.insert(queued);
         }
+        // After a stall many events have failed, and this server's batches alone would need minutes.
+        let max_bytes = self.get_target_batch_bytes(environment);
+        while let Some(queued) = self.unforwardable.pop_newest_above(max_bytes) {
+            self.queue.insert(queued);
+        }
+    }
+
+    /// Returns the size of the admitted events that wait for a batch or a relay.
+    pub fn get_own_bytes(&self) -> usize {
+        self.queue.get_byte_count() + self.unforwardable.get_byte_count()
     }
 
     /// Returns the size of the events that are in no batch yet.
     pub fn get_queued_bytes(&self) -> usize {
-        self.queue.get_byte_count() + self.unforwardable.get_byte_count() + self.relayed_bytes
+        self.get_own_bytes() + self.relayed.get_byte_count()
     }
 
     /// Returns whether the next vertex would propose a batch.
@@ -120,32 +121,21 @@ impl Mempool {
     /// another reason, and does not count.
     pub fn is_overloaded(&self, environment: &Environment) -> bool {
         let is_backlogged = self.is_delayed(environment, compute_overload_delay(environment))
-            || self.queue.get_byte_count() > self.queue_limit.get_max_bytes();
+            || self.get_own_bytes() > self.queue_limit.get_max_bytes();
         self.get_queued_bytes() >= MAX_QUEUED_BYTES
-            || is_backlogged
-                && self.queue.get_byte_count() > 2 * self.get_target_batch_bytes(environment)
+            || is_backlogged && self.get_own_bytes() > 2 * self.get_target_batch_bytes(environment)
     }
 
-    /// Lets relays try again with the unforwardable events that the next own batches cannot hold.
-    /// After a stall many events have failed, and this server's batches alone would need minutes.
-    pub fn release_unforwardable(&mut self, environment: &Environment) {
-        let max_bytes = 2 * self.get_target_batch_bytes(environment);
-        while let Some(mut queued) = self.unforwardable.pop_newest_above(max_bytes) {
-            queued.failure_count = MAX_RELAY_FAILURES - 1;
-            self.queue.insert(queued);
-        }
-    }
-
-    /// Adapts the limit of the queue to its drain rate.
-    pub fn adjust_queue_limit(&mut self, environment: &Environment) {
-        let period = compute_overload_delay(environment);
-        let is_delayed = self.is_delayed(environment, period * 3 / 4);
+    /// Adapts the limit of the queue to its drain rate, and the size of batches to the uplink.
+    pub fn adjust_limits(&mut self, environment: &Environment) {
+        let period = compute_overload_delay(environment) / PERIODS_PER_DELAY;
         self.queue_limit.adjust_limit(
-            environment.now,
-            period,
-            self.queue.get_byte_count(),
-            is_delayed,
+            (environment.now, environment.get_base_round()),
+            period * 7 / 8,
+            self.get_own_bytes(),
+            self.is_delayed(environment, period),
         );
+        self.link_budget.adjust_rate(environment);
     }
 
     fn is_delayed(&self, environment: &Environment, max_delay: Duration) -> bool {
@@ -155,34 +145,32 @@ impl Mempool {
 
     /// Returns the batch size that the uplink and the author budget sustain in every round.
     pub fn get_target_batch_bytes(&self, environment: &Environment) -> usize {
-        let uplink_bytes = self.uplink.get_bytes_per_second()
-            * environment.timing.get_active_round_duration().as_secs_f64();
-        self.get_max_round_bytes(environment)
-            .min(uplink_bytes as usize / count_recipients(environment))
-            .max(1)
+        let uplink_bytes = self.link_budget.get_sustained_batch_bytes(environment);
+        self.get_max_round_bytes(environment).min(uplink_bytes).max(1)
     }
 
-    /// Reserves room in the next batch for `byte_count` forwarded bytes, if there is any.
-    pub fn try_reserve_relay(&mut self, environment: &Environment, byte_count: usize) -> bool {
-        let capacity =
-            self.get_capacity(environment, environment.timing.get_active_round_duration() / 2);
-        let queued_bytes = self.get_queued_bytes();
+    /// Takes a forward for the next batch, or refuses it. Unless the origin `is_eligible`, it gets
+    /// no capacity. This server's own clients come first: their usual bytes are reserved.
+    pub fn try_accept_forward(
+        &mut self,
+        environment: &mut Environment,
+        header: ForwardHeader,
+        is_eligible: bool,
+    ) -> bool {
+        let target_bytes = self.get_target_batch_bytes(environment);
+        let proposal_time = environment.now + environment.timing.get_active_round_duration() / 2;
+        let balance = self.link_budget.get_batch_balance(environment, target_bytes, proposal_time);
+        // Half a batch of the balance is left for a burst of own events.
+        let batch_bytes =
+            balance.saturating_sub(target_bytes / 2).min(self.get_max_round_bytes(environment));
+        let is_relaying = is_eligible
+            && self.expired.is_empty()
+            && !self.link_budget.is_downlink_full(environment);
+        let own_bytes = self.get_own_bytes().max(self.last_own_bytes);
+        let capacity = if is_relaying { batch_bytes.saturating_sub(own_bytes) } else { 0 };
         // A single large event exceeds every capacity, and goes to a relay with little else to send.
-        let fits_alone = self.relayed_bytes == 0 && 2 * queued_bytes < capacity;
-        let has_room =
-            self.expired.is_empty() && (queued_bytes + byte_count <= capacity || fits_alone);
-        if has_room {
-            self.relayed_bytes += byte_count;
-        }
-        has_room
-    }
-
-    /// Fills a reservation of `byte_count` bytes with verified events, or cancels it.
-    pub fn complete_relay(&mut self, byte_count: usize, events: Option<Arc<Batch>>) {
-        match events {
-            Some(events) => self.relayed.push_back(events),
-            None => self.relayed_bytes -= byte_count,
-        }
+        let allows_oversized = capacity > target_bytes / 2;
+        self.relayed.try_accept(environment, header, capacity, allows_oversized)
     }
 
     /// Returns the batch for this server's vertex of `round`.
@@ -195,7 +183,9 @@ impl Mempool {
         let allowance = compute_allowance(environment, round, environment.context.own_index);
         let is_new = self.expired.is_empty();
         let unordered = if is_new {
-            UnorderedBatch { batch: self.build_batch(environment, allowance)?, expiry_count: 0 }
+            let batch = self.build_batch(environment, allowance);
+            self.relayed.refuse_verified(environment);
+            UnorderedBatch { batch: batch?, expiry_count: 0 }
         } else {
             let expired =
                 self.expired.pop_front_if(|expired| expired.batch.bytes.len() <= allowance)?;
@@ -237,15 +227,6 @@ impl Mempool {
         }
     }
 
-    /// Returns the size that a batch may have after `delay`. Unused uplink time accrues for two rounds.
-    fn get_capacity(&self, environment: &Environment, delay: Duration) -> usize {
-        let recipient_count = count_recipients(environment);
-        let burst_bytes = 2 * self.get_target_batch_bytes(environment) * recipient_count;
-        let balance =
-            self.uplink.get_balance(burst_bytes, environment.now + delay) / recipient_count;
-        balance.min(self.get_max_round_bytes(environment))
-    }
-
     /// Returns the author budget of one round, or the congestion limit below it.
     fn get_max_round_bytes(&self, environment: &Environment) -> usize {
         let author_bytes = environment.context.federation.get_author_bytes_per_round();
@@ -265,7 +246,10 @@ impl Mempool {
     }
 
     fn build_batch(&mut self, environment: &Environment, allowance: usize) -> Option<Arc<Batch>> {
-        let capacity = self.get_capacity(environment, Duration::ZERO).min(allowance);
+        let target_bytes = self.get_target_batch_bytes(environment);
+        let balance =
+            self.link_budget.get_batch_balance(environment, target_bytes, environment.now);
+        let capacity = balance.min(self.get_max_round_bytes(environment)).min(allowance);
         if capacity == 0 {
             return None;
         }
@@ -285,25 +269,24 @@ impl Mempool {
         if bytes.is_empty() && self.unforwardable.get_byte_count() > 0 {
             return None;
         }
-        // Relayed events go first, except when they would starve this server's own clients.
-        let overdue_at = self
-            .queue
-            .get_oldest_admission()
-            .map(|admitted_at| admitted_at + environment.timing.get_active_round_duration() * 2);
-        if overdue_at.is_some_and(|overdue_at| overdue_at < environment.now) {
+        // Forwards were accepted only for spare capacity, and go first unless an own event has
+        // missed a batch already.
+        let max_delay = environment.timing.get_active_round_duration() * 5 / 4;
+        let oldest_admission = self.queue.get_oldest_admission();
+        if oldest_admission.is_some_and(|admitted_at| admitted_at + max_delay < environment.now) {
             append_events(&mut bytes, &mut self.queue);
         }
-        while let Some(events) =
-            self.relayed.pop_front_if(|events| events.bytes.len() <= get_limit(bytes.len()))
-        {
-            self.relayed_bytes -= events.bytes.len();
+        let mut relayed_bytes = 0;
+        while let Some(events) = self.relayed.pop_verified(get_limit(bytes.len())) {
+            relayed_bytes += events.bytes.len();
             bytes.extend_from_slice(&events.bytes);
         }
         append_events(&mut bytes, &mut self.queue);
+        self.last_own_bytes = bytes.len() - relayed_bytes;
         if bytes.is_empty() {
             return None;
         }
-        self.uplink.spend(bytes.len() * count_recipients(environment), environment.now);
+        self.link_budget.charge_sent_batch(environment, bytes.len());
         let batch = Batch::decode(&environment.context.federation.id, bytes.into());
         Some(Arc::new(batch.expect("the bytes are a concatenation of events")))
     }
@@ -312,10 +295,4 @@ impl Mempool {
 /// Returns the waiting time of the oldest event at which submissions are refused.
 fn compute_overload_delay(environment: &Environment) -> Duration {
     (environment.timing.get_active_round_duration() * 4).max(MIN_OVERLOAD_DELAY)
-}
-
-/// Returns the number of copies of a batch. With fewer live servers each must carry more payload,
-/// and can, because it sends fewer copies.
-fn count_recipients(environment: &Environment) -> usize {
-    environment.peers.get_reachable().len().max(environment.get_committee().get_quorum() - 1).max(1)
 }

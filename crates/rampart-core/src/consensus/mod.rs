@@ -5,7 +5,7 @@
 //! | Receive vertices | `intake`, `pending`, `twin_budget`, `twin_guesses`, `dag`, `server_matrix`, `authors`, `proof_exchange` |
 //! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher`, `responder` |
 //! | Receive batches | `batch_store`, `batch_fetcher`, `verification_pool`, `budget` |
-//! | Propose | `mempool`, `congestion`, `forwarder`, `proposer`, `pacer`, `edge_selector`, `reputation` |
+//! | Propose | `mempool`, `congestion`, `link_budget`, `forwarder`, `relay_table`, `relay_queue`, `proposer`, `pacer`, `edge_selector`, `reputation` |
 //! | Commit | `committer`, `delivery`, `certifier` |
 //! | Restart | `recovery`, `wal_record`, `outbox` |
 
@@ -27,6 +27,7 @@ mod flood_detector;
 mod forwarder;
 mod intake;
 mod interface;
+mod link_budget;
 mod machine;
 mod mempool;
 mod message;
@@ -39,6 +40,8 @@ mod proof_exchange;
 mod proposer;
 mod queue_limit;
 mod recovery;
+mod relay_queue;
+mod relay_table;
 mod repair;
 mod reputation;
 mod responder;

@@ -1,23 +1,36 @@
 //! Limits the admitted events to what has lately left the queue within the allowed delay (B5).
 
 use crate::Timestamp;
+use rampart_types::Round;
 use std::time::Duration;
 
 /// The size of queued events at which submissions are always refused.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The number of adjustment periods in the allowed delay.
+pub const PERIODS_PER_DELAY: u32 = 4;
 
 /// A limit on the waiting time alone would admit a whole delay's worth of submissions before the
 /// first refusal. If relays are full, that backlog takes many times the delay to drain.
 pub struct QueueLimit {
     max_bytes: usize,
     period_started_at: Timestamp,
+    period_start_round: Round,
     /// The bytes queued at the start of the period, plus those admitted since.
     offered_bytes: usize,
+    /// The moving average of the bytes that leave the queue in a period. It is negative while
+    /// relays return more than leaves.
+    drained_bytes: f64,
 }
 
 impl Default for QueueLimit {
     fn default() -> Self {
-        Self { max_bytes: MAX_QUEUED_BYTES, period_started_at: Timestamp::ZERO, offered_bytes: 0 }
+        Self {
+            max_bytes: MAX_QUEUED_BYTES,
+            period_started_at: Timestamp::ZERO,
+            period_start_round: Round(0),
+            offered_bytes: 0,
+            drained_bytes: 0.0,
+        }
     }
 }
 
@@ -32,24 +45,30 @@ impl QueueLimit {
         self.offered_bytes += byte_count;
     }
 
-    /// Once every `period`, sets the limit to the bytes that left the queue if it `is_delayed`, and
-    /// otherwise doubles it.
+    /// Once every `period`, sets the limit from the drain rate if the queue `is_delayed`, and
+    /// otherwise raises it. A period lasts until the next `round`, so that a stall is one sample.
     pub fn adjust_limit(
         &mut self,
-        now: Timestamp,
+        (now, round): (Timestamp, Round),
         period: Duration,
         queued_bytes: usize,
         is_delayed: bool,
     ) {
-        if now < self.period_started_at + period {
+        let elapsed = now.saturating_sub(self.period_started_at);
+        if elapsed < period || round == self.period_start_round {
             return;
         }
-        let drained_bytes = self.offered_bytes.saturating_sub(queued_bytes);
+        let sample = self.offered_bytes as f64 - queued_bytes as f64;
+        self.drained_bytes += (sample - self.drained_bytes) / 2.0;
+        let drainable_bytes = self.drained_bytes as usize * PERIODS_PER_DELAY as usize;
+        let raised_bytes = self.max_bytes.max(drainable_bytes) * 5 / 4;
         self.max_bytes = match is_delayed {
-            true => drained_bytes,
-            false => (2 * self.max_bytes.max(drained_bytes)).min(MAX_QUEUED_BYTES),
-        };
-        (self.period_started_at, self.offered_bytes) = (now, queued_bytes);
+            true => drainable_bytes.min(raised_bytes),
+            false => raised_bytes,
+        }
+        .min(MAX_QUEUED_BYTES);
+        (self.period_started_at, self.period_start_round) = (now, round);
+        self.offered_bytes = queued_bytes;
     }
 }
 
@@ -57,15 +76,29 @@ impl QueueLimit {
 mod tests {
     use super::*;
 
+    const PERIOD: Duration = Duration::from_millis(200);
+
+    fn adjust_limit(limit: &mut QueueLimit, index: u32, queued_bytes: usize, is_delayed: bool) {
+        limit.adjust_limit((PERIOD * index, Round(index.into())), PERIOD, queued_bytes, is_delayed);
+    }
+
     #[test]
     fn the_limit_follows_the_drain_rate_and_recovers() {
-        let (mut limit, period) = (QueueLimit::default(), Duration::from_secs(1));
+        let mut limit = QueueLimit::default();
         limit.add_admitted(1_000_000);
-        limit.adjust_limit(period, period, 950_000, true);
-        assert_eq!(limit.get_max_bytes(), 50_000);
-        limit.adjust_limit(period * 2, period, 910_000, true);
-        assert_eq!(limit.get_max_bytes(), 40_000);
-        (3..9).for_each(|index| limit.adjust_limit(period * index, period, 0, false));
+        adjust_limit(&mut limit, 1, 950_000, true);
+        assert_eq!(limit.get_max_bytes(), 100_000);
+        adjust_limit(&mut limit, 2, 945_000, true);
+        assert_eq!(limit.get_max_bytes(), 60_000);
+        (3..24).for_each(|index| adjust_limit(&mut limit, index, 0, false));
+        assert_eq!(limit.get_max_bytes(), MAX_QUEUED_BYTES);
+    }
+
+    #[test]
+    fn a_stall_leaves_the_limit_unchanged() {
+        let mut limit = QueueLimit::default();
+        limit.add_admitted(1000);
+        limit.adjust_limit((PERIOD * 10, Round(0)), PERIOD, 1000, true);
         assert_eq!(limit.get_max_bytes(), MAX_QUEUED_BYTES);
     }
 }

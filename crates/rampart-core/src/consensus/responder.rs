@@ -81,7 +81,7 @@ impl Responder {
     }
 
     /// Sends the replies to `request`, unless `peer` has used up its budget. Further vertices
-    /// are omitted once it has.
+    /// are omitted once it has. Returns the size of the replies.
     pub fn answer_request(
         &mut self,
         environment: &mut Environment,
@@ -89,7 +89,7 @@ impl Responder {
         certifier: &Certifier,
         peer: ServerIndex,
         request: &ConsensusMessage,
-    ) {
+    ) -> usize {
         let (now, flooding) = (environment.now, self.flood_detector.get_flooding());
         let burst_bytes = match flooding.contains(peer) {
             true => self.guaranteed_burst_bytes,
@@ -101,7 +101,7 @@ impl Responder {
             if !matches!(request, ConsensusMessage::CertificateRequest { .. }) {
                 self.flood_detector.observe_refusal(peer);
             }
-            return;
+            return 0;
         }
         let mut spent_bytes = NOMINAL_MESSAGE_BYTES;
         for reply in self.build_replies(environment, batches, certifier, peer, request) {
@@ -115,11 +115,13 @@ impl Responder {
             let cost_factor = (MAX_FLOODING_COST_FACTOR * flooding.len()).div_ceil(
                 environment.get_committee().get_max_faulty().max(MAX_FLOODING_COST_FACTOR),
             );
-            return self.get_budget(peer, request).spend(spent_bytes * cost_factor, now);
+            self.get_budget(peer, request).spend(spent_bytes * cost_factor, now);
+            return spent_bytes;
         }
         self.get_budget(peer, request).spend(spent_bytes, now);
         let shared_balance = self.get_shared_balance(environment);
         self.shared_budget.spend(spent_bytes.min(shared_balance), now);
+        spent_bytes
     }
 
     fn get_shared_balance(&self, environment: &Environment) -> usize {

@@ -22,6 +22,12 @@ impl TokenBucket {
         self.bytes_per_second
     }
 
+    /// Changes the refill rate from `now` on.
+    pub fn set_bytes_per_second(&mut self, bytes_per_second: f64, now: Timestamp) {
+        self.spend(0, now);
+        self.bytes_per_second = bytes_per_second;
+    }
+
     /// Returns the bytes that may be spent at `now` if the bucket holds `burst_bytes` when full.
     pub fn get_balance(&self, burst_bytes: usize, now: Timestamp) -> usize {
         burst_bytes.saturating_sub(self.get_debt(now) as usize)

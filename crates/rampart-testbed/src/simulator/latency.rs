@@ -28,6 +28,10 @@ pub struct WideAreaArguments {
     /// Events a second. Every server stores every event in this process's memory.
     #[arg(long, default_value_t = 500)]
     rate: u32,
+    /// The rate during 0.5 s of every 5 s, as a multiple of the rate in between. The peak
+    /// workload has 2.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    burst_factor: u32,
     /// The simulated duration of the measurement.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
@@ -105,6 +109,13 @@ const COUNTERS: [(&str, CounterReader); 9] = [
 ];
 
 impl WideAreaArguments {
+    /// Runs the scenario and returns its latencies.
+    pub fn run_measurement(&self) -> anyhow::Result<LatencyReport> {
+        let duration = Duration::from_secs(self.seconds.max(1).into());
+        let warm_up_duration = Duration::from_secs(self.warm_up_seconds.into());
+        Ok(measure_latency(self.build_scenario()?, warm_up_duration, duration)?)
+    }
+
     /// Returns the scenario, whose `stopped_servers` crash when the measurement starts.
     fn build_scenario(&self) -> anyhow::Result<Scenario> {
         ensure!(
@@ -161,6 +172,7 @@ impl WideAreaArguments {
             resubmission_probability: 0.0,
             early_expiry_probability: 0.0,
             liar_load_factor: self.liar_load_factor,
+            burst_factor: self.burst_factor.into(),
         };
         let random = &mut create_random(self.seed, 0);
         let max_faulty = committee.get_max_faulty();
@@ -178,9 +190,7 @@ impl WideAreaArguments {
 
 /// Runs one measurement and prints it.
 pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
-    let duration = Duration::from_secs(arguments.seconds.max(1).into());
-    let warm_up_duration = Duration::from_secs(arguments.warm_up_seconds.into());
-    let report = measure_latency(arguments.build_scenario()?, warm_up_duration, duration)?;
+    let report = arguments.run_measurement()?;
     let format_latency = |latency: Duration| match latency {
         Duration::MAX => "infinite".to_owned(),
         _ => format!("{} ms", latency.as_millis()),
@@ -314,6 +324,7 @@ impl Simulation {
         period: Range<Duration>,
     ) -> impl Iterator<Item = (&Obligation, Duration)> {
         let obligations = self.workload.obligations.iter();
+        let obligations = obligations.filter(move |it| servers.contains(it.server));
         obligations.filter(move |it| period.contains(&it.submitted_at)).map(move |obligation| {
             let position = self.checker.find_position(&obligation.event.get_id());
             let get_latency = |server| {

@@ -54,6 +54,8 @@ pub struct Load {
     pub early_expiry_probability: f64,
     /// The number of fresh valid events that go to random liars with each event of an honest server.
     pub liar_load_factor: u32,
+    /// The rate during 0.5 s of every 5 s, as a multiple of the rate in between.
+    pub burst_factor: f64,
 }
 
 /// A defect in the simulator's driver or model, which shows that the checkers detect its effect.
@@ -156,6 +158,7 @@ impl Scenario {
                 resubmission_probability: 0.1,
                 early_expiry_probability: 0.0,
                 liar_load_factor: 0,
+                burst_factor: 1.0,
             },
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
@@ -213,6 +216,7 @@ impl Scenario {
             resubmission_probability: 0.15,
             early_expiry_probability: 0.05,
             liar_load_factor: 0,
+            burst_factor: 1.0,
         };
     }
 

@@ -1,6 +1,7 @@
 //! The timing of links between five sites.
 
 use super::network::Transmission;
+use rampart_core::Message;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
@@ -27,7 +28,33 @@ const TAIL_LOSS_TIMEOUT: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Default)]
 struct Uplink {
     control_done_at: Duration,
-    bulk_done_at: Duration,
+    batch_done_at: Duration,
+    history_done_at: Duration,
+}
+
+impl Uplink {
+    /// Returns when `message`, which takes `duration` at the full rate, has left. Control messages
+    /// overtake the others. History has half of the bulk rate, and batches have what it leaves.
+    fn queue_message(&mut self, now: Duration, message: &Message, duration: Duration) -> Duration {
+        let paced_duration = duration.div_f64(BULK_SHARE_OF_UPLINK);
+        let batch_start = self.batch_done_at.max(now);
+        if is_history(message) {
+            self.history_done_at = self.history_done_at.max(now) + paced_duration * 2;
+            self.history_done_at
+        } else if message.is_bulk() {
+            let slowdown = if self.history_done_at > batch_start { 2 } else { 1 };
+            self.batch_done_at = batch_start + paced_duration * slowdown;
+            batch_start + duration
+        } else {
+            self.batch_done_at = batch_start + duration;
+            self.control_done_at = self.control_done_at.max(now) + duration;
+            self.control_done_at
+        }
+    }
+}
+
+fn is_history(message: &Message) -> bool {
+    matches!(message, Message::Ledger(_)) && message.is_bulk()
 }
 
 /// A retransmission, which blocks everything behind it on its connection.
@@ -70,8 +97,11 @@ impl WideAreaLinks {
     }
 
     /// Queues `transmission` on its recipient's downlink, where nothing overtakes, and returns the
-    /// time for which it waits behind other messages.
+    /// time for which it waits behind other messages. History has arrived in paced fragments.
     pub fn enter_downlink(&mut self, now: Duration, transmission: &Transmission) -> Duration {
+        if is_history(&transmission.get_messages()[0]) {
+            return Duration::ZERO;
+        }
         let duration = self.compute_wire_duration(transmission);
         let done_at = &mut self.downlinks[transmission.recipient.as_usize()];
         let delay = done_at.saturating_sub(now);
@@ -85,8 +115,7 @@ impl WideAreaLinks {
         Duration::from_secs_f64(wire_bytes as f64 / self.uplink_bytes_per_second as f64)
     }
 
-    /// Queues `transmission` on its sender's uplink and returns when it arrives. Control messages
-    /// overtake queued bulk messages.
+    /// Queues `transmission` on its sender's uplink and returns when it arrives.
     pub fn compute_arrival(
         &mut self,
         now: Duration,
@@ -98,15 +127,7 @@ impl WideAreaLinks {
         let packet_count = transmission.byte_count.div_ceil(PACKET_PAYLOAD_BYTES);
         let send_duration = self.compute_wire_duration(transmission);
         let uplink = &mut self.uplinks[sender];
-        let departure = if transmission.get_messages()[0].is_bulk() {
-            let started_at = uplink.bulk_done_at.max(now);
-            uplink.bulk_done_at = started_at + send_duration.div_f64(BULK_SHARE_OF_UPLINK);
-            started_at + send_duration
-        } else {
-            uplink.bulk_done_at = uplink.bulk_done_at.max(now) + send_duration;
-            uplink.control_done_at = uplink.control_done_at.max(now) + send_duration;
-            uplink.control_done_at
-        };
+        let departure = uplink.queue_message(now, &transmission.get_messages()[0], send_duration);
 
         let round_trip = self.get_round_trip(sender, recipient);
         let mut arrival = departure + round_trip / 2;

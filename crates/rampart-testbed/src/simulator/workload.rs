@@ -3,7 +3,7 @@
 use super::network::{draw_exponential, draw_uniform};
 use super::scenario::choose;
 use super::simulation::Action;
-use super::{Scenario, Simulation};
+use super::{Load, Scenario, Simulation};
 use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_types::crypto::verify_events;
 use rampart_types::{EventKind, MAX_BODY_BYTES, Nonce, ServerIndex, ServerSet, VerifiedEvent};
@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// Few enough that accounts register, age and repeat a registration within one run.
 const ACCOUNT_COUNT: u64 = 8;
+const BURST_PERIOD_MS: u128 = 5000;
+const BURST_DURATION_MS: u128 = 500;
 
 /// An event that a running honest server has admitted, and must therefore get saved.
 #[derive(Clone, Debug)]
@@ -73,6 +75,14 @@ impl Workload {
     }
 }
 
+/// Returns the events a second at `now`.
+fn compute_rate(load: &Load, now: Duration) -> f64 {
+    let burst_share = BURST_DURATION_MS as f64 / BURST_PERIOD_MS as f64;
+    let base_rate = load.events_per_second / (1.0 + (load.burst_factor - 1.0) * burst_share);
+    let is_burst = now.as_millis() % BURST_PERIOD_MS >= BURST_PERIOD_MS - BURST_DURATION_MS;
+    if is_burst { base_rate * load.burst_factor } else { base_rate }
+}
+
 impl Simulation {
     /// Submits a new event to `server`, and returns it if the server admits it.
     pub fn submit_event(&mut self, server: ServerIndex) -> Option<VerifiedEvent> {
@@ -121,7 +131,7 @@ impl Simulation {
             let limit = self.scenario.consensus_config.round_interval * choose(random, &[1, 50]);
             self.queue.push(now + draw_uniform(random, limit), Action::Resubmit(event));
         }
-        let mean_gap = Duration::from_secs_f64(1.0 / load.events_per_second);
+        let mean_gap = Duration::from_secs_f64(1.0 / compute_rate(&load, now));
         self.queue.push(now + draw_exponential(random, mean_gap), Action::SubmitNewEvent);
     }
 

@@ -119,11 +119,20 @@ fn forwarded_events_that_only_accomplices_acknowledge_are_sent_elsewhere() -> Te
     simulation.run_until("forwarded events are retried", |it| {
         it.sum_counters(|counters| counters.forward_retry_count) > 0
     })?;
-    let hidden = iter_vertices(&simulation, liars).find(|vertex| vertex.batch.is_some()).unwrap();
-    for child in find_vertices(&simulation, build_set(0..7), hidden.round + 1) {
-        let is_acknowledged =
-            (child.edges[0].parents - child.edges[0].unacknowledged).contains(hidden.author);
-        assert!(!is_acknowledged || liars.contains(child.author));
+    simulation.run_for(ROUND_INTERVAL * 40)?;
+    // A probe is a copy, so an honest server may propose the same batch and thereby reveal it.
+    let revealed: Vec<_> =
+        iter_vertices(&simulation, build_set(0..7) - liars).map(|vertex| vertex.batch).collect();
+    let hidden_vertices: Vec<_> = iter_vertices(&simulation, liars)
+        .filter(|vertex| vertex.batch.is_some() && !revealed.contains(&vertex.batch))
+        .collect();
+    assert!(!hidden_vertices.is_empty());
+    for hidden in hidden_vertices {
+        for child in find_vertices(&simulation, build_set(0..7), hidden.round + 1) {
+            let is_acknowledged =
+                (child.edges[0].parents - child.edges[0].unacknowledged).contains(hidden.author);
+            assert!(!is_acknowledged || liars.contains(child.author));
+        }
     }
     simulation.converge()?;
     Ok(())

@@ -1,6 +1,7 @@
 //! Seeded and scripted simulations. Every run is also checked by all of the simulator's checkers.
 
 mod absences;
+mod bandwidth;
 mod certificates;
 mod days;
 mod delays;

@@ -4,6 +4,7 @@ use super::Consensus;
 use crate::LinkEvent;
 use crate::consensus::budget::is_oversized_forward;
 use crate::consensus::interface::PayloadPurpose;
+use crate::consensus::relay_queue::ForwardHeader;
 use crate::consensus::{Admission, ConsensusInput, ConsensusMessage, Payload, VerificationResult};
 use crate::ledger::LedgerReport;
 use rampart_types::{CertifiedState, Round, ServerIndex, Vertex};
@@ -114,13 +115,14 @@ impl Consensus {
                 if matches!(request, ConsensusMessage::RecoveryRequest { .. }) {
                     self.intake.proofs.observe_restart(sender);
                 }
-                self.responder.answer_request(
+                let reply_bytes = self.responder.answer_request(
                     environment,
                     &self.batches,
                     &self.certifier,
                     sender,
                     &request,
                 );
+                self.mempool.link_budget.add_overhead(reply_bytes);
             }
         }
     }
@@ -152,21 +154,14 @@ impl Consensus {
     }
 
     fn handle_forward(&mut self, sender: ServerIndex, forward_id: u64, events: Payload) {
-        let size = events.0.len();
         if is_oversized_forward(&self.environment.context.federation, &events.0) {
-            self.environment.peers.ban(sender, &"oversized forward", self.environment.now);
-        } else if size > 0
-            && !self.responder.flood_detector.get_flooding().contains(sender)
-            && self.get_admission() == Admission::Open
-            && self.mempool.try_reserve_relay(&self.environment, size)
-        {
-            self.batches.pool.push(
-                &self.environment,
-                PayloadPurpose::Forward { sender, size },
-                events.0,
-            );
-        } else if self.responder.try_charge(&self.environment, sender, 1) {
-            self.environment.outbox.send(sender, ConsensusMessage::ForwardRefused { forward_id });
+            return self.environment.peers.ban(sender, &"oversized forward", self.environment.now);
+        }
+        let header = ForwardHeader { origin: sender, forward_id, size: events.0.len() };
+        let is_eligible = !self.responder.flood_detector.get_flooding().contains(sender)
+            && self.get_admission() == Admission::Open;
+        if self.mempool.try_accept_forward(&mut self.environment, header, is_eligible) {
+            self.batches.pool.push(&self.environment, PayloadPurpose::Forward(header), events.0);
         }
     }
 
@@ -205,15 +200,15 @@ impl Consensus {
                 PayloadPurpose::Batch(header) => {
                     self.batches.complete_verification(&mut self.environment, header, batch)
                 }
-                PayloadPurpose::Forward { sender, size } => {
+                PayloadPurpose::Forward(header) => {
                     if batch.is_none() {
                         self.environment.peers.ban(
-                            sender,
+                            header.origin,
                             &"invalid forwarded event",
                             self.environment.now,
                         );
                     }
-                    self.mempool.complete_relay(size, batch);
+                    self.mempool.relayed.complete_verification(header, batch);
                 }
             }
         }

@@ -46,10 +46,9 @@ impl Consensus {
         self.request_missing();
         let distrusted =
             self.proposer.reputation.get_distrusted() | self.environment.get_excluded();
-        self.mempool.release_unforwardable(&self.environment);
         self.forwarder.forward_excess(&mut self.environment, &mut self.mempool, distrusted);
         self.batches.pool.set_proposal_time(&self.environment, self.get_proposal_time());
-        self.mempool.adjust_queue_limit(&self.environment);
+        self.mempool.adjust_limits(&self.environment);
         self.batches.start_jobs(&mut self.environment);
         self.resolve_stall();
         let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
@@ -154,6 +153,9 @@ impl Consensus {
         let environment = &mut self.environment;
         for (round, author, batch) in self.batches.take_newly_available() {
             self.forwarder.observe_proposal(round, author, &batch);
+            if author != environment.context.own_index {
+                self.mempool.link_budget.charge_received_batch(environment, batch.bytes.len());
+            }
         }
         let federation = environment.context.federation.clone();
         while let Some(commit) = self.committer.pop_commit(

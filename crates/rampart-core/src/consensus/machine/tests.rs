@@ -16,6 +16,7 @@ mod admission;
 mod batch_pauses;
 mod flooding;
 mod parent_selection;
+mod relaying;
 mod repair;
 mod verification;
 mod writes;

@@ -4,7 +4,7 @@ use super::*;
 use crate::consensus::event_queue::QueuedEvent;
 
 #[test]
-fn failed_events_beyond_two_own_batches_can_be_forwarded_again() {
+fn failed_events_beyond_one_own_batch_can_be_forwarded_again() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());
     let event = (*fixture.sign_event()).clone();
@@ -15,11 +15,8 @@ fn failed_events_beyond_two_own_batches_can_be_forwarded_again() {
         admitted_at: Duration::from_micros(index as u64),
         failure_count: u8::MAX,
     };
-    server.mempool.requeue((0..event_count).map(build_failed_event).collect());
-    assert_eq!(server.mempool.queue.get_byte_count(), 0);
-
-    server.mempool.release_unforwardable(&server.environment);
-    let retained_count = 2 * target_bytes / event.as_bytes().len() + 1;
+    server.mempool.requeue(&server.environment, (0..event_count).map(build_failed_event).collect());
+    let retained_count = target_bytes / event.as_bytes().len() + 1;
     assert_eq!(
         server.mempool.queue.get_byte_count(),
         (event_count - retained_count) * event.as_bytes().len()

@@ -1,0 +1,124 @@
+//! What an origin knows of each relay, and the order in which it uses them (B5).
+
+use super::{environment::Environment, relay_queue::RefusalDebt};
+use crate::Timestamp;
+use rampart_types::{Committee, Round, ServerIndex, ServerSet};
+use std::time::Duration;
+
+/// The rounds for which a relay is avoided after its first failure. Each further one doubles them.
+const AVOIDANCE_ROUNDS: u64 = 4;
+/// The number of deliveries that cancel one failure.
+const DELIVERIES_PER_FAILURE: u32 = 16;
+/// The number of failures at which the avoidance stops growing.
+const MAX_FAILURE_COUNT: u32 = 12;
+/// The cost of each of a relay's failures.
+const FAILURE_COST: Duration = Duration::from_millis(30);
+/// The random part of a relay's cost, which keeps origins from all choosing the same relays.
+const RELAY_COST_SPREAD: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Default)]
+struct Relay {
+    available_at: Timestamp,
+    avoided_until: Round,
+    failure_count: u32,
+    /// The deliveries since the last failure.
+    delivery_count: u32,
+    is_proven: bool,
+    debt: RefusalDebt,
+}
+
+/// The record of every peer as a relay.
+pub struct RelayTable {
+    relays: Vec<Relay>,
+}
+
+impl RelayTable {
+    /// Starts with no proven relay.
+    pub fn new(committee: Committee) -> Self {
+        Self { relays: vec![Relay::default(); committee.get_size()] }
+    }
+
+    /// Returns whether forwarded events have gained a majority in a batch of `relay` since its
+    /// last failure.
+    pub fn is_proven(&self, relay: ServerIndex) -> bool {
+        self.relays[relay.as_usize()].is_proven
+    }
+
+    /// Returns whether `relay` has a failure that no deliveries have cancelled.
+    pub fn has_failed(&self, relay: ServerIndex) -> bool {
+        self.relays[relay.as_usize()].failure_count > 0
+    }
+
+    /// Records a message to `relay`, which gets at most two in a round.
+    pub fn observe_forward(&mut self, environment: &Environment, relay: ServerIndex) {
+        self.relays[relay.as_usize()].available_at =
+            environment.now + environment.timing.get_active_round_duration() / 2;
+    }
+
+    /// Records that `relay` had no capacity.
+    pub fn observe_refusal(&mut self, environment: &Environment, relay: ServerIndex) {
+        let relay = &mut self.relays[relay.as_usize()];
+        relay.available_at =
+            environment.now + environment.timing.get_active_round_duration() * 3 / 2;
+        relay.debt.add_refusal(environment.get_base_round());
+    }
+
+    /// Records that forwarded events have gained a majority in a batch of `relay`.
+    pub fn observe_majority(&mut self, relay: ServerIndex) {
+        self.relays[relay.as_usize()].is_proven = true;
+    }
+
+    /// Records that a commit has ordered forwarded events in a batch of `relay`.
+    pub fn observe_delivery(&mut self, relay: ServerIndex) {
+        let relay = &mut self.relays[relay.as_usize()];
+        (relay.is_proven, relay.delivery_count) = (true, relay.delivery_count.saturating_add(1));
+        if relay.delivery_count.is_multiple_of(DELIVERIES_PER_FAILURE) {
+            relay.failure_count = relay.failure_count.saturating_sub(1);
+        }
+    }
+
+    /// Records that `relay` was late. Failures while it is avoided already count as one.
+    pub fn observe_failure(&mut self, environment: &Environment, relay: ServerIndex) {
+        let (relay, round) = (&mut self.relays[relay.as_usize()], environment.get_base_round());
+        if relay.avoided_until <= round {
+            relay.avoided_until = round + (AVOIDANCE_ROUNDS << relay.failure_count);
+            relay.failure_count = (relay.failure_count + 1).min(MAX_FAILURE_COUNT);
+            (relay.delivery_count, relay.is_proven) = (0, false);
+        }
+    }
+
+    /// Returns the usable relays, cheapest first. `target_bytes` is the size of a full batch.
+    pub fn rank_relays(
+        &self,
+        environment: &mut Environment,
+        distrusted: ServerSet,
+        target_bytes: usize,
+    ) -> Vec<ServerIndex> {
+        let round = environment.get_base_round();
+        let live = (environment.dag.get_authors(round) | environment.dag.get_authors(round - 1))
+            & environment.peers.get_reachable();
+        let mut costs = Vec::new();
+        for peer in (live - distrusted).iter() {
+            let relay = &self.relays[peer.as_usize()];
+            if relay.available_at > environment.now
+                || relay.avoided_until > round
+                || relay.debt.requires_backoff(round)
+            {
+                continue;
+            }
+            // A relay whose last batch was full will probably refuse, which costs a round trip.
+            let last_batch =
+                environment.authors.get_latest_vertex(peer).and_then(|vertex| vertex.batch);
+            let fullness = last_batch
+                .map_or(0.0, |header| f64::from(header.size) / target_bytes as f64)
+                .min(2.0);
+            let load_cost =
+                environment.timing.get_active_round_duration().mul_f64(fullness * fullness / 3.0);
+            let distance_cost = environment.peers.get_round_trip(peer) / 2
+                + environment.peers.draw_duration(RELAY_COST_SPREAD);
+            costs.push((load_cost + FAILURE_COST * relay.failure_count + distance_cost, peer));
+        }
+        costs.sort_unstable();
+        costs.into_iter().map(|(_, peer)| peer).collect()
+    }
+}

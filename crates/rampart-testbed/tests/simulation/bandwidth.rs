@@ -1,0 +1,41 @@
+//! Latency in the wide-area model while links or relays are full.
+
+use clap::Parser;
+use rampart_testbed::simulator::{LatencyReport, WideAreaArguments};
+use std::time::Duration;
+
+/// With these, batches have the sizes that they have at 400 servers and 200 Mbit/s, where the peak
+/// load corresponds to `--rate 900`.
+const COMMON_ARGUMENTS: &str =
+    "test --servers 13 --round-interval-ms 200 --uplink-mbit 6 --seconds 5";
+const MAX_LATENCY: Duration = Duration::from_secs(5);
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    arguments: WideAreaArguments,
+}
+
+fn run_model(arguments: &str) -> LatencyReport {
+    let words = COMMON_ARGUMENTS.split(' ').chain(arguments.split(' '));
+    Command::parse_from(words).arguments.run_measurement().unwrap()
+}
+
+#[test]
+fn commits_take_under_5_seconds_while_liars_flood_within_the_rules() {
+    let report = run_model("--rate 900 --behaviour flood-within-rules");
+    assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+fn commits_take_under_5_seconds_while_liars_forward_fresh_events() {
+    let report = run_model("--rate 900 --behaviour drop-forwards --liar-load-factor 5");
+    assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+fn commits_take_under_5_seconds_at_a_multiple_of_the_link_capacity() {
+    let report = run_model("--rate 5000");
+    assert!(report.refused_count > 0 && report.admitted_count > 5 * 1800, "{report:?}");
+    assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
