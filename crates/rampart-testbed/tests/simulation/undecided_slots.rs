@@ -32,8 +32,7 @@ fn sign_next_vertex(
     Ok(liars.sign_vertex(simulation, LIAR, round, collect_ids(&parents)))
 }
 
-/// Hides the first honest leader from `min_round` on until the other two honest servers have
-/// voted for no version. Returns the liar's withheld vote, which would complete the direct skip.
+/// Calls [`hide_leader`] for the first honest leader from `min_round` on.
 fn create_undecided_slot(
     simulation: &mut Simulation,
     liars: &mut ScriptedLiars,
@@ -41,12 +40,25 @@ fn create_undecided_slot(
 ) -> TestResult<Arc<Vertex>> {
     let mut rounds = (min_round.0..).map(Round);
     let round = rounds.find(|round| predict_leader(simulation, *round) != LIAR).unwrap();
-    let (honest, leader) = (build_set(0..3), build_set([predict_leader(simulation, round).0]));
+    let wave_length = simulation.get_scenario().parameters.wave_length;
+    hide_leader(simulation, liars, predict_leader(simulation, round), round, wave_length)
+}
+
+/// Hides `leader` from `round` on until the other two honest servers have voted for no version.
+/// Returns the liar's withheld vote, which would complete the direct skip.
+fn hide_leader(
+    simulation: &mut Simulation,
+    liars: &mut ScriptedLiars,
+    leader: ServerIndex,
+    round: Round,
+    wave_length: u64,
+) -> TestResult<Arc<Vertex>> {
+    let (honest, leader) = (build_set(0..3), build_set([leader.0]));
     let rule = LinkRule::new(leader, honest, LinkEffect::Hold).with_selector(move |message| {
         matches!(message, Message::Consensus(ConsensusMessage::Vertex(vertex)) if vertex.round >= round)
     });
     let rule = simulation.add_rule(rule);
-    let voting_round = round + (simulation.get_scenario().parameters.wave_length - 2);
+    let voting_round = round + (wave_length - 2);
     let mut vertex = sign_next_vertex(simulation, liars, round, honest, None)?;
     while vertex.round < voting_round {
         liars.send_vertex(simulation, &vertex, honest)?;
@@ -128,23 +140,31 @@ fn burst_of_commits_on_f_plus_one_servers_reaches_the_rest_after_liars_stop_liar
 }
 
 #[test]
-fn a_fallback_anchor_decides_a_period_of_short_waves_after_a_power_loss() -> TestResult {
+fn a_fallback_anchor_decides_a_chain_of_waves_after_a_power_loss() -> TestResult {
     let (mut simulation, mut liars) = start_with_scripted_liar(4)?;
     let min_round = get_view(&simulation, 0).proposed_round + 3;
-    // Each slot is the anchor of the previous one, and the last one has a fallback anchor.
-    let list_chain = |first_round: u64| (first_round..first_round + 32).step_by(4).map(Round);
-    let has_honest_leaders = |first_round: &u64| {
-        list_chain(*first_round).all(|round| predict_leader(&simulation, round) != LIAR)
+    // Each slot is the anchor of the previous one. A fallback wave has the coin of the short wave
+    // three rounds later.
+    let list_chain = |simulation: &Simulation, first_round: u64| {
+        [(0, 4), (4, 4), (8, 4), (12, 6), (18, 6), (24, 6), (30, 6), (36, 6)].map(
+            |(distance, wave_length)| {
+                let round = Round(first_round + distance);
+                let coin_distance = if wave_length == 6 { 3 } else { 0 };
+                (predict_leader(simulation, round + coin_distance), round, wave_length)
+            },
+        )
     };
-    let first_round = (min_round.0..).filter(|round| round % 32 < 4).find(has_honest_leaders);
+    let first_round = (min_round.0 + 1..).find(|first_round| {
+        list_chain(&simulation, *first_round).iter().all(|(leader, ..)| *leader != LIAR)
+    });
     let first_round = first_round.unwrap();
     let honest = build_set(0..3);
     simulation
         .run_until("the chain is next", |it| have_proposed(it, honest, Round(first_round - 4)))?;
     let mut event_ids = Vec::new();
-    for round in list_chain(first_round) {
+    for (leader, round, wave_length) in list_chain(&simulation, first_round) {
         event_ids.extend(simulation.submit_event(ServerIndex(0)).map(|event| event.get_id()));
-        create_undecided_slot(&mut simulation, &mut liars, round)?;
+        hide_leader(&mut simulation, &mut liars, leader, round, wave_length)?;
     }
     let gc_depth = simulation.get_scenario().parameters.gc_depth;
     let checkpoint = simulation.get_checker().get_latest_checkpoint().unwrap();
@@ -156,7 +176,7 @@ fn a_fallback_anchor_decides_a_period_of_short_waves_after_a_power_loss() -> Tes
         simulation.crash_server(server, CrashKind::PowerLoss);
         simulation.start_server(server)?;
     }
-    simulation.run_until("the events of the period are saved", |it| {
+    simulation.run_until("the events of the chain are saved", |it| {
         event_ids.iter().all(|id| it.get_checker().find_position(id).is_some())
     })?;
     assert!(get_view(&simulation, 0).consensus.counters.indirect_decision_count >= 8);

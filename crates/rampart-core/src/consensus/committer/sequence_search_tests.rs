@@ -100,35 +100,29 @@ impl SequenceSearch<'_> {
         }
     }
 
-    /// Returns the first `leader_count` committed slots of a wave under the reference rule, or
-    /// `None` if the whole DAG does not decide them.
-    fn decide_wave(
-        &mut self,
-        round: u64,
-        length: u64,
-        leader_count: u64,
-    ) -> Option<Vec<NodeIndex>> {
+    /// Returns the first `leader_count` committed slots of the wave at `depth` in a chain of anchors
+    /// under the reference rule, or `None` if the whole DAG does not decide them.
+    fn decide_wave(&mut self, round: u64, depth: u64, leader_count: u64) -> Option<Vec<NodeIndex>> {
+        let length = if depth < 3 { 4 } else { 6 };
         if round + length - 2 > ROUND_COUNT {
             return None;
         }
         let mut leaders = Vec::new();
         for slot in self.list_slots(round, length) {
             if leaders.len() < leader_count as usize {
-                leaders.extend(self.decide_slot(slot)?);
+                leaders.extend(self.decide_slot(slot, depth)?);
             }
         }
         assert!(!leaders.is_empty(), "every slot of round {round} is skipped");
         Some(leaders)
     }
 
-    fn decide_slot(&mut self, slot: Slot) -> Option<Outcome> {
+    fn decide_slot(&mut self, slot: Slot, depth: u64) -> Option<Outcome> {
         let view: Vec<_> = (0..self.dag.nodes.len()).collect();
         self.dag.decide_directly(&view, slot).or_else(|| {
-            let round = slot.round + slot.length;
-            let length = if round / 32 == slot.round / 32 { slot.length } else { 6 };
-            let anchor = self.decide_wave(round, length, 1)?[0];
+            let anchor = self.decide_wave(slot.round + slot.length, depth + 1, 1)?[0];
             self.coverage.indirect_count += 1;
-            self.coverage.fallback_anchor_count += usize::from(length > slot.length);
+            self.coverage.fallback_anchor_count += usize::from(depth == 2);
             self.coverage.undecided_fallback_count += usize::from(slot.length == 6);
             Some(self.dag.decide_by_anchor(anchor, slot))
         })
@@ -171,7 +165,7 @@ impl SequenceSearch<'_> {
     fn check_commits(&mut self, seed: u64) {
         let leader_count = self.dag.federation.get_parameters().leader_slot_count;
         let expected_leaders: Vec<_> =
-            (1..).map_while(|round| self.decide_wave(round, 4, leader_count)).collect();
+            (1..).map_while(|round| self.decide_wave(round, 0, leader_count)).collect();
         let commits = self.run_server(None);
         assert_eq!(commits.len(), expected_leaders.len(), "seed {seed}");
         for (commit, expected) in commits.iter().zip(expected_leaders) {
@@ -219,7 +213,7 @@ fn attacked_dags_commit_every_round_identically_on_all_servers() {
             && coverage.indirect_count > 1000
             && coverage.fallback_anchor_count > 100
             && coverage.undecided_fallback_count > 10
-            && coverage.max_commit_delay_rounds > 32,
+            && coverage.max_commit_delay_rounds > 3 * 4 + 2 * 6,
         "{coverage:?}"
     );
 }

@@ -94,9 +94,10 @@ fn a_fallback_anchor_ends_a_chain_of_undecided_short_waves() {
         };
         text.lines().filter(is_included).collect::<Vec<_>>().join("\n")
     };
-    assert_eq!(commit_text("D", &write_chain(37)).0, "");
-    let (leaders, indirect_count) = commit_text("D", &write_chain(38));
-    assert_eq!((leaders.split(' ').count(), indirect_count), (32, 8));
+    // The anchors of round 1 are in rounds 5, 9 and 13, and those of round 5 four rounds later.
+    let commit_counts = [17, 18, 21, 22]
+        .map(|last_round| commit_text("D", &write_chain(last_round)).0.split_whitespace().count());
+    assert_eq!(commit_counts, [0, 4, 4, 8]);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use rampart_types::{Committee, Parameters, Round};
 const SHORT_WAVE_LENGTH: u64 = 4;
 /// The length of the waves that guarantee an anchor for short waves under any schedule.
 pub const FALLBACK_WAVE_LENGTH: u64 = 6;
-/// A chain of short anchors ends at a multiple of this round count.
-const FALLBACK_PERIOD_ROUNDS: u64 = 32;
+/// The number of short waves in a chain of anchors before the fallback waves.
+const SHORT_ANCHOR_COUNT: u8 = 2;
 
 /// The rounds from a leader slot to its certifying round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,12 +15,15 @@ pub struct Wave {
     /// The round of the leader slots.
     pub round: Round,
     length: u64,
+    /// The position of a short wave in its chain of anchors, and 0 for a wave that forms a commit.
+    /// Waves that differ only in it have the same votes but different anchors.
+    anchor_depth: u8,
 }
 
 impl Wave {
     /// Returns the wave whose committed slots form the commit of `round`.
     pub fn for_commit(parameters: &Parameters, round: Round) -> Self {
-        Self { round, length: parameters.wave_length }
+        Self { round, length: parameters.wave_length, anchor_depth: 0 }
     }
 
     /// Returns whether a slot can commit in the voting round, and every author has a slot.
@@ -58,8 +61,12 @@ impl Wave {
     /// every short wave undecided. Each chain of anchors therefore changes to fallback waves.
     pub fn get_anchor_wave(self) -> Self {
         let round = self.round + self.length;
-        let ends_period = round.0 / FALLBACK_PERIOD_ROUNDS != self.round.0 / FALLBACK_PERIOD_ROUNDS;
-        let uses_fallback = self.is_short() && ends_period;
-        Self { round, length: if uses_fallback { FALLBACK_WAVE_LENGTH } else { self.length } }
+        match (self.is_short(), self.anchor_depth) {
+            (false, _) => Self { round, ..self },
+            (true, SHORT_ANCHOR_COUNT) => {
+                Self { round, length: FALLBACK_WAVE_LENGTH, anchor_depth: 0 }
+            }
+            (true, depth) => Self { round, anchor_depth: depth + 1, ..self },
+        }
     }
 }
