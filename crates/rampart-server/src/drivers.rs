@@ -40,6 +40,7 @@ pub(crate) struct Drivers {
     /// Separate from `proof_verifiers`, so that past days cannot delay the current one.
     prover: Arc<WorkerPool>,
     proof_verifiers: Arc<WorkerPool>,
+    log_syncer: Arc<WorkerPool>,
     is_stopped: AtomicBool,
 }
 
@@ -53,6 +54,7 @@ impl Drivers {
             batch_verifiers: WorkerPool::new("batch-verifier", Priority::Low, thread_count),
             prover: WorkerPool::new("prover", Priority::Lowest, 1),
             proof_verifiers: WorkerPool::new("proof-verifier", Priority::Lowest, thread_count),
+            log_syncer: WorkerPool::new("log-sync", Priority::Normal, 1),
             is_stopped: AtomicBool::new(false),
         })
     }
@@ -207,11 +209,12 @@ impl Drivers {
             JobKind::Chain => &self.prover,
             JobKind::ProofVerification => &self.proof_verifiers,
             JobKind::Download => &self.handle.0.workers,
+            JobKind::Sync => &self.log_syncer,
         };
         pool.spawn_job(move || {
             let initial_cpu_time = read_thread_cpu_time();
             let result = job.run(&shared.context);
-            if kind != JobKind::Download {
+            if matches!(kind, JobKind::Chain | JobKind::ProofVerification) {
                 let cpu_time = read_thread_cpu_time() - initial_cpu_time;
                 shared.metrics.prover_cpu_seconds.inc_by(cpu_time.as_secs_f64());
             }

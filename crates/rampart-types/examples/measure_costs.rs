@@ -97,9 +97,7 @@ fn measure_hashes() -> Result<(), Box<dyn Error>> {
         (0..STEP_COUNT).for_each(|_| frontier.push(proof.seed));
         frontier.compute_root()
     });
-    print_cost("append a Merkle leaf among 4,096", 4096, || {
-        frontier.extend_and_visit(&[proof.seed; 4096], |_, _, _| {})
-    });
+    print_cost("append a Merkle leaf among 4,096", 4096, || frontier.extend(&[proof.seed; 4096]));
     for parent_count in [100, 267, 400, 1000] {
         let digests = vec![proof.seed.0; parent_count];
         print_cost(&format!("hash {parent_count} parents"), 1, || hash_parents(&digests));

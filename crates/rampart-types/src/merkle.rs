@@ -9,6 +9,8 @@ use tlog_tiles::{Hash, HashReader};
 
 /// RFC 6962's domain tag of interior nodes.
 const NODE_PREFIX: &[u8] = &[1];
+/// The number of nodes that are hashed together, which keeps them in the CPU cache.
+const PAIRS_PER_CHUNK: usize = 256;
 
 /// The reason that a Merkle operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,43 +92,32 @@ impl MerkleFrontier {
         self.size += 1;
     }
 
-    /// Equals [`Self::push_and_visit`] on each of `leaf_hashes`, but hashes the new nodes of each
-    /// level together in vector lanes.
-    pub fn extend_and_visit(
-        &mut self,
-        leaf_hashes: &[Digest],
-        mut visit_node: impl FnMut(u8, u64, &Digest),
-    ) {
-        let mut levels: Vec<_> =
-            self.compute_new_levels(leaf_hashes).into_iter().map(Vec::into_iter).collect();
-        for mut node in leaf_hashes.iter().copied() {
-            visit_node(0, self.size, &node);
-            for (level, nodes) in (1..=self.size.trailing_ones() as u8).zip(&mut levels) {
-                self.subtree_roots.pop();
-                node = nodes.next().expect("each level has all the nodes that the leaves complete");
-                visit_node(level, self.size >> level, &node);
-            }
-            self.subtree_roots.push(node);
-            self.size += 1;
-        }
-    }
-
-    /// Returns the interior nodes that `leaf_hashes` complete, by level from 1.
-    fn compute_new_levels(&self, leaf_hashes: &[Digest]) -> Vec<Vec<Digest>> {
-        let mut old_roots = self.subtree_roots.iter().rev();
-        let mut levels = Vec::<Vec<Digest>>::new();
+    /// Equals [`Self::push`] on each of `leaf_hashes`, but hashes the new nodes of each level
+    /// together in vector lanes. Returns the completed interior nodes, by level from 1.
+    pub fn extend(&mut self, leaf_hashes: &[Digest]) -> Vec<Vec<Digest>> {
+        let (mut levels, mut new_roots) = (Vec::<Vec<Digest>>::new(), Vec::<Digest>::new());
         loop {
-            let left_sibling =
-                if self.size >> levels.len() & 1 == 1 { old_roots.next() } else { None };
-            let new_children = levels.last().map_or(leaf_hashes, Vec::as_slice);
-            let children: Vec<_> =
-                left_sibling.into_iter().chain(new_children).map(|node| node.0).collect();
-            let pairs: Vec<_> = children.as_flattened().chunks_exact(64).collect();
-            if pairs.is_empty() {
-                return levels;
+            let children = levels.last().map_or(leaf_hashes, Vec::as_slice);
+            if children.is_empty() {
+                break;
             }
-            levels.push(Digest::compute_sha256_each(NODE_PREFIX, &pairs));
+            let has_left_sibling = self.size >> levels.len() & 1 == 1;
+            let left_sibling = self.subtree_roots.pop_if(|_| has_left_sibling);
+            let mut parents = Vec::with_capacity(children.len() / 2 + 1);
+            parents.extend(left_sibling.map(|left| hash_children(&left, &children[0])));
+            let (pairs, remainder) = children[parents.len()..].as_chunks::<2>();
+            for chunk in pairs.chunks(PAIRS_PER_CHUNK) {
+                let bytes: Vec<_> = chunk.iter().map(|[left, right]| [left.0, right.0]).collect();
+                let messages: Vec<_> = bytes.iter().map(|pair| pair.as_flattened()).collect();
+                parents.extend(Digest::compute_sha256_each(NODE_PREFIX, &messages));
+            }
+            new_roots.extend(remainder);
+            levels.push(parents);
         }
+        levels.pop();
+        self.subtree_roots.extend(new_roots.into_iter().rev());
+        self.size += leaf_hashes.len() as u64;
+        levels
     }
 
     /// Appends the `1 << level` leaves under `root`. The size must be a multiple of that count.

@@ -131,14 +131,16 @@ fn extending_by_many_leaves_equals_pushing_each() {
     for step in 1..70 {
         let (mut expected, mut actual) = (MerkleFrontier::default(), MerkleFrontier::default());
         for chunk in leaves.chunks(step).chain([&[][..]]) {
-            let (mut expected_nodes, mut nodes) = (Vec::new(), Vec::new());
+            let mut expected_levels = Vec::new();
             for leaf in chunk {
-                expected.push_and_visit(*leaf, |level, index, hash| {
-                    expected_nodes.push((level, index, *hash));
+                expected.push_and_visit(*leaf, |level, _, hash| {
+                    if let Some(index) = usize::from(level).checked_sub(1) {
+                        expected_levels.resize(expected_levels.len().max(index + 1), Vec::new());
+                        expected_levels[index].push(*hash);
+                    }
                 });
             }
-            actual.extend_and_visit(chunk, |level, index, hash| nodes.push((level, index, *hash)));
-            assert_eq!((&actual, nodes), (&expected, expected_nodes));
+            assert_eq!((actual.extend(chunk), &actual), (expected_levels, &expected));
         }
     }
 }

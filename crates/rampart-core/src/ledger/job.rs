@@ -1,7 +1,8 @@
-//! Computation that the driver runs outside the ledger's thread.
+//! Work that the driver runs outside the ledger's thread.
 
 use super::day::{SegmentsJob, SegmentsResult};
 use super::sync::{ChunkJob, ChunkResult};
+use super::{PendingSync, StoreError};
 use crate::Context;
 use rampart_types::day_proof::DayProver;
 
@@ -15,6 +16,8 @@ pub enum JobKind {
     ProofVerification,
     /// Decoding, hashing and certificate checks for catch-up, for worker threads on all cores.
     Download,
+    /// The log's fsync, for a thread that may block. At most one is outstanding.
+    Sync,
 }
 
 #[derive(Debug)]
@@ -22,6 +25,7 @@ pub(super) enum Work {
     Chain { prover: DayProver, step_count: u64 },
     Segments(SegmentsJob),
     Chunk(ChunkJob),
+    Sync(PendingSync),
 }
 
 #[derive(Debug)]
@@ -29,9 +33,10 @@ pub(super) enum WorkResult {
     Chain(DayProver),
     Segments(SegmentsResult),
     Chunk(ChunkResult),
+    Sync(Result<(), StoreError>),
 }
 
-/// Pure computation for a worker thread.
+/// Work for a worker thread.
 #[derive(Debug)]
 pub struct LedgerJob(pub(super) Work);
 
@@ -46,19 +51,20 @@ impl LedgerJob {
             Work::Chain { .. } => JobKind::Chain,
             Work::Segments(_) => JobKind::ProofVerification,
             Work::Chunk(_) => JobKind::Download,
+            Work::Sync(_) => JobKind::Sync,
         }
     }
 
-    /// Returns the number of chain steps that the job computes, or 0 for a `Download` job.
+    /// Returns the number of chain steps that the job computes, if any.
     pub fn get_iteration_count(&self) -> u64 {
         match &self.0 {
             Work::Chain { step_count, .. } => *step_count,
             Work::Segments(job) => job.get_iteration_count(),
-            Work::Chunk(_) => 0,
+            Work::Chunk(_) | Work::Sync(_) => 0,
         }
     }
 
-    /// Does the computation.
+    /// Does the work.
     pub fn run(self, context: &Context) -> LedgerJobResult {
         LedgerJobResult(match self.0 {
             Work::Chain { mut prover, step_count } => {
@@ -67,6 +73,7 @@ impl LedgerJob {
             }
             Work::Segments(job) => WorkResult::Segments(job.run()),
             Work::Chunk(job) => WorkResult::Chunk(job.run(context)),
+            Work::Sync(sync) => WorkResult::Sync(sync.0()),
         })
     }
 }

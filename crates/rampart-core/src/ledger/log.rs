@@ -2,6 +2,7 @@
 
 use super::effects::Effects;
 use super::executor::PREFETCHED_EVENT_COUNT;
+use super::job::Work;
 use super::{
     Application, CertifiedBlock, Commit, EventOutcome, Executor, HaltReason, LedgerOutput,
     LedgerReport, LedgerStore, MAX_CHUNK_BYTES, PositionRange, ServedBlock, StoreError,
@@ -55,6 +56,10 @@ pub(super) struct Log {
     /// The commits that follow `head`, without gaps. Consensus bounds their number.
     executed_commits: VecDeque<ExecutedCommit>,
     unsynced_blocks: Vec<ServedBlock>,
+    /// Whether the fsync of `unsynced_blocks` runs. Commits are executed meanwhile, but not stored.
+    is_syncing: bool,
+    /// The highest certificate that arrived during that fsync.
+    waiting_certificate: Option<CommitCertificate>,
     /// Covers the stored entries that the replay set lacks since the start or a download.
     unread_range: PositionRange,
     /// The log size at which the running download ends, or 0.
@@ -83,6 +88,8 @@ impl Log {
             queued_commits: VecDeque::new(),
             executed_commits: VecDeque::new(),
             unsynced_blocks: Vec::new(),
+            is_syncing: false,
+            waiting_certificate: None,
             unread_range: PositionRange { first: Position(1), last: head.log_size },
             download_end: Position(0),
         })
@@ -196,7 +203,7 @@ impl Log {
             entries.push(self.executor.end_day(DayEnd { certificate, coin: commit.coin }));
         }
         leaf_hashes.extend(entries[leaf_hashes.len()..].iter().map(Entry::compute_leaf_hash));
-        self.frontier.extend_and_visit(&leaf_hashes, |_, _, _| {});
+        self.frontier.extend(&leaf_hashes);
         let checkpoint = Checkpoint {
             commit_index: commit.index,
             gc_round: commit.gc_round,
@@ -221,6 +228,11 @@ impl Log {
         let last_commit = &self.executed_commits[commit_count - 1];
         if last_commit.checkpoint != certificate.checkpoint {
             return Err(HaltReason::CheckpointMismatch(commit_index));
+        }
+        if self.is_syncing {
+            self.waiting_certificate.take_if(|other| other.checkpoint.commit_index < commit_index);
+            self.waiting_certificate.get_or_insert_with(|| certificate.clone());
+            return Ok(());
         }
         let resume_state = last_commit.resume_state.clone();
         let state = CertifiedState { certificate: certificate.clone(), resume_state };
@@ -270,6 +282,7 @@ impl Log {
         block: CertifiedBlock,
         own_vertex_created_at: Option<Timestamp>,
     ) -> Result<(), StoreError> {
+        assert!(!self.is_syncing, "a block is appended during an fsync");
         self.store.append(&block)?;
         self.executor.remove_stored_registrations(&block.entries);
         self.head = LogHead::from(&block.state);
@@ -277,14 +290,26 @@ impl Log {
         Ok(())
     }
 
-    /// Makes the appended blocks durable, and only then announces them (L7).
-    pub fn sync_blocks(&mut self, effects: &mut Effects) -> Result<(), StoreError> {
-        let Some(last) = self.unsynced_blocks.last() else { return Ok(()) };
-        self.store.sync()?;
-        self.served_day = self.head.day;
+    /// Returns whether an fsync is outstanding, during which no block may be appended.
+    pub fn is_syncing(&self) -> bool {
+        self.is_syncing
+    }
+
+    /// Starts the fsync of the appended blocks, unless one is outstanding.
+    pub fn start_sync(&mut self, effects: &mut Effects) {
+        if !self.unsynced_blocks.is_empty() && !std::mem::replace(&mut self.is_syncing, true) {
+            effects.start_job(Work::Sync(self.store.start_sync()));
+        }
+    }
+
+    /// Announces the blocks that the outstanding fsync has made durable (L7).
+    pub fn complete_sync(&mut self, effects: &mut Effects) -> Result<(), HaltReason> {
+        self.store.complete_sync()?;
+        (self.is_syncing, self.served_day) = (false, self.head.day);
+        let last = self.unsynced_blocks.last().expect("an fsync covers at least one block");
         effects.send_report(LedgerReport::Certified(Box::new(last.block.state.clone())));
         effects.outputs.extend(self.unsynced_blocks.drain(..).map(LedgerOutput::Served));
-        Ok(())
+        self.waiting_certificate.take().map_or(Ok(()), |certificate| self.certify(&certificate))
     }
 }
 

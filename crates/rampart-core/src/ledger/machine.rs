@@ -104,6 +104,10 @@ impl Ledger {
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
                 WorkResult::Segments(result) => self.past_days.handle_job_result(result)?,
+                WorkResult::Sync(result) => {
+                    result?;
+                    self.log.complete_sync(effects)?;
+                }
                 WorkResult::Chunk(result) => {
                     self.catch_up.handle_result(result, &mut self.sources, effects);
                 }
@@ -152,14 +156,16 @@ impl Ledger {
 
     fn poll_components(&mut self) -> Result<(), HaltReason> {
         let Self { log, sources, effects, .. } = self;
-        // `now` precedes this poll's fsync, so a day's clock starts one poll after its delivery.
+        // A day's clock starts only once its first position is durable.
         if log.get_served_day() > self.current_day.get_day() {
             self.current_day.start_day(log.get_served_day(), effects.now);
             self.day_shares.start_day(log.get_served_day(), effects);
         }
         sources.expire_attempts(effects);
-        self.catch_up.advance_log(log, sources, effects)?;
-        log.sync_blocks(effects)?;
+        if !log.is_syncing() {
+            self.catch_up.advance_log(log, sources, effects)?;
+        }
+        log.start_sync(effects);
         self.repair.poll(&mut *log.store, sources, effects)?;
         log.rebuild_replay_set(effects)?;
         log.execute_commits(effects)?;

@@ -34,6 +34,15 @@ pub enum DayRecordKey {
     Proof(Day),
 }
 
+/// An fsync of the log that has not run yet.
+pub struct PendingSync(pub Box<dyn FnOnce() -> Result<(), StoreError> + Send>);
+
+impl std::fmt::Debug for PendingSync {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("PendingSync")
+    }
+}
+
 /// A log that holds certified entries only. All calls block.
 pub trait LedgerStore: Send {
     /// Returns the state at which the last appended block ends, or `None` before the first one.
@@ -46,8 +55,18 @@ pub trait LedgerStore: Send {
     /// nor served before [`LedgerStore::sync`].
     fn append(&mut self, block: &CertifiedBlock) -> Result<(), StoreError>;
 
+    /// Returns the fsync of all appended blocks, which any thread may run. No block may be appended
+    /// until it has succeeded and [`LedgerStore::complete_sync`] has been called.
+    fn start_sync(&self) -> PendingSync;
+
+    /// Makes the blocks of a successful [`PendingSync`] visible to the API's readers.
+    fn complete_sync(&mut self) -> Result<(), StoreError>;
+
     /// Makes all appended blocks durable, and then visible to the API's readers.
-    fn sync(&mut self) -> Result<(), StoreError>;
+    fn sync(&mut self) -> Result<(), StoreError> {
+        self.start_sync().0()?;
+        self.complete_sync()
+    }
 
     /// Returns the day of the account's accepted registration. An account that genesis imports
     /// with age `a` has day `-a`.

@@ -6,12 +6,11 @@ use super::{
     frame::{FrameHeader, HEADER_BYTES, encode_entries, hash_leaves},
     proofs::NodeReader,
     shared_frame::{encode_frame_payload, find_event_offsets},
-    tree::NewNode,
 };
 use crate::checksum::write_sealed_file;
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore, StoreError};
+use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore, PendingSync, StoreError};
 use rampart_types::{
     AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EntryContent, Event, Position,
     merkle::MerkleFrontier,
@@ -44,7 +43,7 @@ pub struct LogStore {
 /// The tree's growth by a block whose root is verified.
 pub(super) struct TreeExtension {
     frontier: MerkleFrontier,
-    nodes: Vec<NewNode>,
+    interior_levels: Vec<Vec<Digest>>,
 }
 
 impl LogStore {
@@ -75,10 +74,7 @@ impl LogStore {
         let (log_size, checkpoint) = (self.tip.get_log_size(), &block.state.certificate.checkpoint);
         let mut frontier = MerkleFrontier::new(log_size.0, self.tip.subtree_roots.clone())
             .map_err(io::Error::other)?;
-        let mut nodes = Vec::with_capacity(2 * block.leaf_hashes.len());
-        frontier.extend_and_visit(&block.leaf_hashes, |level, _, hash| {
-            nodes.push(NewNode { level, hash: *hash });
-        });
+        let interior_levels = frontier.extend(&block.leaf_hashes);
         let positions = block.entries.iter().map(|entry| entry.position.0);
         if !positions.eq(log_size.0 + 1..=frontier.get_size())
             || frontier.get_size() != checkpoint.log_size.0
@@ -89,7 +85,7 @@ impl LogStore {
                 checkpoint.commit_index
             )));
         }
-        Ok(TreeExtension { frontier, nodes })
+        Ok(TreeExtension { frontier, interior_levels })
     }
 
     /// Adds a written block to the derived state. `headers` ends with its state frame.
@@ -101,7 +97,7 @@ impl LogStore {
     ) {
         let log = &*self.log;
         log.frames.append(headers.iter().copied());
-        log.tree.append(&extension.nodes);
+        log.tree.append(self.tip.get_log_size().0, &block.leaf_hashes, &extension.interior_levels);
         log.ids.insert_entries(&block.entries);
         log.accounts.insert_entries(&block.entries);
         for entry in &block.entries {
@@ -206,12 +202,11 @@ impl LogStore {
         })
     }
 
-    fn sync_blocks(&mut self) -> LogResult<()> {
+    fn publish_synced_blocks(&mut self) -> LogResult<()> {
         if self.synced_offset == self.tip.end_offset {
             return Ok(());
         }
         let (file, file_length) = self.log.segments.locate(self.tip.end_offset)?;
-        file.sync()?;
         self.publish_tip()?;
         let cached_bytes = self.log.config.cached_tail_bytes;
         if self.synced_offset - self.evicted_offset >= cached_bytes / 4 {
@@ -262,8 +257,19 @@ impl LedgerStore for LogStore {
         self.log.clone().guard_write(|| self.append_block(block))
     }
 
-    fn sync(&mut self) -> Result<(), StoreError> {
-        self.log.clone().guard_write(|| self.sync_blocks())
+    fn start_sync(&self) -> PendingSync {
+        let (log, end_offset) = (self.log.clone(), self.tip.end_offset);
+        let is_synced = self.synced_offset == end_offset;
+        PendingSync(Box::new(move || {
+            log.guard_write(|| match is_synced {
+                true => Ok(()),
+                false => Ok(log.segments.locate(end_offset)?.0.sync()?),
+            })
+        }))
+    }
+
+    fn complete_sync(&mut self) -> Result<(), StoreError> {
+        self.log.clone().guard_write(|| self.publish_synced_blocks())
     }
 
     fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {

@@ -13,12 +13,6 @@ pub(super) const TILE_LEVEL: u8 = 6;
 /// The limit on nodes added in one hold of the lock that proofs take.
 const MAX_NODES_PER_LOCK: usize = 1024;
 
-/// A node that an append completes.
-pub(super) struct NewNode {
-    pub level: u8,
-    pub hash: Digest,
-}
-
 pub(super) struct Tree {
     pub stored_nodes: RecordFile<Digest>,
     recent_levels: RwLock<Vec<RecentLevel>>,
@@ -48,25 +42,35 @@ impl Tree {
         Self { stored_nodes, recent_levels: RwLock::new(levels), recent_leaf_count }
     }
 
-    /// Appends nodes in post-order.
-    pub fn append(&self, nodes: &[NewNode]) {
-        let upper_nodes = nodes.iter().filter(|node| node.level >= TILE_LEVEL);
-        self.stored_nodes.append(upper_nodes.map(|node| node.hash).collect::<Vec<_>>());
-        for chunk in nodes.chunks(MAX_NODES_PER_LOCK) {
-            let mut levels = self.recent_levels.write();
-            for node in chunk {
-                if usize::from(node.level) == levels.len() {
-                    levels.push(RecentLevel::default());
-                }
-                let level = &mut levels[usize::from(node.level)];
-                // The extra nodes are the left sibling and a partly expired parent.
-                if level.nodes.len() > (self.recent_leaf_count >> node.level) + 2 {
-                    level.nodes.pop_front();
-                    level.first_index += 1;
-                }
-                level.nodes.push_back(node.hash);
+    /// Appends `leaf_hashes` to a tree of `old_size` leaves. `interior_levels` is the result of
+    /// [`MerkleFrontier::extend`].
+    pub fn append(&self, old_size: u64, leaf_hashes: &[Digest], interior_levels: &[Vec<Digest>]) {
+        let levels = [leaf_hashes].into_iter().chain(interior_levels.iter().map(Vec::as_slice));
+        let mut upper_nodes = Vec::new();
+        for (level, nodes) in (0..).zip(levels) {
+            if level >= TILE_LEVEL {
+                let record_indexes = (old_size >> level..).map(|i| get_record_index(level, i));
+                upper_nodes.extend(record_indexes.zip(nodes));
+            }
+            for chunk in nodes.chunks(MAX_NODES_PER_LOCK) {
+                self.append_recent_nodes(level, chunk);
             }
         }
+        upper_nodes.sort_unstable_by_key(|(record_index, _)| *record_index);
+        self.stored_nodes.append(upper_nodes.into_iter().map(|(_, hash)| *hash));
+    }
+
+    fn append_recent_nodes(&self, level: u8, nodes: &[Digest]) {
+        let mut levels = self.recent_levels.write();
+        if usize::from(level) == levels.len() {
+            levels.push(RecentLevel::default());
+        }
+        let recent = &mut levels[usize::from(level)];
+        recent.nodes.extend(nodes);
+        // The extra nodes are the left sibling and a partly expired parent.
+        let surplus = recent.nodes.len().saturating_sub((self.recent_leaf_count >> level) + 3);
+        recent.nodes.drain(..surplus);
+        recent.first_index += surplus as u64;
     }
 
     pub fn get_recent_node(&self, level: u8, index: u64) -> Option<Digest> {

@@ -227,7 +227,7 @@ impl<'a> Reader<'a> {
             for size in recorder.list_certified_sizes(size + 1..=size + leaves.len() as u64) {
                 let prefix;
                 (prefix, leaves) = leaves.split_at((size.0 - self.frontier.get_size()) as usize);
-                self.frontier.extend_and_visit(prefix, |_, _, _| {});
+                self.frontier.extend(prefix);
                 recorder.add_root(
                     RootSource::Feed,
                     self.server,
@@ -235,7 +235,7 @@ impl<'a> Reader<'a> {
                     &self.frontier.compute_root(),
                 );
             }
-            self.frontier.extend_and_visit(leaves, |_, _, _| {});
+            self.frontier.extend(leaves);
         }
     }
 

@@ -91,6 +91,28 @@ fn uncertified_commits_are_not_served_and_see_earlier_registrations() {
 }
 
 #[test]
+fn commits_are_executed_during_an_fsync_and_served_only_after_their_own() {
+    let mut federation = TestFederation::start(1, 1);
+    federation.network.sync_duration = Duration::from_millis(100);
+    for index in 1..=3 {
+        federation.send_commit(0, index, &federation.create_votes(1), &[]);
+        let checkpoint = federation.network.get_process(0).checkpoints[index as usize - 1];
+        let certificate = federation.sign_checkpoint(checkpoint);
+        federation.send_request(0, LedgerRequest::Certify(Box::new(certificate)));
+    }
+    for (delay_ms, expected_size) in [(99, 0), (1, 1), (99, 1), (1, 3)] {
+        federation.network.run_for(Duration::from_millis(delay_ms));
+        let process = federation.network.get_process(0);
+        let served_count: usize =
+            process.served_blocks.iter().map(|it| it.block.entries.len()).sum();
+        assert_eq!(
+            (process.log.get_log_size().0, served_count as u64),
+            (expected_size, expected_size)
+        );
+    }
+}
+
+#[test]
 fn first_valid_certificate_of_the_current_day_ends_it_after_the_events() {
     let mut federation = TestFederation::start(4, 1);
     let [next_day, first, second] = [(1, 1), (0, 2), (0, 3)].map(|(day, byte)| {

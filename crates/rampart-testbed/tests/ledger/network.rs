@@ -72,6 +72,8 @@ pub struct Network {
     pub accounts: AccountFile,
     pub link_model: LinkModel,
     pub bottleneck: Option<Bottleneck>,
+    /// The time that the log's fsync takes. Zero completes it within the poll's step.
+    pub sync_duration: Duration,
     /// By arrival time and sequence number.
     inputs: BTreeMap<(Timestamp, u64), (usize, LedgerInput)>,
     sequence_number: u64,
@@ -85,6 +87,7 @@ impl Network {
             accounts,
             link_model: Box::new(|_, _, _| Some(Duration::from_millis(10))),
             bottleneck: None,
+            sync_duration: Duration::ZERO,
             inputs: BTreeMap::new(),
             sequence_number: 0,
         }
@@ -219,8 +222,19 @@ impl Network {
         let process = server.process.as_mut().unwrap();
         let outputs = process.ledger.poll_outputs(self.now * server.clock_rate);
         while process.maintenance.run_step().unwrap_or(false) {}
+        let mut sync_job = None;
         for output in outputs {
-            self.handle_output(index, output);
+            match output {
+                LedgerOutput::Job(job)
+                    if job.get_kind() == JobKind::Sync && self.sync_duration.is_zero() =>
+                {
+                    sync_job = Some(job)
+                }
+                output => self.handle_output(index, output),
+            }
+        }
+        if let Some(job) = sync_job {
+            self.deliver(index, LedgerInput::JobCompleted(job.run(&self.servers[index].context)));
         }
     }
 
@@ -241,6 +255,7 @@ impl Network {
                 let duration = match job.get_kind() {
                     JobKind::Chain => server.chain_step_duration * job.get_iteration_count() as u32,
                     JobKind::ProofVerification | JobKind::Download => Duration::from_millis(1),
+                    JobKind::Sync => self.sync_duration,
                 };
                 let input = LedgerInput::JobCompleted(job.run(&server.context));
                 self.schedule_input(duration, index, input);

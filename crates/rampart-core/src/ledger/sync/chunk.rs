@@ -99,7 +99,7 @@ fn compute_subtrees(mut leaf_index: u64, mut leaf_hashes: &[Digest]) -> Vec<(u32
         let level = max_level.min(leaf_index.trailing_zeros());
         let (subtree_leaves, rest) = leaf_hashes.split_at(1 << level);
         let mut subtree = MerkleFrontier::default();
-        subtree.extend_and_visit(subtree_leaves, |_, _, _| {});
+        subtree.extend(subtree_leaves);
         subtrees.push((level, subtree.compute_root()));
         (leaf_index, leaf_hashes) = (leaf_index + (1 << level), rest);
     }
