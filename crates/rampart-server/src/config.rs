@@ -68,6 +68,10 @@ pub struct Config {
     pub round_interval_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::idle_round_interval`].
     pub idle_round_interval_ms: Option<u64>,
+    /// Sets [`ConsensusConfig::max_round_interval`], which lets a saturated federation spend its CPU
+    /// time on events instead of rounds. It is off because one slow server can then lengthen the
+    /// rounds of a bare quorum; set it where servers share a machine. See `journal/event-cost.md`.
+    pub max_round_interval_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::upload_bytes_per_second`].
     pub upload_bytes_per_second: Option<u64>,
     /// The size limit of each worker pool. The default is the core count.
@@ -135,6 +139,7 @@ impl Config {
             freshness_bound_ms: None,
             round_interval_ms: None,
             idle_round_interval_ms: None,
+            max_round_interval_ms: None,
             upload_bytes_per_second: None,
             worker_thread_count: None,
             verification_load_percent: None,
@@ -159,6 +164,7 @@ impl Config {
             ("freshness_bound_ms", config.freshness_bound_ms, 100..=3_600_000),
             ("round_interval_ms", config.round_interval_ms, 1..=60_000),
             ("idle_round_interval_ms", config.idle_round_interval_ms, 1..=60_000),
+            ("max_round_interval_ms", config.max_round_interval_ms, 1..=180_000),
             ("upload_bytes_per_second", config.upload_bytes_per_second, 100_000..=1 << 40),
             ("worker_thread_count", config.worker_thread_count, 1..=1024),
             ("verification_load_percent", config.verification_load_percent, 1..=102_400),
@@ -215,6 +221,8 @@ impl Config {
     /// Returns the defaults for `committee` with this configuration's overrides.
     pub fn build_consensus_config(&self, committee: Committee) -> ConsensusConfig {
         let mut config = self.build_paced_config(committee);
+        config.max_round_interval =
+            self.max_round_interval_ms.map_or(config.max_round_interval, Duration::from_millis);
         config.upload_bytes_per_second =
             self.upload_bytes_per_second.unwrap_or(config.upload_bytes_per_second);
         config.verification_job_count = self.get_worker_thread_count();
@@ -253,7 +261,7 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 15] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 16] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     ("api_listen_address", "", "Where clients connect, over plain HTTP."),
@@ -268,6 +276,11 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 15] = [
         "The shortest round under load. Default: 0.5 ms for each server, at least 5 ms.",
     ),
     ("idle_round_interval_ms", "200", "The shortest round without load."),
+    (
+        "max_round_interval_ms",
+        "600",
+        "Rounds lengthen up to this while signature checks lag. Default: they do not.",
+    ),
     (
         "upload_bytes_per_second",
         "25000000",

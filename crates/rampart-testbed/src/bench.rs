@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use rampart::cluster::Cluster;
 use std::{fs::File, io::BufReader, path::PathBuf, time::Duration};
 
+const GENERATOR_NICE_VALUE: i32 = -10;
 const DETAIL: Detail = Detail {
     time_resolution_ms: 1,
     label_interval_ms: 1000,
@@ -67,6 +68,8 @@ pub fn run_bench(mut arguments: BenchArguments) -> Result<()> {
         arguments.shape = build_opaque_shape(&arguments.shape);
         arguments.clients.is_opaque = true;
     }
+    // Hundreds of server threads would otherwise make the schedule lag. This needs privileges.
+    let _ = rustix::process::setpriority_process(None, GENERATOR_NICE_VALUE);
     let cluster = Cluster::read(&arguments.dir)?;
     arguments.exclude.validate(cluster.servers.len())?;
     let all_servers = ServerList::list_all(cluster.servers.len());

@@ -19,6 +19,9 @@ pub struct ConsensusConfig {
     pub round_interval: Duration,
     /// The shortest time between two proposals while the federation is idle.
     pub idle_round_interval: Duration,
+    /// The time up to which a round is lengthened while this server's verification is more than
+    /// a round behind. Zero disables that.
+    pub max_round_interval: Duration,
     /// The capacity of this server's uplink. Events that do not fit it are forwarded to peers.
     pub upload_bytes_per_second: u64,
     /// The number of verification jobs that the driver runs in parallel.
@@ -40,6 +43,7 @@ impl ConsensusConfig {
         Self {
             round_interval,
             idle_round_interval: round_interval.max(Duration::from_millis(200)),
+            max_round_interval: Duration::ZERO,
             upload_bytes_per_second: 25_000_000,
             verification_job_count: 1,
             verification_load_percent: 50,

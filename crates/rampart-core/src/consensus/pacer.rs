@@ -60,12 +60,13 @@ impl Pacer {
     pub fn schedule_proposal(
         &self,
         environment: &Environment,
+        backlog_deadline: Timestamp,
         find_avoided: impl FnOnce() -> ServerSet,
     ) -> Result<Round, ProposalWait> {
         let (dag, now, quorum) =
             (&environment.dag, environment.now, environment.get_committee().get_quorum());
         let (quorum_round, own_round) = (dag.get_quorum_round(), environment.get_own_round());
-        let due_at = self.get_due_time(environment);
+        let due_at = self.get_due_time(environment, backlog_deadline);
         if now < due_at {
             return Err(ProposalWait::Timer(due_at));
         }
@@ -117,7 +118,7 @@ impl Pacer {
         }
     }
 
-    fn get_due_time(&self, environment: &Environment) -> Timestamp {
+    fn get_due_time(&self, environment: &Environment, backlog_deadline: Timestamp) -> Timestamp {
         let (own_round, weak_quorum) =
             (environment.get_own_round(), environment.get_committee().get_weak_quorum());
         let is_overtaken = environment.dag.get_quorum_round() > own_round
@@ -131,6 +132,6 @@ impl Pacer {
         let phase = round_start.map_or(proposed_at, |start| {
             (*start).clamp(proposed_at.saturating_sub(interval / 2), proposed_at)
         });
-        phase + interval
+        (phase + interval).max(backlog_deadline)
     }
 }

@@ -69,7 +69,11 @@ impl Proposer {
     ) -> Option<Arc<Vertex>> {
         let now = environment.now;
         let find_avoided = || self.edge_selector.find_avoided(environment, &self.reputation);
-        let schedule = self.pacer.schedule_proposal(environment, find_avoided);
+        let schedule = self.pacer.schedule_proposal(
+            environment,
+            batches.pool.get_backlog_deadline(),
+            find_avoided,
+        );
         let round = schedule.map_err(|wait| self.wait = wait).ok()?;
         if self.ready_since.0 != round {
             self.ready_since = (round, now);
@@ -118,6 +122,7 @@ impl Proposer {
         environment.counters.proposed_vertex_count += 1;
         environment.counters.proposed_vertex_bytes += encode(&vertex).len() as u64;
         self.pacer.observe_proposal(now);
+        batches.pool.observe_proposal(now);
         self.creation_times = self.creation_times.split_off(&committer.get_gc_round());
         self.creation_times.insert(round, now);
         Some(vertex)

@@ -28,6 +28,12 @@ struct QueuedPayload {
     is_overdue: bool,
 }
 
+#[derive(Default, PartialEq, Eq)]
+struct Backlog {
+    payload_count: usize,
+    job_count: usize,
+}
+
 /// The payloads that wait for a verification job. The authors' budgets bound their size.
 pub struct VerificationPool {
     payloads: VecDeque<QueuedPayload>,
@@ -44,6 +50,10 @@ pub struct VerificationPool {
     /// is verified after all.
     deferred_batches: Vec<(Timestamp, Arc<Batch>)>,
     next_review_at: Timestamp,
+    proposed_at: Timestamp,
+    /// The queued payloads and the running jobs that are left from before `proposed_at`.
+    backlog: Backlog,
+    max_round_interval: Duration,
 }
 
 impl VerificationPool {
@@ -60,6 +70,9 @@ impl VerificationPool {
             share: VerificationShare::new(config.verification_load_percent),
             deferred_batches: Vec::new(),
             next_review_at: Timestamp::ZERO,
+            proposed_at: Timestamp::ZERO,
+            backlog: Backlog::default(),
+            max_round_interval: config.max_round_interval,
         }
     }
 
@@ -101,7 +114,24 @@ impl VerificationPool {
         let interval = environment.timing.get_pacing_interval();
         let margin = (interval / 6).max(MIN_PROPOSAL_MARGIN)
             + self.share.estimate_busy_time(interval) * 3 / 2;
-        self.held_until = proposal_due_at.unwrap_or_default().saturating_sub(margin);
+        let due_at = proposal_due_at.unwrap_or_default().min(self.proposed_at + interval);
+        self.held_until = due_at.saturating_sub(margin);
+    }
+
+    /// Notes that this server has proposed at `now`.
+    pub fn observe_proposal(&mut self, now: Timestamp) {
+        self.proposed_at = now;
+        self.backlog =
+            Backlog { payload_count: self.payloads.len(), job_count: self.running_job_count };
+    }
+
+    /// Returns until when the next proposal waits for payloads that arrived before the last one.
+    /// Rounds would otherwise take the CPU time that those payloads need.
+    pub fn get_backlog_deadline(&self) -> Timestamp {
+        match self.backlog == Backlog::default() {
+            true => Timestamp::ZERO,
+            false => self.proposed_at + self.max_round_interval,
+        }
     }
 
     /// Records that a job has finished, and takes the batches that it only decoded.
@@ -109,6 +139,7 @@ impl VerificationPool {
         let now = environment.now;
         self.share.observe_jobs(self.running_job_count, now);
         self.running_job_count = self.running_job_count.saturating_sub(1);
+        self.backlog.job_count = self.backlog.job_count.saturating_sub(1);
         if !deferred_batches.is_empty() {
             let due_at = now + environment.timing.get_active_round_duration() * MAX_DEFERRED_ROUNDS;
             self.deferred_batches.extend(deferred_batches.into_iter().map(|batch| (due_at, batch)));
@@ -148,9 +179,11 @@ impl VerificationPool {
         {
             let mut deferred_payloads = std::mem::take(&mut self.deferred_payloads);
             let (mut payloads, mut job_bytes) = (Vec::new(), 0);
+            self.backlog.job_count += usize::from(self.backlog.payload_count > 0);
             while let Some(payload) = self.payloads.pop_front_if(|_| job_bytes < JOB_BYTES) {
                 let QueuedPayload { purpose, bytes, is_overdue } = payload;
                 self.byte_count -= bytes.len();
+                self.backlog.payload_count = self.backlog.payload_count.saturating_sub(1);
                 match purpose {
                     PayloadPurpose::Batch(header) if is_acknowledged(&environment.dag, &header) => {
                         deferred_payloads.push((header, bytes));

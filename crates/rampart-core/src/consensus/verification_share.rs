@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// The change of the share after each sample of the load.
 const STEP_PERCENT: usize = 5;
+/// Its decrease after a sample with more than twice the target load.
+const OVERLOAD_STEP_PERCENT: usize = 20;
 /// The smallest share gives a batch this many verifiers, in percent of `f + 1`.
 const MIN_VERIFIER_PERCENT: usize = 135;
 /// The smallest share rises by this much after a sample in which deferred batches timed out.
@@ -93,9 +95,12 @@ impl VerificationShare {
         }
         let busy_time = std::mem::take(&mut self.busy_time);
         self.load_percent = (busy_time.as_micros() * 100 / elapsed.as_micros()) as u32;
-        let percent = match self.load_percent > self.target_load_percent {
-            true => self.percent.saturating_sub(STEP_PERCENT),
-            false => self.percent + STEP_PERCENT,
+        let percent = match self.load_percent {
+            load if load > 2 * self.target_load_percent => {
+                self.percent.saturating_sub(OVERLOAD_STEP_PERCENT)
+            }
+            load if load > self.target_load_percent => self.percent.saturating_sub(STEP_PERCENT),
+            _ => self.percent + STEP_PERCENT,
         };
         let min_percent = weak_quorum * MIN_VERIFIER_PERCENT / live_server_count().max(1);
         self.percent = percent.max(min_percent + self.update_margin(min_percent)).min(100);

@@ -18,7 +18,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, mpsc, oneshot};
 
 /// The shortest time between two check jobs. Signatures of concurrent requests are then verified
 /// in one batch, while a request to an idle server does not wait.
-const POOLING_INTERVAL: Duration = Duration::from_millis(2);
+const MIN_POOLING_INTERVAL: Duration = Duration::from_millis(2);
+/// With long rounds that time grows, up to this fraction of the round interval and this limit.
+const POOLING_INTERVALS_PER_ROUND: u32 = 12;
+const MAX_POOLING_INTERVAL: Duration = Duration::from_millis(20);
 /// A job takes no further request once it has this many events.
 const JOB_EVENT_COUNT: usize = 2048;
 const MAX_CONCURRENT_JOB_COUNT: usize = 4;
@@ -46,6 +49,10 @@ pub(super) async fn admit_submissions(
     mut queue: mpsc::UnboundedReceiver<Submission>,
 ) {
     let job_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_JOB_COUNT));
+    let config =
+        api.handle.get_config().build_consensus_config(api.handle.get_federation().committee);
+    let pooling_interval = (config.round_interval / POOLING_INTERVALS_PER_ROUND)
+        .clamp(MIN_POOLING_INTERVAL, MAX_POOLING_INTERVAL);
     while let Some(submission) = queue.recv().await {
         let permit = job_permits.clone().acquire_owned().await;
         let mut event_count = submission.events.len();
@@ -62,7 +69,7 @@ pub(super) async fn admit_submissions(
             drop(permit);
         });
         if event_count < JOB_EVENT_COUNT {
-            tokio::time::sleep(POOLING_INTERVAL).await;
+            tokio::time::sleep(pooling_interval).await;
         }
     }
 }

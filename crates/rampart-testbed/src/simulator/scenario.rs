@@ -224,6 +224,7 @@ impl Scenario {
         let config = &mut self.consensus_config;
         config.retained_batch_bytes = choose(random, &[0, 2048, config.retained_batch_bytes]);
         config.verification_load_percent = choose(random, &[0, config.verification_load_percent]);
+        config.max_round_interval = ROUND_INTERVAL * choose(random, &[0, 0, 3]);
     }
 
     fn draw_hardware(&mut self, random: &mut ChaCha8Rng) {

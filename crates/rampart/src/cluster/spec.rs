@@ -24,9 +24,13 @@ const ROUND_CPU_SHARE: f64 = 0.4;
 /// The same on one or two cores, where clients and a few thousand events a second need the rest.
 const SMALL_MACHINE_ROUND_CPU_SHARE: f64 = 0.2;
 /// The share of a machine's cores for which verification jobs may run or wait.
-const VERIFICATION_CPU_SHARE: f64 = 0.7;
+const VERIFICATION_CPU_SHARE: f64 = 0.3;
 /// Below this load, skipping signatures would cost more latency than it saves.
-const MIN_VERIFICATION_PERCENT: i64 = 20;
+const MIN_VERIFICATION_PERCENT: i64 = 8;
+/// Rounds lengthen up to this many intervals while signature checks lag.
+const MAX_ROUND_INTERVAL_FACTOR: i64 = 3;
+/// From this many servers on one disk, its bandwidth limits the event rate before the CPU does.
+const MIN_SHARED_DISK_SERVER_COUNT: usize = 16;
 /// High enough that no server on loopback forwards events for lack of bandwidth.
 const LOOPBACK_UPLOAD_BYTES_PER_SECOND: i64 = 10_000_000_000;
 
@@ -96,6 +100,9 @@ impl FederationSpec {
             let percent = (VERIFICATION_CPU_SHARE * cores_per_server * 100.0) as i64;
             spec.set_config("verification_load_percent", percent.max(MIN_VERIFICATION_PERCENT));
         }
+        if server_count >= MIN_SHARED_DISK_SERVER_COUNT {
+            spec.set_config("write_payload_once", true);
+        }
         Ok(spec)
     }
 
@@ -104,12 +111,13 @@ impl FederationSpec {
         self.config_overrides.insert(key.to_owned(), value.into());
     }
 
-    /// Sets the round interval, and scales the idle interval and the freshness bound to it.
+    /// Sets the round interval, and scales the other intervals and the freshness bound to it.
     pub fn set_round_interval_ms(&mut self, round_interval_ms: u32) {
         let round_interval_ms = i64::from(round_interval_ms);
         let idle_interval_ms = (4 * round_interval_ms).clamp(50, 500).max(round_interval_ms);
         self.set_config("round_interval_ms", round_interval_ms);
         self.set_config("idle_round_interval_ms", idle_interval_ms);
+        self.set_config("max_round_interval_ms", MAX_ROUND_INTERVAL_FACTOR * round_interval_ms);
         // A vertex is served about 10 rounds after its creation.
         self.set_config("freshness_bound_ms", (25 * idle_interval_ms).max(5000));
     }

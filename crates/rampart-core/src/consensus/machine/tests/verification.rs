@@ -1,7 +1,7 @@
 //! Which batches a server verifies, and for how long it keeps them.
 
 use super::*;
-use crate::consensus::VerificationJob;
+use crate::consensus::{VerificationJob, batch_store::BatchStore};
 use bytes::Bytes;
 
 /// A server with three rounds in its DAG.
@@ -114,10 +114,8 @@ fn releases_a_batch_once_its_only_proposal_is_in_the_stored_log() {
     let context = harness.fixture.contexts[0].clone();
     let config = ConsensusConfig::for_committee(context.federation.committee);
     let retained_batch_bytes = harness.sign_batch(0).len();
-    harness.server.batches = crate::consensus::batch_store::BatchStore::new(
-        &ConsensusConfig { retained_batch_bytes, ..config },
-        0,
-    );
+    harness.server.batches =
+        BatchStore::new(&ConsensusConfig { retained_batch_bytes, ..config }, 0);
     let headers = [0, 1, 2, 3].map(|seed| harness.propose_batch(4 + u64::from(seed), seed));
     harness.propose_batch(9, 1);
     harness.start_jobs(1);
@@ -132,4 +130,22 @@ fn releases_a_batch_once_its_only_proposal_is_in_the_stored_log() {
     // Batch 1 has a second proposal, batch 2 fits the limit, and commit 4 is not stored.
     let is_held = headers.map(|header| batches.get_batch(&header).is_some());
     assert_eq!(is_held, [false, true, true, true]);
+}
+
+#[test]
+fn a_proposal_waits_only_for_payloads_from_before_the_previous_one() {
+    let mut harness = Harness::new();
+    let config = ConsensusConfig::for_committee(harness.fixture.contexts[0].federation.committee);
+    let max_round_interval = Duration::from_secs(1);
+    harness.server.batches = BatchStore::new(&ConsensusConfig { max_round_interval, ..config }, 0);
+    harness.propose_batch(4, 0);
+    assert_eq!(harness.server.batches.pool.get_backlog_deadline(), Timestamp::ZERO);
+
+    harness.server.batches.pool.observe_proposal(Timestamp::ZERO);
+    assert_eq!(harness.start_jobs(1), 1);
+    assert_eq!(harness.server.batches.pool.get_backlog_deadline(), max_round_interval);
+
+    harness.propose_batch(5, 1);
+    harness.complete_jobs();
+    assert_eq!(harness.server.batches.pool.get_backlog_deadline(), Timestamp::ZERO);
 }
