@@ -143,6 +143,7 @@ impl MetricWriter<'_> {
             ("forwarded_events", "Events given to peers", counters.forwarded_event_count),
             ("forward_retries", "Forwards sent elsewhere", counters.forward_retry_count),
             ("reproposed_batches", "Batches proposed again", counters.reproposed_batch_count),
+            ("supplied_coins", "Coins that a peer combined", counters.supplied_coin_count),
             (
                 "unverified_batches",
                 "Batches left to other verifiers",

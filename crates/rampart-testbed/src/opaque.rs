@@ -9,8 +9,8 @@ use rampart_core::ledger::{Application, RegistrationLookup, StoreError};
 use rampart_server::{Extensions, Home, run_server};
 use rampart_types::crypto::{InvalidShares, QuorumError, Verifier};
 use rampart_types::{
-    Coin, Day, EVENT_OVERHEAD_BYTES, Event, EventHeader, QuorumSignature, Round, ServerIndex,
-    SignatureShare, Statement, Verdict, Vertex,
+    BlsSignature, Day, EVENT_OVERHEAD_BYTES, Event, EventHeader, QuorumSignature, Round,
+    ServerIndex, SignatureShare, Statement, Verdict, Vertex,
 };
 use std::sync::Arc;
 
@@ -71,8 +71,12 @@ impl Verifier for OpaqueVerifier {
         &self,
         certifying_round: Round,
         shares: &[(ServerIndex, SignatureShare)],
-    ) -> Result<Coin, InvalidShares> {
+    ) -> Result<BlsSignature, InvalidShares> {
         self.0.combine_coin(certifying_round, shares)
+    }
+
+    fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
+        self.0.verify_coin(certifying_round, signature)
     }
 
     fn aggregate_shares(

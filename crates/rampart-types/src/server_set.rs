@@ -40,7 +40,14 @@ impl ServerSet {
 
     /// Returns the number of members.
     pub fn len(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
+        // The baseline x86-64 has no population count, and most committees fill only the lower half.
+        let count_members =
+            |words: &[u64]| words.iter().map(|word| word.count_ones() as usize).sum();
+        let (lower_words, upper_words) = self.0.split_at(WORD_COUNT / 2);
+        match upper_words.iter().fold(0, |union, word| union | word) {
+            0 => count_members(lower_words),
+            _ => count_members(&self.0),
+        }
     }
 
     /// Returns whether the set has no member.
@@ -148,6 +155,9 @@ impl fmt::Debug for ServerSet {
 
 impl BorshSerialize for ServerSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.is_empty() {
+            return writer.write_all(&[0]);
+        }
         let bitmap_length = self
             .0
             .iter()

@@ -60,6 +60,22 @@ fn every_weak_quorum_gives_the_same_coin() {
 }
 
 #[test]
+fn only_the_combined_signature_verifies_as_a_coin() {
+    let test = TestFederation::new(7);
+    let signature = test.verifier.combine_coin(ROUND, &collect_coin_shares(&test, 0..3)).unwrap();
+    assert!(test.verifier.verify_coin(ROUND, &signature));
+    assert!(!test.verifier.verify_coin(ROUND + 1, &signature));
+    let point = min_sig::Signature::uncompress(&signature.0).unwrap();
+    let shifted_point = [point, find_small_order_point()].add().to_signature();
+    assert!(!test.verifier.verify_coin(ROUND, &BlsSignature(shifted_point.compress())));
+    for flag in [0x20, 0x40, 0x80] {
+        let mut altered_signature = signature;
+        altered_signature.0[0] ^= flag;
+        assert!(!test.verifier.verify_coin(ROUND, &altered_signature), "{flag:#x}");
+    }
+}
+
+#[test]
 fn largest_committee_combines_its_most_distant_indexes() {
     let test = TestFederation::new(MAX_SERVER_COUNT);
     let combine = |shares: Shares| test.verifier.combine_coin(ROUND, &shares).unwrap();

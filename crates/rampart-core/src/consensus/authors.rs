@@ -3,8 +3,8 @@
 
 use super::{Equivocation, WalRecord};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::{cell::Cell, collections::BTreeMap};
 
 /// The rounds for which a first offence excludes its author. Each further offence doubles them.
 const EXCLUSION_ROUNDS: u64 = 4096;
@@ -26,6 +26,8 @@ pub struct Authors {
     /// The rounds of `latest_vertices`, contiguous because every poll reads all of them.
     latest_rounds: Vec<Round>,
     equivocations: BTreeMap<ServerIndex, Equivocation>,
+    /// The last result of [`Self::get_excluded`] with its round, which most inputs need again.
+    cached_exclusion: Cell<Option<(Round, ServerSet)>>,
 }
 
 impl Authors {
@@ -35,6 +37,7 @@ impl Authors {
             latest_vertices: vec![None; committee.get_size()],
             latest_rounds: vec![Round(0); committee.get_size()],
             equivocations: BTreeMap::new(),
+            cached_exclusion: Cell::new(None),
         }
     }
 
@@ -97,12 +100,18 @@ impl Authors {
     /// Keeps a stored proof.
     pub fn restore_equivocation(&mut self, equivocation: Equivocation) {
         self.equivocations.insert(equivocation.first.author, equivocation);
+        self.cached_exclusion.set(None);
     }
 
     /// Returns the authors that get no edges in `round` unless the quorum needs them.
     pub fn get_excluded(&self, round: Round) -> ServerSet {
-        let excluded = self.equivocations.iter().filter(|(_, proof)| proof.excluded_until > round);
-        excluded.map(|(author, _)| *author).collect()
+        if let Some((_, excluded)) = self.cached_exclusion.get().filter(|(it, _)| *it == round) {
+            return excluded;
+        }
+        let proofs = self.equivocations.iter().filter(|(_, proof)| proof.excluded_until > round);
+        let excluded = proofs.map(|(author, _)| *author).collect();
+        self.cached_exclusion.set(Some((round, excluded)));
+        excluded
     }
 
     /// Returns the round of the latest proof against `author`.

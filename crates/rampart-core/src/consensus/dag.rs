@@ -206,8 +206,12 @@ impl DagRound {
         let rows = self.strong_edge_words.chunks_exact(self.versions.len().div_ceil(64));
         for (author, row) in (0..).map(ServerIndex).zip(rows) {
             let words = row.iter().zip(parents.first_versions.as_words());
-            let count: u32 = words.map(|(edges, parents)| (edges & parents).count_ones()).sum();
-            if count as usize >= min_author_count {
+            let common_words = words.map(|(edges, parents)| edges & parents);
+            let is_child = match min_author_count {
+                1 => common_words.fold(0, |union, word| union | word) != 0,
+                _ => common_words.map(u64::count_ones).sum::<u32>() as usize >= min_author_count,
+            };
+            if is_child {
                 children.first_versions.insert(author);
             }
         }

@@ -18,6 +18,8 @@ pub struct Delivery {
     /// Each commit with the creation time of the latest own vertex in its history.
     commits: VecDeque<(OrderedCommit, Option<Timestamp>)>,
     gc_round: Round,
+    /// The batch index at which the last check of a commit failed. The next one starts there.
+    missing_index: usize,
 }
 
 impl Delivery {
@@ -45,11 +47,17 @@ impl Delivery {
         forwarder: &mut Forwarder,
         executed_index: CommitIndex,
     ) {
-        let is_ready = |(commit, _): &mut (OrderedCommit, _)| {
+        let mut is_ready = |(commit, _): &mut (OrderedCommit, _)| {
+            let batch_count = commit.batches.len();
+            let mut indexes =
+                (0..batch_count).map(|offset| (self.missing_index + offset) % batch_count);
             commit.index <= executed_index + MAX_UNEXECUTED_COMMITS
-                && commit.batches.iter().all(|ordered| store.get_batch(&ordered.header).is_some())
+                && indexes
+                    .find(|index| store.get_batch(&commit.batches[*index].header).is_none())
+                    .inspect(|index| self.missing_index = *index)
+                    .is_none()
         };
-        while let Some((commit, own_vertex_created_at)) = self.commits.pop_front_if(is_ready) {
+        while let Some((commit, own_vertex_created_at)) = self.commits.pop_front_if(&mut is_ready) {
             let OrderedCommit {
                 index,
                 gc_round,

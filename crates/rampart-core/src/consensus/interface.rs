@@ -133,6 +133,8 @@ pub struct ConsensusCounters {
     pub reproposed_batch_count: u64,
     /// Batches that were stored on `f + 1` acknowledgements, without a check of their signatures.
     pub unverified_batch_count: u64,
+    /// Coins that a peer supplied, so that this server did not combine their shares.
+    pub supplied_coin_count: u64,
 }
 
 /// A snapshot of the consensus machine.

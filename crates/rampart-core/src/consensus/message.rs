@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_types::{
-    CommitCertificate, CommitIndex, Digest, QuorumSignature, Round, ServerSet, SignatureShare,
-    Vertex, VertexId,
+    BlsSignature, CommitCertificate, CommitIndex, Digest, QuorumSignature, Round, ServerSet,
+    SignatureShare, Vertex, VertexId,
 };
 use std::sync::Arc;
 
@@ -59,4 +59,6 @@ pub enum ConsensusMessage {
     Equivocation([Arc<Vertex>; 2]),
     /// Whether the sender is too far behind to use the batches of new vertices.
     PauseBatches { is_paused: bool },
+    /// The threshold signature that the coin shares of `round` form.
+    Coin { round: Round, signature: BlsSignature },
 }

@@ -6,7 +6,7 @@
 //! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher`, `responder` |
 //! | Receive batches | `batch_store`, `batch_fetcher`, `verification_pool`, `budget` |
 //! | Propose | `mempool`, `congestion`, `link_budget`, `forwarder`, `relay_table`, `relay_queue`, `proposer`, `pacer`, `edge_selector`, `reputation` |
-//! | Commit | `committer`, `delivery`, `certifier` |
+//! | Commit | `coin_exchange`, `committer`, `delivery`, `certifier` |
 //! | Restart | `recovery`, `wal_record`, `outbox` |
 
 mod announcer;
@@ -16,6 +16,7 @@ mod batch_pauses;
 mod batch_store;
 mod budget;
 mod certifier;
+mod coin_exchange;
 mod committer;
 mod congestion;
 mod dag;

@@ -32,6 +32,8 @@ pub struct Peers {
     peers: Vec<Peer>,
     connected: ServerSet,
     banned_until: BTreeMap<ServerIndex, Timestamp>,
+    /// The keys of `banned_until`.
+    banned: ServerSet,
     next_decay_at: Timestamp,
     random: ChaCha8Rng,
 }
@@ -48,6 +50,7 @@ impl Peers {
             peers: vec![peer; committee.get_size()],
             connected: ServerSet::EMPTY,
             banned_until: BTreeMap::new(),
+            banned: ServerSet::EMPTY,
             next_decay_at: Timestamp::ZERO,
             random: ChaCha8Rng::from_seed(seed),
         }
@@ -69,7 +72,7 @@ impl Peers {
 
     /// Returns the peers whose ban has not been lifted.
     pub fn get_banned(&self) -> ServerSet {
-        self.banned_until.keys().copied().collect()
+        self.banned
     }
 
     /// Returns the latest measured round trip to `peer`.
@@ -85,14 +88,15 @@ impl Peers {
     /// Ignores `peer` for [`BAN_DURATION`], for which the driver closes its link. Its
     /// vertices remain available through other peers.
     pub fn ban(&mut self, peer: ServerIndex, reason: &dyn std::fmt::Display, now: Timestamp) {
-        if self.banned_until.insert(peer, now + BAN_DURATION).is_none() {
+        self.banned_until.insert(peer, now + BAN_DURATION);
+        if self.banned.insert(peer) {
             tracing::warn!(%peer, %reason, "ignoring a faulty peer for {BAN_DURATION:?}");
         }
     }
 
     /// Returns whether messages and batches of `peer` are ignored.
     pub fn is_banned(&self, peer: ServerIndex) -> bool {
-        self.banned_until.contains_key(&peer)
+        self.banned.contains(peer)
     }
 
     /// Makes `peer` a less likely choice after `byte_count` bytes were asked of it, which spreads
@@ -108,6 +112,7 @@ impl Peers {
         }
         self.next_decay_at = now + PENALTY_DECAY_INTERVAL;
         self.banned_until.retain(|_, until| *until > now);
+        self.banned = self.banned_until.keys().copied().collect();
         for index in 0..self.peers.len() {
             self.peers[index].jitter = self.draw_duration(COST_JITTER);
             self.peers[index].penalty = self.peers[index].penalty * 7 / 8;

@@ -96,7 +96,8 @@ pub struct LatencyReport {
 }
 
 type CounterReader = fn(&ConsensusCounters) -> u64;
-const COUNTERS: [(&str, CounterReader); 9] = [
+const COUNTERS: [(&str, CounterReader); 10] = [
+    ("supplied_coin_count", |counters| counters.supplied_coin_count),
     ("proposed_vertex_count", |counters| counters.proposed_vertex_count),
     ("proposed_vertex_bytes", |counters| counters.proposed_vertex_bytes),
     ("direct_commit_count", |counters| counters.direct_commit_count),

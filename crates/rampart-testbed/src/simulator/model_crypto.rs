@@ -5,7 +5,7 @@
 
 use rampart_types::crypto::{InvalidShares, QuorumError, Signer, Verifier};
 use rampart_types::{
-    AccountKey, BlsSignature, Coin, Digest, Event, Federation, QuorumSignature, Round, ServerIndex,
+    AccountKey, BlsSignature, Digest, Event, Federation, QuorumSignature, Round, ServerIndex,
     ServerSet, Signature, SignatureShare, Statement, Vertex,
 };
 use std::sync::Arc;
@@ -127,12 +127,17 @@ impl Verifier for ModelKeys {
         &self,
         certifying_round: Round,
         shares: &[(ServerIndex, SignatureShare)],
-    ) -> Result<Coin, InvalidShares> {
+    ) -> Result<BlsSignature, InvalidShares> {
         let threshold = self.federation.committee.get_weak_quorum();
         assert_eq!(shares.len(), threshold, "a coin takes exactly f + 1 shares");
         let tag = self.compute_tag(Domain::Coin, &certifying_round.0.to_le_bytes());
         check_shares(&tag, shares)?;
-        Ok(Coin(Digest::compute_sha256(&[&tag]).0))
+        Ok(self.compute_aggregate(&tag, &[]))
+    }
+
+    fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
+        let tag = self.compute_tag(Domain::Coin, &certifying_round.0.to_le_bytes());
+        *signature == self.compute_aggregate(&tag, &[])
     }
 
     fn aggregate_shares(

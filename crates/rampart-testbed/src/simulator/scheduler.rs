@@ -7,7 +7,7 @@
 use super::network::Transmission;
 use rampart_core::consensus::{ConsensusMessage, FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 use rampart_core::{Context, Message};
-use rampart_types::crypto::Signer;
+use rampart_types::crypto::{Signer, derive_coin};
 use rampart_types::{Round, ServerIndex, ServerSet, Vertex};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -106,11 +106,12 @@ impl AdversarialScheduler {
             .map(|(index, signer)| (*index, signer.sign_coin_share(vertex.round)))
             .chain([(vertex.author, vertex.coin_share)])
             .collect();
-        if let Ok(coin) = self.context.verifier.combine_coin(vertex.round, &shares) {
+        if let Ok(signature) = self.context.verifier.combine_coin(vertex.round, &shares) {
             state.has_coin = true;
             let federation = &self.context.federation;
             let parameters = federation.get_parameters();
-            let authors = permute_authors(&coin, federation.committee).into_iter();
+            let authors =
+                permute_authors(&derive_coin(&signature), federation.committee).into_iter();
             let leaders: ServerSet = authors.take(parameters.leader_slot_count as usize).collect();
             let wave = Wave::for_commit(parameters, Round(0));
             let fallback_distance = wave.is_short().then_some(FALLBACK_WAVE_LENGTH - 1);

@@ -127,5 +127,7 @@ pub fn predict_leader(simulation: &Simulation, round: Round) -> ServerIndex {
     let sign = |signer| (signer, simulation.get_context(signer).signer.sign_coin_share(coin_round));
     let shares: Vec<_> = signers.map(sign).collect();
     let verifier = &simulation.get_context(ServerIndex(0)).verifier;
-    permute_authors(&verifier.combine_coin(coin_round, &shares).unwrap(), scenario.committee)[0]
+    let coin =
+        rampart_types::crypto::derive_coin(&verifier.combine_coin(coin_round, &shares).unwrap());
+    permute_authors(&coin, scenario.committee)[0]
 }

@@ -26,8 +26,8 @@ pub use signer::{MembershipError, ServerSigner};
 pub use verifier::FederationVerifier;
 
 use crate::{
-    Coin, Digest, Event, QuorumSignature, Round, ServerIndex, ServerSet, Signature, SignatureShare,
-    Statement, VerifiedEvent, Vertex,
+    BlsSignature, Coin, Digest, Event, QuorumSignature, Round, ServerIndex, ServerSet, Signature,
+    SignatureShare, Statement, VerifiedEvent, Vertex,
 };
 
 /// One server's secret keys, bound to a federation.
@@ -58,7 +58,10 @@ pub trait Verifier: Send + Sync {
         &self,
         certifying_round: Round,
         shares: &[(ServerIndex, SignatureShare)],
-    ) -> Result<Coin, InvalidShares>;
+    ) -> Result<BlsSignature, InvalidShares>;
+
+    /// Returns whether `signature` is what [`Self::combine_coin`] returns for `certifying_round`.
+    fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool;
 
     /// Aggregates at least `q` unchecked shares of distinct servers and verifies the result.
     /// On failure, returns a non-empty set of servers whose shares are invalid.
@@ -111,6 +114,11 @@ impl QuorumSignature {
             _ => Ok(signers),
         }
     }
+}
+
+/// Returns the coin of a verified threshold `signature`.
+pub fn derive_coin(signature: &BlsSignature) -> Coin {
+    Coin(Digest::compute_sha256(&[messages::COIN_TAG, &signature.0]).0)
 }
 
 /// Verifies `events` together. Each result is the verified event, or `None` if it is invalid.

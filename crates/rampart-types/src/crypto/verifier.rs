@@ -4,11 +4,11 @@ use super::{
     GenesisKeyError, InvalidShares, QuorumError, Verifier, bls,
     ed25519::{SignedMessage, find_invalid_signatures, is_strong_key},
     lagrange::interpolate_signature,
-    messages::{COIN_TAG, VERTEX_TAG, build_coin_message, build_digest_message},
+    messages::{VERTEX_TAG, build_coin_message, build_digest_message},
 };
 use crate::{
-    BlsSignature, Coin, Digest, EVENT_NAMESPACE, Event, EventKind, Federation, QuorumSignature,
-    Round, ServerIndex, ServerSet, SignatureShare, Statement, Vertex,
+    BlsSignature, EVENT_NAMESPACE, Event, EventKind, Federation, QuorumSignature, Round,
+    ServerIndex, ServerSet, SignatureShare, Statement, Vertex,
 };
 use blst::{
     MultiPoint,
@@ -105,19 +105,28 @@ impl Verifier for FederationVerifier {
         &self,
         certifying_round: Round,
         shares: &[(ServerIndex, SignatureShare)],
-    ) -> Result<Coin, InvalidShares> {
+    ) -> Result<BlsSignature, InvalidShares> {
         let (senders, _) =
             self.collect_senders(shares, self.federation.committee.get_weak_quorum());
         let signatures = bls::decode_shares(shares)?;
         let signature = interpolate_signature(&senders, &signatures);
         let message = build_coin_message(&self.federation.id, certifying_round);
         if bls::verify_signature(&signature, &message, &self.coin_public_key) {
-            return Ok(Coin(Digest::compute_sha256(&[COIN_TAG, &signature.compress()]).0));
+            return Ok(BlsSignature(signature.compress()));
         }
         let keys = bls::decode_each(shares, |sender, _| {
             PublicKey::uncompress(&self.federation.genesis.servers[sender.as_usize()].coin_key.0)
         })?;
         Err(bls::isolate_invalid_shares(&message, &senders, &signatures, &keys))
+    }
+
+    fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
+        let message = build_coin_message(&self.federation.id, certifying_round);
+        // The coin is a hash of the encoding, so only the canonical one is valid.
+        Signature::uncompress(&signature.0).is_ok_and(|point| {
+            point.compress() == signature.0
+                && bls::verify_signature(&point, &message, &self.coin_public_key)
+        })
     }
 
     fn aggregate_shares(

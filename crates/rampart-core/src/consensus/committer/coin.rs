@@ -1,37 +1,6 @@
-//! The shared coin (C1), and the author order that it seeds.
+//! The author order that a coin seeds (C1).
 
-use crate::Context;
-use crate::consensus::dag::Dag;
-use rampart_types::{Coin, Committee, Round, ServerIndex, ServerSet};
-
-/// Combines the coin shares that vertices carry.
-#[derive(Default)]
-pub struct CoinCombiner {
-    invalid_signers: ServerSet,
-}
-
-impl CoinCombiner {
-    /// Returns the coin whose shares are in `round`, once `f + 1` of them are valid. A quorum holds
-    /// that many, so the result never waits for more vertices.
-    pub fn try_combine(&mut self, context: &Context, dag: &Dag, round: Round) -> Option<Coin> {
-        let committee = context.federation.committee;
-        let authors = dag.get_authors(round);
-        while (authors - self.invalid_signers).len() >= committee.get_weak_quorum() {
-            let signers = (authors - self.invalid_signers).iter().take(committee.get_weak_quorum());
-            let get_share =
-                |signer| Some((signer, dag.get_first_version(round, signer)?.coin_share));
-            let shares: Vec<_> = signers.filter_map(get_share).collect();
-            match context.verifier.combine_coin(round, &shares) {
-                Ok(coin) => return Some(coin),
-                Err(error) => {
-                    tracing::warn!(%error, "ignoring further coin shares of these servers");
-                    self.invalid_signers |= *error.0;
-                }
-            }
-        }
-        None
-    }
-}
+use rampart_types::{Coin, Committee, ServerIndex};
 
 /// Returns the permutation of all servers that `coin` selects. Its first elements are the leader
 /// slots of the coin's waves, and a commit orders the batches of one round by it.

@@ -18,7 +18,7 @@ mod tests;
 mod text_dag;
 mod wave;
 
-pub use coin::{CoinCombiner, permute_authors};
+pub use coin::permute_authors;
 pub use history::OrderedBatch;
 pub use wave::{FALLBACK_WAVE_LENGTH, Wave};
 

@@ -60,6 +60,9 @@ impl Consensus {
             ConsensusMessage::CheckpointAggregate { commit_index, quorum } => {
                 self.certifier.add_aggregate(environment, sender, commit_index, *quorum)
             }
+            ConsensusMessage::Coin { round, signature } => {
+                self.coins.receive_signature(environment, sender, round, signature)
+            }
             ConsensusMessage::Certificate(certificate) => {
                 self.certifier.receive_certificate(environment, sender, *certificate)
             }

@@ -13,7 +13,7 @@ use super::{
     batch_pauses::BatchPauses, batch_store::BatchStore,
 };
 use super::{
-    certifier::Certifier, committer::CoinCombiner, committer::Committer, dag::Dag,
+    certifier::Certifier, coin_exchange::CoinExchange, committer::Committer, dag::Dag,
     delivery::Delivery,
 };
 use super::{
@@ -51,7 +51,7 @@ pub struct Consensus {
     mempool: Mempool,
     forwarder: Forwarder,
     proposer: Proposer,
-    coin_combiner: CoinCombiner,
+    coins: CoinExchange,
     committer: Committer,
     delivery: Delivery,
     certifier: Certifier,

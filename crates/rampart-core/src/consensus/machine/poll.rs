@@ -162,7 +162,7 @@ impl Consensus {
             &federation,
             &environment.dag,
             &mut environment.counters,
-            |round| self.coin_combiner.try_combine(&environment.context, &environment.dag, round),
+            |round| self.coins.find_coin(&environment.context, &environment.dag, round),
         ) {
             for batch in &commit.batches {
                 self.batches.require_batch(environment, batch.round, batch.author, batch.header);
@@ -178,6 +178,7 @@ impl Consensus {
             self.delivery
                 .push(commit, own_round.and_then(|round| self.proposer.get_creation_time(round)));
         }
+        self.coins.send_combined(environment);
         self.delivery.deliver_commits(
             environment,
             &self.batches,

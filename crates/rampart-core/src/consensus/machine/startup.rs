@@ -47,7 +47,7 @@ impl Consensus {
             mempool: Mempool::new(&config, committee),
             forwarder: Forwarder::new(committee, peers.draw_nonce()),
             proposer: Proposer::new(committee),
-            coin_combiner: CoinCombiner::default(),
+            coins: CoinExchange::default(),
             committer: Committer::new(),
             delivery: Delivery::default(),
             certifier: Certifier::default(),

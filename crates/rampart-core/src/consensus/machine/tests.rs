@@ -14,6 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 mod admission;
 mod batch_pauses;
+mod coins;
 mod flooding;
 mod parent_selection;
 mod relaying;
