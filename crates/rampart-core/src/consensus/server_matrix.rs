@@ -1,45 +1,60 @@
 //! A bit matrix whose rows and columns are servers, such as who acknowledges whose batch.
 
-use rampart_types::{ServerIndex, ServerSet};
+use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
+
+/// The number of bits in a column's count.
+const COUNT_BITS: usize = MAX_SERVER_COUNT.ilog2() as usize + 1;
+
+/// 64 adjacent columns.
+#[derive(Clone)]
+struct Block {
+    /// Word `k` holds bit `k` of each column's count, so one addition updates all 64.
+    count_words: [u64; COUNT_BITS],
+    rows: Box<[u64]>,
+}
 
 /// Is written by row and read by column.
 ///
-/// A round has `n²` edges but only a few queries for each author. So an edge group is stored as
-/// its bitmap words, and a query scans one word of each row.
+/// A round has `n²` edges, so an edge group is stored and counted as its bitmap words.
 #[derive(Default)]
 pub struct ServerMatrix {
-    /// For each block of 64 columns, one word for each row. Empty until a bit is set.
-    blocks: Vec<Box<[u64]>>,
+    /// Empty until a bit is set.
+    blocks: Vec<Block>,
 }
 
 impl ServerMatrix {
     /// Sets the bits of `columns` in `row`.
     pub fn insert(&mut self, server_count: usize, row: ServerIndex, columns: &ServerSet) {
         if self.blocks.is_empty() && !columns.is_empty() {
-            self.blocks = vec![vec![0; server_count].into(); server_count.div_ceil(64)];
+            let block = Block { count_words: [0; COUNT_BITS], rows: vec![0; server_count].into() };
+            self.blocks = vec![block; server_count.div_ceil(64)];
         }
-        for (block, word) in self.blocks.iter_mut().zip(columns.as_words()) {
-            block[row.as_usize()] |= word;
+        for (block, word) in self.blocks.iter_mut().zip(columns.as_words()).filter(|it| *it.1 != 0)
+        {
+            let mut carries = word & !block.rows[row.as_usize()];
+            block.rows[row.as_usize()] |= word;
+            for count_word in &mut block.count_words {
+                (*count_word, carries) = (*count_word ^ carries, *count_word & carries);
+            }
         }
     }
 
     /// Returns the number of rows whose bit in `column` is set.
     pub fn count_column(&self, column: ServerIndex) -> usize {
-        let (words, bit) = self.locate_column(column);
-        words.iter().map(|word| word >> bit & 1).sum::<u64>() as usize
+        let block = self.blocks.get(column.as_usize() / 64);
+        block.map_or(0, |block| gather_bits(&block.count_words, column) as usize)
     }
 
-    /// Returns the rows whose bit in `column` is set.
+    /// Returns the rows whose bit in `column` is set. It reads a word of every row.
     pub fn get_column(&self, column: ServerIndex) -> ServerSet {
-        let (words, bit) = self.locate_column(column);
-        let gather_bits =
-            |words: &[u64]| words.iter().rfold(0, |bits, word| bits << 1 | word >> bit & 1);
-        ServerSet::from_words(words.chunks(64).map(gather_bits))
+        let Some(block) = self.blocks.get(column.as_usize() / 64) else { return ServerSet::EMPTY };
+        ServerSet::from_words(block.rows.chunks(64).map(|words| gather_bits(words, column)))
     }
+}
 
-    fn locate_column(&self, column: ServerIndex) -> (&[u64], u16) {
-        (self.blocks.get(column.as_usize() / 64).map_or(&[], |block| block), column.0 % 64)
-    }
+/// Returns the word whose bit `i` is the bit of `column` in `words[i]`.
+fn gather_bits(words: &[u64], column: ServerIndex) -> u64 {
+    words.iter().rfold(0, |bits, word| bits << 1 | word >> (column.0 % 64) & 1)
 }
 
 #[cfg(test)]
