@@ -117,11 +117,9 @@ impl BatchFetcher {
             if !store.is_missing(&header) {
                 return false;
             }
-            let acknowledgers = environment
-                .dag
-                .get_round(round)
-                .map_or(ServerSet::EMPTY, |vertices| vertices.get_acknowledgers(author));
-            if matches!(fetch.sources, Sources::Author) && acknowledgers.len() >= weak_quorum {
+            let vertices = environment.dag.get_round(round);
+            let acknowledger_count = vertices.map_or(0, |it| it.count_acknowledgers(author));
+            if matches!(fetch.sources, Sources::Author) && acknowledger_count >= weak_quorum {
                 let delay = round_duration * TRANSIT_ROUNDS
                     + compute_broadcast_duration(environment, &header, self.link_bytes_per_second);
                 *fetch = Fetch { sources: Sources::Acknowledgers, retry: Retry::new(now + delay) };
@@ -136,6 +134,8 @@ impl BatchFetcher {
             if !committer.is_restored() || !fetch.retry.is_due(now) {
                 return true;
             }
+            let acknowledgers =
+                vertices.map_or(ServerSet::EMPTY, |it| it.get_acknowledgers(author));
             let is_author_request = matches!(fetch.sources, Sources::Author);
             if is_author_request {
                 let until = now + round_duration * AUTHOR_RETRY_ROUNDS;

@@ -2,7 +2,8 @@
 //!
 //! Combining the shares costs three times as much as verifying the result. In a large committee a
 //! few servers therefore combine each coin on `f + 1` shares and pass it on. The others combine it
-//! only if it has not arrived with the round's quorum, so no commit waits for a peer.
+//! only if it has not arrived with the round's quorum, so no commit waits for a peer. A server whose
+//! quorum usually comes first combines early too, which keeps that work from delaying its commits.
 
 use super::{ConsensusMessage, dag::Dag, environment::Environment};
 use crate::Context;
@@ -13,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 /// In a smaller committee, the messages would cost about as much as the combination.
 const MIN_EXCHANGING_SERVER_COUNT: usize = 64;
 /// One in this many servers combines each coin early.
-const SERVERS_PER_COMBINER: u64 = 12;
+const SERVERS_PER_COMBINER: u64 = 13;
 /// A combiner sends the signature to this many peers, so a server gets four copies on average.
 const RECIPIENT_COUNT: usize = 4 * SERVERS_PER_COMBINER as usize;
 /// The random part of a recipient's round trip, so that no nearby peer is always left out.
@@ -28,6 +29,8 @@ pub struct CoinExchange {
     invalid_signers: ServerSet,
     /// The first unverified signature of each round, with its sender.
     received: BTreeMap<Round, (ServerIndex, BlsSignature)>,
+    /// The highest round whose signature arrived before its quorum.
+    timely_round: Round,
     /// The signatures that wait for [`Self::send_combined`].
     combined: Vec<(Round, BlsSignature)>,
     /// The number of coins that peers have supplied since [`Self::send_combined`].
@@ -49,6 +52,7 @@ impl CoinExchange {
             && !self.invalid_signers.contains(sender)
         {
             self.received.entry(round).or_insert((sender, signature));
+            self.timely_round = self.timely_round.max(round);
         }
     }
 
@@ -67,7 +71,8 @@ impl CoinExchange {
         let is_combiner =
             (u64::from(context.own_index.0) + round.0).is_multiple_of(SERVERS_PER_COMBINER);
         let is_early = round > dag.get_quorum_round();
-        if has_exchange && is_early && !is_combiner {
+        let expects_signature = self.timely_round + 1 >= round;
+        if has_exchange && is_early && expects_signature && !is_combiner {
             return None;
         }
         let signature = self.try_combine(context, dag, round)?;

@@ -68,9 +68,20 @@ fn uses_a_valid_coin_of_a_peer_and_otherwise_combines_at_the_quorum() {
 }
 
 #[test]
-fn a_combiner_passes_on_the_coin_of_a_weak_quorum() {
-    let (fixture, round) = (Fixture::with_size(SERVER_COUNT), Round(12));
+fn combines_early_if_the_previous_coin_did_not_arrive_in_time() {
+    let (fixture, round) = (Fixture::with_size(SERVER_COUNT), Round(2));
     let (mut server, vertices) = start_before_round(&fixture, round);
+    let expected = Some(derive_coin(&combine_shares(&fixture, &vertices)));
+    assert_eq!(insert_and_find_coin(&mut server, round, &vertices[..WEAK_QUORUM]), expected);
+}
+
+#[test]
+fn a_combiner_passes_on_the_coin_of_a_weak_quorum() {
+    let (fixture, round) = (Fixture::with_size(SERVER_COUNT), Round(13));
+    let (mut server, vertices) = start_before_round(&fixture, round);
+    // Another server would now wait for a valid signature.
+    let forged_coin = ConsensusMessage::Coin { round, signature: BlsSignature::default() };
+    receive_message(&mut server, Timestamp::ZERO, SERVER_COUNT as u16 - 1, forged_coin);
     for vertex in &vertices[..WEAK_QUORUM] {
         let message = ConsensusMessage::Vertex(vertex.clone());
         receive_message(&mut server, Timestamp::ZERO, vertex.author.0, message);
