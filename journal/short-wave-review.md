@@ -73,3 +73,9 @@ The default search caught all 18. The committer's earlier unit tests missed five
 | The inherited vote is off by one, or unanimity ignores a twin's votes | caught |
 | The anchor is one round early, an undecided anchor is passed over, or there is no fallback | caught |
 | A new certifying vertex triggers no direct attempt | caught |
+
+## After the review
+
+The period of 32 rounds was replaced by a chain of two short anchors before the fallback waves (`short-waves.md`). The
+reference rule and the scripted chain follow that change, which the reviewing model has not seen. The longest wait in the
+default search is now 29 rounds, so its coverage bound went from 32 to 24 rounds.

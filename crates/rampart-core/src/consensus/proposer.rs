@@ -59,7 +59,7 @@ impl Proposer {
     /// its record into the group commit that releases it.
     ///
     /// A server that is behind skips to the highest round with a quorum. Its missing slots are
-    /// skipped directly, and with six-round waves no certifying vertex is lost by its absence.
+    /// skipped directly, and a slot that every voter reaches commits without its vertices.
     pub fn try_propose(
         &mut self,
         environment: &mut Environment,

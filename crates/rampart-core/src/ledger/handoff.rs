@@ -16,7 +16,7 @@ pub struct Commit {
     pub coin: Coin,
     /// Batches with verified signatures, in their final order.
     pub batches: Vec<Arc<Batch>>,
-    /// The unverified day certificates of the committed leaders, in slot order.
+    /// The unverified day certificates of the committed leaders and their parents (C5), in slot order.
     pub day_certificates: Vec<DayCertificate>,
     pub resume_state: ResumeState,
     /// When this process created its latest vertex in the committed history. This value is local,

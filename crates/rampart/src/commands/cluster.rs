@@ -78,7 +78,7 @@ struct TuningArguments {
     /// Rounds that a commit looks back
     #[arg(long, value_name = "ROUNDS")]
     gc_depth: Option<u64>,
-    /// Leader slots in each round
+    /// Leaders of each commit
     #[arg(long = "leader-slots", value_name = "COUNT")]
     leader_slot_count: Option<u64>,
     /// SHA-256 steps in a day proof [default: calibrated on this machine]
