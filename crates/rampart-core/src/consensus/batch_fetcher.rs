@@ -47,6 +47,7 @@ pub struct BatchFetcher {
     budget: TokenBucket,
     /// Peers are taken to have the same rate as this server.
     link_bytes_per_second: f64,
+    is_delaying_commit: bool,
 }
 
 impl BatchFetcher {
@@ -57,12 +58,18 @@ impl BatchFetcher {
             author_requests: BTreeMap::new(),
             budget: TokenBucket::new(link_bytes_per_second as f64 / 2.0),
             link_bytes_per_second: link_bytes_per_second.max(1) as f64,
+            is_delaying_commit: false,
         }
     }
 
     /// Returns whether a later call of [`Self::request_missing`] may have work.
     pub fn is_busy(&self) -> bool {
         !self.fetches.is_empty()
+    }
+
+    /// Returns whether a commit waited for a missing batch at the last [`Self::request_missing`].
+    pub fn is_delaying_commit(&self) -> bool {
+        self.is_delaying_commit
     }
 
     /// Watches the missing batch of the first version of (`round`, `author`).
@@ -160,6 +167,9 @@ impl BatchFetcher {
                 environment.outbox.send(peer, ConsensusMessage::BatchRequest(header.digest));
             }
             true
+        });
+        self.is_delaying_commit = self.fetches.iter().any(|((_, _, header), fetch)| {
+            matches!(fetch.sources, Sources::Ordered(_)) && store.is_missing(header)
         });
     }
 }

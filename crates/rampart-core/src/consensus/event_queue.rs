@@ -43,6 +43,12 @@ impl EventQueue {
         self.events.iter().find(|queued| queued.failure_count == 0).map(|queued| queued.admitted_at)
     }
 
+    /// Returns the size of the events that were admitted before `cutoff`.
+    pub fn count_bytes_before(&self, cutoff: Timestamp) -> usize {
+        let events = self.events.iter().take_while(|queued| queued.admitted_at < cutoff);
+        events.map(QueuedEvent::get_size).sum()
+    }
+
     /// Returns the smallest of the first few events.
     pub fn find_small_event(&self) -> Option<&QueuedEvent> {
         self.events.iter().take(8).min_by_key(|queued| queued.get_size())

@@ -1,5 +1,6 @@
 //! Builds this server's batches and proposes them until they are ordered (B1, B4).
 
+use super::backlog::BacklogLimit;
 use super::budget::compute_allowance;
 use super::committer::OrderedCommit;
 use super::congestion::{CongestionLimit, get_judged_rounds, lacks_acknowledgements};
@@ -49,6 +50,7 @@ pub struct Mempool {
     expired: VecDeque<UnorderedBatch>,
     pub link_budget: LinkBudget,
     congestion_limit: CongestionLimit,
+    pub backlog_limit: BacklogLimit,
 }
 
 impl Mempool {
@@ -64,6 +66,7 @@ impl Mempool {
             expired: VecDeque::new(),
             link_budget: LinkBudget::new(config),
             congestion_limit: CongestionLimit::default(),
+            backlog_limit: BacklogLimit::default(),
         }
     }
 
@@ -84,8 +87,7 @@ impl Mempool {
     /// in turn could keep it out of this server's own batches indefinitely.
     pub fn requeue(&mut self, environment: &Environment, events: Vec<QueuedEvent>) {
         let max_age = compute_overload_delay(environment) * 3 / 4;
-        let has_expired_batch = !self.expired.is_empty()
-            || self.unordered.values().any(|unordered| unordered.expiry_count > 0);
+        let has_expired_batch = self.has_expired_batch();
         for queued in events {
             let needs_own_batch = match has_expired_batch {
                 true => queued.failure_count >= MAX_RELAY_FAILURES,
@@ -99,6 +101,11 @@ impl Mempool {
         while let Some(queued) = self.unforwardable.pop_newest_above(max_bytes) {
             self.queue.insert(queued);
         }
+    }
+
+    fn has_expired_batch(&self) -> bool {
+        !self.expired.is_empty()
+            || self.unordered.values().any(|unordered| unordered.expiry_count > 0)
     }
 
     /// Returns the size of the admitted events that wait for a batch or a relay.
@@ -126,8 +133,14 @@ impl Mempool {
             || is_backlogged && self.get_own_bytes() > 2 * self.get_target_batch_bytes(environment)
     }
 
-    /// Adapts the limit of the queue to its drain rate, and the size of batches to the uplink.
-    pub fn adjust_limits(&mut self, environment: &Environment) {
+    /// Adapts the limit of the queue to its drain rate, and the size of batches to the uplink and
+    /// the CPU. See [`BacklogLimit::adjust_limit`] for the other arguments.
+    pub fn adjust_limits(
+        &mut self,
+        environment: &Environment,
+        unverified_bytes: usize,
+        is_fetching: bool,
+    ) {
         let period = compute_overload_delay(environment) / PERIODS_PER_DELAY;
         self.queue_limit.adjust_limit(
             (environment.now, environment.get_base_round()),
@@ -136,6 +149,7 @@ impl Mempool {
             self.is_delayed(environment, period),
         );
         self.link_budget.adjust_rate(environment);
+        self.backlog_limit.adjust_limit(environment, period, unverified_bytes, is_fetching);
     }
 
     fn is_delayed(&self, environment: &Environment, max_delay: Duration) -> bool {
@@ -199,6 +213,8 @@ impl Mempool {
 
     /// Releases the own batches that `commit` orders.
     pub fn release_ordered(&mut self, environment: &Environment, commit: &OrderedCommit) {
+        let byte_count = commit.batches.iter().map(|batch| batch.header.size as usize).sum();
+        self.backlog_limit.observe_ordered(commit.index, byte_count);
         for ordered in
             commit.batches.iter().filter(|batch| batch.author == environment.context.own_index)
         {
@@ -227,10 +243,11 @@ impl Mempool {
         }
     }
 
-    /// Returns the author budget of one round, or the congestion limit below it.
+    /// Returns the author budget of one round, or the lowest limit below it.
     fn get_max_round_bytes(&self, environment: &Environment) -> usize {
         let author_bytes = environment.context.federation.get_author_bytes_per_round();
-        self.congestion_limit.get_bytes().unwrap_or(author_bytes).min(author_bytes)
+        let limits = [self.congestion_limit.get_bytes(), self.backlog_limit.get_bytes(environment)];
+        limits.into_iter().flatten().fold(author_bytes, usize::min)
     }
 
     /// Updates the congestion limit for the proposal in `round`.
@@ -245,11 +262,31 @@ impl Mempool {
         }
     }
 
+    /// Returns the size of the overdue own events that the uplink and the author budget allow.
+    ///
+    /// The congestion and backlog limits do not hold these back. They can fall a hundredfold after
+    /// an event's admission, and the work is due anyway, so they act through admission instead.
+    fn get_overdue_capacity(&self, environment: &Environment) -> usize {
+        let cutoff = environment.now.saturating_sub(compute_overload_delay(environment));
+        let overdue_bytes =
+            self.queue.count_bytes_before(cutoff) + self.unforwardable.count_bytes_before(cutoff);
+        if overdue_bytes == 0 || self.has_expired_batch() {
+            return 0;
+        }
+        let author_bytes = environment.context.federation.get_author_bytes_per_round();
+        let target_bytes =
+            self.link_budget.get_sustained_batch_bytes(environment).min(author_bytes);
+        let balance =
+            self.link_budget.get_batch_balance(environment, target_bytes, environment.now);
+        overdue_bytes.min(balance).min(author_bytes)
+    }
+
     fn build_batch(&mut self, environment: &Environment, allowance: usize) -> Option<Arc<Batch>> {
         let target_bytes = self.get_target_batch_bytes(environment);
         let balance =
             self.link_budget.get_batch_balance(environment, target_bytes, environment.now);
-        let capacity = balance.min(self.get_max_round_bytes(environment)).min(allowance);
+        let limited_capacity = balance.min(self.get_max_round_bytes(environment));
+        let capacity = limited_capacity.max(self.get_overdue_capacity(environment)).min(allowance);
         if capacity == 0 {
             return None;
         }
@@ -282,6 +319,8 @@ impl Mempool {
             bytes.extend_from_slice(&events.bytes);
         }
         append_events(&mut bytes, &mut self.queue);
+        self.queue_limit
+            .discount_drained(bytes.len().min(capacity).saturating_sub(limited_capacity));
         self.last_own_bytes = bytes.len() - relayed_bytes;
         if bytes.is_empty() {
             return None;

@@ -5,12 +5,13 @@
 //! | Receive vertices | `intake`, `pending`, `twin_budget`, `twin_guesses`, `dag`, `server_matrix`, `authors`, `proof_exchange` |
 //! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher`, `responder` |
 //! | Receive batches | `batch_store`, `batch_fetcher`, `verification_pool`, `budget` |
-//! | Propose | `mempool`, `congestion`, `link_budget`, `forwarder`, `relay_table`, `relay_queue`, `proposer`, `pacer`, `edge_selector`, `reputation` |
+//! | Propose | `mempool`, `congestion`, `backlog`, `link_budget`, `forwarder`, `relay_table`, `relay_queue`, `proposer`, `pacer`, `edge_selector`, `reputation` |
 //! | Commit | `coin_exchange`, `committer`, `delivery`, `certifier` |
 //! | Restart | `recovery`, `wal_record`, `outbox` |
 
 mod announcer;
 mod authors;
+mod backlog;
 mod batch_fetcher;
 mod batch_pauses;
 mod batch_store;

@@ -45,6 +45,11 @@ impl QueueLimit {
         self.offered_bytes += byte_count;
     }
 
+    /// Keeps `byte_count` bytes that left the queue only for their age out of the drain rate.
+    pub fn discount_drained(&mut self, byte_count: usize) {
+        self.offered_bytes = self.offered_bytes.saturating_sub(byte_count);
+    }
+
     /// Once every `period`, sets the limit from the drain rate if the queue `is_delayed`, and
     /// otherwise raises it. A period lasts until the next `round`, so that a stall is one sample.
     pub fn adjust_limit(

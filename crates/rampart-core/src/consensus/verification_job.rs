@@ -23,6 +23,11 @@ pub struct VerificationResult {
 }
 
 impl VerificationJob {
+    /// Returns the size of the payloads whose signatures the job verifies.
+    pub fn get_byte_count(&self) -> usize {
+        self.payloads.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
     /// Decodes all payloads, and verifies the signatures of those that are not deferred.
     pub fn run(self, context: &Context) -> VerificationResult {
         let verified_count = self.payloads.len();

@@ -76,6 +76,11 @@ impl VerificationPool {
         }
     }
 
+    /// Returns the size of the payloads that wait for a job.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Queues `bytes` for verification.
     pub fn push(&mut self, environment: &Environment, purpose: PayloadPurpose, bytes: Bytes) {
         self.start_pooling(environment);

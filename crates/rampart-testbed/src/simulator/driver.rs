@@ -214,7 +214,11 @@ impl Simulation {
                 }
                 ConsensusOutput::Verify(job) => {
                     self.get_process(server).outstanding_job_count += 1;
-                    self.schedule_operation(server, Task::Verify(job));
+                    let hardware = &self.servers[server.as_usize()].hardware;
+                    let duration =
+                        hardware.verification_byte_duration * job.get_byte_count() as u32;
+                    let time = self.get_time() + duration + self.draw_operation_duration(server);
+                    self.schedule_task(server, time, Task::Verify(job));
                 }
                 ConsensusOutput::Ledger(request) => {
                     tracing::trace!(?request);

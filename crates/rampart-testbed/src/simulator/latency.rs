@@ -62,6 +62,9 @@ pub struct WideAreaArguments {
     /// forward as busy honest servers do. Behaviours with a separate proposer refuse them.
     #[arg(long, default_value_t = 0, requires = "behaviour")]
     liar_load_factor: u32,
+    /// The time to verify one byte of a batch. An average event has about 215 bytes.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    verification_byte_ns: u64,
     /// The pacing interval under load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     round_interval_ms: Option<u64>,
@@ -165,6 +168,7 @@ impl WideAreaArguments {
                 chain_duration: Duration::from_secs(2),
                 max_poll_delay,
                 mean_operation_duration: max_poll_delay / 4,
+                verification_byte_duration: Duration::from_nanos(self.verification_byte_ns),
             };
         }
         scenario.load = Load {

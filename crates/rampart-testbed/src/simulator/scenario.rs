@@ -40,6 +40,8 @@ pub struct Hardware {
     pub max_poll_delay: Duration,
     /// The mean duration of an fsync, and of a job other than the chain.
     pub mean_operation_duration: Duration,
+    /// The time that a verification job takes in addition, for each payload byte.
+    pub verification_byte_duration: Duration,
 }
 
 /// The events that clients submit.
@@ -119,6 +121,7 @@ impl Scenario {
             chain_duration: ROUND_INTERVAL * 10,
             max_poll_delay: ROUND_INTERVAL / 10,
             mean_operation_duration: ROUND_INTERVAL / 50,
+            verification_byte_duration: Duration::ZERO,
         };
         Self {
             seed,

@@ -1,4 +1,4 @@
-//! Latency in the wide-area model while links or relays are full.
+//! Latency in the wide-area model while links, relays or verifiers are saturated.
 
 use clap::Parser;
 use rampart_testbed::simulator::{LatencyReport, WideAreaArguments};
@@ -11,6 +11,7 @@ const COMMON_ARGUMENTS: &str =
 const MAX_LATENCY: Duration = Duration::from_secs(5);
 
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Command {
     #[command(flatten)]
     arguments: WideAreaArguments,
@@ -37,5 +38,13 @@ fn commits_take_under_5_seconds_while_liars_forward_fresh_events() {
 fn commits_take_under_5_seconds_at_a_multiple_of_the_link_capacity() {
     let report = run_model("--rate 5000");
     assert!(report.refused_count > 0 && report.admitted_count > 5 * 1800, "{report:?}");
+    assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+fn commits_take_under_5_seconds_at_a_multiple_of_the_verification_rate() {
+    let report =
+        run_model("--uplink-mbit 200 --verification-byte-ns 1000 --rate 15000 --warm-up-seconds 1");
+    assert!(report.refused_count > 0 && report.admitted_count > 5 * 3000, "{report:?}");
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }

@@ -48,7 +48,12 @@ impl Consensus {
             self.proposer.reputation.get_distrusted() | self.environment.get_excluded();
         self.forwarder.forward_excess(&mut self.environment, &mut self.mempool, distrusted);
         self.batches.pool.set_proposal_time(&self.environment, self.get_proposal_time());
-        self.mempool.adjust_limits(&self.environment);
+        self.mempool.backlog_limit.observe_executed(self.certifier.get_executed_index());
+        self.mempool.adjust_limits(
+            &self.environment,
+            self.batches.pool.get_byte_count(),
+            self.batch_fetcher.is_delaying_commit(),
+        );
         self.batches.start_jobs(&mut self.environment);
         self.resolve_stall();
         let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
@@ -163,6 +168,7 @@ impl Consensus {
         let environment = &mut self.environment;
         for (round, author, batch) in self.batches.take_newly_available() {
             self.forwarder.observe_proposal(round, author, &batch);
+            self.mempool.backlog_limit.observe_verified(batch.bytes.len());
             if author != environment.context.own_index {
                 self.mempool.link_budget.charge_received_batch(environment, batch.bytes.len());
             }

@@ -24,3 +24,26 @@ fn failed_events_beyond_one_own_batch_can_be_forwarded_again() {
     let oldest_released = Duration::from_micros(retained_count as u64);
     assert_eq!(server.mempool.queue.get_oldest_admission(), Some(oldest_released));
 }
+
+#[test]
+fn a_ledger_backlog_limits_batches_but_not_overdue_events() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let (event, period) = (fixture.sign_event(), Duration::from_millis(200));
+    server.mempool.submit(&server.environment, vec![event.clone(); 100]);
+    server.mempool.backlog_limit.observe_ordered(CommitIndex(1), 10 << 20);
+    let take_event_count = |server: &mut Consensus, round: u32, is_fetching| {
+        server.environment.now = period * round;
+        server.mempool.adjust_limits(&server.environment, 0, is_fetching);
+        let proposed = server.mempool.take_batch(&mut server.environment, Round(round.into()));
+        proposed.map_or(0, |proposed| proposed.batch.events.len())
+    };
+    server.environment.now = period;
+    server.mempool.adjust_limits(&server.environment, 0, false);
+    assert_eq!([2, 3, 4].map(|round| take_event_count(&mut server, round, false)), [1, 1, 98]);
+
+    // A commit that waits for a peer's batch is no backlog, so the limit rises again.
+    (5..40).for_each(|round| _ = take_event_count(&mut server, round, true));
+    server.mempool.submit(&server.environment, vec![event; 100]);
+    assert_eq!(take_event_count(&mut server, 40, true), 100);
+}
