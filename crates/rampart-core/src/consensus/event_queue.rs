@@ -54,20 +54,31 @@ impl EventQueue {
         self.events.iter().take(8).min_by_key(|queued| queued.get_size())
     }
 
-    /// Adds an event at the index that its admission time gives it.
-    pub fn insert(&mut self, queued: QueuedEvent) {
-        self.byte_count += queued.get_size();
-        let index = self.events.partition_point(|other| other.admitted_at <= queued.admitted_at);
-        self.events.insert(index, queued);
+    /// Adds `events` at the indexes that their admission times give them. The others move once.
+    pub fn insert_all(&mut self, mut events: Vec<QueuedEvent>) {
+        let get_times = || events.iter().map(|queued| queued.admitted_at);
+        let (Some(first), Some(last)) = (get_times().min(), get_times().max()) else { return };
+        self.byte_count += events.iter().map(QueuedEvent::get_size).sum::<usize>();
+        let [start, end] = [first, last]
+            .map(|time| self.events.partition_point(|queued| queued.admitted_at <= time));
+        self.events.rotate_left(start);
+        events.extend(self.events.drain(..end - start));
+        events.sort_by_key(|queued| queued.admitted_at);
+        let moved_count = start + events.len();
+        self.events.extend(events);
+        self.events.rotate_right(moved_count);
     }
 
-    /// Removes the newest event if the others exceed `max_bytes`.
-    pub fn pop_newest_above(&mut self, max_bytes: usize) -> Option<QueuedEvent> {
-        let byte_count = self.byte_count;
-        let queued =
-            self.events.pop_back_if(|queued| byte_count - queued.get_size() > max_bytes)?;
-        self.byte_count -= queued.get_size();
-        Some(queued)
+    /// Removes the newest events until the others exceed `max_bytes` by at most one event.
+    pub fn take_newest_above(&mut self, max_bytes: usize) -> Vec<QueuedEvent> {
+        let mut kept_count = self.events.len();
+        for size in self.events.iter().rev().map(QueuedEvent::get_size) {
+            if self.byte_count - size <= max_bytes {
+                break;
+            }
+            (kept_count, self.byte_count) = (kept_count - 1, self.byte_count - size);
+        }
+        self.events.drain(kept_count..).collect()
     }
 
     /// Removes the oldest events that fit `target_bytes`. If the oldest alone is larger, removes

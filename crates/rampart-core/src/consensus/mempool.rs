@@ -72,14 +72,13 @@ impl Mempool {
 
     /// Queues events from clients.
     pub fn submit(&mut self, environment: &Environment, events: Vec<VerifiedEvent>) {
-        for event in events {
-            self.queue_limit.add_admitted(event.as_bytes().len());
-            self.queue.insert(QueuedEvent {
-                event: (*event).clone(),
-                admitted_at: environment.now,
-                failure_count: 0,
-            });
-        }
+        self.queue_limit.add_admitted(events.iter().map(|event| event.as_bytes().len()).sum());
+        let to_queued = |event: VerifiedEvent| QueuedEvent {
+            event: (*event).clone(),
+            admitted_at: environment.now,
+            failure_count: 0,
+        };
+        self.queue.insert_all(events.into_iter().map(to_queued).collect());
     }
 
     /// Takes back events that a relay refused or failed. Refusals are normal under load, so only an
@@ -88,19 +87,16 @@ impl Mempool {
     pub fn requeue(&mut self, environment: &Environment, events: Vec<QueuedEvent>) {
         let max_age = compute_overload_delay(environment) * 3 / 4;
         let has_expired_batch = self.has_expired_batch();
-        for queued in events {
-            let needs_own_batch = match has_expired_batch {
-                true => queued.failure_count >= MAX_RELAY_FAILURES,
-                false => queued.failure_count > 0 || queued.admitted_at + max_age < environment.now,
-            };
-            let queue = if needs_own_batch { &mut self.unforwardable } else { &mut self.queue };
-            queue.insert(queued);
-        }
+        let needs_own_batch = |queued: &QueuedEvent| match has_expired_batch {
+            true => queued.failure_count >= MAX_RELAY_FAILURES,
+            false => queued.failure_count > 0 || queued.admitted_at + max_age < environment.now,
+        };
+        let (unforwardable, forwardable) = events.into_iter().partition(needs_own_batch);
+        self.unforwardable.insert_all(unforwardable);
+        self.queue.insert_all(forwardable);
         // After a stall many events have failed, and this server's batches alone would need minutes.
         let max_bytes = self.get_target_batch_bytes(environment);
-        while let Some(queued) = self.unforwardable.pop_newest_above(max_bytes) {
-            self.queue.insert(queued);
-        }
+        self.queue.insert_all(self.unforwardable.take_newest_above(max_bytes));
     }
 
     fn has_expired_batch(&self) -> bool {
@@ -231,13 +227,10 @@ impl Mempool {
         for mut expired in std::mem::replace(&mut self.unordered, retained).into_values() {
             expired.expiry_count = expired.expiry_count.saturating_add(1);
             if expired.expiry_count == FORWARDING_EXPIRY_COUNT {
-                for event in expired.batch.events.iter().cloned() {
-                    self.queue.insert(QueuedEvent {
-                        event,
-                        admitted_at: Timestamp::ZERO,
-                        failure_count: 1,
-                    });
-                }
+                let to_queued =
+                    |event| QueuedEvent { event, admitted_at: Timestamp::ZERO, failure_count: 1 };
+                self.queue
+                    .insert_all(expired.batch.events.iter().cloned().map(to_queued).collect());
             }
             self.expired.push_back(expired);
         }

@@ -1,7 +1,7 @@
 //! Admission and forwarding under a backlog.
 
 use super::*;
-use crate::consensus::event_queue::QueuedEvent;
+use crate::consensus::event_queue::{EventQueue, QueuedEvent};
 
 #[test]
 fn failed_events_beyond_one_own_batch_can_be_forwarded_again() {
@@ -46,4 +46,21 @@ fn a_ledger_backlog_limits_batches_but_not_overdue_events() {
     (5..40).for_each(|round| _ = take_event_count(&mut server, round, true));
     server.mempool.submit(&server.environment, vec![event; 100]);
     assert_eq!(take_event_count(&mut server, 40, true), 100);
+}
+
+#[test]
+fn returned_events_merge_into_the_queue_by_admission_time() {
+    let event = (*Fixture::new().sign_event()).clone();
+    let build_event = |time_ms: &u64| QueuedEvent {
+        event: event.clone(),
+        admitted_at: Duration::from_millis(*time_ms),
+        failure_count: 0,
+    };
+    let mut queue = EventQueue::default();
+    for times_ms in [&[2, 4, 6, 9][..], &[], &[7, 3], &[10], &[0, 1], &[5, 8]] {
+        queue.insert_all(times_ms.iter().map(build_event).collect());
+    }
+    let events = queue.take_oldest(usize::MAX, usize::MAX);
+    assert!(events.iter().map(|queued| queued.admitted_at.as_millis()).eq(0..=10));
+    assert_eq!(queue.get_byte_count(), 0);
 }
