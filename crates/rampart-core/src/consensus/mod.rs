@@ -56,6 +56,7 @@ mod twin_fetcher;
 mod twin_guesses;
 mod verification_job;
 mod verification_pool;
+mod verification_relief;
 mod verification_share;
 mod wal_record;
 

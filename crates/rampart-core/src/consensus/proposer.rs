@@ -122,7 +122,7 @@ impl Proposer {
         environment.counters.proposed_vertex_count += 1;
         environment.counters.proposed_vertex_bytes += encode(&vertex).len() as u64;
         self.pacer.observe_proposal(now);
-        batches.pool.observe_proposal(now);
+        batches.pool.observe_proposal(round, now);
         self.creation_times = self.creation_times.split_off(&committer.get_gc_round());
         self.creation_times.insert(round, now);
         Some(vertex)

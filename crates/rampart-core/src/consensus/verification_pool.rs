@@ -1,13 +1,14 @@
 //! Pools payloads across authors, because signature verification is fast only in large batches.
 
 use super::interface::PayloadPurpose;
+use super::verification_relief::VerificationRelief;
 use super::verification_share::VerificationShare;
 use super::{
     ConsensusConfig, ConsensusOutput, VerificationJob, dag::Dag, environment::Environment,
 };
 use crate::Timestamp;
 use bytes::Bytes;
-use rampart_types::{Batch, BatchHeader};
+use rampart_types::{Batch, BatchHeader, Round};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// The payload size at which a job starts without waiting: about 1,000 typical events.
@@ -46,6 +47,7 @@ pub struct VerificationPool {
     running_job_count: usize,
     max_job_count: usize,
     share: VerificationShare,
+    pub relief: VerificationRelief,
     /// The decoded batches that wait for `f + 1` acknowledgements, each with the time at which it
     /// is verified after all.
     deferred_batches: Vec<(Timestamp, Arc<Batch>)>,
@@ -68,6 +70,7 @@ impl VerificationPool {
             running_job_count: 0,
             max_job_count: config.verification_job_count,
             share: VerificationShare::new(config.verification_load_percent),
+            relief: VerificationRelief::default(),
             deferred_batches: Vec::new(),
             next_review_at: Timestamp::ZERO,
             proposed_at: Timestamp::ZERO,
@@ -84,6 +87,9 @@ impl VerificationPool {
     /// Queues `bytes` for verification.
     pub fn push(&mut self, environment: &Environment, purpose: PayloadPurpose, bytes: Bytes) {
         self.start_pooling(environment);
+        if matches!(purpose, PayloadPurpose::Batch(_)) {
+            self.relief.observe_batch(bytes.len());
+        }
         match purpose {
             PayloadPurpose::Batch(header)
                 if !self.share.contains(environment.context.own_index, &header) =>
@@ -123,8 +129,9 @@ impl VerificationPool {
         self.held_until = due_at.saturating_sub(margin);
     }
 
-    /// Notes that this server has proposed at `now`.
-    pub fn observe_proposal(&mut self, now: Timestamp) {
+    /// Notes that this server has proposed `round` at `now`.
+    pub fn observe_proposal(&mut self, round: Round, now: Timestamp) {
+        self.relief.observe_proposal(round);
         self.proposed_at = now;
         self.backlog =
             Backlog { payload_count: self.payloads.len(), job_count: self.running_job_count };
@@ -230,6 +237,7 @@ impl VerificationPool {
         self.share.adjust_percent(
             round_duration.max(MIN_SAMPLE_DURATION),
             environment.get_committee().get_weak_quorum(),
+            self.relief.compute_percent(environment.get_committee().get_size()),
             || dag.get_authors(dag.get_quorum_round() - 2).len(),
         );
         let acknowledged =

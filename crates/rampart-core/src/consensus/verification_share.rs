@@ -19,6 +19,8 @@ const MARGIN_STEP_PERCENT: usize = 10;
 const SAMPLES_PER_MARGIN_PERCENT: usize = 4;
 /// One timeout is tolerated for this many deferred batches that were acknowledged.
 const ACKNOWLEDGED_PER_TIMEOUT: usize = 8;
+/// Relief lowers the target load by at most this, so a server with spare CPU verifies all batches.
+const MAX_TARGET_RELIEF_PERCENT: usize = 60;
 /// 2^32 divided by the golden ratio. Its multiples are evenly spread for any range of indexes.
 const INDEX_MULTIPLIER: u32 = 0x9e37_79b9;
 
@@ -83,10 +85,12 @@ impl VerificationShare {
 
     /// Changes the share by one step if the sample has lasted `sample_duration`. The share keeps
     /// more than `weak_quorum` verifiers for each batch among `live_server_count` servers.
+    /// `relief_percent` lowers both that minimum and the target load.
     pub fn adjust_percent(
         &mut self,
         sample_duration: Duration,
         weak_quorum: usize,
+        relief_percent: usize,
         live_server_count: impl FnOnce() -> usize,
     ) {
         let elapsed = self.observed_at.saturating_sub(self.sample_started_at);
@@ -95,15 +99,19 @@ impl VerificationShare {
         }
         let busy_time = std::mem::take(&mut self.busy_time);
         self.load_percent = (busy_time.as_micros() * 100 / elapsed.as_micros()) as u32;
+        let target_relief_percent = relief_percent.min(MAX_TARGET_RELIEF_PERCENT) as u32;
+        let target_load_percent = self.target_load_percent * (100 - target_relief_percent) / 100;
         let percent = match self.load_percent {
-            load if load > 2 * self.target_load_percent => {
+            load if load > 2 * target_load_percent => {
                 self.percent.saturating_sub(OVERLOAD_STEP_PERCENT)
             }
-            load if load > self.target_load_percent => self.percent.saturating_sub(STEP_PERCENT),
+            load if load > target_load_percent => self.percent.saturating_sub(STEP_PERCENT),
             _ => self.percent + STEP_PERCENT,
         };
         let min_percent = weak_quorum * MIN_VERIFIER_PERCENT / live_server_count().max(1);
-        self.percent = percent.max(min_percent + self.update_margin(min_percent)).min(100);
+        self.percent = percent
+            .max(min_percent * (100 - relief_percent) / 100 + self.update_margin(min_percent))
+            .min(100);
         self.sample_started_at = self.observed_at;
     }
 
@@ -130,7 +138,7 @@ mod tests {
     fn run_samples(share: &mut VerificationShare, job_count: usize, live_server_count: usize) {
         for _ in 0..20 {
             share.observe_jobs(job_count, share.observed_at + SAMPLE);
-            share.adjust_percent(SAMPLE, 134, || live_server_count);
+            share.adjust_percent(SAMPLE, 134, 0, || live_server_count);
         }
     }
 
@@ -163,10 +171,22 @@ mod tests {
             short_sample_count += usize::from(lacks_verifiers);
             share.observe_deferrals(usize::from(!lacks_verifiers), usize::from(lacks_verifiers));
             share.observe_jobs(1, share.observed_at + SAMPLE);
-            share.adjust_percent(SAMPLE, 134, || 400);
+            share.adjust_percent(SAMPLE, 134, 0, || 400);
         }
         assert!(short_sample_count < 30, "{short_sample_count} samples lacked verifiers");
         (0..10).for_each(|_| run_samples(&mut share, 1, 400));
         assert_eq!(share.percent, 45);
+    }
+
+    #[test]
+    fn relief_applies_only_to_a_server_that_is_short_of_cpu() {
+        for (job_count, expected_percent) in [(1, 0), (0, 100)] {
+            let mut share = VerificationShare::new(70);
+            for _ in 0..30 {
+                share.observe_jobs(job_count, share.observed_at + SAMPLE);
+                share.adjust_percent(SAMPLE, 134, 100, || 400);
+            }
+            assert_eq!(share.percent, expected_percent);
+        }
     }
 }

@@ -19,7 +19,11 @@ impl Consensus {
                 }
             }
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
-            ConsensusInput::Submit(events) => self.mempool.submit(&self.environment, events),
+            ConsensusInput::Submit(events) => {
+                let byte_count = events.iter().map(|event| event.as_bytes().len()).sum();
+                self.batches.pool.relief.observe_submission(byte_count);
+                self.mempool.submit(&self.environment, events)
+            }
             ConsensusInput::WriteCompleted => {
                 self.environment.outbox.complete_write();
                 self.responder.durable_own_round = self.writing_own_round;

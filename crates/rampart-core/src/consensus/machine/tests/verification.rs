@@ -141,7 +141,7 @@ fn a_proposal_waits_only_for_payloads_from_before_the_previous_one() {
     harness.propose_batch(4, 0);
     assert_eq!(harness.server.batches.pool.get_backlog_deadline(), Timestamp::ZERO);
 
-    harness.server.batches.pool.observe_proposal(Timestamp::ZERO);
+    harness.server.batches.pool.observe_proposal(Round(4), Timestamp::ZERO);
     assert_eq!(harness.start_jobs(1), 1);
     assert_eq!(harness.server.batches.pool.get_backlog_deadline(), max_round_interval);
 
