@@ -25,3 +25,20 @@ between acknowledgement and commit to do so.
 A majority, with the `f + 1` rule for old batches kept for liveness. Safety needs only `f + 1`. Two versions
 of one (round, author) can both reach a majority, which the lowest-digest rule already handled. This was
 decided by the argument above; the `q` variant was not built.
+
+## `f + 1` with short waves
+
+The acknowledgement stage is a third of the latency with short waves, so `f + 1` was built as an experiment. Wide-area model,
+61 servers, 200 ms pacing, 30 Mbit/s, seeds 1 to 3, in ms. In the attack, each of 20 liars sends a small valid batch in every
+round to just enough honest servers to reach the threshold (11 or 1), and answers no request. It was a temporary patch of the liar.
+
+| Setting | Majority: p50 | p99 | `f + 1`: p50 | p99 |
+|---|---|---|---|---|
+| 4,500/s, no faults | 1,294, 1,304, 1,273 | 1,650, 1,640, 1,618 | 1,268, 1,269, 1,247 | 1,612, 1,612, 1,516 |
+| 4,500/s, a third crashed | 1,630, 1,615, 1,664 | 2,011, 2,059, 2,074 | 1,579, 1,569, 1,551 | 1,969, 1,951, 1,904 |
+| 300/s, `--poll-delay-ms 80` | 1,895, 1,895, 1,889 | 2,255, 2,279, 2,242 | 1,753, 1,743, 1,735 | 2,371, 2,124, 2,120 |
+| 500/s, the attack | 1,287, 1,294, 1,293 | 1,735, 1,719, 1,825 | 3,333, 3,267, 2,843 | 4,291, 4,082, 3,841 |
+
+`f + 1` gains up to 0.75 round on slow machines, and loses 11 rounds under the attack, because every commit waits until all
+servers have found the one holder. The majority stays. With short waves a fetch has three rounds instead of six before it
+delays a commit, which adds about 250 ms to the p99 under this attack; six-round waves had a p99 of 2,148 to 2,168 ms under it.

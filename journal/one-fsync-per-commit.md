@@ -27,3 +27,7 @@ A certificate can now exist while no honest server has *stored* its entries. A f
 commits during catch-up. With that, signers that restart and then see the certificate would all wait for a download
 that nobody can serve. So consensus keeps computing commits during catch-up, and a stalled server broadcasts
 a certificate that it cannot reach, so that its signers store it.
+
+## Later change
+
+The share now has a group commit of its own unless the disk is slow; see `share-aggregators.md`.

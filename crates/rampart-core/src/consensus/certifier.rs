@@ -15,6 +15,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// The number of commits above the last certified one for which shares are kept, in GC depths.
 const SHARE_WINDOW_GC_DEPTHS: u64 = 2;
+/// Each aggregator costs every server two packets a commit; see `journal/share-aggregators.md`.
+const MAX_AGGREGATOR_COUNT: usize = 12;
 
 /// This server's signature of a checkpoint, on its way to disk and to peers.
 #[derive(Clone, Copy)]
@@ -36,7 +38,7 @@ struct ExecutedCommit {
 /// Returns the servers that collect the shares of the checkpoint at `index`.
 fn select_aggregators(committee: Committee, index: CommitIndex) -> ServerSet {
     let seed = Coin(Digest::compute_blake3(&index.0.to_le_bytes()).0);
-    let count = committee.get_size().isqrt() + 2;
+    let count = (committee.get_size().isqrt() + 2).min(MAX_AGGREGATOR_COUNT);
     permute_authors(&seed, committee).into_iter().take(count).collect()
 }
 
