@@ -1,25 +1,69 @@
 #!/usr/bin/env python3
-"""Runs a normal load, adds a multiple of it for a while, and prints how soon latency recovers."""
+"""Runs a normal load, adds a multiple of it for a while, and prints how long a refusal takes
+and how soon latency recovers."""
 
 import argparse
+import concurrent.futures
+import contextlib
+import http.client
+import json
 import time
+import urllib.parse
 
 from cluster import (
+    RAMPART,
+    Cluster,
     JsonObject,
+    get_percentile,
     print_figures,
     print_report,
+    run_command,
     start_cluster,
     wait_for_report,
 )
 
 NORMAL_SECONDS = 10
 RECOVERY_SECONDS = 20
+PROBE_INTERVAL_SECONDS = 0.02
 # A second is normal without refusals, and with a p99 within this factor of the worst before the overload.
 NORMAL_LATENCY_FACTOR = 1.5
 
 
 def get_p99(second: JsonObject) -> int:
     return int((second["latency_ms"] or {}).get("p99", 0))
+
+
+def sign_probe_event(cluster: Cluster) -> bytes:
+    """Returns an event with a wrong signature. It passes the checks of a valid one, but is never admitted."""
+    key_path = cluster.directory / "probe.json"
+    run_command(RAMPART, "keygen", "--output", key_path, "--test-account", 0)
+    options = ["--genesis", cluster.get_home(0) / "genesis.json", "--server", cluster.servers[0]["api_url"]]
+    event = json.loads(run_command(RAMPART, "sign", *options, "--key", key_path, "--kind", "vote"))
+    event["nonce"] = event["nonce"][::-1]
+    return json.dumps(event).encode()
+
+
+def time_probe(address: str, event: bytes) -> tuple[int, float]:
+    """Submits `event` on a new connection, and returns the status and the milliseconds until it."""
+    connection, started_at = http.client.HTTPConnection(address), time.perf_counter()
+    with contextlib.closing(connection):
+        connection.request("POST", "/v1/events", event, {"Content-Type": "application/json"})
+        return connection.getresponse().status, (time.perf_counter() - started_at) * 1e3
+
+
+def measure_refusals(cluster: Cluster, event: bytes, seconds: int) -> None:
+    """Probes the busiest server in an open loop, and prints the reply times by HTTP status."""
+    address = urllib.parse.urlparse(cluster.servers[0]["api_url"]).netloc
+    futures, deadline = [], time.monotonic() + seconds
+    with concurrent.futures.ThreadPoolExecutor(256) as pool:
+        while time.monotonic() < deadline:
+            futures.append(pool.submit(time_probe, address, event))
+            time.sleep(PROBE_INTERVAL_SECONDS)
+    replies = [future.result() for future in futures]
+    for status in sorted({status for status, _ in replies}):
+        times_ms = [time_ms for reply_status, time_ms in replies if reply_status == status]
+        p50, p99 = get_percentile(times_ms, 0.5), get_percentile(times_ms, 0.99)
+        print_figures(f"probe_{status}", count=len(times_ms), p50=p50, p99=p99, max=max(times_ms))
 
 
 def main() -> None:
@@ -31,10 +75,12 @@ def main() -> None:
     arguments = parser.parse_args()
     end_second = NORMAL_SECONDS + arguments.seconds
     with start_cluster(arguments.servers, "--accounts", 1_000_000) as cluster:
+        probe_event = sign_probe_event(cluster)
         normal_bench = cluster.start_bench("--rate", arguments.rate, "--seconds", end_second + RECOVERY_SECONDS)
         time.sleep(NORMAL_SECONDS)
         excess_rate = arguments.rate * (arguments.factor - 1)
         excess_bench = cluster.start_bench("--rate", excess_rate, "--seconds", arguments.seconds)
+        measure_refusals(cluster, probe_event, arguments.seconds)
         normal, excess = wait_for_report(normal_bench), wait_for_report(excess_bench)
     print_report("normal", normal)
     print_report("excess", excess)
