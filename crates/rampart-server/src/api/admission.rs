@@ -14,17 +14,8 @@ use rampart_types::api::{ErrorCode, Label, ServerState};
 use rampart_types::{Event, Position, VerifiedEvent, crypto};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, oneshot};
 
-/// The shortest time between two check jobs. Signatures of concurrent requests are then verified
-/// in one batch, while a request to an idle server does not wait.
-const MIN_POOLING_INTERVAL: Duration = Duration::from_millis(2);
-/// With long rounds that time grows, up to this fraction of the round interval and this limit.
-const POOLING_INTERVALS_PER_ROUND: u32 = 12;
-const MAX_POOLING_INTERVAL: Duration = Duration::from_millis(20);
-/// A job takes no further request once it has this many events.
-const JOB_EVENT_COUNT: usize = 2048;
-const MAX_CONCURRENT_JOB_COUNT: usize = 4;
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The events of one request.
@@ -43,53 +34,35 @@ enum Check {
     Admissible(VerifiedEvent),
 }
 
-/// Runs the checks of queued submissions until the queue closes.
-pub(super) async fn admit_submissions(
-    api: &Arc<Api>,
-    mut queue: mpsc::UnboundedReceiver<Submission>,
-) {
-    let job_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_JOB_COUNT));
-    let config =
-        api.handle.get_config().build_consensus_config(api.handle.get_federation().committee);
-    let pooling_interval = (config.round_interval / POOLING_INTERVALS_PER_ROUND)
-        .clamp(MIN_POOLING_INTERVAL, MAX_POOLING_INTERVAL);
-    while let Some(submission) = queue.recv().await {
-        let permit = job_permits.clone().acquire_owned().await;
-        let mut event_count = submission.events.len();
-        let mut submissions = vec![submission];
-        while event_count < JOB_EVENT_COUNT
-            && let Ok(submission) = queue.try_recv()
-        {
-            event_count += submission.events.len();
-            submissions.push(submission);
-        }
-        let api = api.clone();
-        tokio::spawn(async move {
-            process_submissions(&api, submissions).await;
-            drop(permit);
-        });
-        if event_count < JOB_EVENT_COUNT {
-            tokio::time::sleep(pooling_interval).await;
-        }
-    }
+/// Returns whether consensus or the table of pending events can take no new event.
+pub(super) fn is_overloaded(api: &Api) -> bool {
+    api.pending.lock().is_full() || api.handle.get_admission() == Admission::Overloaded
 }
 
-async fn process_submissions(api: &Api, submissions: Vec<Submission>) {
+/// Checks and registers the events of `submissions`. With `is_refusing`, new events are refused.
+pub(super) async fn process_submissions(
+    api: &Api,
+    submissions: Vec<Submission>,
+    is_refusing: bool,
+) {
     let label = api.handle.get_label();
-    let (events, is_overloaded) = {
+    let is_overloaded = is_refusing || is_overloaded(api);
+    let events = {
         let pending = api.pending.lock();
         let events = submissions.iter().flat_map(|submission| &submission.events);
         let pair_with_pending = |event: &Event| {
             let copy = pending.get_event(&event.get_id()).filter(|copy| ***copy == *event);
             (event.clone(), copy.cloned())
         };
-        let is_overloaded =
-            pending.is_full() || api.handle.get_admission() == Admission::Overloaded;
-        (events.map(pair_with_pending).collect(), is_overloaded)
+        events.map(pair_with_pending).collect()
     };
     let handle = api.handle.clone();
     let job = move || check_events(&handle, label, is_overloaded, events);
-    let checks = api.handle.run_on_worker(job).await;
+    let checks = match is_overloaded {
+        // The workers are busy with signatures, and this job is mostly lookups.
+        true => api.read_log(&api.read_pool, |_| Ok(job())).await.expect("the job returns Ok"),
+        false => api.handle.run_on_worker(job).await,
+    };
     let registered_events = register_events(api, &submissions, checks);
     if api.handle.get_label().committed_position != label.committed_position {
         recheck_events(api, registered_events).await;

@@ -16,6 +16,7 @@ mod request;
 mod snapshot;
 mod status;
 mod stream;
+mod submission_queue;
 
 use crate::ServerHandle;
 use crate::pool::{Priority, WorkerPool};
@@ -67,7 +68,7 @@ pub async fn serve(listener: TcpListener, handle: ServerHandle) -> std::io::Resu
     });
     tokio::join!(
         listener::accept_connections(listener, &api, build_router(&api)),
-        admission::admit_submissions(&api, submission_receiver),
+        submission_queue::admit_submissions(&api, submission_receiver),
         admission::resolve_pending_events(&api, blocks),
     );
     Ok(())
