@@ -132,7 +132,7 @@ impl Ledger {
                 self.catch_up.handle_head(sender, *state, sources, effects);
             }
             LedgerMessage::Entries { range, chunk } => {
-                sources.restart_later_timeouts(DataRequest::Entries(range), sender, effects.now);
+                sources.adjust_timeouts(DataRequest::Entries(range), sender, effects.now);
                 sources.end_attempt(DataRequest::Entries(range), sender);
                 let id = &self.context.federation.id;
                 let unused_chunk =

@@ -68,6 +68,22 @@ fn commit_in_the_middle_of_a_long_download_skips_duplicates() {
 }
 
 #[test]
+fn overtaken_request_is_repeated_long_before_the_request_timeout() {
+    let mut federation = create_history();
+    let mut is_dropped = false;
+    federation.network.link_model = Box::new(move |_, _, message| match message {
+        LedgerMessage::Entries { range, .. } if range.first > Position(200) && !is_dropped => {
+            is_dropped = true;
+            None
+        }
+        _ => LINK_DELAY,
+    });
+    federation.set_target(JOINER);
+    let duration = federation.wait_for_catch_up(JOINER);
+    assert!(duration < Duration::from_millis(600), "{duration:?}");
+}
+
+#[test]
 fn target_without_new_entries_is_reached_at_the_head_of_a_peer() {
     let mut federation = TestFederation::start(4, 3);
     federation.commit_votes(5, 0);

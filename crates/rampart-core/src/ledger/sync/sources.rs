@@ -22,6 +22,11 @@ const EXCLUSION_TIMEOUT_COUNT: u32 = 600;
 const PENALTY_HALF_LIFE_TIMEOUT_COUNT: u32 = 10;
 /// The lowest limit on outstanding chunk requests.
 const MIN_CONGESTION_WINDOW: usize = 4;
+/// An attempt is *overtaken* once this many later ones have brought their chunks. The link then
+/// works and the peer is slow, and nothing behind its chunk can be stored.
+const OVERTAKING_REPLY_COUNT: u32 = 16;
+/// The least timeout of an overtaken attempt is the request timeout divided by this.
+const OVERTAKEN_TIMEOUT_DIVISOR: u32 = 8;
 
 /// The attempts to obtain one piece of data.
 #[derive(Default)]
@@ -58,8 +63,10 @@ struct Attempt {
     peer: ServerIndex,
     /// Orders attempts by the time of sending.
     sequence_number: u64,
+    sent_at: Timestamp,
     timeout: Duration,
     deadline: Timestamp,
+    later_reply_count: u32,
 }
 
 pub(in crate::ledger) struct Sources {
@@ -123,14 +130,15 @@ impl Sources {
     /// Ends the attempts whose timeout has expired.
     pub fn expire_attempts(&mut self, effects: &mut Effects) {
         let expired = self.attempts.extract_if(.., |_, a| effects.check_deadline(a.deadline));
-        let mut slow_peers = ServerSet::EMPTY;
-        for (_, Attempt { peer, .. }) in expired.collect::<Vec<_>>() {
+        let mut penalties = BTreeMap::new();
+        for (_, Attempt { peer, timeout, .. }) in expired.collect::<Vec<_>>() {
             self.sources[peer.as_usize()].outstanding_count -= 1;
             effects.counters.request_timeout_count += 1;
-            slow_peers.insert(peer);
+            // An honest peer is overtaken after a short pause, and must soon be asked again.
+            penalties.insert(peer, self.request_timeout.min(2 * timeout));
         }
-        for peer in slow_peers.iter() {
-            self.penalize_peer(peer, effects.now);
+        for (peer, min_penalty) in penalties {
+            self.raise_penalty(peer, min_penalty, effects.now);
         }
     }
 
@@ -149,14 +157,17 @@ impl Sources {
         if fetch.deadline.is_some_and(|deadline| deadline <= effects.now) {
             fetch.timeout_count = MAX_TIMEOUT_DOUBLINGS.min(fetch.timeout_count + 1);
         }
-        let timeout = (self.compute_timeout() * (1 << fetch.timeout_count))
+        let timeout = (self.compute_timeout(self.request_timeout) * (1 << fetch.timeout_count))
             .min(self.request_timeout * MAX_TIMEOUT_FACTOR);
         let (deadline, sequence_number) = (effects.now + timeout, self.request_count);
         self.request_count += 1;
         fetch.deadline = Some(deadline);
         fetch.request_times.entry(peer).or_insert(effects.now);
         self.sources[peer.as_usize()].outstanding_count += 1;
-        self.attempts.insert(request, Attempt { peer, sequence_number, timeout, deadline });
+        let sent_at = effects.now;
+        let attempt =
+            Attempt { peer, sequence_number, sent_at, timeout, deadline, later_reply_count: 0 };
+        self.attempts.insert(request, attempt);
         effects.schedule_poll(deadline);
         effects.send(peer, LedgerMessage::Request(request));
         true
@@ -174,16 +185,21 @@ impl Sources {
 
     /// Restarts the timeouts of the attempts that were sent after `request`, because their replies
     /// may have queued behind the chunk that answers it. Each attempt has finitely many predecessors.
-    pub fn restart_later_timeouts(
-        &mut self,
-        request: DataRequest,
-        sender: ServerIndex,
-        now: Timestamp,
-    ) {
+    /// Shortens the timeouts of the earlier attempts that are now overtaken.
+    pub fn adjust_timeouts(&mut self, request: DataRequest, sender: ServerIndex, now: Timestamp) {
         let answered = self.attempts.get(&request).filter(|attempt| attempt.peer == sender);
         let Some(&Attempt { sequence_number, .. }) = answered else { return };
-        for attempt in self.attempts.values_mut().filter(|a| a.sequence_number > sequence_number) {
-            attempt.deadline = now + attempt.timeout;
+        let short_timeout = self.compute_timeout(self.request_timeout / OVERTAKEN_TIMEOUT_DIVISOR);
+        for attempt in self.attempts.values_mut() {
+            if attempt.sequence_number > sequence_number {
+                attempt.deadline = now + attempt.timeout;
+            } else if attempt.sequence_number < sequence_number {
+                attempt.later_reply_count += 1;
+                if attempt.later_reply_count == OVERTAKING_REPLY_COUNT {
+                    attempt.timeout = attempt.timeout.min(short_timeout);
+                    attempt.deadline = attempt.sent_at + attempt.timeout;
+                }
+            }
         }
     }
 
@@ -213,10 +229,14 @@ impl Sources {
     /// Makes other peers preferable to `peer`, which was slow or lacked data. Repeated failures
     /// therefore move a request through all peers.
     pub fn penalize_peer(&mut self, peer: ServerIndex, now: Timestamp) {
+        self.raise_penalty(peer, self.request_timeout, now);
+    }
+
+    fn raise_penalty(&mut self, peer: ServerIndex, min_penalty: Duration, now: Timestamp) {
         let source = &mut self.sources[peer.as_usize()];
         let doubled_penalty = 2 * source.compute_penalty(now, self.request_timeout);
         let max_penalty = self.request_timeout * EXCLUSION_TIMEOUT_COUNT;
-        source.penalty = doubled_penalty.clamp(self.request_timeout, max_penalty);
+        source.penalty = doubled_penalty.clamp(min_penalty, max_penalty);
         (source.latency, source.failed_at) = (None, now);
         source.excluded_until = source.excluded_until.max(now + self.request_timeout / 4);
     }
@@ -256,11 +276,11 @@ impl Sources {
     }
 
     /// The median follows the links, and a few slow peers cannot raise it.
-    fn compute_timeout(&self) -> Duration {
+    fn compute_timeout(&self, min_timeout: Duration) -> Duration {
         let mut latencies = Vec::from(self.recent_latencies.clone());
         latencies.sort_unstable();
         let median = latencies.get(latencies.len() / 2).copied().unwrap_or_default();
-        self.request_timeout.max(3 * median)
+        min_timeout.max(3 * median)
     }
 }
 
