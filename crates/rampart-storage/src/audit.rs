@@ -2,7 +2,9 @@
 
 use crate::{AccountFile, LogReader};
 use bytes::Bytes;
-use rampart_core::ledger::{Application, DayRecordKey, EventOutcome, Executor, StoreError};
+use rampart_core::ledger::{
+    Application, DayRecordKey, EventOutcome, Executor, PREFETCHED_EVENT_COUNT, StoreError,
+};
 use rampart_types::crypto::{QuorumError, Verifier};
 use rampart_types::day_proof::{
     self, DayProof, DayProofError, DayProver, SEGMENT_GROUP_SIZE, get_segment_count,
@@ -81,12 +83,14 @@ pub struct Audit<'a> {
 }
 
 /// Entries with valid signatures, and their leaf hashes.
-type VerifiedChunk = Vec<(Entry, Digest)>;
+type VerifiedChunk = (Vec<Entry>, Vec<Digest>);
 
 /// The state of the sequential replay.
 struct Replay<I: Iterator> {
     executor: Executor,
     frontier: MerkleFrontier,
+    /// The leaves after `frontier`, which are hashed together at the next state.
+    leaf_hashes: Vec<Digest>,
     committee_digest: Digest,
     states: Peekable<I>,
     last_state: (CommitIndex, Position),
@@ -102,6 +106,7 @@ impl Audit<'_> {
         let mut replay = Replay {
             executor: Executor::new(self.federation.get_parameters(), application, hash_seed),
             frontier: MerkleFrontier::default(),
+            leaf_hashes: Vec::new(),
             committee_digest: self.federation.compute_committee_digest(),
             states: self.log.iter_states().peekable(),
             last_state: Default::default(),
@@ -112,13 +117,21 @@ impl Audit<'_> {
         let mut next_position = Position(1);
         let mut batch = Vec::new();
         loop {
-            let (replay_result, next_batch) = rayon::join(
+            // The replay is sequential, so the states of the previous batch are verified beside it.
+            let states = std::mem::take(&mut replay.matched_states);
+            let (replay_result, (next_batch, states_result)) = rayon::join(
                 || self.replay_batch(&mut replay, batch),
-                || self.read_batch(&mut next_position),
+                || {
+                    rayon::join(
+                        || self.read_batch(&mut next_position),
+                        || self.verify_states(&states),
+                    )
+                },
             );
-            report.certificate_count += replay_result?;
+            states_result.and(replay_result)?;
+            report.certificate_count += states.len() as u64;
             batch = next_batch?;
-            if batch.is_empty() {
+            if batch.is_empty() && replay.matched_states.is_empty() {
                 break;
             }
         }
@@ -164,33 +177,42 @@ impl Audit<'_> {
         if let Some(index) = self.verifier.find_invalid_events(&events).first() {
             return Err(AuditError::EventSignature(positions[*index]));
         }
-        let leaf_hashes: Vec<_> = entries.iter().map(Entry::compute_leaf_hash).collect();
-        Ok(entries.into_iter().zip(leaf_hashes).collect())
+        let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+        Ok((entries, leaf_hashes))
     }
 
-    /// Returns the number of commit certificates that end within the batch.
     fn replay_batch(
         &self,
         replay: &mut Replay<impl Iterator<Item = Result<CertifiedState, StoreError>>>,
         batch: Vec<VerifiedChunk>,
-    ) -> Result<u64, AuditError> {
+    ) -> Result<(), AuditError> {
         replay.match_states()?;
-        for chunk in batch {
-            let entry_count = chunk.len() as u64;
-            for (entry, leaf_hash) in chunk {
+        for (entries, leaf_hashes) in batch {
+            for (index, (entry, leaf_hash)) in entries.iter().zip(leaf_hashes).enumerate() {
+                if index % PREFETCHED_EVENT_COUNT == 0 {
+                    let next_entries = entries[index..].iter().take(PREFETCHED_EVENT_COUNT);
+                    let events: Vec<_> = next_entries.filter_map(Entry::get_event).collect();
+                    let keys: Vec<_> = events.iter().map(|e| e.get_header().account).collect();
+                    self.accounts.prefetch_records(&keys);
+                    replay.executor.prefetch_ids(&events);
+                }
                 replay.execute_entry(entry, self.accounts)?;
-                replay.frontier.push(leaf_hash);
+                replay.leaf_hashes.push(leaf_hash);
                 replay.match_states()?;
             }
-            (self.report_progress)(AuditProgress::Entries(entry_count));
+            replay.extend_frontier();
+            (self.report_progress)(AuditProgress::Entries(entries.len() as u64));
         }
-        let states = std::mem::take(&mut replay.matched_states);
+        Ok(())
+    }
+
+    fn verify_states(&self, states: &[CertifiedState]) -> Result<(), AuditError> {
         let error = states.par_iter().find_map_first(|CertifiedState { certificate, .. }| {
             let result =
                 self.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum);
             Some(AuditError::CommitCertificate(certificate.checkpoint.commit_index, result.err()?))
         });
-        error.map_or(Ok(states.len() as u64), Err)
+        error.map_or(Ok(()), Err)
     }
 
     /// Returns the number of proofs that were not stored.
@@ -240,26 +262,31 @@ impl Audit<'_> {
 }
 
 impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
-    fn execute_entry(&mut self, entry: Entry, accounts: &AccountFile) -> Result<(), AuditError> {
+    fn extend_frontier(&mut self) {
+        self.frontier.extend(&self.leaf_hashes);
+        self.leaf_hashes.clear();
+    }
+
+    fn execute_entry(&mut self, entry: &Entry, accounts: &AccountFile) -> Result<(), AuditError> {
         let (position, expected_day) = (entry.position, self.executor.get_day());
         let check_day = |actual| match actual == expected_day {
             true => Ok(()),
             false => Err(AuditError::Day { position, expected: expected_day, actual }),
         };
         check_day(entry.day)?;
-        let (event, actual) = match entry.content {
-            EntryContent::Event { event, verdict } => (event, verdict),
+        let (event, actual) = match &entry.content {
+            EntryContent::Event { event, verdict } => (event, *verdict),
             EntryContent::DayEnd(day_end) => {
-                self.day_ends.push((*day_end).clone());
+                self.day_ends.push(DayEnd::clone(day_end));
                 check_day(day_end.certificate.day)?;
-                self.executor.end_day(*day_end);
+                self.executor.end_day(DayEnd::clone(day_end));
                 return Ok(());
             }
         };
         // The executor keeps all registrations, so the store's account index is not trusted.
         let get_imported_day =
             |account: &_| Ok(accounts.get_age(account).map(|age| -i64::from(age)));
-        match self.executor.execute_event(&event, &get_imported_day)? {
+        match self.executor.execute_event(event, &get_imported_day)? {
             EventOutcome::Duplicate => Err(AuditError::DuplicateEvent(position)),
             EventOutcome::Expired => Err(AuditError::ExpiredEvent(position)),
             EventOutcome::Appended(Entry {
@@ -277,6 +304,7 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
             !state.as_ref().is_ok_and(|state| state.certificate.checkpoint.log_size > log_size)
         };
         while let Some(state) = self.states.next_if(is_due).transpose()? {
+            self.extend_frontier();
             let checkpoint = state.certificate.checkpoint;
             let comparisons = [
                 ("commit_index", checkpoint.commit_index > self.last_state.0),

@@ -90,9 +90,7 @@ macro_rules! define_byte_array {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                let mut digits = [0; 2 * $length];
-                hex::encode_to_slice(self.0, &mut digits).map_err(|_| fmt::Error)?;
-                formatter.write_str(str::from_utf8(&digits).map_err(|_| fmt::Error)?)
+                formatter.write_str(const_hex::Buffer::<$length>::new().format(&self.0))
             }
         }
 
@@ -114,7 +112,7 @@ macro_rules! define_byte_array {
 
         impl Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
+                serializer.serialize_str(const_hex::Buffer::<$length>::new().format(&self.0))
             }
         }
 

@@ -20,7 +20,7 @@ pub enum EventOutcome {
 }
 
 /// The number of events whose cache misses overlap.
-pub(super) const PREFETCHED_EVENT_COUNT: usize = 128;
+pub const PREFETCHED_EVENT_COUNT: usize = 128;
 
 /// The deterministic state that decides the next entry. The ledger and the audit share it.
 pub struct Executor {
@@ -58,7 +58,7 @@ impl Executor {
     }
 
     /// Loads into the CPU cache what executing `events` reads in the replay set.
-    pub(super) fn prefetch_ids(&self, events: &[&Event]) {
+    pub fn prefetch_ids(&self, events: &[&Event]) {
         self.replay_set.prefetch_slots(events.iter().copied());
     }
 

@@ -6,7 +6,7 @@ use super::chunk_cache::ChunkCache;
 use super::reply::{self, ApiError, ApiResult};
 use super::request::{self, QueryParameters};
 use super::{Api, ApiState};
-use crate::ServedHead;
+use crate::{ServedHead, read_clock};
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -18,7 +18,13 @@ use rampart_types::{CommitIndex, MAX_JSON_INTEGER, Position};
 use serde::Deserialize;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// Live entries leave once in this time for each subscriber. A write costs several microseconds,
+/// so one for each commit and subscriber would fill the thread that also sends the receipts.
+const WRITE_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(40);
+/// A shorter interval is ignored.
+const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What a stream sends next.
 enum Cursor {
@@ -99,7 +105,13 @@ impl Subscriber {
             self.head.mark_unchanged();
             match cursor.read_items(&self.api).await {
                 Ok(Some(items)) => return Some(items),
-                Ok(None) => drop(timeout_at(self.heartbeat_deadline, self.head.changed()).await),
+                Ok(None) => {
+                    let has_changed =
+                        timeout_at(self.heartbeat_deadline, self.head.changed()).await.is_ok();
+                    if has_changed && matches!(cursor, Cursor::Entries { .. }) {
+                        wait_for_write_time(&self.api).await;
+                    }
+                }
                 Err(error) => {
                     self.cursor = None;
                     let data = reply::encode_json(handle.get_label(), error);
@@ -107,6 +119,15 @@ impl Subscriber {
                 }
             }
         }
+    }
+}
+
+/// Waits for the next multiple of the write interval, so that all subscribers share their chunks.
+async fn wait_for_write_time(api: &Api) {
+    let interval = WRITE_INTERVAL_PER_SUBSCRIBER * api.budgets.subscribers.get_used_amount() as u32;
+    if interval >= MIN_WRITE_INTERVAL {
+        let elapsed_nanos = read_clock().as_nanos() % interval.as_nanos();
+        sleep(interval - Duration::from_nanos(elapsed_nanos as u64)).await;
     }
 }
 

@@ -9,7 +9,14 @@ use std::fmt;
 
 /// An opaque event body. JSON writes it as hex.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EventBody(#[serde(with = "hex")] pub Vec<u8>);
+pub struct EventBody(
+    #[serde(serialize_with = "serialize_hex", deserialize_with = "hex::deserialize")] pub Vec<u8>,
+);
+
+/// `const_hex` encodes in vector lanes, but its decoder would also accept the prefix `0x`.
+fn serialize_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&const_hex::encode(bytes))
+}
 
 /// Omits the bytes, because bodies must not appear in diagnostics.
 impl fmt::Debug for EventBody {
