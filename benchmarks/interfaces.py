@@ -24,6 +24,7 @@ from cluster import (
 )
 
 ACCOUNT_COUNT = 100_000
+API_THREAD_NAME = "rampart"
 BINARY_PAGE_HEADERS = {"Accept": "application/vnd.rampart.entries.v1"}
 
 
@@ -90,6 +91,7 @@ def measure_subscribers(cluster: Cluster, subscriber_count: int = 1000, rate: in
         last_positions[connection] = 0
     bench = cluster.start_bench("--rate", rate, "--seconds", seconds)
     initial, started_at = cluster.get_metrics(0), time.monotonic()
+    initial_api_seconds = cluster.read_thread_cpu_seconds()[API_THREAD_NAME]
     first_receive_times: dict[int, float] = {}
     delays_ms, byte_count = [], 0
     while bench[0].poll() is None:
@@ -108,6 +110,7 @@ def measure_subscribers(cluster: Cluster, subscriber_count: int = 1000, rate: in
         position_spread=max(last_positions.values()) - min(last_positions.values()),
         mb_per_second=byte_count / elapsed / 1e6,
         server_cores=cpu_seconds / elapsed,
+        api_thread_cores=(cluster.read_thread_cpu_seconds()[API_THREAD_NAME] - initial_api_seconds) / elapsed,
         submit_p99=wait_for_report(bench)["latency_ms"]["p99"],
     )
     for connection in last_positions:

@@ -7,6 +7,7 @@
 use super::pending::{Outcome, SavedFields, Waiter};
 use super::{Api, convert_store_error};
 use crate::ServerHandle;
+use futures::future::join_all;
 use rampart_core::consensus::Admission;
 use rampart_core::ledger::CertifiedBlock;
 use rampart_storage::LogReader;
@@ -16,6 +17,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, oneshot};
 
+/// The events of a job are divided among the workers in parts of at least this size, at which
+/// batch verification has nearly its full speed.
+const MIN_EVENTS_PER_WORKER: usize = 512;
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The events of one request.
@@ -47,7 +51,7 @@ pub(super) async fn process_submissions(
 ) {
     let label = api.handle.get_label();
     let is_overloaded = is_refusing || is_overloaded(api);
-    let events = {
+    let events: Vec<_> = {
         let pending = api.pending.lock();
         let events = submissions.iter().flat_map(|submission| &submission.events);
         let pair_with_pending = |event: &Event| {
@@ -56,12 +60,24 @@ pub(super) async fn process_submissions(
         };
         events.map(pair_with_pending).collect()
     };
-    let handle = api.handle.clone();
-    let job = move || check_events(&handle, label, is_overloaded, events);
+    let build_job = |events| {
+        let handle = api.handle.clone();
+        move || check_events(&handle, label, is_overloaded, events)
+    };
     let checks = match is_overloaded {
         // The workers are busy with signatures, and this job is mostly lookups.
-        true => api.read_log(&api.read_pool, |_| Ok(job())).await.expect("the job returns Ok"),
-        false => api.handle.run_on_worker(job).await,
+        true => {
+            let job = build_job(events);
+            api.read_log(&api.read_pool, |_| Ok(job())).await.expect("the job returns Ok")
+        }
+        false => {
+            let part_count = (events.len() / MIN_EVENTS_PER_WORKER).clamp(1, api.worker_count);
+            let (part_length, mut events) = (events.len().div_ceil(part_count), events.into_iter());
+            let jobs = (0..part_count).map(|_| {
+                api.handle.run_on_worker(build_job(events.by_ref().take(part_length).collect()))
+            });
+            join_all(jobs.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+        }
     };
     let registered_events = register_events(api, &submissions, checks);
     if api.handle.get_label().committed_position != label.committed_position {

@@ -47,6 +47,8 @@ struct Api {
     /// Builds the proofs of submissions, so that readers of history cannot delay a receipt.
     proof_pool: Arc<WorkerPool>,
     read_pool: Arc<WorkerPool>,
+    /// The thread limit of the server's workers, which check signatures.
+    worker_count: usize,
 }
 
 type ApiState = axum::extract::State<Arc<Api>>;
@@ -64,6 +66,7 @@ pub async fn serve(listener: TcpListener, handle: ServerHandle) -> std::io::Resu
         chunk_cache: Mutex::default(),
         proof_pool: WorkerPool::new("api-proof", Priority::Normal, READ_THREAD_COUNT),
         read_pool: WorkerPool::new("api-read", Priority::Normal, READ_THREAD_COUNT),
+        worker_count: handle.get_config().get_worker_thread_count(),
         handle,
     });
     tokio::join!(

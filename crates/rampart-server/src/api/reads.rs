@@ -21,6 +21,8 @@ use std::{ops::RangeInclusive, time::Duration};
 const DEFAULT_PAGE_ENTRY_COUNT: u64 = 100;
 /// A page ends with the entry that reaches this size in the binary encoding.
 const MAX_PAGE_BYTES: usize = 4 << 20;
+/// The estimated size of an entry's JSON without its body, which saves copies of a growing page.
+const JSON_ENTRY_BYTES: usize = 600;
 /// The time that the label gets to reach what the store already shows.
 const LABEL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -64,8 +66,12 @@ fn encode_json_page(
     let first_position = *positions.start();
     let entries: Vec<_> =
         log.read_entries(positions, MAX_PAGE_BYTES)?.iter().map(JsonEntry::from).collect();
+    let events = entries.iter().filter_map(|entry| entry.event.as_ref());
+    let body_bytes: usize = events.map(|event| event.body.0.len()).sum();
+    let mut bytes = Vec::with_capacity((entries.len() + 1) * JSON_ENTRY_BYTES + 2 * body_bytes);
     let (label, next) = (snapshot.get_label(), first_position + entries.len() as u64);
-    Ok((label, reply::encode_json(label, EntriesReply { entries, next })))
+    reply::append_json(&mut bytes, label, EntriesReply { entries, next });
+    Ok((label, bytes))
 }
 
 fn encode_binary_page(

@@ -96,7 +96,14 @@ pub(super) fn build_reply(label: Label, media_type: &'static str, body: Body) ->
 
 /// Returns the JSON object with the fields of `label` and `body`.
 pub(super) fn encode_json(label: Label, body: impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(&Labelled { label, body }).expect("a reply body is a JSON object")
+    let mut bytes = Vec::new();
+    append_json(&mut bytes, label, body);
+    bytes
+}
+
+/// Appends the result of [`encode_json`] to `bytes`.
+pub(super) fn append_json(bytes: &mut Vec<u8>, label: Label, body: impl Serialize) {
+    serde_json::to_writer(bytes, &Labelled { label, body }).expect("a reply body is a JSON object");
 }
 
 /// Returns a reply with `label` in its headers and in its JSON body.
