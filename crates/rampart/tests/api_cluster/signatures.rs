@@ -96,3 +96,21 @@ async fn retry_with_another_signature_gets_the_logged_entry_only_if_that_signatu
     let outcomes = cluster.submit_bulk(0, &[valid_twin, invalid_twin], MAX_WAIT).await;
     assert_eq!(outcomes, [Some(Ok(entry)), Some(Err(ErrorCode::InvalidSignature))]);
 }
+
+#[tokio::test]
+async fn each_event_keeps_its_outcome_when_several_workers_check_one_request() {
+    let cluster = TestCluster::start_with(4, |spec| spec.set_config("worker_thread_count", 3));
+    let mut events = cluster.sign_votes(0..1601);
+    let invalid_indexes = [0, 533, 534, 1067, 1600];
+    for index in invalid_indexes {
+        events[index] = build_event(&cluster, index as u64, EDGE_CASES[4]);
+    }
+    for (index, outcome) in cluster.submit_bulk(0, &events, MAX_WAIT).await.into_iter().enumerate()
+    {
+        let expected = match invalid_indexes.contains(&index) {
+            true => Err(ErrorCode::InvalidSignature),
+            false => Ok(events[index].get_id()),
+        };
+        assert_eq!(outcome.unwrap().map(|entry| entry.get_id()), expected, "index {index}");
+    }
+}
