@@ -7,12 +7,14 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), deny(clippy::unwrap_used))]
 
+mod broadcast_plan;
 pub mod consensus;
 pub mod ledger;
 mod machine;
 mod message;
 mod share_collector;
 
+pub use broadcast_plan::*;
 pub use machine::*;
 pub use message::*;
 pub use share_collector::ShareCollector;

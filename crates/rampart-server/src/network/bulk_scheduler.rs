@@ -3,15 +3,10 @@
 //! A burst of batches would wait in a router's queue, where no vertex can overtake it. Rounds would
 //! then lengthen with the load, and longer rounds have larger bursts (`journal/wide-area.md`).
 
-use rampart_core::{Timestamp, consensus::TokenBucket};
+use rampart_core::{BULK_BURST_DURATION, BULK_SHARE_OF_UPLINK, Timestamp, consensus::TokenBucket};
 use rampart_types::{ServerIndex, ServerSet};
 use rand::seq::SliceRandom;
 use std::{collections::VecDeque, time::Duration};
-
-/// The share of the uplink for bulk messages. Priority messages and packet headers use the rest.
-const BULK_SHARE_OF_UPLINK: f64 = 0.85;
-/// The uplink time of the largest burst. It must exceed the pause between two passes over the links.
-const BURST_DURATION: Duration = Duration::from_millis(25);
 
 /// The budget for bulk bytes, and the peers that wait for it.
 pub(super) struct BulkScheduler {
@@ -28,7 +23,8 @@ pub(super) struct BulkScheduler {
 impl BulkScheduler {
     pub fn new(upload_bytes_per_second: u64, coalescing_delay: Duration) -> Self {
         let bytes_per_second = upload_bytes_per_second as f64 * BULK_SHARE_OF_UPLINK;
-        let burst_duration = BURST_DURATION.max(coalescing_delay * 2);
+        // A burst must exceed the pause between two passes over the links.
+        let burst_duration = BULK_BURST_DURATION.max(coalescing_delay * 2);
         Self {
             budget: TokenBucket::new(bytes_per_second),
             burst_bytes: ((bytes_per_second * burst_duration.as_secs_f64()) as usize).max(1),
@@ -41,6 +37,11 @@ impl BulkScheduler {
     /// Returns the bulk bytes that may be written at `now`.
     pub fn get_balance(&self, now: Timestamp) -> usize {
         self.budget.get_balance(self.burst_bytes, now)
+    }
+
+    /// Returns the time in which the budget grows by `byte_count`.
+    pub fn compute_duration(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.budget.get_bytes_per_second())
     }
 
     /// Charges written bulk bytes.

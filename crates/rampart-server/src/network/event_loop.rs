@@ -8,7 +8,7 @@ use super::send_queue::EncodedMessage;
 use super::{Command, NetworkSetup};
 use crate::{mailbox::Mailbox, read_clock};
 use mio::{Events, Interest, Poll, Token};
-use rampart_core::{LinkEvent, Timestamp};
+use rampart_core::{BroadcastPlan, LinkEvent, Timestamp};
 use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
 use rand::SeedableRng;
 use std::{cmp::Reverse, collections::VecDeque, io, sync::Arc, time::Duration};
@@ -35,6 +35,10 @@ pub(super) struct EventLoop {
     /// The members of `read_order`.
     peers_to_read: ServerSet,
     peers_to_write: ServerSet,
+    /// The peers whose vertex waits for the bulk budget, so that it shares the write of its batch,
+    /// each with the time at which it leaves alone.
+    deferred_peers: VecDeque<(ServerIndex, Timestamp)>,
+    deferred_messages: Arc<[EncodedMessage]>,
     /// The peers whose malformed data has been logged as a warning.
     malformed_peers: ServerSet,
     total_queued_bytes: usize,
@@ -74,6 +78,8 @@ impl EventLoop {
             read_order: VecDeque::new(),
             peers_to_read: ServerSet::EMPTY,
             peers_to_write: ServerSet::EMPTY,
+            deferred_peers: VecDeque::new(),
+            deferred_messages: Arc::default(),
             malformed_peers: ServerSet::EMPTY,
             total_queued_bytes: 0,
             timers_checked_at: now,
@@ -111,7 +117,10 @@ impl EventLoop {
             let LinkContext { now, settings, .. } = self.context;
             (next_pass_at, poll_timeout) = if has_unread_data || !self.peers_to_write.is_empty() {
                 (now, Duration::ZERO)
-            } else if self.read_order.is_empty() && !self.context.bulk_scheduler.is_busy() {
+            } else if self.read_order.is_empty()
+                && !self.context.bulk_scheduler.is_busy()
+                && self.deferred_peers.is_empty()
+            {
                 let timer_delay = (self.timers_checked_at + TIMER_INTERVAL).saturating_sub(now);
                 (now + settings.coalescing_delay, timer_delay)
             } else {
@@ -143,7 +152,10 @@ impl EventLoop {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Send { recipients, messages } => {
-                recipients.iter().for_each(|peer| self.queue_messages(peer, &messages));
+                match EncodedMessage::measure_proposal(&messages).filter(|_| recipients.len() > 1) {
+                    Some(byte_count) => self.queue_proposal(recipients, messages, byte_count),
+                    None => recipients.iter().for_each(|peer| self.queue_messages(peer, &messages)),
+                }
             }
             Command::AddLink(connection) => self.add_link(*connection),
             Command::SetBanned(peers) => {
@@ -152,6 +164,55 @@ impl EventLoop {
                     self.update_link::<()>(peer, |_, _| Err(LinkError::Banned));
                 }
             }
+        }
+    }
+
+    /// Queues a vertex and its batch, of `byte_count` bytes together, except for the deferred peers.
+    /// No vertex waits while earlier bulk messages do.
+    fn queue_proposal(
+        &mut self,
+        recipients: ServerSet,
+        messages: Vec<EncodedMessage>,
+        byte_count: usize,
+    ) {
+        let has_backlog = self.context.bulk_scheduler.is_busy() || !self.deferred_peers.is_empty();
+        while self.release_deferred_peer().is_some() {}
+        // A peer without a measurement counts as distant.
+        let (mut immediate_peers, mut round_trips) = (Vec::new(), Vec::new());
+        for peer in recipients.iter() {
+            match self.links[peer.as_usize()].as_ref().and_then(|link| link.round_trip) {
+                Some(round_trip) if !has_backlog => round_trips.push((peer, round_trip)),
+                _ => immediate_peers.push(peer),
+            }
+        }
+        let LinkContext { now, settings, ref bulk_scheduler, .. } = self.context;
+        let write_duration = bulk_scheduler.compute_duration(byte_count);
+        let plan = BroadcastPlan::compute(round_trips, write_duration, settings.round_interval);
+        for peer in immediate_peers.into_iter().chain(plan.immediate_peers) {
+            self.queue_messages(peer, &messages);
+        }
+        self.deferred_peers
+            .extend(plan.deferred_peers.iter().map(|(peer, delay)| (*peer, now + *delay)));
+        self.deferred_messages = messages.into();
+    }
+
+    /// Queues the messages of the first deferred peer, and returns that peer.
+    fn release_deferred_peer(&mut self) -> Option<ServerIndex> {
+        let (peer, _) = self.deferred_peers.pop_front()?;
+        self.queue_messages(peer, &self.deferred_messages.clone());
+        Some(peer)
+    }
+
+    /// Writes to the deferred peers while the bulk budget lasts, and to those whose vertex is due.
+    fn write_deferred(&mut self) {
+        let LinkContext { now, settings, .. } = self.context;
+        while let Some(&(_, due_at)) = self.deferred_peers.front()
+            && (self.context.bulk_scheduler.get_balance(now) > 0
+                || due_at <= now + settings.coalescing_delay)
+            && let Some(peer) = self.release_deferred_peer()
+        {
+            self.peers_to_write.remove(peer);
+            self.update_link(peer, |link, context| link.write(context, true));
         }
     }
 
@@ -214,6 +275,7 @@ impl EventLoop {
             let Some(peer) = history_scheduler.pop_turn(rng, now) else { break };
             self.update_link(peer, Link::write_history);
         }
+        self.write_deferred();
         // The limit keeps a fast uplink from delaying reads and later priority messages.
         for _ in 0..MAX_BULK_TURNS_PER_PASS {
             let LinkContext { bulk_scheduler, rng, .. } = &mut self.context;

@@ -29,6 +29,8 @@ const MAX_WRITES_PER_TURN: usize = 4;
 const MAX_FRAMES_PER_TURN: usize = 64;
 /// The round-trip time is the minimum of this many samples.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
+/// Lengthens the ping interval once a link has all samples, because each pong is a write of its own.
+const SETTLED_PING_FACTOR: f64 = 4.0;
 /// A peer cannot demand keepalives more often than this.
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -199,6 +201,8 @@ impl Link {
             self.unanswered_ping = Some((nonce, read_clock()));
             // The random factor spreads the pongs of all peers over many rounds.
             let factor = 0.5 + f64::from(context.rng.next_u32()) / f64::from(u32::MAX);
+            let has_all_samples = !self.round_trip_samples.contains(&Duration::MAX);
+            let factor = if has_all_samples { factor * SETTLED_PING_FACTOR } else { factor };
             self.ping_due_at = context.now + context.settings.ping_interval.mul_f64(factor);
         }
         let is_congested = std::mem::take(&mut self.is_congested);

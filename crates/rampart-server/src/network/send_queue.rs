@@ -48,6 +48,13 @@ impl EncodedMessage {
         };
         Self { bytes, class }
     }
+
+    /// Returns the size of `messages` if they are a vertex with its batch.
+    pub fn measure_proposal(messages: &[Self]) -> Option<usize> {
+        let classes = (messages.first()?.class, messages.last()?.class);
+        matches!(classes, (MessageClass::Priority, MessageClass::Bulk))
+            .then(|| messages.iter().map(|message| message.bytes.len()).sum())
+    }
 }
 
 #[derive(Default)]

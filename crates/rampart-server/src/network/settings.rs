@@ -19,6 +19,8 @@ const GUARANTEED_MESSAGES_PER_ROUND: f64 = 16.0;
 pub(crate) struct LinkSettings {
     /// A longer message closes the link.
     pub max_message_bytes: usize,
+    /// The pacing interval of consensus.
+    pub round_interval: Duration,
     /// The shortest time between two passes over readable sockets.
     pub coalescing_delay: Duration,
     /// The longest time without a write. All liveness timeouts are multiples of it.
@@ -42,6 +44,7 @@ impl LinkSettings {
         Self {
             max_message_bytes: federation.get_max_batch_bytes().max(MAX_LEDGER_MESSAGE_BYTES)
                 + MESSAGE_SLACK_BYTES,
+            round_interval,
             coalescing_delay: match server_count {
                 ..MIN_COALESCING_SERVER_COUNT => Duration::ZERO,
                 _ => round_interval / WAKE_UPS_PER_ROUND,

@@ -159,6 +159,21 @@ impl RawPeer {
         !tls.wants_write()
     }
 
+    /// Answers the ping that starts the server's first write, after `delay`.
+    async fn answer_ping(&mut self, delay: Duration) {
+        let mut frame = [0; 11];
+        wait_until(|| {
+            let Connection { tls, socket, .. } = &mut self.0;
+            let _ = tls.read_tls(socket);
+            tls.process_new_packets().unwrap();
+            tls.reader().read_exact(&mut frame).is_ok()
+        })
+        .await;
+        assert_eq!(frame[0], FrameKind::Ping as u8);
+        sleep(delay).await;
+        self.write(&build_frames(FrameKind::Pong, &frame[3..], 1));
+    }
+
     fn is_closed(&mut self) -> bool {
         self.write(&[]);
         self.0
@@ -226,6 +241,36 @@ async fn messages_of_all_sizes_arrive_intact_and_overtake_bulk() {
     let received =
         receiver.messages.drain(..).map(|(_, message)| encode(&Message::Consensus(message)));
     assert!(received.eq([build_marker(1)].iter().chain(&batches).map(encode)));
+}
+
+#[tokio::test]
+async fn nearby_peers_get_a_vertex_and_its_paced_batch_in_one_write() {
+    let fixture = Fixture::new(5);
+    let mut setup = fixture.build_setup(0);
+    // Only the peers can connect, so no second connection replaces a link.
+    let unused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    setup.addresses[1..].fill(unused_listener.local_addr().unwrap().into());
+    setup.settings.upload_bytes_per_second = 200_000;
+    setup.settings.round_interval = Duration::from_secs(4);
+    let mut sender = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
+    let mut receivers: Vec<_> = (1..4).map(|index| fixture.start_server(index)).collect();
+    let mut distant_peer = fixture.dial(&fixture.build_setup(4)).await.unwrap();
+    distant_peer.answer_ping(Duration::from_secs(2)).await;
+    let has_round_trip = |status: PeerStatus| status.round_trip.is_some();
+    sender.receive_until(|sender| sender.peers.list_statuses().skip(1).all(has_round_trip)).await;
+
+    // Each write takes 60 ms of the uplink.
+    sender.send(&[1, 2, 3, 4], vec![build_marker(1), build_batch(10_000)]);
+    let started_at = read_clock();
+    while receivers.iter().any(|receiver| receiver.messages.is_empty()) {
+        assert!(read_clock() < started_at + TEST_TIMEOUT);
+        for receiver in &mut receivers {
+            receiver.receive_until(|_| true).await;
+            assert_ne!(receiver.messages.len(), 1, "the marker has arrived without the batch");
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(read_clock() - started_at >= Duration::from_millis(80), "the batches are not paced");
 }
 
 #[tokio::test]

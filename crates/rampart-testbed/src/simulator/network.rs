@@ -117,6 +117,14 @@ pub fn draw_uniform(random: &mut ChaCha8Rng, limit: Duration) -> Duration {
 }
 
 impl Network {
+    /// Returns the links of the wide-area model, if that is in use.
+    pub(super) fn get_wide_area_links(&self) -> Option<&WideAreaLinks> {
+        match &self.links {
+            Links::WideArea(links) => Some(links),
+            Links::Random { .. } => None,
+        }
+    }
+
     /// Returns a network without faults.
     pub fn new(model: &NetworkModel, server_count: usize, mut random: ChaCha8Rng) -> Self {
         let links = match *model {

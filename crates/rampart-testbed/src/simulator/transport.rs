@@ -7,9 +7,9 @@ use super::{LinkEffect, LinkRule, RuleId, Simulation};
 use rampart_core::consensus::{ConsensusInput, ConsensusMessage};
 use rampart_core::ledger::LedgerInput;
 use rampart_core::{Envelope, LinkEvent, Message};
-use rampart_types::{ServerIndex, encode};
+use rampart_types::{ServerIndex, ServerSet, encode};
 use rand::RngExt;
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, rc::Rc, time::Duration};
 
 /// The longest time, in round intervals, for which the adversarial scheduler postpones a message.
 const MAX_POSTPONED_ROUND_COUNT: u32 = 6;
@@ -68,29 +68,64 @@ impl Simulation {
             }
         }
         let messages: Rc<[Message]> = decoded_messages.into();
-        let byte_count: usize = sizes.iter().sum();
         let process = self.servers[sender.as_usize()].process.as_ref();
         let recipients = process.map_or(recipients, |process| process.connected_peers & recipients);
-        let Some(last_message) = messages.last() else { return Ok(()) };
-        for recipient in self.network.order_recipients(recipients, last_message) {
-            let create_transmission = |range, byte_count| Transmission {
+        for (recipient, range) in self.list_writes(sender, recipients, &messages, &sizes) {
+            self.transmit(Transmission {
                 sender,
                 recipient,
                 messages: messages.clone(),
+                byte_count: sizes[range.clone()].iter().sum(),
                 range,
-                byte_count,
                 is_postponed: false,
                 has_passed_downlink: false,
-            };
-            if self.network.splits_envelopes(sender, recipient) {
-                for (index, size) in sizes.iter().enumerate() {
-                    self.transmit(create_transmission(index..index + 1, *size));
-                }
-            } else {
-                self.transmit(create_transmission(0..messages.len(), byte_count));
-            }
+            });
         }
         Ok(())
+    }
+
+    /// Returns the transmissions of `messages` in order, each as a recipient and a range of them.
+    fn list_writes(
+        &mut self,
+        sender: ServerIndex,
+        recipients: ServerSet,
+        messages: &[Message],
+        sizes: &[usize],
+    ) -> Vec<(ServerIndex, Range<usize>)> {
+        let Some(last_message) = messages.last() else { return Vec::new() };
+        let (count, round_interval) =
+            (messages.len(), self.scenario.consensus_config.round_interval);
+        let bulk_index = messages.iter().position(Message::is_bulk).unwrap_or(0);
+        let links =
+            self.network.get_wide_area_links().filter(|_| bulk_index > 0 && recipients.len() > 1);
+        let plan = links.and_then(|links| {
+            links.plan_broadcast(
+                self.get_time(),
+                (sender, recipients),
+                sizes.iter().sum(),
+                round_interval,
+            )
+        });
+        let mut writes = Vec::new();
+        if let Some(plan) = plan {
+            let immediate_count = if plan.has_immediate_batches { count } else { bulk_index };
+            writes.extend(plan.immediate_peers.iter().map(|peer| (*peer, 0..immediate_count)));
+            writes.extend(plan.deferred_peers.iter().map(|(peer, _)| (*peer, 0..count)));
+            if !plan.has_immediate_batches {
+                let peers = plan.immediate_peers.into_iter().collect();
+                let peers = self.network.order_recipients(peers, last_message);
+                writes.extend(peers.into_iter().map(|peer| (peer, bulk_index..count)));
+            }
+            return writes;
+        }
+        for recipient in self.network.order_recipients(recipients, last_message) {
+            if self.network.splits_envelopes(sender, recipient) {
+                writes.extend((0..count).map(|index| (recipient, index..index + 1)));
+            } else {
+                writes.push((recipient, 0..count));
+            }
+        }
+        writes
     }
 
     fn observe_message(&mut self, sender: ServerIndex, message: &Message) -> Result<(), Violation> {

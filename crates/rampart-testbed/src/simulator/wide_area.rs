@@ -1,7 +1,8 @@
 //! The timing of links between five sites.
 
 use super::network::Transmission;
-use rampart_core::Message;
+use rampart_core::{BULK_BURST_DURATION, BULK_SHARE_OF_UPLINK, BroadcastPlan, Message};
+use rampart_types::{ServerIndex, ServerSet};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
@@ -19,8 +20,6 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 const PACKET_PAYLOAD_BYTES: usize = 1448;
 /// Ethernet, IP and TCP headers, and a share of the TLS record's.
 const PACKET_OVERHEAD_BYTES: usize = 90;
-/// The share of the uplink at which a server paces its bulk messages.
-const BULK_SHARE_OF_UPLINK: f64 = 0.85;
 /// Linux's minimum retransmission timeout, which the last packet of a write waits for.
 const TAIL_LOSS_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -96,6 +95,24 @@ impl WideAreaLinks {
         Duration::from_millis(ROUND_TRIPS_MS[get_site(first)][get_site(second)])
     }
 
+    /// Plans the writes of a vertex and its batch, of `byte_count` bytes together, as a server does.
+    /// Returns `None` while earlier batches wait for the uplink.
+    pub fn plan_broadcast(
+        &self,
+        now: Duration,
+        (sender, recipients): (ServerIndex, ServerSet),
+        byte_count: usize,
+        round_interval: Duration,
+    ) -> Option<BroadcastPlan> {
+        let bytes_per_second = self.uplink_bytes_per_second as f64 * BULK_SHARE_OF_UPLINK;
+        let write_duration = Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
+        let round_trips = recipients
+            .iter()
+            .map(|peer| (peer, self.get_round_trip(sender.as_usize(), peer.as_usize())));
+        (self.uplinks[sender.as_usize()].batch_done_at <= now + BULK_BURST_DURATION)
+            .then(|| BroadcastPlan::compute(round_trips.collect(), write_duration, round_interval))
+    }
+
     /// Queues `transmission` on its recipient's downlink, where nothing overtakes, and returns the
     /// time for which it waits behind other messages. History has arrived in paced fragments.
     pub fn enter_downlink(&mut self, now: Duration, transmission: &Transmission) -> Duration {
@@ -127,7 +144,8 @@ impl WideAreaLinks {
         let packet_count = transmission.byte_count.div_ceil(PACKET_PAYLOAD_BYTES);
         let send_duration = self.compute_wire_duration(transmission);
         let uplink = &mut self.uplinks[sender];
-        let departure = uplink.queue_message(now, &transmission.get_messages()[0], send_duration);
+        let last_message = transmission.get_messages().last().expect("a transmission is not empty");
+        let departure = uplink.queue_message(now, last_message, send_duration);
 
         let round_trip = self.get_round_trip(sender, recipient);
         let mut arrival = departure + round_trip / 2;
