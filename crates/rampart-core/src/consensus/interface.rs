@@ -48,7 +48,7 @@ impl ConsensusConfig {
             verification_job_count: 1,
             verification_load_percent: 50,
             retained_batch_bytes: 16 << 20,
-            write_ahead_bytes: 192 << 10,
+            write_ahead_bytes: 512 << 10,
         }
     }
 }
