@@ -1,7 +1,7 @@
 //! Delays weak edges to vertices that peers probably lack, and announces those vertices first (V7).
 
-use super::own_history::{OwnHistory, find_children};
 use super::{ConsensusMessage, environment::Environment};
+use super::{dag::Dag, fork_exposure::ForkExposure, own_history::OwnHistory};
 use rampart_types::{Round, ServerIndex, ServerSet};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -78,16 +78,12 @@ impl Announcer {
         }
     }
 
-    /// Returns the authors whose vertex of `round` a majority has announced.
-    pub fn get_widespread(&self, round: Round) -> ServerSet {
-        self.rounds.get(&round).map(|announcements| announcements.widespread).unwrap_or_default()
-    }
-
     /// Returns the vertices from `lowest_round` on that the proposal of `proposal_round` must not
     /// reference, and queues their announcements.
     ///
     /// A vertex outside `history` is held if it is delayed, if its author is `selective`, or if it
-    /// references a held vertex or an equivocator's vertex outside `history`.
+    /// references a held vertex or an equivocator's chain. One with a long chain is neither
+    /// announced nor released.
     pub fn hold_vertices(
         &mut self,
         environment: &mut Environment,
@@ -98,6 +94,7 @@ impl Announcer {
     ) -> BTreeMap<Round, ServerSet> {
         self.rounds = self.rounds.split_off(&lowest_round);
         let (excluded, others) = (environment.get_excluded(), environment.get_other_servers());
+        let exposure = ForkExposure::compute(environment, history);
         let mut held_by_round = BTreeMap::<Round, ServerSet>::new();
         for round in (lowest_round.0..=(proposal_round - TIMELY_DEPTH).0).map(Round) {
             let unreached =
@@ -109,12 +106,13 @@ impl Announcer {
             if round + TIMELY_DEPTH == proposal_round {
                 announcements.timely = unreached;
             }
+            let refused = (unreached & excluded) | exposure.get_deeply_exposed(round);
             let candidates =
-                unreached - excluded - announcements.get_released(MIN_SUSPECT_HOLD_ROUNDS);
+                unreached - refused - announcements.get_released(MIN_SUSPECT_HOLD_ROUNDS);
             let delayed = candidates
                 - announcements.timely
                 - announcements.get_released(MIN_DELAYED_HOLD_ROUNDS);
-            let mut held = delayed | (candidates & selective);
+            let mut held = delayed | (candidates & (selective | exposure.get_exposed(round)));
             held |= find_children(&environment.dag, round, candidates - held, &held_by_round);
 
             let announced = announcements.get_announced(1);
@@ -124,8 +122,25 @@ impl Announcer {
                 let authors = Box::new(held - announced);
                 environment.outbox.broadcast_after_write(ConsensusMessage::Held { round, authors });
             }
-            held_by_round.insert(round, held | (unreached & excluded));
+            held_by_round.insert(round, held | refused);
         }
         held_by_round
     }
+}
+
+/// Returns those of `authors` whose vertex of `round` has an edge to one of `parents_by_round`.
+fn find_children(
+    dag: &Dag,
+    round: Round,
+    authors: ServerSet,
+    parents_by_round: &BTreeMap<Round, ServerSet>,
+) -> ServerSet {
+    let is_child = |author: &ServerIndex| {
+        let vertex = dag.get_first_version(round, *author);
+        vertex.iter().flat_map(|vertex| &vertex.edges).any(|group| {
+            let parents = parents_by_round.get(&(round - u64::from(group.depth)));
+            parents.is_some_and(|parents| !(group.parents & *parents).is_empty())
+        })
+    };
+    authors.iter().filter(is_child).collect()
 }

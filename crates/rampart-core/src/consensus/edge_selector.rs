@@ -1,12 +1,8 @@
 //! Chooses the edges and acknowledgements of this server's next vertex (V1, V7).
 
 use super::{
-    announcer::Announcer,
-    batch_store::BatchStore,
-    committer::Committer,
-    environment::Environment,
-    own_history::{OwnHistory, find_children},
-    reputation::Reputation,
+    announcer::Announcer, batch_store::BatchStore, committer::Committer, environment::Environment,
+    fork_exposure::ForkExposure, own_history::OwnHistory, pacer::Suspects, reputation::Reputation,
 };
 use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerSet, hash_parents};
 use std::collections::BTreeMap;
@@ -21,30 +17,21 @@ pub struct EdgeSelector {
 }
 
 impl EdgeSelector {
-    /// Returns the authors on which the next proposal builds only after a timeout: the selective
-    /// ones, and the late ones whose recent vertex would add an equivocator's to this server's history.
-    pub fn find_avoided(&self, environment: &Environment, reputation: &Reputation) -> ServerSet {
-        let (dag, excluded) = (&environment.dag, environment.get_excluded());
-        let mut avoided = reputation.get_selective();
-        if excluded.is_empty() {
-            return avoided;
+    /// Returns the authors on which a proposal builds only after a timeout, judged by their
+    /// vertices from `lowest_round` on.
+    pub fn find_suspects(
+        &self,
+        environment: &Environment,
+        reputation: &Reputation,
+        lowest_round: Round,
+    ) -> Suspects {
+        let exposure = ForkExposure::compute(environment, &self.history);
+        let mut suspects = Suspects { minor: reputation.get_selective(), major: ServerSet::EMPTY };
+        for round in (lowest_round.0..=environment.dag.get_quorum_round().0).map(Round) {
+            suspects.minor |= exposure.get_exposed(round) & reputation.get_distrusted();
+            suspects.major |= exposure.get_deeply_exposed(round);
         }
-        let lowest_round = self.history.get_lowest_round().max(dag.get_floor() + 1);
-        let mut tainted_by_round = BTreeMap::new();
-        for round in (lowest_round.0..=dag.get_quorum_round().0).map(Round) {
-            let unreached = dag.get_authors(round) - self.history.get_authors(round);
-            let suspects =
-                (unreached & reputation.get_distrusted()) - self.announcer.get_widespread(round);
-            let tainted =
-                (unreached & excluded) | find_children(dag, round, suspects, &tainted_by_round);
-            if !tainted.is_empty() {
-                tainted_by_round.insert(round, tainted);
-            }
-            if round >= environment.get_own_round() {
-                avoided |= tainted;
-            }
-        }
-        avoided
+        suspects
     }
 
     /// Returns the strong parents for `round`, whose previous round has a quorum. Returns `None` if
@@ -61,7 +48,8 @@ impl EdgeSelector {
         let excluded = environment.get_excluded();
         let accomplices =
             reputation.find_accomplices(environment, round - 1) & environment.get_other_servers();
-        let distrusted = reputation.get_distrusted() | excluded | accomplices;
+        let suspects = self.find_suspects(environment, reputation, round - 1);
+        let distrusted = reputation.get_distrusted() | excluded | accomplices | suspects.major;
         let mut parents = received - distrusted;
         if parents.len() < quorum && round > Round(1) {
             if may_wait
@@ -71,11 +59,11 @@ impl EdgeSelector {
                 return None;
             }
             let mut reserves: Vec<_> = (received & distrusted).iter().collect();
-            let avoided = self.find_avoided(environment, reputation);
             reserves.sort_by_key(|author| {
                 (
+                    suspects.major.contains(*author),
                     excluded.contains(*author),
-                    avoided.contains(*author),
+                    suspects.minor.contains(*author),
                     reputation.get_score(*author),
                 )
             });
@@ -102,7 +90,6 @@ impl EdgeSelector {
             .min(round - 1);
         self.acknowledged = self.acknowledged.split_off(&lowest_round);
         let excluded = environment.get_excluded();
-        self.history.prune_rounds(lowest_round);
         self.history.add_vertices(&environment.dag, round - 1, strong_parents);
         let held_by_round = self.announcer.hold_vertices(
             environment,

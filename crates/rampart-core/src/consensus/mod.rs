@@ -26,6 +26,7 @@ mod edge_selector;
 mod environment;
 mod event_queue;
 mod flood_detector;
+mod fork_exposure;
 mod forwarder;
 mod intake;
 mod interface;

@@ -1,69 +1,42 @@
-//! The slots that this server's vertices reach, directly or through their ancestors. An edge to
-//! such a slot makes no peer fetch anything that it would not fetch anyway.
+//! The vertices that this server's own vertices reach, directly or through their ancestors. An edge
+//! to one of them makes no peer fetch anything that it would not fetch anyway.
 
-use super::dag::Dag;
-use rampart_types::{Round, ServerIndex, ServerSet};
+use super::dag::{Dag, NodeSet};
+use rampart_types::{Round, ServerSet};
 use std::collections::BTreeMap;
 
-/// The reached authors of each round. It follows first versions only, so it may be wrong about
-/// equivocators, which affects only speed.
+/// The reached vertices of each round above the DAG's floor.
 #[derive(Default)]
 pub struct OwnHistory {
-    rounds: BTreeMap<Round, ServerSet>,
-    lowest_round: Round,
+    rounds: BTreeMap<Round, NodeSet>,
 }
 
 impl OwnHistory {
-    /// Returns the reached authors of `round`.
+    /// Returns the authors whose first version of `round` is reached.
     pub fn get_authors(&self, round: Round) -> ServerSet {
-        self.rounds.get(&round).copied().unwrap_or_default()
+        self.rounds.get(&round).map(|nodes| nodes.first_versions).unwrap_or_default()
     }
 
-    /// Returns the lowest round that is kept.
-    pub fn get_lowest_round(&self) -> Round {
-        self.lowest_round
+    /// Returns those of `nodes`, which are of `round`, that are not reached.
+    pub fn find_unreached(&self, round: Round, nodes: NodeSet) -> NodeSet {
+        self.rounds.get(&round).map(|reached| nodes.subtract(reached)).unwrap_or(nodes)
     }
 
-    /// Forgets the rounds below `lowest_round`.
-    pub fn prune_rounds(&mut self, lowest_round: Round) {
-        self.rounds = self.rounds.split_off(&lowest_round);
-        self.lowest_round = lowest_round;
-    }
-
-    /// Adds the vertices of `authors` in `round`, and their ancestors.
+    /// Adds the first versions of `authors` in `round`, and their ancestors.
     pub fn add_vertices(&mut self, dag: &Dag, round: Round, authors: ServerSet) {
-        let mut frontier = BTreeMap::from([(round, authors)]);
-        while let Some((round, authors)) = frontier.pop_last()
-            && round >= self.lowest_round
+        self.rounds.retain(|round, _| *round > dag.get_floor());
+        let nodes = NodeSet { first_versions: authors, ..NodeSet::default() };
+        let mut frontier = BTreeMap::from([(round, nodes)]);
+        while let Some((round, nodes)) = frontier.pop_last()
+            && let Some(vertices) = dag.get_round(round).filter(|_| round > dag.get_floor())
         {
-            let reached = self.rounds.entry(round).or_default();
-            let new_authors = authors - *reached;
-            *reached |= new_authors;
-            let vertices = new_authors.iter().filter_map(|it| dag.get_first_version(round, it));
-            for group in vertices.flat_map(|vertex| &vertex.edges) {
-                *frontier.entry(round - u64::from(group.depth)).or_default() |= group.parents;
+            let new_nodes = self.find_unreached(round, nodes);
+            for node in new_nodes.iter().map(|key| vertices.get_node(key)) {
+                for (parent_round, group) in dag.get_live_groups(&node.vertex) {
+                    frontier.entry(parent_round).or_default().extend(&node.get_parents(group));
+                }
             }
+            self.rounds.entry(round).or_default().extend(&new_nodes);
         }
-    }
-}
-
-/// Returns those of `authors` whose vertex of `round` has an edge to one of `parents_by_round`.
-pub fn find_children(
-    dag: &Dag,
-    round: Round,
-    authors: ServerSet,
-    parents_by_round: &BTreeMap<Round, ServerSet>,
-) -> ServerSet {
-    let is_child = |author: &ServerIndex| {
-        let vertex = dag.get_first_version(round, *author);
-        vertex.iter().flat_map(|vertex| &vertex.edges).any(|group| {
-            let parents = parents_by_round.get(&(round - u64::from(group.depth)));
-            parents.is_some_and(|parents| !(group.parents & *parents).is_empty())
-        })
-    };
-    if parents_by_round.is_empty() {
-        ServerSet::EMPTY
-    } else {
-        authors.iter().filter(is_child).collect()
     }
 }

@@ -7,8 +7,18 @@ use std::collections::BTreeMap;
 
 /// The rounds below the quorum round on which a proposal may still build.
 const MAX_FILLED_ROUNDS: u64 = 2;
-/// The rounds after the last proposal at which avoided authors may complete a quorum.
-const AVOIDANCE_TIMEOUT_ROUNDS: u32 = 3;
+
+/// While authors are avoided, a server skips rounds only if the others exceed a quorum by the
+/// number of live authors divided by this.
+const SKIP_MARGIN_DIVISOR: usize = 4;
+
+/// The authors whose vertices would make peers fetch their ancestors on the critical path.
+pub struct Suspects {
+    /// Selective authors, and late ones that reference an equivocator. Avoided for a few rounds.
+    pub minor: ServerSet,
+    /// Authors that reference a long chain of equivocators' vertices. Avoided like equivocators.
+    pub major: ServerSet,
+}
 
 /// What the next proposal waits for.
 #[derive(Clone, Debug)]
@@ -54,14 +64,14 @@ impl Pacer {
 
     /// Returns the round of the next proposal if it may be made now, and otherwise what it waits for.
     ///
-    /// Building on an equivocator (V8) or on an author that `find_avoided` returns (V7) makes other servers fetch its
+    /// Building on an equivocator (V8) or on an author that `find_suspects` returns (V7) makes other servers fetch its
     /// vertex on the critical path. Their vertices complete a quorum only after a timeout, and no
     /// server skips a round because of them: that round would then lack a quorum without them.
     pub fn schedule_proposal(
         &self,
         environment: &Environment,
         backlog_deadline: Timestamp,
-        find_avoided: impl FnOnce() -> ServerSet,
+        find_suspects: impl FnOnce(Round) -> Suspects,
     ) -> Result<Round, ProposalWait> {
         let (dag, now, quorum) =
             (&environment.dag, environment.now, environment.get_committee().get_quorum());
@@ -77,21 +87,24 @@ impl Pacer {
                 Err(ProposalWait::Input)
             };
         };
-        let (excluded, suspects) = (environment.get_excluded(), find_avoided());
+        let lowest_round = own_round.max(dag.get_floor() + 1).max(quorum_round - MAX_FILLED_ROUNDS);
+        let suspects = find_suspects(lowest_round);
         let live = dag.get_authors(own_round)
             | dag.get_authors(own_round - 1)
             | dag.get_authors(own_round - 2);
-        let avoided = if (live - excluded - suspects).len() >= quorum {
-            excluded | suspects
-        } else {
-            excluded
+        let add_if_spare = |avoided: ServerSet, authors: ServerSet| {
+            if (live - avoided - authors).len() >= quorum { avoided | authors } else { avoided }
         };
-        let lowest_round = own_round.max(dag.get_floor() + 1).max(quorum_round - MAX_FILLED_ROUNDS);
+        let excluded = add_if_spare(environment.get_excluded(), suspects.major);
+        let avoided = add_if_spare(excluded, suspects.minor);
+        // Servers avoid different authors, so a round that has a quorum here may lack one elsewhere.
+        let may_skip = avoided.is_empty()
+            || (live - avoided).len() > quorum + live.len() / SKIP_MARGIN_DIVISOR;
         let find_quorum = |avoided| {
-            (lowest_round.0..=quorum_round.0)
-                .rev()
+            let mut rounds = (lowest_round.0..=quorum_round.0)
                 .map(Round)
-                .find(|round| (dag.get_authors(*round) - avoided).len() >= quorum)
+                .filter(|round| (dag.get_authors(*round) - avoided).len() >= quorum);
+            if may_skip { rounds.next_back() } else { rounds.next() }
         };
         // Once `f + 1` others are in a round, waiting only keeps that round from a quorum without
         // the avoided authors.
@@ -103,9 +116,7 @@ impl Pacer {
         let (round, delay) =
             match (find_quorum(avoided).or_else(find_entered), find_quorum(excluded)) {
                 (Some(round), _) => return Ok(round + 1),
-                (None, Some(round)) => {
-                    (round, environment.timing.get_round_duration() * AVOIDANCE_TIMEOUT_ROUNDS)
-                }
+                (None, Some(round)) => (round, environment.timing.get_avoidance_timeout()),
                 (None, None) => (quorum_round, environment.timing.get_stall_timeout()),
             };
         match (quorum_round >= own_round).then_some(proposed_at + delay) {

@@ -68,11 +68,12 @@ impl Proposer {
         committer: &Committer,
     ) -> Option<Arc<Vertex>> {
         let now = environment.now;
-        let find_avoided = || self.edge_selector.find_avoided(environment, &self.reputation);
+        let find_suspects =
+            |round| self.edge_selector.find_suspects(environment, &self.reputation, round);
         let schedule = self.pacer.schedule_proposal(
             environment,
             batches.pool.get_backlog_deadline(),
-            find_avoided,
+            find_suspects,
         );
         let round = schedule.map_err(|wait| self.wait = wait).ok()?;
         if self.ready_since.0 != round {

@@ -15,6 +15,8 @@ const MAX_ROUND_IN_IDLE_INTERVALS: u32 = 10;
 const MIN_ROUND_TRIPS_IN_GC_DEPTH: u32 = 6;
 /// The longest round trip that pacing allows for, which bounds what a liar gains by faking one.
 const MAX_PACED_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// The rounds after the last proposal at which avoided authors may complete a quorum.
+const AVOIDANCE_TIMEOUT_ROUNDS: u32 = 3;
 
 /// The pacing interval and the estimated duration of a round.
 pub struct Timing {
@@ -22,6 +24,7 @@ pub struct Timing {
     round: Round,
     round_advanced_at: Timestamp,
     round_duration: Duration,
+    longest_round_trip: Duration,
     /// The shortest pacing interval that the farthest peer can follow.
     distance_interval: Duration,
     /// Whether events are in flight, which selects the shorter pacing interval.
@@ -37,6 +40,7 @@ impl Timing {
             round: Round(0),
             round_advanced_at: now,
             round_duration: config.round_interval,
+            longest_round_trip: Duration::ZERO,
             distance_interval: Duration::ZERO,
             is_active: false,
             was_idle: true,
@@ -78,6 +82,7 @@ impl Timing {
     /// Slows pacing for the farthest connected peer. If a nearby quorum ran `gc_depth` rounds
     /// within a few of its round trips, that peer could neither join nor get a vertex committed.
     pub fn set_longest_round_trip(&mut self, round_trip: Duration, gc_depth: u64) {
+        self.longest_round_trip = round_trip;
         self.distance_interval =
             round_trip.min(MAX_PACED_ROUND_TRIP) * MIN_ROUND_TRIPS_IN_GC_DEPTH / gc_depth as u32;
     }
@@ -113,6 +118,13 @@ impl Timing {
     /// Returns the time for which payloads accumulate before their signatures are verified together.
     pub fn get_pooling_delay(&self) -> Duration {
         self.config.round_interval / 12
+    }
+
+    /// Returns the time after a proposal at which avoided authors may complete a quorum (V7). It
+    /// does not follow a round estimate that these timeouts themselves have raised.
+    pub fn get_avoidance_timeout(&self) -> Duration {
+        let longest_round = self.get_pacing_interval() + self.longest_round_trip / 2;
+        self.get_round_duration().min(longest_round) * AVOIDANCE_TIMEOUT_ROUNDS
     }
 
     /// Returns the time without progress after which this server repeats its requests to all peers.

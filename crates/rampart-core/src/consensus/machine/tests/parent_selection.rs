@@ -1,7 +1,9 @@
 //! The vertices whose weak edges wait for an announcement (V7).
 
 use super::*;
-use crate::consensus::{announcer::Announcer, own_history::OwnHistory};
+use crate::consensus::{
+    announcer::Announcer, fork_exposure::ForkExposure, own_history::OwnHistory,
+};
 
 const STRAGGLER: ServerIndex = ServerIndex(6);
 
@@ -112,11 +114,54 @@ fn avoids_a_late_author_whose_vertex_references_an_unreached_equivocator() {
     let Consensus { environment, proposer, .. } = &mut server;
     // Most vertices of round 2 lack authors 5 and 6, and two such offences make them late.
     (0..2).for_each(|_| proposer.reputation.evaluate_round(environment, Round(4)));
-    assert!(proposer.edge_selector.find_avoided(environment, &proposer.reputation).is_empty());
+    let find_suspects = |environment: &_| {
+        proposer.edge_selector.find_suspects(environment, &proposer.reputation, Round(1))
+    };
+    assert!(find_suspects(environment).minor.is_empty());
 
     let twin = fixture.sign_vertex(STRAGGLER.0, &[], |body| body.coin_share.0[0] = 1);
     environment.authors.report_equivocation(&first_round[6], &twin, Round(1));
 
-    let avoided = proposer.edge_selector.find_avoided(environment, &proposer.reputation);
-    assert_eq!(avoided, [ServerIndex(5), STRAGGLER].into_iter().collect());
+    let suspects = find_suspects(environment);
+    assert_eq!(suspects.minor, [ServerIndex(5), STRAGGLER].into_iter().collect());
+    assert!(suspects.major.is_empty());
+}
+
+#[test]
+fn refuses_a_trusted_author_that_references_a_long_chain_of_twins() {
+    for (link_count, is_refused) in [(3, false), (4, true)] {
+        let fixture = Fixture::with_size(7);
+        let (mut vertices, mut parents, mut forked_parents) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..link_count {
+            let twin = fixture.sign_vertex(6, &forked_parents, |body| body.coin_share.0[0] = 1);
+            parents = fixture.sign_round(&parents);
+            forked_parents = [&parents[..5], &[twin]].concat();
+            vertices.push((parents.clone(), forked_parents[5].clone()));
+        }
+        let mut server = fixture.start_server(build_records(vertices.iter().flat_map(|it| &it.0)));
+        let environment = &mut server.environment;
+        let mut twin_parents = Vec::new();
+        for (_, twin) in &vertices {
+            environment.dag.insert(twin.clone(), &twin_parents);
+            twin_parents = vec![twin.get_id()];
+        }
+        environment.dag.insert(fixture.sign_vertex(5, &forked_parents, |_| {}), &twin_parents);
+        for author in 0..5 {
+            environment.dag.insert(fixture.sign_vertex(author, &parents, |_| {}), &[]);
+        }
+        environment.authors.report_equivocation(&vertices[0].0[5], &vertices[0].1, Round(1));
+        let (round, mut history) = (Round(link_count + 1), OwnHistory::default());
+        history.add_vertices(&environment.dag, round, (0..5).map(ServerIndex).collect());
+
+        // Every first version is reached, so only the twins count as links.
+        let mut announcer = Announcer::default();
+        let is_released = (2..20).any(|depth| {
+            let none = ServerSet::EMPTY;
+            let held = announcer.hold_vertices(environment, &history, none, round, round + depth);
+            !held[&round].contains(ServerIndex(5))
+        });
+        assert_eq!(is_released, !is_refused, "{link_count} links");
+        let exposure = ForkExposure::compute(environment, &history);
+        assert_eq!(exposure.get_deeply_exposed(round).contains(ServerIndex(5)), is_refused);
+    }
 }
