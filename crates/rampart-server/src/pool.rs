@@ -1,7 +1,7 @@
 //! Thread pools that grow with demand and shrink when idle.
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -10,10 +10,38 @@ type Job = Box<dyn FnOnce() + Send>;
 /// The scheduling priority of a pool's threads.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Priority {
-    Normal = 0,
+    Normal,
     /// Yields to consensus and the ledger when CPU is short.
-    Low = 5,
-    Lowest = 19,
+    Low,
+    /// Runs on cores that would otherwise be idle. Unlike with a high nice value, the kernel treats
+    /// such a core as free when it wakes another thread.
+    Lowest,
+}
+
+impl Priority {
+    #[cfg(target_os = "linux")]
+    fn apply_to_thread(self) -> io::Result<()> {
+        const LOW_NICE_VALUE: i32 = 5;
+        match self {
+            Self::Normal => Ok(()),
+            Self::Low => Ok(rustix::process::setpriority_process(None, LOW_NICE_VALUE)?),
+            Self::Lowest => {
+                // SAFETY: `sched_param` holds only integers, and outlives the call that reads it.
+                #[allow(unsafe_code)]
+                let code = unsafe {
+                    let parameters = std::mem::zeroed();
+                    libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &parameters)
+                };
+                if code == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(code)) }
+            }
+        }
+    }
+
+    /// Only Linux has a nice value and a scheduling class for each thread.
+    #[cfg(not(target_os = "linux"))]
+    fn apply_to_thread(self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Runs jobs in order on up to `max_thread_count` threads. Each caller bounds its own jobs.
@@ -61,11 +89,7 @@ impl WorkerPool {
     }
 
     fn run_jobs(&self) {
-        // Only Linux has a nice value for each thread.
-        if self.priority != Priority::Normal
-            && cfg!(target_os = "linux")
-            && let Err(error) = rustix::process::setpriority_process(None, self.priority as i32)
-        {
+        if let Err(error) = self.priority.apply_to_thread() {
             tracing::warn!(pool = self.name, %error, "cannot lower the thread's priority");
         }
         let wake_signal = Arc::new(Condvar::new());
@@ -90,6 +114,16 @@ impl WorkerPool {
 mod tests {
     use super::*;
     use std::sync::{Barrier, mpsc};
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_thread_of_the_lowest_priority_has_the_idle_scheduling_class() {
+        let (sender, receiver) = mpsc::channel();
+        let read_status = move || sender.send(std::fs::read_to_string("/proc/thread-self/stat"));
+        WorkerPool::new("test", Priority::Lowest, 1).spawn_job(move || read_status().unwrap());
+        let status = receiver.recv().unwrap().unwrap();
+        assert_eq!(status.split(' ').nth(40), Some(libc::SCHED_IDLE.to_string().as_str()));
+    }
 
     #[test]
     fn a_pool_grows_to_its_limit_and_its_idle_threads_exit() {
