@@ -20,11 +20,6 @@ impl BatchPauses {
         self.paused_peers
     }
 
-    /// Returns whether this server has asked its peers for a pause.
-    pub fn is_requested(&self) -> bool {
-        self.requested_at.is_some()
-    }
-
     /// Starts or ends the pause of `peer`. Its own vertex or a new link also ends it, because the
     /// request to resume may be lost.
     pub fn set_paused(&mut self, peer: ServerIndex, is_paused: bool) {

@@ -8,7 +8,7 @@ use super::{ConsensusMessage, ConsensusOutput, environment::Environment, permute
 use crate::ledger::LedgerRequest;
 use crate::{Context, ShareCollector, Timestamp};
 use rampart_types::{
-    Checkpoint, Coin, CommitCertificate, CommitIndex, Committee, Digest, QuorumSignature, Round,
+    Checkpoint, Coin, CommitCertificate, CommitIndex, Committee, Digest, QuorumSignature,
     ServerIndex, ServerSet, SignatureShare, Statement,
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -59,10 +59,6 @@ pub struct Certifier {
     /// Since when `highest` has been above `executed_index`.
     behind_since: Option<Timestamp>,
     catch_up_index: CommitIndex,
-    /// The GC round of the certificate at `catch_up_index`.
-    catch_up_gc_round: Round,
-    /// Once the target has reached this commit round, only a DAG out of reach raises it.
-    pub max_download_round: Option<Round>,
     next_request_at: Timestamp,
     write_started_at: Timestamp,
     /// The moving average of the duration of a group commit.
@@ -354,11 +350,8 @@ impl Certifier {
             + environment.timing.get_stall_timeout()
             <= environment.now;
         let is_far_ahead = highest.checkpoint.gc_round > environment.get_base_round();
-        let target_round = self.catch_up_gc_round + environment.get_parameters().gc_depth;
-        let is_due = self.max_download_round.map_or(is_overdue, |round| target_round < round);
-        if (is_due || is_far_ahead) && highest.checkpoint.commit_index > self.catch_up_index {
+        if (is_overdue || is_far_ahead) && highest.checkpoint.commit_index > self.catch_up_index {
             self.catch_up_index = highest.checkpoint.commit_index;
-            self.catch_up_gc_round = highest.checkpoint.gc_round;
             environment
                 .outbox
                 .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));

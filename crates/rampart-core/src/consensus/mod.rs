@@ -28,7 +28,6 @@ mod event_queue;
 mod flood_detector;
 mod fork_exposure;
 mod forwarder;
-mod handover;
 mod intake;
 mod interface;
 mod link_budget;

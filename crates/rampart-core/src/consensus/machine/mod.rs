@@ -17,8 +17,8 @@ use super::{
     delivery::Delivery,
 };
 use super::{
-    environment::Environment, forwarder::Forwarder, handover::Handover, intake::Intake,
-    mempool::Mempool, proposer::Proposer,
+    environment::Environment, forwarder::Forwarder, intake::Intake, mempool::Mempool,
+    proposer::Proposer,
 };
 use super::{recovery::Recovery, repair::Repair, responder::Responder};
 use crate::{Machine, Timestamp, ledger::ServingLimits};
@@ -48,7 +48,6 @@ pub struct Consensus {
     batches: BatchStore,
     batch_fetcher: BatchFetcher,
     batch_pauses: BatchPauses,
-    handover: Option<Handover>,
     mempool: Mempool,
     forwarder: Forwarder,
     proposer: Proposer,

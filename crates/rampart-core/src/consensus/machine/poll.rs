@@ -3,7 +3,6 @@
 use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::budget::{compute_allowance, exceeds_budget_repeatedly};
-use crate::consensus::handover::Handover;
 use crate::consensus::intake::{PENDING_WINDOW_ROUNDS, compute_window_end};
 use crate::consensus::pacer::ProposalWait;
 use crate::consensus::{ConsensusMessage, ConsensusOutput, WalRecord};
@@ -57,7 +56,8 @@ impl Consensus {
         );
         self.batches.start_jobs(&mut self.environment);
         self.resolve_stall();
-        self.update_pause_and_handover();
+        let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
+        self.batch_pauses.send_requests(&mut self.environment, is_dag_out_of_reach);
         self.update_serving_limits();
         let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
         self.report_status(has_advanced);
@@ -146,30 +146,6 @@ impl Consensus {
         {
             environment.peers.ban(author, &"batches above the author budget", environment.now);
         }
-    }
-
-    /// Returns whether the stored checkpoint is further behind the other servers than usual.
-    fn is_lagging(&self) -> bool {
-        self.network_round
-            > self.certified_round + 3 * self.environment.get_parameters().wave_length
-    }
-
-    /// Pauses the peers' batches while the DAG is out of reach, and hands over to them afterwards.
-    fn update_pause_and_handover(&mut self) {
-        let (is_lagging, environment) = (self.is_lagging(), &mut self.environment);
-        let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(environment);
-        let (executed_index, round) = (self.certifier.get_executed_index(), self.network_round);
-        if self.batch_pauses.is_requested() && !is_dag_out_of_reach {
-            self.handover = Some(Handover::new(round, executed_index, environment.now));
-        }
-        self.batch_pauses.send_requests(environment, is_dag_out_of_reach);
-        self.handover.take_if(|handover| {
-            is_dag_out_of_reach
-                || handover.check_limits(environment, executed_index, round)
-                || !is_lagging && self.certified_round >= handover.get_download_round(environment)
-        });
-        self.certifier.max_download_round =
-            self.handover.as_ref().map(|handover| handover.get_download_round(environment));
     }
 
     /// Classifies the peers once a period, and tells the ledger of a change.
@@ -299,7 +275,7 @@ impl Consensus {
     }
 
     fn request_missing(&mut self) {
-        let (is_lagging, environment) = (self.is_lagging(), &mut self.environment);
+        let environment = &mut self.environment;
         // Following a chain of withheld vertices one repair interval a link would lengthen the
         // round, and with it that interval, without limit.
         let has_urgent_change = self.intake.pending.take_urgent_change();
@@ -311,6 +287,8 @@ impl Consensus {
         }
         self.schedule.next_repair_at = environment.now + environment.timing.get_repair_interval();
         let network_round = self.network_round;
+        let parameters = environment.get_parameters();
+        let is_lagging = network_round > self.certified_round + 3 * parameters.wave_length;
         self.certifier.request_overdue(environment, is_lagging);
         self.forwarder.requeue_late(
             environment,
@@ -318,9 +296,7 @@ impl Consensus {
             &self.batches,
             self.delivery.get_gc_round(),
         );
-        if self.handover.as_ref().is_none_or(|handover| handover.may_fetch_batches(environment)) {
-            self.batch_fetcher.request_missing(environment, &self.batches, &self.committer);
-        }
+        self.batch_fetcher.request_missing(environment, &self.batches, &self.committer);
         if !self.certifier.is_dag_out_of_reach(environment) {
             self.repair.request_missing(environment, &mut self.intake, network_round);
         }

@@ -44,7 +44,6 @@ impl Consensus {
             batches: BatchStore::new(&config, peers.draw_nonce()),
             batch_fetcher: BatchFetcher::new(config.upload_bytes_per_second),
             batch_pauses: Default::default(),
-            handover: None,
             mempool: Mempool::new(&config, committee),
             forwarder: Forwarder::new(committee, peers.draw_nonce()),
             proposer: Proposer::new(committee),
