@@ -17,6 +17,8 @@ const AUTHOR_RETRY_ROUNDS: u32 = 8;
 /// The rounds for which a batch that `f + 1` servers acknowledge counts as in transit, beyond the
 /// duration of its broadcast. The commit that needs the batch comes about three rounds later.
 const TRANSIT_ROUNDS: u32 = 1;
+/// The rounds without an arrival after which an author's link no longer counts as delivering.
+const ARRIVAL_GAP_ROUNDS: u32 = 4;
 /// The inverse of the share of a peer's uplink that a reply can expect.
 const REPLY_SLOWDOWN: usize = 8;
 /// The failed attempts after which an ordered batch is requested from more peers at once.
@@ -43,6 +45,8 @@ pub struct BatchFetcher {
     /// The last batch that each author was asked for, and until when no other one is requested
     /// while it is missing. An author that withholds its batches gets one request a period.
     author_requests: BTreeMap<ServerIndex, (BatchHeader, Timestamp)>,
+    /// The highest round whose batch has arrived for each author, and when it did.
+    last_arrivals: BTreeMap<ServerIndex, (Round, Timestamp)>,
     /// Limits requested bytes, so that replies cannot fill this server's link.
     budget: TokenBucket,
     /// Peers are taken to have the same rate as this server.
@@ -56,6 +60,7 @@ impl BatchFetcher {
         Self {
             fetches: BTreeMap::new(),
             author_requests: BTreeMap::new(),
+            last_arrivals: BTreeMap::new(),
             budget: TokenBucket::new(link_bytes_per_second as f64 / 2.0),
             link_bytes_per_second: link_bytes_per_second.max(1) as f64,
             is_delaying_commit: false,
@@ -70,6 +75,12 @@ impl BatchFetcher {
     /// Returns whether a commit waited for a missing batch at the last [`Self::request_missing`].
     pub fn is_delaying_commit(&self) -> bool {
         self.is_delaying_commit
+    }
+
+    /// Notes that the batch of (`round`, `author`) has arrived.
+    pub fn observe_arrival(&mut self, round: Round, author: ServerIndex, now: Timestamp) {
+        let last_arrival = self.last_arrivals.entry(author).or_default();
+        *last_arrival = (*last_arrival).max((round, now));
     }
 
     /// Watches the missing batch of the first version of (`round`, `author`).
@@ -131,9 +142,14 @@ impl BatchFetcher {
                     + compute_broadcast_duration(environment, &header, self.link_bytes_per_second);
                 *fetch = Fetch { sources: Sources::Acknowledgers, retry: Retry::new(now + delay) };
             }
+            // A link delivers in order. While earlier batches arrive, this one is queued behind them.
+            let is_queued = |(last_round, arrived_at): &(Round, Timestamp)| {
+                *last_round < round && now < *arrived_at + round_duration * ARRIVAL_GAP_ROUNDS
+            };
             if matches!(fetch.sources, Sources::Author)
                 && fetch.retry.is_due(now)
-                && self.author_requests.contains_key(&author)
+                && (self.author_requests.contains_key(&author)
+                    || self.last_arrivals.get(&author).is_some_and(is_queued))
             {
                 fetch.retry.postpone(now + round_duration * 2);
             }

@@ -13,13 +13,23 @@ pub const FORWARDS_PER_BATCH: usize = 3;
 /// A receiver may know fewer of the author's earlier vertices than the author does, never more,
 /// so an honest author's batch is within budget everywhere.
 pub fn compute_allowance(environment: &Environment, round: Round, author: ServerIndex) -> usize {
+    let budget_bytes = environment.context.federation.get_author_bytes_per_round();
+    compute_window_allowance(environment, round, author, budget_bytes)
+}
+
+/// Like [`compute_allowance`], for a mean of `budget_bytes` a round.
+pub fn compute_window_allowance(
+    environment: &Environment,
+    round: Round,
+    author: ServerIndex,
+    budget_bytes: usize,
+) -> usize {
     let federation = &environment.context.federation;
     let earlier_rounds = ((round - (WINDOW_ROUNDS - 1)).0..round.0).map(Round);
     let spent_bytes: usize = earlier_rounds
         .filter_map(|round| Some(environment.dag.get_round(round)?.get_batch_size(author)))
         .sum();
-    let window_bytes =
-        WINDOW_ROUNDS as usize * federation.get_author_bytes_per_round() + MAX_EVENT_BYTES;
+    let window_bytes = WINDOW_ROUNDS as usize * budget_bytes + MAX_EVENT_BYTES;
     window_bytes.saturating_sub(spent_bytes).min(federation.get_max_batch_bytes())
 }
 
@@ -46,6 +56,10 @@ pub fn compute_max_forward_bytes(federation: &Federation) -> usize {
 
 /// Returns whether `events` are larger than any honest server's `Forward` message.
 pub fn is_oversized_forward(federation: &Federation, events: &[u8]) -> bool {
-    events.len() > compute_max_forward_bytes(federation)
-        && Event::get_encoded_length(events).ok() != Some(events.len())
+    events.len() > compute_max_forward_bytes(federation) && !is_single_event(events)
+}
+
+/// Returns whether `events` are exactly one event.
+pub fn is_single_event(events: &[u8]) -> bool {
+    Event::get_encoded_length(events).ok() == Some(events.len())
 }

@@ -12,11 +12,12 @@ use super::{ConsensusMessage, Payload, environment::Environment, mempool::Mempoo
 use crate::Timestamp;
 use rampart_types::{Batch, Committee, MAX_EVENT_BYTES, Round, ServerIndex, ServerSet};
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 /// The rounds within which a relay must propose the events, and its batch gain a majority. Pacing
 /// and deferred verification each take a round, and a false timeout removes a relay from use.
 const RELAY_TIMEOUT_ROUNDS: u64 = 5;
+/// The smallest forward is the usual one divided by this, or a third of a smaller own batch.
+const MAX_FORWARD_SHRINKAGE: usize = 4;
 /// The number of probes with which a server starts. Later it sends one with each forward.
 const INITIAL_PROBE_COUNT: usize = 8;
 /// The age, in rounds, at which events go even to relays that have failed. A server that is too
@@ -47,6 +48,9 @@ pub struct Forwarder {
     copy_counts: BTreeMap<u64, usize>,
     next_forward_id: u64,
     relays: RelayTable,
+    /// The size of a forward. It follows the relays' capacity rather than this server's, because
+    /// a server that is short of CPU needs them most.
+    forward_bytes: usize,
 }
 
 impl Forwarder {
@@ -57,6 +61,7 @@ impl Forwarder {
             copy_counts: BTreeMap::new(),
             next_forward_id: first_forward_id,
             relays: RelayTable::new(committee),
+            forward_bytes: usize::MAX,
         }
     }
 
@@ -88,7 +93,12 @@ impl Forwarder {
         }
         let allows_failed = is_older(mempool, round_duration * LAST_RESORT_AGE_ROUNDS);
         let probe = mempool.queue.find_small_event().filter(|_| !allows_failed).cloned();
-        let relays = self.relays.rank_relays(environment, distrusted, target_bytes);
+        let nominal_bytes = mempool.get_nominal_batch_bytes(environment);
+        self.forward_bytes = self.forward_bytes.clamp(
+            target_bytes.min(nominal_bytes / MAX_FORWARD_SHRINKAGE) / FORWARDS_PER_BATCH,
+            nominal_bytes / FORWARDS_PER_BATCH,
+        );
+        let relays = self.relays.rank_relays(environment, distrusted, nominal_bytes);
         let (mut proven, mut unproven): (VecDeque<_>, VecDeque<_>) =
             relays.into_iter().partition(|relay| self.relays.is_proven(*relay));
         let mut probe_count = INITIAL_PROBE_COUNT.saturating_sub(self.forwards.len());
@@ -107,8 +117,7 @@ impl Forwarder {
                 probe_count += 1;
                 break;
             }
-            let events =
-                mempool.queue.take_oldest(target_bytes / FORWARDS_PER_BATCH, MAX_EVENT_BYTES);
+            let events = mempool.queue.take_oldest(self.forward_bytes, MAX_EVENT_BYTES);
             self.copy_counts.insert(self.next_forward_id, recipients.len());
             self.send_forward(environment, mempool, recipients, events);
             probe_count += 1;
@@ -162,15 +171,20 @@ impl Forwarder {
     ) {
         self.relays.observe_refusal(environment, relay);
         let Some(forward) = self.forwards.remove(&(relay, forward_id)) else { return };
-        let waited = match forward.progress {
-            Progress::Sent { sent_at, .. } => environment.now.saturating_sub(sent_at),
-            Progress::Proposed { .. } => Duration::MAX,
-        };
-        let round_duration = environment.timing.get_active_round_duration();
+        let max_delay = environment.peers.get_round_trip(relay)
+            + environment.timing.get_active_round_duration() * 3 / 2;
         // A refusal just before the timeout would delay events as much as a failure, without penalty.
-        if waited > environment.peers.get_round_trip(relay) + round_duration * 3 / 2 {
+        // If the rounds have not advanced, the delay is this server's own.
+        let is_late = match forward.progress {
+            Progress::Sent { round, sent_at } => {
+                sent_at + max_delay < environment.now && round + 3 <= environment.get_base_round()
+            }
+            Progress::Proposed { .. } => true,
+        };
+        if is_late {
             return self.fail_forward(environment, mempool, (relay, forward_id), forward);
         }
+        self.forward_bytes -= self.forward_bytes / 32;
         if self.release_copy(forward_id) {
             mempool.requeue(environment, forward.events);
         }
@@ -197,6 +211,7 @@ impl Forwarder {
         for (_, forward) in self.forwards.range_mut((author, 0)..=(author, u64::MAX)) {
             if matches!(forward.progress, Progress::Sent { .. }) && forward.is_contained_in(batch) {
                 forward.progress = Progress::Proposed { round };
+                self.forward_bytes = self.forward_bytes.saturating_add(self.forward_bytes / 16 + 1);
             }
         }
     }

@@ -1,15 +1,16 @@
 //! Builds this server's batches and proposes them until they are ordered (B1, B4).
 
 use super::backlog::BacklogLimit;
-use super::budget::compute_allowance;
+use super::budget::compute_window_allowance;
 use super::committer::OrderedCommit;
 use super::congestion::{CongestionLimit, get_judged_rounds, lacks_acknowledgements};
 use super::event_queue::{EventQueue, QueuedEvent};
 use super::queue_limit::{MAX_QUEUED_BYTES, PERIODS_PER_DELAY, QueueLimit};
 use super::relay_queue::{ForwardHeader, RelayQueue};
+use super::waste_budget::WasteBudget;
 use super::{ConsensusConfig, environment::Environment, link_budget::LinkBudget};
 use crate::Timestamp;
-use rampart_types::{Batch, Committee, Round, VerifiedEvent};
+use rampart_types::{Batch, CommitIndex, Committee, Round, VerifiedEvent};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,7 @@ pub struct Mempool {
     pub link_budget: LinkBudget,
     congestion_limit: CongestionLimit,
     pub backlog_limit: BacklogLimit,
+    pub waste_budget: WasteBudget,
 }
 
 impl Mempool {
@@ -67,6 +69,7 @@ impl Mempool {
             link_budget: LinkBudget::new(config),
             congestion_limit: CongestionLimit::default(),
             backlog_limit: BacklogLimit::default(),
+            waste_budget: WasteBudget::new(committee),
         }
     }
 
@@ -159,12 +162,25 @@ impl Mempool {
         self.get_max_round_bytes(environment).min(uplink_bytes).max(1)
     }
 
+    /// Like [`Self::get_target_batch_bytes`], for a server that no congestion, backlog or waste limits.
+    pub fn get_nominal_batch_bytes(&self, environment: &Environment) -> usize {
+        let author_bytes = environment.context.federation.get_author_bytes_per_round();
+        self.link_budget.get_sustained_batch_bytes(environment).min(author_bytes).max(1)
+    }
+
+    /// Counts the commits up to `executed_index` as executed.
+    pub fn observe_executed(&mut self, executed_index: CommitIndex) {
+        self.backlog_limit.observe_executed(executed_index);
+        self.waste_budget.observe_executed(executed_index);
+    }
+
     /// Takes a forward for the next batch, or refuses it. Unless the origin `is_eligible`, it gets
     /// no capacity. This server's own clients come first: their usual bytes are reserved.
     pub fn try_accept_forward(
         &mut self,
         environment: &mut Environment,
         header: ForwardHeader,
+        is_single_event: bool,
         is_eligible: bool,
     ) -> bool {
         let target_bytes = self.get_target_batch_bytes(environment);
@@ -175,11 +191,12 @@ impl Mempool {
             balance.saturating_sub(target_bytes / 2).min(self.get_max_round_bytes(environment));
         let is_relaying = is_eligible
             && self.expired.is_empty()
+            && self.waste_budget.allows_relaying(environment)
             && !self.link_budget.is_downlink_full(environment);
         let own_bytes = self.get_own_bytes().max(self.last_own_bytes);
         let capacity = if is_relaying { batch_bytes.saturating_sub(own_bytes) } else { 0 };
         // A single large event exceeds every capacity, and goes to a relay with little else to send.
-        let allows_oversized = capacity > target_bytes / 2;
+        let allows_oversized = is_single_event && capacity > target_bytes / 2;
         self.relayed.try_accept(environment, header, capacity, allows_oversized)
     }
 
@@ -190,7 +207,9 @@ impl Mempool {
         round: Round,
     ) -> Option<ProposedBatch> {
         self.adjust_congestion_limit(environment, round);
-        let allowance = compute_allowance(environment, round, environment.context.own_index);
+        let (own_index, budget_bytes) =
+            (environment.context.own_index, self.waste_budget.get_own_budget(environment));
+        let allowance = compute_window_allowance(environment, round, own_index, budget_bytes);
         let is_new = self.expired.is_empty();
         let unordered = if is_new {
             let batch = self.build_batch(environment, allowance);
@@ -211,6 +230,7 @@ impl Mempool {
     pub fn release_ordered(&mut self, environment: &Environment, commit: &OrderedCommit) {
         let byte_count = commit.batches.iter().map(|batch| batch.header.size as usize).sum();
         self.backlog_limit.observe_ordered(commit.index, byte_count);
+        self.waste_budget.observe_ordered(commit);
         for ordered in
             commit.batches.iter().filter(|batch| batch.author == environment.context.own_index)
         {
@@ -238,7 +258,7 @@ impl Mempool {
 
     /// Returns the author budget of one round, or the lowest limit below it.
     fn get_max_round_bytes(&self, environment: &Environment) -> usize {
-        let author_bytes = environment.context.federation.get_author_bytes_per_round();
+        let author_bytes = self.waste_budget.get_own_budget(environment);
         let limits = [self.congestion_limit.get_bytes(), self.backlog_limit.get_bytes(environment)];
         limits.into_iter().flatten().fold(author_bytes, usize::min)
     }
@@ -267,8 +287,7 @@ impl Mempool {
             return 0;
         }
         let author_bytes = environment.context.federation.get_author_bytes_per_round();
-        let target_bytes =
-            self.link_budget.get_sustained_batch_bytes(environment).min(author_bytes);
+        let target_bytes = self.get_nominal_batch_bytes(environment);
         let balance =
             self.link_budget.get_batch_balance(environment, target_bytes, environment.now);
         overdue_bytes.min(balance).min(author_bytes)

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Receive vertices | `intake`, `pending`, `twin_budget`, `twin_guesses`, `dag`, `server_matrix`, `authors`, `proof_exchange` |
 //! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher`, `responder` |
-//! | Receive batches | `batch_store`, `batch_fetcher`, `verification_pool`, `budget` |
+//! | Receive batches | `batch_store`, `batch_fetcher`, `verification_pool`, `budget`, `waste_budget` |
 //! | Propose | `mempool`, `congestion`, `backlog`, `link_budget`, `forwarder`, `relay_table`, `relay_queue`, `proposer`, `pacer`, `edge_selector`, `reputation` |
 //! | Commit | `coin_exchange`, `committer`, `delivery`, `certifier` |
 //! | Restart | `recovery`, `wal_record`, `outbox` |
@@ -60,6 +60,7 @@ mod verification_pool;
 mod verification_relief;
 mod verification_share;
 mod wal_record;
+mod waste_budget;
 
 pub use budget::compute_max_forward_bytes;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};

@@ -179,18 +179,29 @@ impl Log {
         let mut leaf_hashes = Vec::with_capacity(entries.capacity());
         let get_registration_day = |account: &_| self.store.get_registration_day(account);
         let events: Vec<_> = commit.batches.iter().flat_map(|batch| &batch.events).collect();
+        let mut wasted_sizes = vec![0; commit.batches.len()];
+        let mut batch_indexes = (commit.batches.iter().enumerate())
+            .flat_map(|(index, batch)| std::iter::repeat_n(index, batch.events.len()));
         for chunk in events.chunks(PREFETCHED_EVENT_COUNT) {
             Event::prefetch_headers(chunk.iter().copied());
             self.executor.prefetch_ids(chunk);
             self.store.prefetch_accounts(chunk);
-            for event in chunk {
-                match self.executor.execute_event(event, &get_registration_day)? {
+            for (event, batch_index) in chunk.iter().zip(&mut batch_indexes) {
+                let outcome = self.executor.execute_event(event, &get_registration_day)?;
+                if !matches!(outcome, EventOutcome::Appended(_)) {
+                    wasted_sizes[batch_index] += event.as_bytes().len();
+                }
+                match outcome {
                     EventOutcome::Appended(entry) => entries.push(entry),
                     EventOutcome::Duplicate => effects.counters.duplicate_event_count += 1,
                     EventOutcome::Expired => effects.counters.expired_event_count += 1,
                 }
             }
             leaf_hashes.extend(Entry::compute_leaf_hashes(&entries[leaf_hashes.len()..]));
+        }
+        if entries.len() < events.len() {
+            let commit_index = commit.index;
+            effects.send_report(LedgerReport::Wasted { commit_index, sizes: wasted_sizes });
         }
         effects.counters.executed_event_count += entries.len() as u64;
         // D4: the first valid certificate of the current day ends it, after the commit's events.

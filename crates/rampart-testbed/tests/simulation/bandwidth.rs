@@ -48,3 +48,10 @@ fn commits_take_under_5_seconds_at_a_multiple_of_the_verification_rate() {
     assert!(report.refused_count > 0 && report.admitted_count > 5 * 3000, "{report:?}");
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }
+
+#[test]
+fn a_backlog_on_the_links_causes_few_requests() {
+    let report = run_model("--uplink-mbit 3 --round-interval-ms 150 --rate 5000 --seconds 10");
+    assert!(report.counters["repair_request_count"] < 1000, "{report:?}");
+    assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}

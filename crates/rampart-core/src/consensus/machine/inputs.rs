@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::LinkEvent;
-use crate::consensus::budget::is_oversized_forward;
+use crate::consensus::budget::{is_oversized_forward, is_single_event};
 use crate::consensus::interface::PayloadPurpose;
 use crate::consensus::relay_queue::ForwardHeader;
 use crate::consensus::{Admission, ConsensusInput, ConsensusMessage, Payload, VerificationResult};
@@ -30,6 +30,9 @@ impl Consensus {
                 self.certifier.complete_write(&mut self.environment);
             }
             ConsensusInput::Verified(result) => self.handle_verification(result),
+            ConsensusInput::Ledger(LedgerReport::Wasted { commit_index, sizes }) => {
+                self.mempool.waste_budget.observe_waste(&self.environment, commit_index, &sizes)
+            }
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.certifier.add_checkpoint(&self.environment, checkpoint)
             }
@@ -167,7 +170,12 @@ impl Consensus {
         let header = ForwardHeader { origin: sender, forward_id, size: events.0.len() };
         let is_eligible = !self.responder.flood_detector.get_flooding().contains(sender)
             && self.get_admission() == Admission::Open;
-        if self.mempool.try_accept_forward(&mut self.environment, header, is_eligible) {
+        if self.mempool.try_accept_forward(
+            &mut self.environment,
+            header,
+            is_single_event(&events.0),
+            is_eligible,
+        ) {
             self.batches.pool.push(&self.environment, PayloadPurpose::Forward(header), events.0);
         }
     }

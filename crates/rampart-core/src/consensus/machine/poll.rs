@@ -7,7 +7,7 @@ use crate::consensus::intake::{PENDING_WINDOW_ROUNDS, compute_window_end};
 use crate::consensus::pacer::ProposalWait;
 use crate::consensus::{ConsensusMessage, ConsensusOutput, WalRecord};
 use crate::ledger::{LedgerRequest, ServingLimits};
-use rampart_types::{Round, Vertex, VertexId};
+use rampart_types::{BatchHeader, Round, ServerIndex, Vertex, VertexId};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,11 @@ impl Consensus {
         self.environment.peers.decay_penalties(self.environment.now);
         self.accept_vertices();
         if self.batches.pool.is_review_due(self.environment.now) {
+            for (round, author, header) in
+                self.mempool.waste_budget.take_acknowledged(&self.environment)
+            {
+                self.add_proposal(round, author, header);
+            }
             self.batches.store_acknowledged(&mut self.environment);
         }
         let committee = self.environment.get_committee();
@@ -48,7 +53,7 @@ impl Consensus {
             self.proposer.reputation.get_distrusted() | self.environment.get_excluded();
         self.forwarder.forward_excess(&mut self.environment, &mut self.mempool, distrusted);
         self.batches.pool.set_proposal_time(&self.environment, self.get_proposal_time());
-        self.mempool.backlog_limit.observe_executed(self.certifier.get_executed_index());
+        self.mempool.observe_executed(self.certifier.get_executed_index());
         self.mempool.adjust_limits(
             &self.environment,
             self.batches.pool.get_byte_count(),
@@ -135,16 +140,23 @@ impl Consensus {
             return;
         }
         if header.size as usize <= compute_allowance(environment, round, author) {
-            self.active_until =
-                self.active_until.max(round + 3 * environment.get_parameters().wave_length);
-            self.batches.add_proposal(environment, round, author, header);
-            if self.batches.is_missing(&header) {
-                self.batch_fetcher.watch_proposal(environment, round, author, header);
+            if !self.mempool.waste_budget.try_ignore(environment, (round, author, header)) {
+                self.add_proposal(round, author, header);
             }
         } else if author != environment.context.own_index
             && exceeds_budget_repeatedly(environment, round, author)
         {
             environment.peers.ban(author, &"batches above the author budget", environment.now);
+        }
+    }
+
+    fn add_proposal(&mut self, round: Round, author: ServerIndex, header: BatchHeader) {
+        let environment = &mut self.environment;
+        self.active_until =
+            self.active_until.max(round + 3 * environment.get_parameters().wave_length);
+        self.batches.add_proposal(environment, round, author, header);
+        if self.batches.is_missing(&header) {
+            self.batch_fetcher.watch_proposal(environment, round, author, header);
         }
     }
 
@@ -168,6 +180,7 @@ impl Consensus {
         let environment = &mut self.environment;
         for (round, author, batch) in self.batches.take_newly_available() {
             self.forwarder.observe_proposal(round, author, &batch);
+            self.batch_fetcher.observe_arrival(round, author, environment.now);
             self.mempool.backlog_limit.observe_verified(batch.bytes.len());
             if author != environment.context.own_index {
                 self.mempool.link_budget.charge_received_batch(environment, batch.bytes.len());

@@ -64,3 +64,25 @@ fn returned_events_merge_into_the_queue_by_admission_time() {
     assert!(events.iter().map(|queued| queued.admitted_at.as_millis()).eq(0..=10));
     assert_eq!(queue.get_byte_count(), 0);
 }
+
+#[test]
+fn a_server_with_a_backlog_still_sends_full_forwards() {
+    let fixture = Fixture::with_size(160);
+    let mut server = fixture.start_server(Vec::new());
+    server.mempool.backlog_limit.observe_ordered(CommitIndex(1), 10 << 20);
+    let mut now = Timestamp::ZERO;
+    let mut parents = Vec::new();
+    for _ in 0..3 {
+        (now, parents) = (now + Duration::from_millis(200), fixture.sign_round(&parents));
+        for vertex in &parents {
+            let message = ConsensusMessage::Vertex(vertex.clone());
+            receive_message(&mut server, now, vertex.author.0, message);
+        }
+        server.poll_outputs(now);
+    }
+    assert!(server.mempool.get_target_batch_bytes(&server.environment) < 1000);
+
+    server.handle_input(now, ConsensusInput::Submit(vec![fixture.sign_event(); 1000]));
+    poll_messages(&mut server, now);
+    assert!(server.mempool.get_own_bytes() < 1000);
+}

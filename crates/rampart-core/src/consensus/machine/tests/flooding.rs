@@ -121,3 +121,62 @@ fn limits_flooding_peers_only_while_they_are_current_and_at_most_f() {
     );
     assert!(run_flood(5, true).0 > 4 * limited_count);
 }
+
+/// Charges `authors` for a whole author budget in each of `rounds`.
+fn add_waste(server: &mut Consensus, authors: &[u16], rounds: std::ops::Range<u64>) {
+    let size = server.environment.context.federation.get_author_bytes_per_round();
+    for round in rounds.map(Round) {
+        let sizes = authors.iter().map(|author| (ServerIndex(*author), size));
+        server.mempool.waste_budget.add_waste(&server.environment, round, sizes);
+    }
+}
+
+#[test]
+fn ignores_the_large_batches_of_a_wasteful_author_until_an_honest_server_acknowledges_them() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    add_waste(&mut server, &[1], 1..8);
+    let size = fixture.contexts[0].federation.get_author_bytes_per_round() as u32;
+    let get_header = |round: u8, author: u16| BatchHeader {
+        size,
+        ..BatchHeader::compute(&[round, author as u8])
+    };
+    let mut vertices = Vec::new();
+    for round in 1..=4 {
+        let sign = |author| {
+            fixture
+                .sign_vertex(author, &vertices, |body| body.batch = Some(get_header(round, author)))
+        };
+        vertices = (1..4).map(sign).collect();
+        let now = ROUND_DURATION * round.into();
+        receive_round(&mut server, now, &vertices);
+        server.poll_outputs(now);
+    }
+    let is_awaited = |round, author| server.batches.is_missing(&get_header(round, author));
+    assert_eq!([is_awaited(4, 1), is_awaited(4, 2), is_awaited(3, 1)], [false, true, true]);
+}
+
+#[test]
+fn an_author_holds_back_before_its_waste_restricts_it() {
+    let mut server = Fixture::new().start_server(Vec::new());
+    let full_bytes = server.environment.context.federation.get_author_bytes_per_round();
+    let get_limits = |server: &Consensus| {
+        let (budget, environment) = (&server.mempool.waste_budget, &server.environment);
+        (budget.allows_relaying(environment), budget.get_own_budget(environment))
+    };
+    add_waste(&mut server, &[0], 1..3);
+    assert_eq!(get_limits(&server), (false, full_bytes));
+    add_waste(&mut server, &[0], 3..5);
+    assert_eq!(get_limits(&server), (false, full_bytes / 4));
+    add_waste(&mut server, &[], 5..20);
+    assert_eq!(get_limits(&server), (true, full_bytes));
+
+    // A restriction outlasts the waste, unless a majority is restricted.
+    for (authors, first_round, expected) in
+        [(&[0][..], 20, full_bytes / 4), (&[1, 2], 60, full_bytes)]
+    {
+        add_waste(&mut server, authors, first_round..first_round + 8);
+        add_waste(&mut server, &[], first_round + 8..first_round + 40);
+        assert_eq!(get_limits(&server), (true, expected));
+    }
+}

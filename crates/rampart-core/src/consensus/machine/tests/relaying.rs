@@ -54,7 +54,7 @@ fn own_events_and_a_full_downlink_leave_no_capacity_for_forwards() {
         let mut server = fixture.start_server(Vec::new());
         prepare(&mut server);
         let header = ForwardHeader { origin: ServerIndex(1), forward_id: 0, size: FORWARD_BYTES };
-        server.mempool.try_accept_forward(&mut server.environment, header, true)
+        server.mempool.try_accept_forward(&mut server.environment, header, false, true)
     };
     assert!(accepts_forward(&|_| {}));
     assert!(!accepts_forward(&|server| {

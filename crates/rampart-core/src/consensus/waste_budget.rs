@@ -1,0 +1,170 @@
+//! Restricts authors whose ordered events are duplicates or expired (B5, journal/flooding.md).
+//!
+//! The scores follow from the log, so all servers reach the same verdicts. Peers and clients can
+//! cause waste in an honest author's batches. It therefore holds back before it reaches the limit,
+//! and the sanction is a smaller budget, never a ban.
+
+use super::committer::OrderedCommit;
+use super::{budget::compute_window_allowance, environment::Environment};
+use rampart_types::{BatchHeader, CommitIndex, Committee, MAX_EVENT_BYTES, Round, ServerIndex};
+use std::collections::VecDeque;
+
+/// The author budget divided by this is the waste that is forgiven in each round, and the budget
+/// of a restricted author.
+const RESTRICTION_DIVISOR: usize = 4;
+/// The waste, in author budgets and beyond two events of the maximum size, that restricts an author.
+const MAX_WASTE_ROUNDS: usize = 4;
+const RESTRICTION_ROUNDS: u64 = 2048;
+/// The rounds for which the acknowledgements of an ignored batch are watched. Its bytes are kept as long.
+const WATCHED_ROUNDS: u64 = super::PENDING_WINDOW_ROUNDS;
+
+#[derive(Clone, Copy, Default)]
+struct Author {
+    wasted_bytes: usize,
+    updated_in: Round,
+    restricted_until: Round,
+}
+
+/// The waste of each author.
+pub struct WasteBudget {
+    authors: Vec<Author>,
+    /// The round and the batches' authors of each commit that the ledger has not executed.
+    commits: VecDeque<(CommitIndex, Round, Vec<ServerIndex>)>,
+    /// The round of the last executed commit.
+    executed_round: Round,
+    /// Whether a majority is restricted. The cause is then the clients, and nobody's batches are ignored.
+    is_suspended: bool,
+    ignored: Vec<(Round, ServerIndex, BatchHeader)>,
+}
+
+impl WasteBudget {
+    /// Starts without waste.
+    pub fn new(committee: Committee) -> Self {
+        Self {
+            authors: vec![Author::default(); committee.get_size()],
+            commits: VecDeque::new(),
+            executed_round: Round(0),
+            is_suspended: false,
+            ignored: Vec::new(),
+        }
+    }
+
+    /// Remembers whose batches `commit` orders.
+    pub fn observe_ordered(&mut self, commit: &OrderedCommit) {
+        let authors = commit.batches.iter().map(|batch| batch.author).collect();
+        self.commits.push_back((commit.index, commit.resume_state.round, authors));
+    }
+
+    /// Forgets the commits up to `executed_index`.
+    pub fn observe_executed(&mut self, executed_index: CommitIndex) {
+        while let Some((_, round, _)) =
+            self.commits.pop_front_if(|(index, ..)| *index <= executed_index)
+        {
+            self.executed_round = round;
+        }
+    }
+
+    /// Takes the wasted bytes of each batch of the commit at `commit_index`.
+    pub fn observe_waste(
+        &mut self,
+        environment: &Environment,
+        commit_index: CommitIndex,
+        wasted_sizes: &[usize],
+    ) {
+        self.observe_executed(commit_index - 1);
+        let is_match = |(index, ..): &mut (CommitIndex, _, _)| *index == commit_index;
+        let Some((_, round, authors)) = self.commits.pop_front_if(is_match) else { return };
+        let sizes = authors.into_iter().zip(wasted_sizes.iter().copied());
+        self.add_waste(environment, round, sizes);
+    }
+
+    /// Charges authors for their wasted bytes in the commit of `round`.
+    pub fn add_waste(
+        &mut self,
+        environment: &Environment,
+        round: Round,
+        sizes: impl Iterator<Item = (ServerIndex, usize)>,
+    ) {
+        self.executed_round = round;
+        let max_bytes = compute_max_waste(environment);
+        for (index, size) in sizes.filter(|(_, size)| *size > 0) {
+            let wasted_bytes = self.get_wasted_bytes(environment, index) + size;
+            let author = &mut self.authors[index.as_usize()];
+            (author.wasted_bytes, author.updated_in) = (wasted_bytes.min(max_bytes), round);
+            if wasted_bytes > max_bytes {
+                author.restricted_until = round + RESTRICTION_ROUNDS;
+            }
+        }
+        let restricted = self.authors.iter().filter(|author| author.restricted_until > round);
+        self.is_suspended = restricted.count() >= environment.get_committee().get_majority();
+    }
+
+    /// Returns whether this server may put forwarded events in its batches.
+    pub fn allows_relaying(&self, environment: &Environment) -> bool {
+        let wasted_bytes = self.get_wasted_bytes(environment, environment.context.own_index);
+        wasted_bytes <= compute_max_waste(environment) / 3
+    }
+
+    /// Returns the mean size of the batches that this server may propose.
+    pub fn get_own_budget(&self, environment: &Environment) -> usize {
+        let own_index = environment.context.own_index;
+        let is_near_limit =
+            self.get_wasted_bytes(environment, own_index) > compute_max_waste(environment) * 2 / 3;
+        match is_near_limit || self.is_restricted(own_index) {
+            true => compute_restricted_budget(environment),
+            false => environment.context.federation.get_author_bytes_per_round(),
+        }
+    }
+
+    /// Returns whether the batch `header` of a restricted peer exceeds its budget, and then watches it.
+    pub fn try_ignore(
+        &mut self,
+        environment: &Environment,
+        (round, author, header): (Round, ServerIndex, BatchHeader),
+    ) -> bool {
+        let budget_bytes = compute_restricted_budget(environment);
+        let is_ignored = self.is_restricted(author)
+            && author != environment.context.own_index
+            && header.size as usize
+                > compute_window_allowance(environment, round, author, budget_bytes);
+        if is_ignored {
+            self.ignored.push((round, author, header));
+        }
+        is_ignored
+    }
+
+    /// Removes the ignored batches that `f + 1` servers acknowledge, and that a commit will therefore
+    /// order. That happens while an honest server has not executed the author's waste.
+    pub fn take_acknowledged(
+        &mut self,
+        environment: &Environment,
+    ) -> Vec<(Round, ServerIndex, BatchHeader)> {
+        self.ignored.retain(|(round, ..)| *round + WATCHED_ROUNDS > environment.get_base_round());
+        let weak_quorum = environment.get_committee().get_weak_quorum();
+        let is_acknowledged = |(round, author, _): &mut (Round, ServerIndex, _)| {
+            let vertices = environment.dag.get_round(*round);
+            vertices.is_some_and(|vertices| vertices.count_acknowledgers(*author) >= weak_quorum)
+        };
+        self.ignored.extract_if(.., is_acknowledged).collect()
+    }
+
+    fn is_restricted(&self, author: ServerIndex) -> bool {
+        !self.is_suspended && self.authors[author.as_usize()].restricted_until > self.executed_round
+    }
+
+    fn get_wasted_bytes(&self, environment: &Environment, author: ServerIndex) -> usize {
+        let author = &self.authors[author.as_usize()];
+        let round_count = (self.executed_round - author.updated_in.0).0 as usize;
+        let forgiven_bytes = round_count.saturating_mul(compute_restricted_budget(environment));
+        author.wasted_bytes.saturating_sub(forgiven_bytes)
+    }
+}
+
+fn compute_restricted_budget(environment: &Environment) -> usize {
+    environment.context.federation.get_author_bytes_per_round().div_ceil(RESTRICTION_DIVISOR)
+}
+
+fn compute_max_waste(environment: &Environment) -> usize {
+    MAX_WASTE_ROUNDS * environment.context.federation.get_author_bytes_per_round()
+        + 2 * MAX_EVENT_BYTES
+}
