@@ -69,7 +69,11 @@ impl AccountFile {
     /// Returns the account's age in days at genesis, or `None` if it is not imported.
     pub fn get_age(&self, account: &AccountKey) -> Option<u32> {
         let bucket = self.get_bucket(hash_key(account))?;
-        let record_index = bucket.binary_search_by(|record| record[..32].cmp(&account.0)).ok()?;
+        // An importer can choose keys that share a bucket, so the search is binary.
+        let split_key =
+            |key: &[u8]| [0, 1].map(|half| u128::from_be_bytes(key.as_chunks().0[half]));
+        let key = split_key(&account.0);
+        let record_index = bucket.binary_search_by(|record| split_key(record).cmp(&key)).ok()?;
         bucket[record_index].last_chunk().copied().map(u32::from_le_bytes)
     }
 

@@ -6,7 +6,7 @@ use foldhash::quality::FixedState;
 use rampart_types::{
     AccountKey, Day, DayEnd, Entry, EntryContent, Event, EventKind, Parameters, Position, Verdict,
 };
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 /// The result of executing an ordered event.
 #[derive(Debug, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub struct Executor {
     replay_set: ReplaySet,
     /// Accepted registrations that the caller's [`RegistrationLookup`] does not see yet.
     new_registrations: HashMap<AccountKey, Day, FixedState>,
+    /// The keys of `new_registrations` with their positions, in order.
+    registration_positions: VecDeque<(Position, AccountKey)>,
 }
 
 impl Executor {
@@ -44,6 +46,7 @@ impl Executor {
             day: Day(0),
             replay_set: ReplaySet::new(parameters.replay_window, Position(0), hasher.clone()),
             new_registrations: HashMap::with_hasher(hasher),
+            registration_positions: VecDeque::new(),
         }
     }
 
@@ -84,6 +87,7 @@ impl Executor {
         })?;
         if (header.kind, verdict) == (EventKind::Registration, Verdict::Accepted) {
             self.new_registrations.entry(header.account).or_insert(self.day);
+            self.registration_positions.push_back((position, header.account));
         }
         let content = EntryContent::Event { event: event.clone(), verdict };
         self.advance_to(position, self.day);
@@ -115,18 +119,12 @@ impl Executor {
         }
     }
 
-    /// Drops the registrations among `entries`, which the caller's lookup sees from now on.
-    pub(super) fn remove_stored_registrations(&mut self, entries: &[Entry]) {
-        for entry in entries {
-            if self.new_registrations.is_empty() {
-                return;
-            }
-            if let EntryContent::Event { event, verdict: Verdict::Accepted } = &entry.content
-                && let header = event.get_header()
-                && header.kind == EventKind::Registration
-            {
-                self.new_registrations.remove(&header.account);
-            }
+    /// Drops the registrations up to `stored_size`, which the caller's lookup sees from now on.
+    pub(super) fn remove_stored_registrations(&mut self, stored_size: Position) {
+        while let Some((_, account)) =
+            self.registration_positions.pop_front_if(|(position, _)| *position <= stored_size)
+        {
+            self.new_registrations.remove(&account);
         }
     }
 }

@@ -295,8 +295,8 @@ impl Log {
     ) -> Result<(), StoreError> {
         assert!(!self.is_syncing, "a block is appended during an fsync");
         self.store.append(&block)?;
-        self.executor.remove_stored_registrations(&block.entries);
         self.head = LogHead::from(&block.state);
+        self.executor.remove_stored_registrations(self.head.log_size);
         self.unsynced_blocks.push(ServedBlock { block: Arc::new(block), own_vertex_created_at });
         Ok(())
     }

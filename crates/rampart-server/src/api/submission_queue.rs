@@ -15,6 +15,9 @@ const MAX_POOLING_INTERVAL: Duration = Duration::from_millis(20);
 /// A job takes no further request once it has this many events.
 const JOB_EVENT_COUNT: usize = 2048;
 const MAX_CONCURRENT_JOB_COUNT: usize = 4;
+/// A job that is not full takes this many permits, so it never runs beside another such job. The
+/// longer a job waits for a core, the more signatures the next one verifies together.
+const SMALL_JOB_PERMIT_COUNT: u32 = MAX_CONCURRENT_JOB_COUNT as u32 / 2 + 1;
 /// New events are refused while more than a job's events are queued, the oldest for this long.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
@@ -56,7 +59,10 @@ impl JobQueue {
         if self.event_count < JOB_EVENT_COUNT && Instant::now() < self.next_job_at {
             sleep_until(self.next_job_at).await;
         }
-        let permit = self.permits.clone().acquire_owned().await.expect("it is never closed");
+        let permit_count =
+            if self.event_count < JOB_EVENT_COUNT { SMALL_JOB_PERMIT_COUNT } else { 1 };
+        let permit = self.permits.clone().acquire_many_owned(permit_count).await;
+        let permit = permit.expect("it is never closed");
         let (mut submissions, mut event_count) = (Vec::new(), 0);
         while event_count < JOB_EVENT_COUNT
             && let Some((submission, _)) = self.submissions.pop_front()
@@ -136,5 +142,17 @@ mod tests {
         assert!(queue.is_backlogged(later) && !queue.is_backlogged(now));
         assert_eq!(queue.take_job().await.0.len(), 1);
         assert!(!queue.is_backlogged(later));
+    }
+
+    #[tokio::test]
+    async fn only_a_full_job_starts_beside_a_small_one() {
+        use futures::FutureExt;
+        let (mut queue, now) = (JobQueue::new(Duration::ZERO), Instant::now());
+        queue.push(build_submission(1), now);
+        let _running_job = queue.take_job().await;
+        queue.push(build_submission(1), now);
+        assert!(queue.take_job().now_or_never().is_none());
+        queue.push(build_submission(JOB_EVENT_COUNT), now);
+        assert_eq!(queue.take_job().await.0.len(), 2);
     }
 }
