@@ -121,3 +121,32 @@ stops at a factor of two until every source has been asked. This follows from th
 Skipping the round that a damaged last group may hold stalls a federation in which `f + 1` servers have torn writes. A
 second `fdatasync` doubles the wait on the critical path. An unsynced marker behind the group costs one page in the cache,
 and fails only if a power loss destroys it and the same group is also corrupted.
+
+## Long chains under `mix` at 400 servers
+
+With all of the above, 400 real servers under `mix` still fell to a round every 1 to 3 s with idle CPUs, in three runs of three.
+No model run showed it, up to 200 servers. So we read the write-ahead logs of three honest servers, which hold every accepted
+vertex in the order of acceptance.
+
+Liars with their own proposer had built on the excluded liars' forks for up to 35 rounds. Honest servers resolve such a chain
+in the background, each at its own speed. One that finished gave a strong edge to a liar that it still trusted. Within three
+rounds 231 honest vertices depended on the chain, and the distant sites needed up to 8 s to fetch it. The guess in the section
+above, late weak edges, was wrong: the scores and the holds never applied, because the liar had behaved until then.
+
+A server now counts, for every vertex outside its own history, the longest chain of equivocators' vertices that it would add,
+twins included. From four links on, the vertex is treated like an equivocator's: no edge and no announcement, unless the quorum
+needs it. An honest server adds at most three links by itself before it has the proof. Refusing every such vertex would have
+been simpler, but it shuts a slow honest server out for `gc_depth` rounds after each new equivocation.
+
+Two smaller changes came from the same logs. About 40 honest servers skipped each slow round, which left it without a quorum of
+trusted authors, so servers now fill rounds while that margin is thin. And the timeout for avoided authors followed the round
+estimate, which those timeouts had raised themselves; it is now capped by the pacing interval plus the longest one-way delay.
+
+| 400 servers on 100 machines, `mix`, 8,000 events/s, 300 ms pacing, 30 s | Round | Saved | p99 to the receipt |
+|---|---|---|---|
+| Before (b28b73c) | 2,366 ms | 10% | 21.8 s |
+| After (d42b006), the runs before and after that one | 306 and 304 ms | All | 4.9 and 5.4 s |
+
+The builds also differ in other work, and the three changes have no separate figures. In the model at 130 servers they change
+nothing (mean p99 2.6 against 2.4 s under `mix`, 2.5 against 2.7 s under `equivocate-in-turn`). Honest servers still spend about
+200 requests a second on chains that they will never reference.
