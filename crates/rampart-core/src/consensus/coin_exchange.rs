@@ -1,6 +1,6 @@
 //! Obtains the coin of each round (C1), from the vertices' shares or from a nearby peer.
 //!
-//! Combining the shares costs three times as much as verifying the result. In a large committee a
+//! Combining the shares costs more than twice as much as verifying the result. In a large committee a
 //! few servers therefore combine each coin on `f + 1` shares and pass it on. The others combine it
 //! only if it has not arrived with the round's quorum, so no commit waits for a peer. A server whose
 //! quorum usually comes first combines early too, which keeps that work from delaying its commits.

@@ -8,10 +8,6 @@ use std::{collections::BTreeMap, sync::Arc};
 /// The number of rounds above the expected newest round for which vertices are kept. Higher ones
 /// are fetched again, in ascending order, once the DAG approaches them.
 pub const PENDING_WINDOW_ROUNDS: u64 = 16;
-/// The number of vertices whose signatures are verified together without waiting for more.
-const POOLED_VERTEX_COUNT: usize = 96;
-/// In a smaller committee, too few vertices accumulate for batch verification to be faster.
-const MIN_POOLING_SERVER_COUNT: usize = 16;
 
 /// The path from a received vertex to the pending set.
 pub struct Intake {
@@ -50,34 +46,6 @@ impl Intake {
         {
             self.unverified.push((sender, vertex));
         }
-    }
-
-    /// Returns whether vertices wait for [`Self::verify_vertices`].
-    pub fn has_unverified(&self) -> bool {
-        !self.unverified.is_empty()
-    }
-
-    /// Returns whether the queued vertices can wait for more, which lowers the cost of each
-    /// signature. They cannot if one was requested or is ahead of this server, if a pending vertex
-    /// may need one, or if they could bring this server's round to `f + 1` or `q` authors.
-    pub fn can_postpone_verification(&self, environment: &Environment) -> bool {
-        let (committee, own_round) = (environment.get_committee(), environment.get_own_round());
-        let is_routine = |(sender, vertex): &(ServerIndex, Arc<Vertex>)| {
-            *sender == vertex.author
-                && (vertex.round == own_round
-                    || vertex.round < own_round && self.pending.get_count() == 0)
-        };
-        let completes_threshold = || {
-            let accepted_count = environment.dag.get_authors(own_round).len();
-            let waiting_count = self.unverified.len() + self.pending.get_authors(own_round).len();
-            [committee.get_weak_quorum(), committee.get_quorum()]
-                .iter()
-                .any(|count| (accepted_count + 1..=accepted_count + waiting_count).contains(count))
-        };
-        committee.get_size() >= MIN_POOLING_SERVER_COUNT
-            && self.unverified.len() < POOLED_VERTEX_COUNT
-            && self.unverified.iter().all(is_routine)
-            && !completes_threshold()
     }
 
     /// Verifies the queued signatures together, and makes the vertices up to `max_round` pending.

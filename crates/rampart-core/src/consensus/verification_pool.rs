@@ -146,11 +146,6 @@ impl VerificationPool {
         }
     }
 
-    /// Returns the time until which a new payload could still be verified before the next proposal.
-    pub fn get_hold_end(&self) -> Timestamp {
-        self.held_until
-    }
-
     /// Records that a job has finished, and takes the batches that it only decoded.
     pub fn complete_job(&mut self, environment: &Environment, deferred_batches: Vec<Arc<Batch>>) {
         let now = environment.now;

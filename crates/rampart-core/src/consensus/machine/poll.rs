@@ -92,22 +92,12 @@ impl Consensus {
             && !self.certifier.is_dag_out_of_reach(&self.environment)
     }
 
-    /// Returns until when vertices may wait for their signature check. Their batches must be
-    /// verified before the next proposal, and repair must not request a vertex that has arrived.
-    fn get_vertex_hold_end(&self) -> Timestamp {
-        self.batches.pool.get_hold_end().min(self.schedule.next_repair_at)
-    }
-
     fn accept_vertices(&mut self) {
         let is_full = self.get_uncertified_depth() >= 2 || self.environment.outbox.is_congested();
-        let is_postponed = self.environment.now < self.get_vertex_hold_end()
-            && self.intake.can_postpone_verification(&self.environment);
         let environment = &mut self.environment;
         let max_round =
             if is_full { environment.get_base_round() } else { compute_window_end(environment) };
-        if !is_postponed {
-            self.intake.verify_vertices(environment, max_round);
-        }
+        self.intake.verify_vertices(environment, max_round);
         self.network_round = environment.authors.compute_network_round(environment.get_committee());
         if let Some(vertex) = environment.authors.get_latest_vertex(environment.context.own_index) {
             self.recovery.check_own_vertex(
@@ -378,7 +368,6 @@ impl Consensus {
         let deadlines = [
             needs_repair.then_some(self.schedule.next_repair_at),
             proposal_due_at,
-            self.intake.has_unverified().then(|| self.get_vertex_hold_end()),
             environment.outbox.get_write_deadline(),
             self.batches.pool.get_deadline(),
         ];

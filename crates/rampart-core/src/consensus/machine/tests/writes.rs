@@ -1,4 +1,4 @@
-//! What a proposal and a signature check wait for.
+//! What a proposal waits for.
 
 use super::*;
 use crate::consensus::Payload;
@@ -53,29 +53,4 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
     assert_eq!([(); 2].map(|_| append_and_poll(&mut server)), [None, None]);
     server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
     assert_eq!(append_and_poll(&mut server), Some(3));
-}
-
-#[test]
-fn vertices_share_a_signature_check_unless_something_waits_for_them() {
-    let fixture = Fixture::with_size(16);
-    let mut server = start_proposing_server(&fixture);
-    let vertices = fixture.sign_round(&[]);
-    let mut receive_and_count = |now, vertices: &[Arc<Vertex>], sender: Option<u16>| {
-        for vertex in vertices {
-            let message = ConsensusMessage::Vertex(vertex.clone());
-            receive_message(&mut server, now, sender.unwrap_or(vertex.author.0), message);
-        }
-        server.poll_outputs(now);
-        (server.get_dag().get_authors(Round(1)).len(), server.get_deadline())
-    };
-    let now = Duration::from_millis(1);
-    assert_eq!(receive_and_count(now, &vertices[..4], None).0, 1);
-    assert_eq!(receive_and_count(now, &vertices[4..5], None).0, 6, "f + 1 authors");
-    assert_eq!(receive_and_count(now, &vertices[5..6], Some(1)).0, 7, "a relayed vertex");
-    assert_eq!(receive_and_count(now, &vertices[6..9], None).0, 7);
-    assert_eq!(receive_and_count(now, &vertices[9..10], None).0, 11, "a quorum");
-    let (accepted_count, deadline) = receive_and_count(now, &vertices[10..], None);
-    assert_eq!(accepted_count, 11);
-    assert!(deadline <= Duration::from_millis(10), "{deadline:?}");
-    assert_eq!(receive_and_count(deadline, &[], None).0, 16);
 }
