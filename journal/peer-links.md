@@ -39,12 +39,45 @@ load average of 100 to 150 from other work, which inflates all times and batches
 Both reached round 52 or 53 in the same time. The price is a delay of up to 1/24 of a round for each
 message.
 
+## One write for a vertex and its batch
+
+On 400 virtual machines at peak load, a server made about 700 writes a round, against a floor of 399. The
+packets took 75% of a core in the kernel and the tunnel, and all of the server's own threads about as much.
+A batch joined its vertex only if the whole broadcast fitted a burst of 25 ms, which is 1.3 KB a peer. Most
+batches are larger, because relays carry the hot servers' events.
+
+| Option | Result |
+|---|---|
+| A larger burst, farthest peers first | Not built. Every sender would fill the farthest site's downlinks at the same time, which [wide-area.md](wide-area.md) had ruled out |
+| Fewer and fuller relay batches | Not built. It halves the batches at best, and events wait longer for a relay |
+| Piggybacking TCP's acknowledgements | Not built. Linux delays one by at most the round trip or 40 ms, and no socket option raises that |
+| **The vertex waits for its paced batch where it has slack** | Chosen |
+
+A round ends with the arrivals at distant peers, so a vertex to a peer 10 ms away can leave 90 ms late.
+`BroadcastPlan` serves the peers by deadline, and a peer whose deadline cannot be met gets the vertex alone and
+at once. On loopback no peer has slack, so nothing changes.
+
+Modelled with the same planner, seeds 1 to 3: `simulate-wide-area --servers 61 --uplink-mbit 30 --seconds 6
+--round-interval-ms 200 --poll-delay-ms 10`, which has the batch sizes of 400 servers. Writes count the proposals
+with a batch that met no backlog, and the old figure is the old rule applied to them.
+
+| Load | Writes a peer: before; after | p50 before; after, ms | p99 before; after, ms |
+|---|---|---|---|
+| `--rate 4500` (peak) | 1.74 to 1.77; 1.22 to 1.28 | 1243, 1259, 1222; 1264, 1276, 1237 | 1594, 1597, 1509; 1614, 1611, 1513 |
+| A third crashed | 1.74 to 1.78; 1.21 to 1.28 | 1508, 1474, 1500; 1510, 1513, 1485 | 1890, 1924, 1898; 1874, 1901, 1851 |
+| `mix` | 1.89 to 1.91; 1.33 to 1.34 | 1432, 1433, 1292; 1502, 1436, 1319 | 1855, 2106, 1700; 1946, 2085, 2277 |
+| Twice the peak | 1.96 to 1.98; 1.41 to 1.49 | 1329, 1353, 1333; 1361, 1369, 1347 | 1828, 1856, 1805; 1920, 1835, 1797 |
+
+So about 200 writes a round cost about 20 ms. The model has no CPU limit and therefore shows only the cost.
+Runs of `mix` are chaotic: other small changes moved the p99 of one seed by up to 600 ms in either direction.
+
 ## Round trips
 
 Echoing a timestamp with its holding time, as TCP does, would let every probe ride in another write.
 But a liar could overstate the holding time, appear nearest, and attract all repair requests. So a
 ping carries a random nonce and the pong leaves at once: a peer can only appear farther. Pings ride
-in other writes every 30 rounds, so pongs add about 3% to the messages.
+in other writes every 30 rounds,
+and every 120 once a link has four samples, so pongs add under 1% to the messages.
 
 ## Connecting
 

@@ -48,7 +48,7 @@ them integers. But their size grows quickly with the gaps, and a server has only
 | two thirds | 393 | 968 |
 
 So nothing much cheaper than the plain MSM was found. The remaining saving is in the protocol: a combined signature is
-unique and takes one pairing check, so one server could pass it to others.
+unique and takes one pairing check, so a few servers pass it to the others; see [cpu-roofline.md](cpu-roofline.md).
 
 | Operation, with its pairing check | n = 400 | n = 1,000 |
 |---|---|---|

@@ -23,6 +23,27 @@ Overwriting won, though by less than expected: all four are far below a round. `
 0.1 ms of CPU on a large group, but not every file system supports it. Writing zeros in advance was
 rejected without a test, because 100 servers at peak already write about 1.3 GB/s, the disk's limit.
 
+## Writing ahead
+
+On contended virtual machines a vertex waited 28 ms for its group commit, which held a whole round of batches.
+Consensus now hands batches to the log's thread as they accumulate, and that thread makes them durable as groups of
+their own. It pauses for twice the duration of each, so that a disk with a slow fsync delays few vertices.
+
+Streaming pages into the open group without an fsync was rejected on paper. The virtual disk has a write-back
+cache, so the final flush would still carry all the bytes.
+
+The gain did not show on a disk that writes 1.3 GB/s. 13 servers carried 30,000 events/s with 200 ms rounds, two of them with
+steps of 192 KiB and two without, in three runs. Direct I/O and the shares' own group commit were in place by then.
+
+| A round, with two group commits | Steps of 192 KiB | Not written ahead |
+|---|---|---|
+| Time until both are durable, ms | 5.1, 8.8, 5.3 | 5.8, 7.5, 6.6 |
+| CPU of the log's thread, ms | 2.7, 2.5, 2.4 | 1.5, 1.3, 1.4 |
+| Wake-ups of the server | 108, 109, 98 | 89, 93, 85 |
+
+So the steps are 512 KiB, which was not timed. That bounds what a vertex waits for on a slower disk or at a higher load,
+with one or two more fsyncs a round at peak.
+
 ## Recovery
 
 Recycling by rename costs a directory sync a segment, and a list of live files would be a second
