@@ -43,7 +43,8 @@ plant_bug send-before-fsync $consensus/outbox.rs \
   'self.outputs.extend(Vec::into_iter(envelopes).map(ConsensusOutput::Send));
    self.push(ConsensusOutput::Write(PendingWrite::new(write, Vec::new())));'
 plant_bug wal-without-fsync rampart-storage/src/wal/mod.rs 'file.sync()?;' ''
-plant_bug log-without-fsync rampart-storage/src/log/store.rs 'file.sync()?;' ''
+plant_bug log-without-fsync rampart-storage/src/log/store.rs \
+  'Ok(log.segments.locate(end_offset)?.0.sync()?)' 'Ok(())'
 plant_bug lost-disk-ignored $consensus/recovery.rs 'self.phase = Phase::Recovering;' \
   'self.phase = Phase::Signing;'
 plant_bug skip-on-too-few-abstentions $consensus/committer/decision.rs \
