@@ -228,7 +228,8 @@ impl Fetch {
                 ([author].into_iter().collect(), round_duration * AUTHOR_RETRY_ROUNDS)
             }
             Sources::Acknowledgers => (acknowledgers, round_duration),
-            Sources::Ordered(committed) => (**committed, round_duration / 2),
+            // Those that have fetched the batch since can share the load of its few first holders.
+            Sources::Ordered(committed) => (**committed | acknowledgers, round_duration / 2),
         };
         self.retry.start_attempt(&mut environment.peers, sources, slack + reply_duration, now)
     }

@@ -1,6 +1,7 @@
 //! Bans and limits for flooding peers.
 
 use super::*;
+use crate::consensus::committer::OrderedBatch;
 use crate::consensus::{Payload, compute_max_forward_bytes, responder::Responder};
 use crate::ledger::{LedgerRequest, ServingLimits};
 
@@ -179,4 +180,24 @@ fn an_author_holds_back_before_its_waste_restricts_it() {
         add_waste(&mut server, &[], first_round + 8..first_round + 40);
         assert_eq!(get_limits(&server), (true, expected));
     }
+}
+
+#[test]
+fn requests_an_ordered_batch_also_from_later_acknowledgers() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let (header, author) = (BatchHeader::compute(b"batch"), ServerIndex(1));
+    let mut parents = fixture.sign_round(&[]);
+    parents[0] = fixture.sign_vertex(1, &[], |body| body.batch = Some(header));
+    receive_round(&mut server, Timestamp::ZERO, &parents);
+    receive_round(&mut server, Timestamp::ZERO, &fixture.sign_round(&parents));
+    let input = ConsensusInput::Link { peer: author, event: LinkEvent::Disconnected };
+    server.handle_input(Timestamp::ZERO, input);
+    server.poll_outputs(Timestamp::ZERO);
+
+    let acknowledgers = ServerSet::from_iter([author]);
+    let ordered = OrderedBatch { round: Round(1), author, header, acknowledgers };
+    server.batch_fetcher.fetch_ordered(&server.environment, &ordered);
+    let messages = poll_messages(&mut server, ROUND_DURATION);
+    assert!(messages.iter().any(|(_, it)| matches!(it, ConsensusMessage::BatchRequest(_))));
 }
