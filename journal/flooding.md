@@ -53,8 +53,7 @@ second run, because the first also sent events to the liars. The second saved ev
 
 ## Open
 
-- Within the rules, liars still make a third of the model's submissions fail. The probable cause is that their batches and forwards
-  take the relays' capacity. Relays have no fairness between origins, and a liar that only forwards is never limited.
+- Within the rules, liars still made a third of the model's submissions fail. `relay-fairness.md` has the causes and the changes.
 - Liars that stop proposing keep the full reply and history budgets. Unsolicited batches earn no ban.
 - The 7 reconnections a second at 400 servers did not occur at 13, and their cause is unknown.
 - `benchmarks/memory-flood.toml` now measures banned liars. `flood-within-rules` is the behaviour that keeps the load up.

@@ -37,7 +37,7 @@ the designs. Three costs are structural:
 ## Choice
 
 Forwarding. Its weak point is the first contact with a lying relay: the few events concerned wait five rounds for each such
-relay, which is the worst server's 6.2 s above.
+relay, which is the worst server's 6.2 s above. Probes have since removed most of that (`relay-fairness.md`).
 
 ## Tuning
 

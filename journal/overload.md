@@ -32,8 +32,36 @@ commit also has cheaper signature verification, so the gain of this change alone
 | b2ed9ed | 12.6 s | 3,889 | 91 | More than 20 s |
 | 7ca8ef2 | 5.0 s | 561,185 | 0 | 4 s |
 
-## What it does not solve
+## What it did not solve
 
 With 100 servers at 15,000 events/s, twice what that machine can verify, p99 still reached 19 s within 15 s,
 with 50 refusals. The cause is not traced. Rounds take 148 ms there, so the signal comes after 1.2 s, and
 the clients' retries after 5 s add to the load.
+
+## The backlog limit
+
+Late acknowledgements are a slow signal: at `k` times the capacity, every second of delay admits `k` seconds of work. The limit
+then fell to 64 bytes, and events that were already admitted waited behind it for seconds. Three changes address that.
+
+1. While the local queue of verification holds three rounds of work, or that of execution six, a server's batches are limited to
+   70% of its share of the measured rate. This is the second option above with a share in place of a refusal, so flooders cannot
+   close admission. A commit that waits for a fetch does not count.
+2. An event that has waited four rounds bypasses both limits. Those bytes do not count toward the drain rate that admission follows.
+3. The queue limit follows the drain rate every round, not every four.
+
+Modelled with `simulate-wide-area --servers 13 --round-interval-ms 150 --verification-byte-ns 1000 --warm-up-seconds 1 --seconds 15`,
+which carries 6,000 events/s without a refusal. One run each; both columns have change 3.
+
+| Offered | Without 1 and 2: p99, admitted | With them (48e7f8a) |
+|---|---|---|
+| 8,000/s | 3.9 s, 5,900/s | 3.8 s, 6,300/s |
+| 15,000/s | 8.1 s, 5,300/s | 4.3 s, 5,200/s |
+| 30,000/s | 16.2 s, 4,500/s | 4.5 s, 5,000/s |
+| 100,000/s | Over 60 s | 10.8 s, 3,200/s |
+
+At 30,000/s the p99 is 9.2 s without change 1 alone, and 19.4 s without change 2 alone. What the first rounds admit still sets the
+latency at 15 times the capacity.
+
+Change 1 by itself gained nothing on 16 real processes at 40,000/s (p99 9.0 and 15.2 s before, 21.0 and 15.2 s after); their
+logs showed the wait behind the collapsed limit, which led to change 2. With both, at 30,000/s, p99 was 5.3 and 10.9 s against
+9.1 s. Other work starved those runs, and the generator lagged by up to 3.5 s, so the gain on real processes is not shown.
