@@ -75,7 +75,7 @@ machines are short of CPU, which the model had not limited, and the liars' own b
 | A lower `round_payload_bytes` | Rejected. Two thirds of the servers need it for the peak in rounds of 390 ms |
 | A score from the log, with a smaller budget as the sanction | Chosen. All servers agree on it, and an honest author stops relaying at a third of the limit |
 
-The restriction began 16 to 24 rounds after the liars' first batch, and batches from before it were ordered for 20 more. The
+With liars that flood from the start, the restrictions began in rounds 16 to 24, and earlier batches were ordered for about 25 more. The
 ignored bytes still arrive.
 
 Real processes, on 6 cores of a machine with a load average of 100 to 600, so these show a direction only. *Before* has the
@@ -83,7 +83,7 @@ changes of b28b73c.
 
 | Run | Before | After |
 |---|---|---|
-| 22 servers, 7 flooding, 2,000/s, 100 ms rounds, `round_payload_bytes` 1,100,000 | p99 13.9 s, 18,741 refused | 3.6 s, 0 |
+| 22 servers, 7 flooding, 2,000/s, 100 ms rounds, `round_payload_bytes` 1,100,000. Two pairs | p99 13.9 s, 18,741 refused; no result in 100 s | 3.6, 3.4 s; 0, 0 |
 | 22 servers, 1,600/s, 1 MB/s uplinks; the hot one is stopped for 450 of every 600 ms. Two pairs | 4.9, 23.8 s; 658, 1,813 refused | 1.8, 5.8 s; 0, 156 |
 
 ## Mistakes
@@ -92,7 +92,8 @@ changes of b28b73c.
   server's p99 stayed 0.9 s above the overall one. That form remains only for a server without any proven relay.
 - The duplicate requests on slow links were first blamed on fetches from acknowledgers. 99% went to authors.
 - A flood of 13 servers had a p99 of 6.2 s in the model because megabyte chunks of history blocked batches. The servers
-  interleave them, so the model was corrected. The 14 s tail of that run was real, and is fixed in `overload.md`.
+  interleave them, so the model was corrected. That run's 14 s tail was a wait in the origin's queue, probably the
+  one that `overload.md` describes.
 
 ## Open
 
