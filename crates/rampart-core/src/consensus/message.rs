@@ -61,4 +61,6 @@ pub enum ConsensusMessage {
     PauseBatches { is_paused: bool },
     /// The threshold signature that the coin shares of `round` form.
     Coin { round: Round, signature: BlsSignature },
+    /// The sender ignores the recipient's batches above the restricted budget, at most up to `until`.
+    Restricted { until: Round },
 }

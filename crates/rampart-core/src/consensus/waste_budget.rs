@@ -1,11 +1,12 @@
 //! Restricts authors whose ordered events are duplicates or expired (B5, journal/flooding.md).
 //!
-//! The scores follow from the log, so all servers reach the same verdicts. Peers and clients can
+//! The scores follow from the log, so servers that execute the same commits reach the same verdicts.
+//! An author that restarts or skips commits learns its own from its peers. Peers and clients can
 //! cause waste in an honest author's batches. It therefore holds back before it reaches the limit,
 //! and the sanction is a smaller budget, never a ban.
 
 use super::committer::OrderedCommit;
-use super::{budget::compute_window_allowance, environment::Environment};
+use super::{ConsensusMessage, budget::compute_window_allowance, environment::Environment};
 use rampart_types::{BatchHeader, CommitIndex, Committee, MAX_EVENT_BYTES, Round, ServerIndex};
 use std::collections::VecDeque;
 
@@ -15,6 +16,8 @@ const RESTRICTION_DIVISOR: usize = 4;
 /// The waste, in author budgets and beyond two events of the maximum size, that restricts an author.
 const MAX_WASTE_ROUNDS: usize = 4;
 const RESTRICTION_ROUNDS: u64 = 2048;
+/// A notice overstates a restriction by this many rounds, so that not every extension needs one.
+const NOTICE_MARGIN_ROUNDS: u64 = 256;
 /// The rounds for which the acknowledgements of an ignored batch are watched. Its bytes are kept as long.
 const WATCHED_ROUNDS: u64 = super::PENDING_WINDOW_ROUNDS;
 
@@ -23,6 +26,8 @@ struct Author {
     wasted_bytes: usize,
     updated_in: Round,
     restricted_until: Round,
+    /// The round of the last notice to this author on its current link.
+    notified_until: Round,
 }
 
 /// The waste of each author.
@@ -35,6 +40,8 @@ pub struct WasteBudget {
     /// Whether a majority is restricted. The cause is then the clients, and nobody's batches are ignored.
     is_suspended: bool,
     ignored: Vec<(Round, ServerIndex, BatchHeader)>,
+    /// The round of each peer's last notice to this server.
+    notice_rounds: Vec<Round>,
 }
 
 impl WasteBudget {
@@ -46,6 +53,7 @@ impl WasteBudget {
             executed_round: Round(0),
             is_suspended: false,
             ignored: Vec::new(),
+            notice_rounds: vec![Round(0); committee.get_size()],
         }
     }
 
@@ -97,6 +105,34 @@ impl WasteBudget {
         }
         let restricted = self.authors.iter().filter(|author| author.restricted_until > round);
         self.is_suspended = restricted.count() >= environment.get_committee().get_majority();
+    }
+
+    /// Repeats the notice to `peer`, which may have restarted.
+    pub fn handle_connection(&mut self, peer: ServerIndex) {
+        self.authors[peer.as_usize()].notified_until = Round(0);
+    }
+
+    /// Tells each restricted peer until which round its larger batches are ignored.
+    pub fn send_notices(&mut self, environment: &mut Environment) {
+        for peer in environment.get_other_servers().iter() {
+            let is_restricted = self.is_restricted(peer);
+            let author = &mut self.authors[peer.as_usize()];
+            if is_restricted && author.restricted_until > author.notified_until {
+                author.notified_until = author.restricted_until + NOTICE_MARGIN_ROUNDS;
+                let notice = ConsensusMessage::Restricted { until: author.notified_until };
+                environment.outbox.send(peer, notice);
+            }
+        }
+    }
+
+    /// Takes the notice of `sender`, and restricts this server until the highest round that `f + 1`
+    /// peers name, which liars cannot inflate.
+    pub fn receive_notice(&mut self, environment: &Environment, sender: ServerIndex, until: Round) {
+        self.notice_rounds[sender.as_usize()] = until;
+        let mut rounds = self.notice_rounds.clone();
+        let rank = rounds.len() - environment.get_committee().get_weak_quorum();
+        let own = &mut self.authors[environment.context.own_index.as_usize()];
+        own.restricted_until = own.restricted_until.max(*rounds.select_nth_unstable(rank).1);
     }
 
     /// Returns whether this server may put forwarded events in its batches.

@@ -70,6 +70,9 @@ impl Consensus {
             ConsensusMessage::Coin { round, signature } => {
                 self.coins.receive_signature(environment, sender, round, signature)
             }
+            ConsensusMessage::Restricted { until } => {
+                self.mempool.waste_budget.receive_notice(environment, sender, until)
+            }
             ConsensusMessage::Certificate(certificate) => {
                 self.certifier.receive_certificate(environment, sender, *certificate)
             }
@@ -148,6 +151,7 @@ impl Consensus {
         }
         if event == LinkEvent::Connected {
             self.batch_pauses.set_paused(peer, false);
+            self.mempool.waste_budget.handle_connection(peer);
             self.recovery.send_requests([peer].into_iter().collect(), &mut self.environment.outbox);
             for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
             {

@@ -300,6 +300,7 @@ impl Consensus {
             self.delivery.get_gc_round(),
         );
         self.batch_fetcher.request_missing(environment, &self.batches, &self.committer);
+        self.mempool.waste_budget.send_notices(environment);
         if !self.certifier.is_dag_out_of_reach(environment) {
             self.repair.request_missing(environment, &mut self.intake, network_round);
         }

@@ -201,3 +201,37 @@ fn requests_an_ordered_batch_also_from_later_acknowledgers() {
     let messages = poll_messages(&mut server, ROUND_DURATION);
     assert!(messages.iter().any(|(_, it)| matches!(it, ConsensusMessage::BatchRequest(_))));
 }
+
+#[test]
+fn a_restarted_author_learns_its_restriction_from_f_plus_one_peers() {
+    let fixture = Fixture::new();
+    let mut peer = fixture.start_server(Vec::new());
+    let poll_notices = |peer: &mut Consensus, round: u32| {
+        let mut messages = poll_messages(peer, ROUND_DURATION * round);
+        messages.retain(|(_, message)| matches!(message, ConsensusMessage::Restricted { .. }));
+        messages
+    };
+    add_waste(&mut peer, &[1], 1..8);
+    assert_eq!(poll_notices(&mut peer, 1).len(), 1);
+    add_waste(&mut peer, &[1], 8..20);
+    assert_eq!(poll_notices(&mut peer, 2).len(), 0);
+    let link = ConsensusInput::Link { peer: ServerIndex(1), event: LinkEvent::Connected };
+    peer.handle_input(ROUND_DURATION * 3, link);
+    let (recipient, notice) = poll_notices(&mut peer, 3).remove(0);
+    assert_eq!(recipient, 1);
+
+    let mut author = fixture.start_server(Vec::new());
+    let full_bytes = author.environment.context.federation.get_author_bytes_per_round();
+    let get_budget =
+        |author: &Consensus| author.mempool.waste_budget.get_own_budget(&author.environment);
+    let inflated_notice = ConsensusMessage::Restricted { until: Round(u64::MAX) };
+    receive_message(&mut author, Timestamp::ZERO, 3, inflated_notice);
+    assert_eq!(get_budget(&author), full_bytes);
+    receive_message(&mut author, Timestamp::ZERO, 2, notice);
+    for (round, expected_bytes) in
+        [(20, full_bytes / 4), (2066, full_bytes / 4), (2400, full_bytes)]
+    {
+        add_waste(&mut author, &[], round..round + 1);
+        assert_eq!(get_budget(&author), expected_bytes, "round {round}");
+    }
+}
