@@ -74,3 +74,7 @@ The first change gained nothing against this liar. It stays for two cases that f
 the evaluation never raised a score. And a fixed wait of four rounds released a chain of twins that peers had not resolved
 yet. Holding every late vertex needs the server's own history, or a server that lost one packet would withhold its
 acknowledgement of a vertex that its strong parents already reference.
+
+The first version waited up to 12 rounds for the majority. One simulated seed in 4,000 (303405) then stalled: with `gc_depth` 12, four
+servers and a liar that announced nothing, a slow honest server's vertices were too deep by the time of their release. A hold now
+lasts at most a third of `gc_depth`.

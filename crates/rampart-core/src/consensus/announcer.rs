@@ -13,6 +13,8 @@ const MIN_DELAYED_HOLD_ROUNDS: usize = 2;
 const MIN_SUSPECT_HOLD_ROUNDS: usize = 4;
 /// The number of proposals after which a vertex gets its edge even if few peers have announced it.
 const MAX_HOLD_ROUNDS: usize = 12;
+/// A hold also lasts at most `gc_depth` divided by this, so that the edge is still allowed (V2).
+const GC_DEPTH_DIVISOR: usize = 3;
 
 /// The announcements about one round.
 #[derive(Default)]
@@ -35,10 +37,10 @@ impl Announcements {
         self.announced.get(proposal_count - 1).copied().unwrap_or_default()
     }
 
-    /// Returns the authors that may get an edge, if they must wait for `min_hold_rounds`.
-    fn get_released(&self, min_hold_rounds: usize) -> ServerSet {
+    /// Returns the authors that may get an edge, after a hold between these two lengths.
+    fn get_released(&self, min_hold_rounds: usize, max_hold_rounds: usize) -> ServerSet {
         (self.get_announced(min_hold_rounds) & self.widespread)
-            | self.get_announced(MAX_HOLD_ROUNDS)
+            | self.get_announced(max_hold_rounds)
     }
 }
 
@@ -95,6 +97,8 @@ impl Announcer {
         self.rounds = self.rounds.split_off(&lowest_round);
         let (excluded, others) = (environment.get_excluded(), environment.get_other_servers());
         let exposure = ForkExposure::compute(environment, history);
+        let gc_depth = environment.get_parameters().gc_depth as usize;
+        let max_hold_rounds = MAX_HOLD_ROUNDS.min(gc_depth / GC_DEPTH_DIVISOR);
         let mut held_by_round = BTreeMap::<Round, ServerSet>::new();
         for round in (lowest_round.0..=(proposal_round - TIMELY_DEPTH).0).map(Round) {
             let unreached =
@@ -107,11 +111,12 @@ impl Announcer {
                 announcements.timely = unreached;
             }
             let refused = (unreached & excluded) | exposure.get_deeply_exposed(round);
-            let candidates =
-                unreached - refused - announcements.get_released(MIN_SUSPECT_HOLD_ROUNDS);
+            let candidates = unreached
+                - refused
+                - announcements.get_released(MIN_SUSPECT_HOLD_ROUNDS, max_hold_rounds);
             let delayed = candidates
                 - announcements.timely
-                - announcements.get_released(MIN_DELAYED_HOLD_ROUNDS);
+                - announcements.get_released(MIN_DELAYED_HOLD_ROUNDS, max_hold_rounds);
             let mut held = delayed | (candidates & (selective | exposure.get_exposed(round)));
             held |= find_children(&environment.dag, round, candidates - held, &held_by_round);
 

@@ -33,9 +33,12 @@ impl Fixture {
     }
 
     fn with_size(server_count: usize) -> Self {
+        Self::with_parameters(server_count, Parameters::default())
+    }
+
+    fn with_parameters(server_count: usize, parameters: Parameters) -> Self {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (genesis, secrets) =
-            deal_federation(server_count, Parameters::default(), None, &mut random);
+        let (genesis, secrets) = deal_federation(server_count, parameters, None, &mut random);
         let federation = Arc::new(Federation::new(genesis).unwrap());
         let verifier = Arc::new(FederationVerifier::new(federation.clone()).unwrap());
         let contexts = secrets.iter().map(|secrets| {

@@ -19,7 +19,11 @@ struct Holder {
 
 impl Holder {
     fn new() -> Self {
-        let fixture = Fixture::with_size(7);
+        Self::with_parameters(Parameters::default())
+    }
+
+    fn with_parameters(parameters: Parameters) -> Self {
+        let fixture = Fixture::with_parameters(7, parameters);
         let first_round = fixture.sign_round(&[]);
         let second_round = &fixture.sign_round(&first_round[..5])[..5];
         let third_round = &fixture.sign_round(second_round)[..5];
@@ -70,6 +74,12 @@ fn holds_a_delayed_vertex_until_a_majority_has_announced_it() {
         holder.receive_announcements(&senders);
         assert_eq!(holder.find_release(1, 4, ServerSet::EMPTY), Some(expected_round));
     }
+}
+
+#[test]
+fn releases_a_vertex_that_no_peer_announces_within_a_small_gc_depth() {
+    let mut holder = Holder::with_parameters(Parameters { gc_depth: 12, ..Parameters::default() });
+    assert_eq!(holder.find_release(1, 4, ServerSet::EMPTY), Some(8));
 }
 
 #[test]
