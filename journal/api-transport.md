@@ -56,3 +56,42 @@ subscribers at 500 entries/s (1.2 GiB in 5 s) cost the API thread 0.85 s.
 
 Other reads, on a log of 270,000 entries: a JSON page of 1,000 entries took 12 ms at p50, parsing included,
 and the lookup of an old ID with its receipt 0.5 ms.
+
+## Gaps to the rooflines
+
+`benchmarks/interfaces.py --history-rate 100000` on machine A, in alternating runs. Other tenants took some of its CPU time.
+
+| Interface | Change | `871e55b` | `d8a1da1` |
+|---|---|---|---|
+| Bulk request of 4,096 events, ms | Its signatures are divided among the workers | 281, 256, 275 | 228, 185, 204 |
+| JSON page of 10,000 entries, ms | Hex in vector lanes; one allocation | 38, 43, 35 | 26, 29, 22 |
+| 1,000 subscribers, cores of the API threads | One write in 40 ms, not one for each commit | 1.09, 1.11, 1.10 | 1.03, 0.99, 0.86 |
+| The same, p99 delay after the first subscriber, ms | | 19, 20, 18 | 25, 21, 23 |
+| `audit` of 1.07 million entries, s | Prefetching, vector hashing, certificates beside the replay | 3.1, 2.5, 2.3 | 3.1, 2.2, 2.1 |
+
+- The guess that system calls dominate the streams was wrong: far fewer writes saved only a tenth. The rest is probably the copy of
+  650 MB/s through loopback. The server's other 0.8 core is consensus, which runs about 190 rounds a second at that load.
+- The audit's gain is within the noise. Its 1.07 million signatures alone take 0.7 s of 32 cores, and each of the thousands of
+  certificates of such short rounds costs a pairing check.
+- A single event takes 45 to 50 ms. Round intervals of 5, 2 and 1 ms gave 42, 52 and 41 ms on a shared machine, with at most 215
+  rounds a second. So the pacer is not the limit. Each round has two BLS verifications and two fsyncs in sequence.
+- An idle server takes 0.11 to 0.14 core, which is the same 6 ms a round at 20 rounds a second. That rate is a setting of
+  development clusters; the default is 5. It was kept, because a server becomes `current` only after several idle rounds.
+
+## The time of a refusal
+
+`benchmarks/overload.py` now sends the busiest server a wrongly signed event every 20 ms, each on a new connection. It gets 429 while
+the server refuses, and otherwise 400 after the signature check.
+
+With 4 servers and both generators on 8 shared cores, a 429 took 6.1 s at p50 and a 400 took 8.3 s. Every submission waited in one
+queue of up to 32 MiB for starved signature checks. Refusing in the request handler was rejected: a retry of a saved or pending event
+must get its receipt, which needs an index lookup. So submissions that arrive under overload have a queue and threads of their own,
+and a backlog of 500 ms counts as overload.
+
+| Time of a 429 in ms, p50 / p99 | Before | After |
+|---|---|---|
+| 8 shared cores, one run each | 6,111 / 6,394 | 950 / 3,339 |
+| Machine A, 7 servers (`871e55b`, `d8a1da1`) | 58 / 882; 375 / 1,328; 18 / 357 | 58 / 852; 545 / 1,445; 327 / 930 |
+
+On machine A the change gains nothing, so the wait there has another cause, which is not traced. The suspect is the one API thread,
+which also accepts the probe's connection.

@@ -74,3 +74,74 @@ The expected gain of 15% is within this noise, so it is not established. The goa
 events/s is not reached. What remains on the thread is the store's append (tree, ID index, copy,
 page faults, fsync) and the replay set. The next step would be to pass the jobs' interior nodes to
 the store, and to fsync on another thread.
+
+### The second pass
+
+Machine A, 8 cores, 30 to 39 million entries, live load and two lying sources, in alternating runs
+(`benchmarks/catch_up.py --directory`). Three changes were measured only together:
+
+- Events that expire before the download ends skip the replay set, which took about 18% of the ledger's thread.
+- Entries move once from their chunk to their block, not twice.
+- Writeback starts while later blocks are encoded, so that the fsync waits for less.
+
+| Commit | Entries/s | Ledger thread busy, µs an entry | 300 proofs verified, s |
+|---|---|---|---|
+| `d4e4f48` | 785,000; 910,000; 922,000 | 1.11; 0.78; 0.72 | 54; 45; 43 |
+| `942ff45` | 1,079,000; 978,000; 987,000 | 0.68; 0.67; 0.62 | 42; 41; 42 |
+
+The thread was then idle for a third of the time. The first guess was the sources' cold reads. A trace of the position
+showed otherwise: 1.4 million entries/s, with a stop of almost 1 s for each request that reached the stalling liar.
+So a request that 16 later ones have overtaken now times out after 125 ms, with a penalty of twice that. The full
+penalty was rejected on paper, because one slow fsync would remove an honest source for 10 s.
+
+| Entries/s | Before | After |
+|---|---|---|
+| Machine A, 10 to 13 million entries (`871e55b`, `d8a1da1`) | 763,000; 877,000; 854,000 | 930,000; 757,000; 969,000 |
+| A shared machine, 5 million entries on tmpfs | 403,000; 591,000 | 715,000; 848,000 |
+
+Other tenants took CPU time from machine A in these runs, most in the slowest of each side, so the ranges overlap. The run of 30
+million entries was not repeated with this change, and a median of 1 million/s is not shown.
+
+## Saturated uplinks
+
+The [promise check](promise-check.md) found a restarted server that never became current while the load exceeded uplinks of
+600 KB/s. `benchmarks/saturated_catch_up.py` reproduced it: 510 entries/s against 1,232 live. There were three causes.
+
+| Cause | Change |
+|---|---|
+| History waited behind seconds of batches, in a queue with one turn among all peers | It overtakes batches, and has a budget of its own of 28% of the uplink |
+| A chunk of 512 KiB took several timeouts, so it was sent twice. A source of a small committee gave one peer only a quarter of its uplink | A chunk is 1/16 s of the uplink. Up to 8 servers, one peer gets half |
+| Live batches that the server discarded took its downlink | It asks its peers to pause them while the DAG is out of reach |
+
+Strict priority for history was rejected on paper: two liars of seven would take half of every uplink.
+
+One run each on a shared machine, with 7 servers: the first change alone gave 1,760 entries/s, and the first two 4,598. With
+4 servers and a downlink of 600 KB/s, the first two made the server current after 36 s, and all three after 25 and 28 s.
+
+Seconds until `current`, after an absence of 10 s, in alternating runs of optimized builds without LTO:
+
+| Servers | `8029094` | `dd137d1` |
+|---|---|---|
+| 7 | Over 40; over 40; 24.7 | 5.9; 4.1; 6.1 |
+| 4 | Over 40 in each run | 10.6; 21.3; 12.2 |
+
+The second column also has other work on overload. The price is live throughput: saturated servers commit 680 to 1,500
+events/s during the download, against about 2,300 before it in most runs.
+
+### What remains: a downlink that live batches almost fill
+
+`saturated-uplinks.toml` first gave the returning server a link of 600 KB/s, of which live batches took 42%. Later work on overload
+almost doubled the live rate, and the scenario failed. The download still reaches the head. But then it chases new certificates
+while the batches of the same commits arrive, and are fetched again because they are late. The link stays full, and the server
+stays seconds behind without executing a commit.
+
+A *handover* stopped the download at the commits that order the paused batches, and fetched batches only while no commit arrived.
+
+| Link | Without | With the handover |
+|---|---|---|
+| 600 KB/s, about 80% live | Not current after 48 s or more, in 3 runs | Current after 38 and 48 s; not after 50 s in 2 runs |
+| 750 KB/s | 16, 18, 18 s | 14, 15, 17 s |
+
+It ended the duplicate download, but left too little of the link to drain the queue, and it delays the fetch of a withheld batch.
+The commit "Try a handover from the download to live batches" has it, and the next removes it. The scenario now has a link of
+750 KB/s, where `8029094` still fails after 90 s and `dd137d1` needs 13 to 20 s. The manual states the limit.

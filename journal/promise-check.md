@@ -88,6 +88,7 @@ The [second check](#the-stall-with-exactly-f-faults) found a cause and fixed it.
 
 **Saturated uplinks.** With an uplink limit below the offered load, refusals are expected. But a restarted server also
 caught up at only about 500 entries a second against about 1,000 live, and became `current` only after the load ended.
+It was later [reproduced and fixed](catch-up.md#saturated-uplinks).
 
 ## The simulator's exemption for rollbacks
 
@@ -186,7 +187,7 @@ The cost is proportional to the round trip, which explains why only a heavily lo
 
 Those six runs had no violation. None of the runs before the fix reached 5 s, so it is likely but not shown that this was the
 first check's stall. A server that misses a proof without restarting still learns it only through a strong edge. The fix is
-not measured above 13 servers. The first check's finding on saturated uplinks was not retried, and the manual states it.
+not measured above 13 servers. The first check's finding on saturated uplinks was not retried in this check.
 
 ## Review of changed tests and rules
 
