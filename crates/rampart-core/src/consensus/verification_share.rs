@@ -119,7 +119,9 @@ impl VerificationShare {
     fn update_margin(&mut self, min_percent: usize) -> usize {
         let lacks_verifiers = std::mem::take(&mut self.timeout_count) * ACKNOWLEDGED_PER_TIMEOUT
             > std::mem::take(&mut self.acknowledged_count);
-        let max_sample_count = 100usize.saturating_sub(min_percent) * SAMPLES_PER_MARGIN_PERCENT;
+        // A third more keeps `f + 1` verifiers if `f` servers acknowledge nothing. Timeouts beyond
+        // that come from overload, which a larger share would increase.
+        let max_sample_count = min_percent.div_ceil(3) * SAMPLES_PER_MARGIN_PERCENT;
         self.margin_sample_count = match lacks_verifiers {
             true => self.margin_sample_count + MARGIN_STEP_PERCENT * SAMPLES_PER_MARGIN_PERCENT,
             false => self.margin_sample_count.saturating_sub(1),
@@ -188,5 +190,16 @@ mod tests {
             }
             assert_eq!(share.percent, expected_percent);
         }
+    }
+
+    #[test]
+    fn timeouts_raise_the_share_by_at_most_a_third() {
+        let mut share = VerificationShare::new(70);
+        for _ in 0..20 {
+            share.observe_deferrals(0, 1);
+            share.observe_jobs(1, share.observed_at + SAMPLE);
+            share.adjust_percent(SAMPLE, 134, 0, || 400);
+        }
+        assert_eq!(share.percent, 60);
     }
 }
