@@ -69,7 +69,7 @@ def get_percentile(values: Sequence[float], fraction: float) -> float:
 class Cluster:
     """The running servers in `directory`."""
 
-    def __init__(self, directory: str) -> None:
+    def __init__(self, directory: str | pathlib.Path) -> None:
         self.directory = pathlib.Path(directory)
         self.servers: list[JsonObject] = json.loads((self.directory / "cluster.json").read_text())["servers"]
         self.restarted_processes: list[subprocess.Popen[bytes]] = []

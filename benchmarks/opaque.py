@@ -8,7 +8,7 @@ import tempfile
 from cluster import TESTBED, Cluster, print_report, run_command, wait_for_report
 
 
-def prepare_servers(directory, arguments):
+def prepare_servers(directory: pathlib.Path, arguments: argparse.Namespace) -> None:
     hosts_path = directory / "hosts.txt"
     hosts_path.write_text("127.0.0.1\n")
     parameters = {
@@ -34,7 +34,7 @@ def prepare_servers(directory, arguments):
     )
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("server_count", type=int)
     parser.add_argument("rate", type=int)
