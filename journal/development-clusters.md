@@ -51,3 +51,7 @@ with 27 MB, and without them with 15 MB. They are off. The effect on throughput 
 With the settings of `cluster up`, 100 servers saved 12,400 of 30,000 events/s. Five changes together gave a p99 of 4.0 to 4.2 s with
 nothing refused: rounds of 220 ms, `verification_load_percent = 10`, `write_payload_once`, day chains of a million steps, and
 client requests every 50 ms instead of 5. Their separate gains were not measured.
+
+The defaults now carry that rate: `write_payload_once` from 16 servers, a verification threshold of 30% of a server's share of the cores, and
+rounds that lengthen up to threefold while verification lags. Much of the rest was the load generator, which lagged behind the servers' threads.
+See [event-cost.md](event-cost.md).
