@@ -67,3 +67,38 @@ shares are never refreshed, so `f + 1` key files, stolen at any time, give the c
 - A read error or an outside truncation of a mapped file ends the process with `SIGBUS`.
 - Release builds abort on a panic, so `catch_unwind` halts a server only in test builds. Both stop all signing.
 - Secret keys are not erased from memory.
+
+## Second review: the latency and overload work
+
+Another model that had written none of it read the product's changes after commit 8029094. It found no way to lose data, fork the
+log, or cause a panic or unbounded memory. The commit rule is in `short-wave-review.md`.
+
+**One finding.** Waste scores are in memory, and others can put duplicates in an honest author's batches. Such an author forgot its
+restriction on a restart or catch-up, while its peers ignored its larger batches for up to 2,048 rounds. Each would have waited for
+the GC round. This was found by reading and not measured. Peers now send the restriction when it starts and on each new link, and
+the author obeys `f + 1` of them (`a_restarted_author_learns_its_restriction_from_f_plus_one_peers`). Storing the scores would not
+have covered catch-up.
+
+| Found correct | What was checked |
+|---|---|
+| Shares | A share leaves only after a group commit that started after its signing. Records written ahead precede that group in one queue |
+| Writing ahead | Such a group clears the log's `is_incomplete` flag, but the `recovering` record is always in the first group |
+| The log's fsync | Nothing is appended while it runs. Readers, receipts and days follow its completion. Peers may get certified entries earlier, which is harmless |
+| Released batches | Only once the stored log holds them, and never with a second claim |
+| Aggregates and coins | Verified with the subgroup check, and a coin also for its canonical encoding. Only the authenticated sender of an invalid one is ignored. Windows bound both, and neither is needed for progress |
+| Pauses, announcements, probes | A pause affects only its sender. Announcements are bounded by `gc_depth` times `n` sets. A failed probe requeues nothing |
+| `O_DIRECT` | It promises no durability, and `fdatasync` always follows; ext4 flushes the device even without dirty pages. The known collisions with buffered I/O need concurrent writers, and each file has one. A server never forks. XFS and tmpfs were neither read nor run |
+| `SCHED_IDLE` | Idle threads start no thread, and the systemd unit does not filter the call |
+| `tape-sha256` 0.2.2 | Clients now choose the lengths in its lanes. Six x86-64 and portable backends matched `sha2` on 689,952 messages of mixed lengths. The ARM backends were not run |
+| Ed25519 | The batch code is unchanged |
+| `forwarded_events_that_only_accomplices_acknowledge_are_sent_elsewhere` | A failed probe could satisfy its first wait, but the test still fails when failed forwards are not requeued |
+
+**Upgrade.** Four servers of commit 8029094, two with `write_payload_once`, were killed under load with 332,232 stored entries, a
+snapshot and six ended days. Both builds' audits gave the same root. Both then resumed from copies of those directories, and
+recomputed the same 2,438 further entries from the write-ahead log. The last 239, less than a round's load, came in another order,
+as expected of commits that need new vertices. The new build then saved 64,073 events without a violation, and passed the audit.
+
+**Left as it is.**
+
+- Liars that copy honest batches into earlier slots can get just under a majority of the authors restricted. That lowers capacity, and was not measured.
+- `saturated-uplinks.toml` passes with a faster link than it first had (`catch-up.md`). Live batches take a larger share of it than they did then, but the original scenario fails.

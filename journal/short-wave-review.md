@@ -74,8 +74,19 @@ The default search caught all 18. The committer's earlier unit tests missed five
 | The anchor is one round early, an undecided anchor is passed over, or there is no fallback | caught |
 | A new certifying vertex triggers no direct attempt | caught |
 
-## After the review
+## Second review: the chain of anchors
 
-The period of 32 rounds was replaced by a chain of two short anchors before the fallback waves (`short-waves.md`). The
-reference rule and the scripted chain follow that change, which the reviewing model has not seen. The longest wait in the
-default search is now 29 rounds, so its coverage bound went from 32 to 24 rounds.
+The period of 32 rounds was then replaced by a chain of two short anchors before the fallback waves (`short-waves.md`). Another
+model, which wrote neither rule, reviewed that change, its tests and the arguments in `docs/protocol.md`. **It found no violation.**
+
+- A wave is identified by its round, length and depth in the chain, and that triple alone fixes its anchor wave, which is in a
+  higher round. So the induction on the highest disputed slot holds. Two waves of one round may decide a slot differently,
+  but only depth 0 forms a commit.
+- The first fallback wave is decided in round `r + 17` and each further one six rounds later, so the mean is at most `r + 29`.
+- The reference rule computes the chain without `Wave`. The search's coverage bound went from 32 rounds, one period, to 24:
+  three short waves and two fallback waves. Both mean a wait that passes the whole short chain.
+- `RAMPART_SEARCH_SCALE=10` passed: 46,961 commits, 20,820 fallback anchors, and a longest wait of 35 rounds.
+
+Six faults were planted, and both the search and a scripted DAG caught each: one short anchor, three, no fallback, one state
+for all depths of a round, the second anchor a round early, and a short anchor for a fallback wave. The simulation with a power
+loss also fails without the fallback.
