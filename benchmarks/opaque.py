@@ -47,7 +47,7 @@ def main() -> None:
         server_directory = pathlib.Path(directory) / "servers"
         try:
             run_command(TESTBED, "hosts", "start", "--dir", server_directory, "--opaque", "--wait-seconds", 40)
-            bench = Cluster(server_directory).start_bench(
+            bench = Cluster(str(server_directory)).start_bench(
                 *("--opaque", "--burst-factor", 1, "--json-period", 0, "--reader-count", 1),
                 *("--rate", arguments.rate, "--seconds", arguments.seconds),
                 *("--group-interval-ms", arguments.group_interval_ms),
@@ -55,7 +55,7 @@ def main() -> None:
             )
             print_report(f"n={arguments.server_count} offered={arguments.rate}", wait_for_report(bench))
         finally:
-            Cluster(server_directory).stop()
+            Cluster(str(server_directory)).stop()
 
 
 if __name__ == "__main__":

@@ -1,10 +1,8 @@
 //! Fetches batches that did not arrive from their authors (B2).
 
+use super::batch_store::{BatchStore, Proposal};
 use super::committer::{Committer, OrderedBatch};
-use super::{
-    ConsensusMessage, batch_store::BatchStore, environment::Environment, peers::Retry,
-    token_bucket::TokenBucket,
-};
+use super::{ConsensusMessage, environment::Environment, peers::Retry, token_bucket::TokenBucket};
 use crate::Timestamp;
 use rampart_types::{BatchHeader, Round, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
@@ -41,7 +39,7 @@ struct Fetch {
 
 /// The missing batches, oldest first.
 pub struct BatchFetcher {
-    fetches: BTreeMap<(Round, ServerIndex, BatchHeader), Fetch>,
+    fetches: BTreeMap<Proposal, Fetch>,
     /// The last batch that each author was asked for, and until when no other one is requested
     /// while it is missing. An author that withholds its batches gets one request a period.
     author_requests: BTreeMap<ServerIndex, (BatchHeader, Timestamp)>,
@@ -92,7 +90,7 @@ impl BatchFetcher {
         header: BatchHeader,
     ) {
         let delay = environment.timing.get_active_round_duration() * 3
-            + compute_broadcast_duration(environment, &header, self.link_bytes_per_second);
+            + self.compute_broadcast_duration(environment, &header);
         let retry = Retry::new(environment.now + delay);
         self.fetches.insert((round, author, header), Fetch { sources: Sources::Author, retry });
     }
@@ -113,13 +111,10 @@ impl BatchFetcher {
         store: &BatchStore,
         committer: &Committer,
     ) {
-        let (now, round_duration) =
-            (environment.now, environment.timing.get_active_round_duration());
-        let weak_quorum = environment.get_committee().get_weak_quorum();
-        let burst_bytes =
-            (self.budget.get_bytes_per_second() * round_duration.as_secs_f64()) as usize;
+        let now = environment.now;
         self.author_requests.retain(|_, (header, until)| *until > now && store.is_missing(header));
-        self.fetches.retain(|&(round, author, header), fetch| {
+        let mut fetches = std::mem::take(&mut self.fetches);
+        fetches.retain(|&(round, author, header), fetch| {
             let is_needed = match fetch.sources {
                 Sources::Ordered(_) => round > environment.dag.get_floor(),
                 _ => {
@@ -135,69 +130,95 @@ impl BatchFetcher {
             if !store.is_missing(&header) {
                 return false;
             }
-            let vertices = environment.dag.get_round(round);
-            let acknowledger_count = vertices.map_or(0, |it| it.count_acknowledgers(author));
-            if matches!(fetch.sources, Sources::Author) && acknowledger_count >= weak_quorum {
-                let delay = round_duration * TRANSIT_ROUNDS
-                    + compute_broadcast_duration(environment, &header, self.link_bytes_per_second);
-                *fetch = Fetch { sources: Sources::Acknowledgers, retry: Retry::new(now + delay) };
-            }
-            // A link delivers in order. While earlier batches arrive, this one is queued behind them.
-            let is_queued = |(last_round, arrived_at): &(Round, Timestamp)| {
-                *last_round < round && now < *arrived_at + round_duration * ARRIVAL_GAP_ROUNDS
-            };
-            if matches!(fetch.sources, Sources::Author)
-                && fetch.retry.is_due(now)
-                && (self.author_requests.contains_key(&author)
-                    || self.last_arrivals.get(&author).is_some_and(is_queued))
-            {
-                fetch.retry.postpone(now + round_duration * 2);
-            }
+            self.reschedule_fetch(environment, (round, author, header), fetch);
             // Until a joiner has rebuilt the history it cannot tell which batches are ordered already.
-            if !committer.is_restored() || !fetch.retry.is_due(now) {
-                return true;
-            }
-            let acknowledgers =
-                vertices.map_or(ServerSet::EMPTY, |it| it.get_acknowledgers(author));
-            let is_author_request = matches!(fetch.sources, Sources::Author);
-            if is_author_request {
-                let until = now + round_duration * AUTHOR_RETRY_ROUNDS;
-                self.author_requests.insert(author, (header, until));
-            }
-            let cost = if is_author_request { 0 } else { header.size as usize };
-            let reply_duration = Duration::from_secs_f64(
-                (cost * REPLY_SLOWDOWN) as f64 / self.link_bytes_per_second,
-            );
-            for _ in 0..fetch.get_fan_out() {
-                if self.budget.get_balance(burst_bytes.max(1), now) == 0 {
-                    break;
-                }
-                let Some(peer) =
-                    fetch.start_attempt(environment, author, acknowledgers, reply_duration)
-                else {
-                    break;
-                };
-                self.budget.spend(cost, now);
-                environment.peers.add_transfer_penalty(peer, cost);
-                environment.counters.repair_request_count += 1;
-                environment.outbox.send(peer, ConsensusMessage::BatchRequest(header.digest));
+            if committer.is_restored() && fetch.retry.is_due(now) {
+                self.send_requests(environment, (round, author, header), fetch);
             }
             true
         });
+        self.fetches = fetches;
         self.is_delaying_commit = self.fetches.iter().any(|((_, _, header), fetch)| {
             matches!(fetch.sources, Sources::Ordered(_)) && store.is_missing(header)
         });
     }
-}
 
-/// Returns the time in which an author sends the batch `header` to all peers.
-fn compute_broadcast_duration(
-    environment: &Environment,
-    header: &BatchHeader,
-    link_bytes_per_second: f64,
-) -> Duration {
-    let byte_count = header.size as usize * environment.get_committee().get_size();
-    Duration::from_secs_f64(byte_count as f64 / link_bytes_per_second)
+    /// Moves a fetch from the author to the acknowledgers once there are `f + 1`, or postpones it
+    /// while the author has an unanswered request or its earlier batches are arriving.
+    fn reschedule_fetch(
+        &self,
+        environment: &Environment,
+        (round, author, header): Proposal,
+        fetch: &mut Fetch,
+    ) {
+        if !matches!(fetch.sources, Sources::Author) {
+            return;
+        }
+        let (now, round_duration) =
+            (environment.now, environment.timing.get_active_round_duration());
+        // A link delivers in order. While earlier batches arrive, this one is queued behind them.
+        let is_queued = |(last_round, arrived_at): &(Round, Timestamp)| {
+            *last_round < round && now < *arrived_at + round_duration * ARRIVAL_GAP_ROUNDS
+        };
+        let weak_quorum = environment.get_committee().get_weak_quorum();
+        if environment.dag.count_acknowledgers(round, author) >= weak_quorum {
+            let delay = round_duration * TRANSIT_ROUNDS
+                + self.compute_broadcast_duration(environment, &header);
+            *fetch = Fetch { sources: Sources::Acknowledgers, retry: Retry::new(now + delay) };
+        } else if fetch.retry.is_due(now)
+            && (self.author_requests.contains_key(&author)
+                || self.last_arrivals.get(&author).is_some_and(is_queued))
+        {
+            fetch.retry.postpone(now + round_duration * 2);
+        }
+    }
+
+    /// Sends the next requests of `fetch`, as far as the budget allows.
+    fn send_requests(
+        &mut self,
+        environment: &mut Environment,
+        (round, author, header): Proposal,
+        fetch: &mut Fetch,
+    ) {
+        let (now, round_duration) =
+            (environment.now, environment.timing.get_active_round_duration());
+        let burst_bytes =
+            (self.budget.get_bytes_per_second() * round_duration.as_secs_f64()) as usize;
+        let vertices = environment.dag.get_round(round);
+        let acknowledgers = vertices.map_or(ServerSet::EMPTY, |it| it.get_acknowledgers(author));
+        let is_author_request = matches!(fetch.sources, Sources::Author);
+        if is_author_request {
+            let until = now + round_duration * AUTHOR_RETRY_ROUNDS;
+            self.author_requests.insert(author, (header, until));
+        }
+        let cost = if is_author_request { 0 } else { header.size as usize };
+        let reply_duration =
+            Duration::from_secs_f64((cost * REPLY_SLOWDOWN) as f64 / self.link_bytes_per_second);
+        for _ in 0..fetch.get_fan_out() {
+            if self.budget.get_balance(burst_bytes.max(1), now) == 0 {
+                break;
+            }
+            let Some(peer) =
+                fetch.start_attempt(environment, author, acknowledgers, reply_duration)
+            else {
+                break;
+            };
+            self.budget.spend(cost, now);
+            environment.peers.add_transfer_penalty(peer, cost);
+            environment.counters.repair_request_count += 1;
+            environment.outbox.send(peer, ConsensusMessage::BatchRequest(header.digest));
+        }
+    }
+
+    /// Returns the time in which an author sends the batch `header` to all peers.
+    fn compute_broadcast_duration(
+        &self,
+        environment: &Environment,
+        header: &BatchHeader,
+    ) -> Duration {
+        let byte_count = header.size as usize * environment.get_committee().get_size();
+        Duration::from_secs_f64(byte_count as f64 / self.link_bytes_per_second)
+    }
 }
 
 impl Fetch {

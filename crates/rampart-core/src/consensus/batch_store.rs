@@ -329,9 +329,6 @@ fn build_acknowledgement_test<'a>(
     let weak_quorum = environment.get_committee().get_weak_quorum();
     move |dag, header| {
         let mut proposals = slots.get(header).into_iter().flat_map(|slot| &slot.proposals);
-        proposals.any(|(round, author)| {
-            dag.get_round(*round)
-                .is_some_and(|vertices| vertices.count_acknowledgers(*author) >= weak_quorum)
-        })
+        proposals.any(|(round, author)| dag.count_acknowledgers(*round, *author) >= weak_quorum)
     }
 }

@@ -316,6 +316,12 @@ impl Dag {
         self.get_round(round).map_or(ServerSet::EMPTY, |vertices| vertices.authors)
     }
 
+    /// Returns the number of servers that acknowledge the batch of the first version of (`round`,
+    /// `author`).
+    pub fn count_acknowledgers(&self, round: Round, author: ServerIndex) -> usize {
+        self.get_round(round).map_or(0, |vertices| vertices.count_acknowledgers(author))
+    }
+
     /// Returns the first accepted version of (`round`, `author`).
     pub fn get_first_version(&self, round: Round, author: ServerIndex) -> Option<&Arc<Vertex>> {
         Some(&self.get_round(round)?.get_versions(author).first()?.vertex)

@@ -288,9 +288,7 @@ impl Forward {
 }
 
 fn has_majority(environment: &Environment, round: Round, author: ServerIndex) -> bool {
-    environment.dag.get_round(round).is_some_and(|vertices| {
-        vertices.count_acknowledgers(author) >= environment.get_committee().get_majority()
-    })
+    environment.dag.count_acknowledgers(round, author) >= environment.get_committee().get_majority()
 }
 
 /// Returns whether the batch of (`round`, `relay`) lacks a majority although its timeout has passed

@@ -20,7 +20,9 @@ pub struct ConsensusConfig {
     /// The shortest time between two proposals while the federation is idle.
     pub idle_round_interval: Duration,
     /// The time up to which a round is lengthened while this server's verification is more than
-    /// a round behind. Zero disables that.
+    /// a round behind, so that a saturated federation spends its CPU time on events instead of
+    /// rounds. It is zero (off) by default, because one slow server can then lengthen the rounds of
+    /// a bare quorum. Set it where servers share a machine; see `journal/event-cost.md`.
     pub max_round_interval: Duration,
     /// The capacity of this server's uplink. Events that do not fit it are forwarded to peers.
     pub upload_bytes_per_second: u64,

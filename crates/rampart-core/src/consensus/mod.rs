@@ -2,12 +2,21 @@
 //!
 //! | Role | Modules |
 //! |---|---|
-//! | Receive vertices | `intake`, `pending`, `twin_budget`, `twin_guesses`, `dag`, `server_matrix`, `authors`, `proof_exchange` |
-//! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher`, `responder` |
-//! | Receive batches | `batch_store`, `batch_fetcher`, `verification_pool`, `budget`, `waste_budget` |
-//! | Propose | `mempool`, `congestion`, `backlog`, `link_budget`, `forwarder`, `relay_table`, `relay_queue`, `proposer`, `pacer`, `edge_selector`, `reputation` |
+//! | Receive vertices | `intake`, `pending`, `dag`, `server_matrix`, `authors` |
+//! | Handle equivocation | `twin_budget`, `twin_guesses`, `proof_exchange`, `fork_exposure` |
+//! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher` |
+//! | Answer requests | `responder`, `flood_detector` |
+//! | Receive batches | `batch_store`, `batch_fetcher`, `batch_pauses`, `budget`, `waste_budget` |
+//! | Verify batches | `verification_pool`, `verification_job`, `verification_share`, `verification_relief` |
+//! | Queue events | `mempool`, `event_queue`, `queue_limit` |
+//! | Limit own batches | `link_budget`, `congestion`, `backlog` |
+//! | Forward events | `forwarder` and `relay_table` at the origin, `relay_queue` at the relay |
+//! | Propose | `proposer`, `pacer`, `edge_selector`, `reputation`, `announcer`, `own_history` |
 //! | Commit | `coin_exchange`, `committer`, `delivery`, `certifier` |
 //! | Restart | `recovery`, `wal_record`, `outbox` |
+//! | Shared by all | `environment`, `peers`, `timing`, `token_bucket` |
+//!
+//! `interface` and `message` define the inputs and outputs, and `machine` connects the modules.
 
 mod announcer;
 mod authors;

@@ -25,12 +25,7 @@ impl Wal {
             .iter()
             .filter_map(|(name, length)| Some((parse_file_name(name)?, *length)))
             .collect();
-        let mut groups = Vec::new();
-        for (&file_index, _) in file_lengths.iter().filter(|(_, length)| **length > 0) {
-            let file = disk.open_file(&format_file_name(file_index))?;
-            groups.extend(scan_groups(&*file, file_index, salt)?);
-        }
-        groups.sort_by_key(|group| group.header.sequence);
+        let groups = read_groups(&*disk, &file_lengths, salt)?;
         let max_sequence = groups.last().map_or(0, |group| group.header.sequence);
         let (mut intact_groups, mut damaged_groups): (Vec<_>, Vec<_>) =
             groups.into_iter().partition(|group| group.records.is_some());
@@ -112,6 +107,21 @@ impl Wal {
         }
         Ok(())
     }
+}
+
+/// Returns the groups of all files, intact or not, by sequence number.
+fn read_groups(
+    disk: &dyn Disk,
+    file_lengths: &BTreeMap<u32, u64>,
+    salt: u64,
+) -> io::Result<Vec<StoredGroup>> {
+    let mut groups = Vec::new();
+    for (&file_index, _) in file_lengths.iter().filter(|(_, length)| **length > 0) {
+        let file = disk.open_file(&format_file_name(file_index))?;
+        groups.extend(scan_groups(&*file, file_index, salt)?);
+    }
+    groups.sort_by_key(|group| group.header.sequence);
+    Ok(groups)
 }
 
 /// Keeps one of the sorted `groups` for each sequence number, because a copy in a torn tail is no

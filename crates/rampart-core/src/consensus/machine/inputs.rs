@@ -116,28 +116,26 @@ impl Consensus {
             | ConsensusMessage::ParentsRequest { .. }
             | ConsensusMessage::BatchRequest(_)
             | ConsensusMessage::CertificateRequest { .. }
-            | ConsensusMessage::RecoveryRequest { .. }) => {
-                if let ConsensusMessage::VerticesRequest { round, authors } = &request {
-                    self.proposer.reputation.observe_request(
-                        environment,
-                        *round,
-                        sender,
-                        **authors,
-                    );
-                }
-                if matches!(request, ConsensusMessage::RecoveryRequest { .. }) {
-                    self.intake.proofs.observe_restart(sender);
-                }
-                let reply_bytes = self.responder.answer_request(
-                    environment,
-                    &self.batches,
-                    &self.certifier,
-                    sender,
-                    &request,
-                );
-                self.mempool.link_budget.add_overhead(reply_bytes);
-            }
+            | ConsensusMessage::RecoveryRequest { .. }) => self.handle_request(sender, &request),
         }
+    }
+
+    fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
+        let environment = &mut self.environment;
+        if let ConsensusMessage::VerticesRequest { round, authors } = request {
+            self.proposer.reputation.observe_request(environment, *round, sender, **authors);
+        }
+        if matches!(request, ConsensusMessage::RecoveryRequest { .. }) {
+            self.intake.proofs.observe_restart(sender);
+        }
+        let reply_bytes = self.responder.answer_request(
+            environment,
+            &self.batches,
+            &self.certifier,
+            sender,
+            request,
+        );
+        self.mempool.link_budget.add_overhead(reply_bytes);
     }
 
     /// Repeats on a new connection what the peer may have missed.

@@ -4,7 +4,7 @@ use super::*;
 use crate::Context;
 use crate::consensus::{ConsensusConfig, ConsensusCounters, WalContents, WalRecord};
 use crate::consensus::{authors::Authors, outbox::Outbox, peers::Peers, timing::Timing};
-use rampart_types::{Batch, CertifiedState, Vertex, VertexId};
+use rampart_types::{Batch, CertifiedState, Committee, Vertex, VertexId};
 use std::sync::Arc;
 
 impl Consensus {
@@ -18,22 +18,7 @@ impl Consensus {
         now: Timestamp,
     ) -> Self {
         let committee = context.federation.committee;
-        let mut authors = Authors::new(committee);
-        let (mut signing_floor, mut was_recovering) = (Round(0), false);
-        for record in &wal.records {
-            match record {
-                WalRecord::Vertex { vertex, .. } | WalRecord::LatestVertex(vertex) => {
-                    authors.observe_vertex(vertex)
-                }
-                WalRecord::Equivocation(equivocation) => {
-                    authors.restore_equivocation(equivocation.clone())
-                }
-                WalRecord::SigningState { floor, is_recovering } => {
-                    (signing_floor, was_recovering) = (*floor, *is_recovering)
-                }
-                WalRecord::Batch { .. } => {}
-            }
-        }
+        let (authors, signing_floor, was_recovering) = restore_authors(committee, &wal.records);
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
         let own_round = authors.get_latest_round(context.own_index);
         let mut peers = Peers::new(committee, seed);
@@ -119,4 +104,25 @@ impl Consensus {
                 dag.matches_group(round, group, &twins)
             })
     }
+}
+
+/// Returns the authors' state in `records`, the signing floor, and whether the server was recovering.
+fn restore_authors(committee: Committee, records: &[WalRecord]) -> (Authors, Round, bool) {
+    let mut authors = Authors::new(committee);
+    let (mut signing_floor, mut was_recovering) = (Round(0), false);
+    for record in records {
+        match record {
+            WalRecord::Vertex { vertex, .. } | WalRecord::LatestVertex(vertex) => {
+                authors.observe_vertex(vertex)
+            }
+            WalRecord::Equivocation(equivocation) => {
+                authors.restore_equivocation(equivocation.clone())
+            }
+            WalRecord::SigningState { floor, is_recovering } => {
+                (signing_floor, was_recovering) = (*floor, *is_recovering)
+            }
+            WalRecord::Batch { .. } => {}
+        }
+    }
+    (authors, signing_floor, was_recovering)
 }
