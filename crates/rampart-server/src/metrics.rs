@@ -38,8 +38,7 @@ impl Metrics {
         };
         let wal_write_seconds =
             add_histogram("wal_write_seconds", "Wait, write and fsync of one group commit");
-        let ledger_poll_seconds =
-            add_histogram("ledger_poll_seconds", "One step of the ledger, with its fsync");
+        let ledger_poll_seconds = add_histogram("ledger_poll_seconds", "One step of the ledger");
         let consensus_poll_seconds =
             add_histogram("consensus_poll_seconds", "One step of consensus");
         let prover_cpu_seconds = Counter::default();

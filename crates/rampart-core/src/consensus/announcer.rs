@@ -28,7 +28,7 @@ struct Announcements {
     /// The number of peers that have announced each author.
     claim_counts: Vec<u16>,
     /// The authors that a majority has announced.
-    widespread: ServerSet,
+    majority_announced: ServerSet,
 }
 
 impl Announcements {
@@ -39,7 +39,7 @@ impl Announcements {
 
     /// Returns the authors that may get an edge, after a hold between these two lengths.
     fn get_released(&self, min_hold_rounds: usize, max_hold_rounds: usize) -> ServerSet {
-        (self.get_announced(min_hold_rounds) & self.widespread)
+        (self.get_announced(min_hold_rounds) & self.majority_announced)
             | self.get_announced(max_hold_rounds)
     }
 }
@@ -75,7 +75,7 @@ impl Announcer {
             let count = &mut announcements.claim_counts[author.as_usize()];
             *count += 1;
             if usize::from(*count) + 1 >= committee.get_majority() {
-                announcements.widespread.insert(author);
+                announcements.majority_announced.insert(author);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Congestion control of this server's batches (journal/overload.md).
 //!
 //! Rounds never wait for payloads, so the DAG can carry batches faster than the servers receive,
-//! verify and store them. Late acknowledgements are the only signal of that.
+//! verify and store them. Late acknowledgements signal that, as does the local `backlog`.
 
 use super::environment::Environment;
 use rampart_types::Round;
@@ -10,7 +10,8 @@ use std::ops::RangeInclusive;
 /// The age at which a batch without `f + 1` acknowledgements signals congestion. It stops at twice
 /// this age, so that one lost batch has a bounded effect.
 const LATE_ROUND_COUNT: u64 = 8;
-/// The smallest limit, and the constant part of its growth in a round. A batch can always hold one event.
+/// The smallest limit, and the constant part of its growth in a round. A batch can always hold one
+/// event.
 const MIN_LIMIT_BYTES: usize = 64;
 
 /// A limit on the size of new batches, which exists only after congestion.

@@ -75,7 +75,8 @@ impl EdgeSelector {
     /// Returns the edge groups of this server's vertex of `round`, and queues its announcements.
     ///
     /// A weak edge goes to a vertex whose batch awaits this server's acknowledgement, and to an
-    /// author's latest vertex if no edge has reached it, which brings in that author's acknowledgements.
+    /// author's latest vertex if no edge has reached it, which brings in that author's
+    /// acknowledgements.
     pub fn build_edges(
         &mut self,
         environment: &mut Environment,

@@ -45,7 +45,7 @@ pub enum ConsensusMessage {
     BatchRequest(Digest),
     /// Vertices that the sender has accepted and not referenced, sent while it cannot propose.
     Tips(Vec<VertexId>),
-    /// Vertices that the sender will reference in two rounds and that the recipient may lack.
+    /// Vertices that the sender will reference after a hold (V7) and that the recipient may lack.
     Held { round: Round, authors: Box<ServerSet> },
     /// Asks the recipient to put `events` in its next batch.
     Forward { forward_id: u64, events: Payload },

@@ -7,7 +7,7 @@
 //! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher` |
 //! | Answer requests | `responder`, `flood_detector` |
 //! | Receive batches | `batch_store`, `batch_fetcher`, `batch_pauses`, `budget`, `waste_budget` |
-//! | Verify batches | `verification_pool`, `verification_job`, `verification_share`, `verification_relief` |
+//! | Verify batches | `verification_pool`, `verification_job`, `verification_share`, `verification_offload` |
 //! | Queue events | `mempool`, `event_queue`, `queue_limit` |
 //! | Limit own batches | `link_budget`, `congestion`, `backlog` |
 //! | Forward events | `forwarder` and `relay_table` at the origin, `relay_queue` at the relay |
@@ -65,8 +65,8 @@ mod twin_budget;
 mod twin_fetcher;
 mod twin_guesses;
 mod verification_job;
+mod verification_offload;
 mod verification_pool;
-mod verification_relief;
 mod verification_share;
 mod wal_record;
 mod waste_budget;

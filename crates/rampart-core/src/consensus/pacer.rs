@@ -64,9 +64,10 @@ impl Pacer {
 
     /// Returns the round of the next proposal if it may be made now, and otherwise what it waits for.
     ///
-    /// Building on an equivocator (V8) or on an author that `find_suspects` returns (V7) makes other servers fetch its
-    /// vertex on the critical path. Their vertices complete a quorum only after a timeout, and no
-    /// server skips a round because of them: that round would then lack a quorum without them.
+    /// Building on an equivocator (V8) or on an author that `find_suspects` returns (V7) makes
+    /// other servers fetch its vertex on the critical path. Their vertices complete a quorum only
+    /// after a timeout, and no server skips a round because of them: that round would then lack a
+    /// quorum without them.
     pub fn schedule_proposal(
         &self,
         environment: &Environment,

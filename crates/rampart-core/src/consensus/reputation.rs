@@ -148,7 +148,8 @@ impl Reputation {
     }
 
     /// Returns the authors in `round` whose vertex has a strong edge to a distrusted author's vertex
-    /// that fewer than `f + 1` servers received. Such an edge reveals a hidden chain to some voters only.
+    /// that fewer than `f + 1` servers received. Such an edge reveals a hidden chain to some voters
+    /// only.
     pub fn find_accomplices(&self, environment: &Environment, round: Round) -> ServerSet {
         let suspects = self.get_distrusted() & environment.dag.get_authors(round - 1);
         let Some(vertices) = environment.dag.get_round(round).filter(|_| !suspects.is_empty())

@@ -1,7 +1,7 @@
 //! Pools payloads across authors, because signature verification is fast only in large batches.
 
 use super::interface::PayloadPurpose;
-use super::verification_relief::VerificationRelief;
+use super::verification_offload::VerificationOffload;
 use super::verification_share::VerificationShare;
 use super::{
     ConsensusConfig, ConsensusOutput, VerificationJob, dag::Dag, environment::Environment,
@@ -47,7 +47,7 @@ pub struct VerificationPool {
     running_job_count: usize,
     max_job_count: usize,
     share: VerificationShare,
-    pub relief: VerificationRelief,
+    pub offload: VerificationOffload,
     /// The decoded batches that wait for `f + 1` acknowledgements, each with the time at which it
     /// is verified after all.
     deferred_batches: Vec<(Timestamp, Arc<Batch>)>,
@@ -70,7 +70,7 @@ impl VerificationPool {
             running_job_count: 0,
             max_job_count: config.verification_job_count,
             share: VerificationShare::new(config.verification_load_percent),
-            relief: VerificationRelief::default(),
+            offload: VerificationOffload::default(),
             deferred_batches: Vec::new(),
             next_review_at: Timestamp::ZERO,
             proposed_at: Timestamp::ZERO,
@@ -88,7 +88,7 @@ impl VerificationPool {
     pub fn push(&mut self, environment: &Environment, purpose: PayloadPurpose, bytes: Bytes) {
         self.start_pooling(environment);
         if matches!(purpose, PayloadPurpose::Batch(_)) {
-            self.relief.observe_batch(bytes.len());
+            self.offload.observe_batch(bytes.len());
         }
         match purpose {
             PayloadPurpose::Batch(header)
@@ -131,7 +131,7 @@ impl VerificationPool {
 
     /// Notes that this server has proposed `round` at `now`.
     pub fn observe_proposal(&mut self, round: Round, now: Timestamp) {
-        self.relief.observe_proposal(round);
+        self.offload.observe_proposal(round);
         self.proposed_at = now;
         self.backlog =
             Backlog { payload_count: self.payloads.len(), job_count: self.running_job_count };
@@ -232,7 +232,7 @@ impl VerificationPool {
         self.share.adjust_percent(
             round_duration.max(MIN_SAMPLE_DURATION),
             environment.get_committee().get_weak_quorum(),
-            self.relief.compute_percent(environment.get_committee().get_size()),
+            self.offload.compute_percent(environment.get_committee().get_size()),
             || dag.get_authors(dag.get_quorum_round() - 2).len(),
         );
         let acknowledged =

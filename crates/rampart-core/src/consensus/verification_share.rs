@@ -19,8 +19,8 @@ const MARGIN_STEP_PERCENT: usize = 10;
 const SAMPLES_PER_MARGIN_PERCENT: usize = 4;
 /// One timeout is tolerated for this many deferred batches that were acknowledged.
 const ACKNOWLEDGED_PER_TIMEOUT: usize = 8;
-/// Relief lowers the target load by at most this, so a server with spare CPU verifies all batches.
-const MAX_TARGET_RELIEF_PERCENT: usize = 60;
+/// Offloading lowers the target load by at most this, so a server with spare CPU verifies all batches.
+const MAX_TARGET_OFFLOAD_PERCENT: usize = 60;
 /// 2^32 divided by the golden ratio. Its multiples are evenly spread for any range of indexes.
 const INDEX_MULTIPLIER: u32 = 0x9e37_79b9;
 
@@ -85,12 +85,12 @@ impl VerificationShare {
 
     /// Changes the share by one step if the sample has lasted `sample_duration`. The share keeps
     /// more than `weak_quorum` verifiers for each batch among `live_server_count` servers.
-    /// `relief_percent` lowers both that minimum and the target load.
+    /// `offload_percent` lowers both that minimum and the target load.
     pub fn adjust_percent(
         &mut self,
         sample_duration: Duration,
         weak_quorum: usize,
-        relief_percent: usize,
+        offload_percent: usize,
         live_server_count: impl FnOnce() -> usize,
     ) {
         let elapsed = self.observed_at.saturating_sub(self.sample_started_at);
@@ -99,8 +99,8 @@ impl VerificationShare {
         }
         let busy_time = std::mem::take(&mut self.busy_time);
         self.load_percent = (busy_time.as_micros() * 100 / elapsed.as_micros()) as u32;
-        let target_relief_percent = relief_percent.min(MAX_TARGET_RELIEF_PERCENT) as u32;
-        let target_load_percent = self.target_load_percent * (100 - target_relief_percent) / 100;
+        let target_offload_percent = offload_percent.min(MAX_TARGET_OFFLOAD_PERCENT) as u32;
+        let target_load_percent = self.target_load_percent * (100 - target_offload_percent) / 100;
         let percent = match self.load_percent {
             load if load > 2 * target_load_percent => {
                 self.percent.saturating_sub(OVERLOAD_STEP_PERCENT)
@@ -110,7 +110,7 @@ impl VerificationShare {
         };
         let min_percent = weak_quorum * MIN_VERIFIER_PERCENT / live_server_count().max(1);
         self.percent = percent
-            .max(min_percent * (100 - relief_percent) / 100 + self.update_margin(min_percent))
+            .max(min_percent * (100 - offload_percent) / 100 + self.update_margin(min_percent))
             .min(100);
         self.sample_started_at = self.observed_at;
     }
@@ -181,7 +181,7 @@ mod tests {
     }
 
     #[test]
-    fn relief_applies_only_to_a_server_that_is_short_of_cpu() {
+    fn offloading_applies_only_to_a_server_that_is_short_of_cpu() {
         for (job_count, expected_percent) in [(1, 0), (0, 100)] {
             let mut share = VerificationShare::new(70);
             for _ in 0..30 {

@@ -1,16 +1,16 @@
 //! Restricts authors whose ordered events are duplicates or expired (B5, journal/flooding.md).
 //!
-//! The scores follow from the log, so servers that execute the same commits reach the same verdicts.
-//! An author that restarts or skips commits learns its own from its peers. Peers and clients can
-//! cause waste in an honest author's batches. It therefore holds back before it reaches the limit,
-//! and the sanction is a smaller budget, never a ban.
+//! The scores follow from the log, so servers that execute the same commits restrict the same
+//! authors. An author that restarts or skips commits learns its restriction from its peers. Peers
+//! and clients can cause waste in an honest author's batches. It therefore lowers its own budget
+//! before it reaches the limit, and the penalty is a smaller budget, never a ban.
 
-use super::committer::OrderedCommit;
 use super::{ConsensusMessage, budget::compute_window_allowance, environment::Environment};
-use rampart_types::{BatchHeader, CommitIndex, Committee, MAX_EVENT_BYTES, Round, ServerIndex};
+use super::{batch_store::Proposal, committer::OrderedCommit};
+use rampart_types::{CommitIndex, Committee, MAX_EVENT_BYTES, Round, ServerIndex};
 use std::collections::VecDeque;
 
-/// The author budget divided by this is the waste that is forgiven in each round, and the budget
+/// The author budget divided by this is the decay of its waste in each round, and the budget
 /// of a restricted author.
 const RESTRICTION_DIVISOR: usize = 4;
 /// The waste, in author budgets and beyond two events of the maximum size, that restricts an author.
@@ -18,7 +18,8 @@ const MAX_WASTE_ROUNDS: usize = 4;
 const RESTRICTION_ROUNDS: u64 = 2048;
 /// A notice overstates a restriction by this many rounds, so that not every extension needs one.
 const NOTICE_MARGIN_ROUNDS: u64 = 256;
-/// The rounds for which the acknowledgements of an ignored batch are watched. Its bytes are kept as long.
+/// The rounds for which the acknowledgements of an ignored batch are watched. Its bytes are kept as
+/// long.
 const WATCHED_ROUNDS: u64 = super::PENDING_WINDOW_ROUNDS;
 
 #[derive(Clone, Copy, Default)]
@@ -37,9 +38,10 @@ pub struct WasteBudget {
     commits: VecDeque<(CommitIndex, Round, Vec<ServerIndex>)>,
     /// The round of the last executed commit.
     executed_round: Round,
-    /// Whether a majority is restricted. The cause is then the clients, and nobody's batches are ignored.
+    /// Whether a majority is restricted. The cause is then the clients, and nobody's batches are
+    /// ignored.
     is_suspended: bool,
-    ignored: Vec<(Round, ServerIndex, BatchHeader)>,
+    ignored: Vec<Proposal>,
     /// The round of each peer's last notice to this server.
     notice_rounds: Vec<Round>,
 }
@@ -156,7 +158,7 @@ impl WasteBudget {
     pub fn try_ignore(
         &mut self,
         environment: &Environment,
-        (round, author, header): (Round, ServerIndex, BatchHeader),
+        (round, author, header): Proposal,
     ) -> bool {
         let budget_bytes = compute_restricted_budget(environment);
         let is_ignored = self.is_restricted(author)
@@ -171,15 +173,11 @@ impl WasteBudget {
 
     /// Removes the ignored batches that `f + 1` servers acknowledge, and that a commit will therefore
     /// order. That happens while an honest server has not executed the author's waste.
-    pub fn take_acknowledged(
-        &mut self,
-        environment: &Environment,
-    ) -> Vec<(Round, ServerIndex, BatchHeader)> {
+    pub fn take_acknowledged(&mut self, environment: &Environment) -> Vec<Proposal> {
         self.ignored.retain(|(round, ..)| *round + WATCHED_ROUNDS > environment.get_base_round());
         let weak_quorum = environment.get_committee().get_weak_quorum();
-        let is_acknowledged = |(round, author, _): &mut (Round, ServerIndex, _)| {
-            let vertices = environment.dag.get_round(*round);
-            vertices.is_some_and(|vertices| vertices.count_acknowledgers(*author) >= weak_quorum)
+        let is_acknowledged = |(round, author, _): &mut Proposal| {
+            environment.dag.count_acknowledgers(*round, *author) >= weak_quorum
         };
         self.ignored.extract_if(.., is_acknowledged).collect()
     }
@@ -191,8 +189,8 @@ impl WasteBudget {
     fn get_wasted_bytes(&self, environment: &Environment, author: ServerIndex) -> usize {
         let author = &self.authors[author.as_usize()];
         let round_count = (self.executed_round - author.updated_in.0).0 as usize;
-        let forgiven_bytes = round_count.saturating_mul(compute_restricted_budget(environment));
-        author.wasted_bytes.saturating_sub(forgiven_bytes)
+        let decayed_bytes = round_count.saturating_mul(compute_restricted_budget(environment));
+        author.wasted_bytes.saturating_sub(decayed_bytes)
     }
 }
 

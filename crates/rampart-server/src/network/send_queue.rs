@@ -10,7 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 const GUARANTEED_QUEUE_BYTES: usize = 256 << 10;
 /// The limit of the priority queue while all queues together are below [`SHARED_QUEUE_BYTES`].
 const MAX_PRIORITY_QUEUE_BYTES: usize = 4 << 20;
-/// The limit of the bulk queue and of the history queue while all queues together are below [`SHARED_QUEUE_BYTES`].
+/// The limit of the bulk queue and of the history queue while all queues together are below
+/// [`SHARED_QUEUE_BYTES`].
 pub(super) const MAX_BULK_QUEUE_BYTES: usize = 32 << 20;
 /// Counts a shared buffer once for each peer, so the memory in use is lower.
 const SHARED_QUEUE_BYTES: usize = 192 << 20;

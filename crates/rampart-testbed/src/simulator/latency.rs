@@ -1,4 +1,4 @@
-//! The `simulate-wide-area` command: latency between five sites, without a CPU limit.
+//! The `simulate-wide-area` command: modelled latency between five sites.
 
 use super::command::parse_committee;
 use super::scenario::create_random;

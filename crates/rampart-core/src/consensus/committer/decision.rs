@@ -72,7 +72,8 @@ impl<'a> Ballot<'a> {
     }
 
     /// C3: commits on early certifiers or certifying vertices of `q` authors, and skips when `q`
-    /// authors vote for no version. Votes for a twin are not abstentions, because other servers may commit the twin.
+    /// authors vote for no version. Votes for a twin are not abstentions, because other servers may
+    /// commit the twin.
     pub fn try_direct_decide(&self) -> Option<Decision> {
         let quorum = self.committee.get_quorum();
         if self.abstainers.len() >= quorum {

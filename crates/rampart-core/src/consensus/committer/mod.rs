@@ -123,7 +123,8 @@ impl Committer {
             .sequencer
             .pop_committed_round(&mut DecisionContext { federation, dag, counters })?;
         let parameters = federation.get_parameters();
-        // A leader one wave older is in the history of every vertex of `round`, since a quorum voted for it.
+        // A leader one wave older is in the history of every vertex of `round`, since a quorum
+        // voted for it.
         self.resume_state.leaders.retain(|leader| leader.round + parameters.wave_length > round);
         self.resume_state.round = round;
         let mut day_certificates = Vec::new();

@@ -21,7 +21,7 @@ impl Consensus {
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
             ConsensusInput::Submit(events) => {
                 let byte_count = events.iter().map(|event| event.as_bytes().len()).sum();
-                self.batches.pool.relief.observe_submission(byte_count);
+                self.batches.pool.offload.observe_submission(byte_count);
                 self.mempool.submit(&self.environment, events)
             }
             ConsensusInput::WriteCompleted => {

@@ -158,7 +158,7 @@ fn ignores_the_large_batches_of_a_wasteful_author_until_an_honest_server_acknowl
 }
 
 #[test]
-fn an_author_holds_back_before_its_waste_restricts_it() {
+fn an_author_lowers_its_budget_before_its_waste_restricts_it() {
     let mut server = Fixture::new().start_server(Vec::new());
     let full_bytes = server.environment.context.federation.get_author_bytes_per_round();
     let get_limits = |server: &Consensus| {
