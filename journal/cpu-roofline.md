@@ -151,6 +151,11 @@ machine without AVX-512, alternating. Some unrelated commits lie between the two
 | `ce738f9` | 13.1, 12.9, 11.8 | 7.0, 6.2, 5.6 | 33.3, 17.9, 13.8 |
 | `61d7c5a` | 10.0, 11.4, 10.5 | 5.2, 6.0, 5.6 | 14.4, 11.3, 9.2 |
 
+On another such machine, `0cf8a8a` had a p99 of 9.3, 10.3 and 9.3 s with 1 s rounds, and 16.2, 9.5 and 9.6 s with 1.25 s. Its consensus
+threads took 11.6 to 12.0 cores at 1 s, which is more than above; the two machines were not compared. So a round costs 31 ms in consensus and
+16 ms in the links there, or 19 core-seconds for 400 servers, and event signatures take much of the rest. A p99 of 5 s needs rounds of about
+0.55 s, which these 32 cores cannot carry. No idle machine with AVX-512 was available.
+
 | Tried or considered | Result |
 |---|---|
 | Holding vertices for larger signature batches | Built in `96c0a92` and removed in `85edcc0`. A vertex could not wait if a quorum, a coin, a repair or the proposal needed it, and that was most of the time. Calls fell from 22 to 16 a round in the model, about 0.3 ms. In one cluster of 400, consensus took 22.4 ms with it and 22.0 without |
