@@ -4,6 +4,7 @@
 
 T9 asks for twice the best peer at 100 servers. Earlier single runs gave Bluestreak 19,300 and Mahi-Mahi 14,200
 transactions a second, so 40,000 looked sufficient. [The benchmarks](../docs/benchmarks.md#peers) have the method and the result.
+There were two series: the first with Rampart at 669e5eb, and [the second](#second-series-at-0cf8a8a) at 0cf8a8a.
 
 ## The wrong guess
 
@@ -48,7 +49,12 @@ These trials ran on a busy machine with 10 or 16 validators, so only large diffe
 Calibration at 50 and 100 servers beside other work gave nothing usable, so the search itself had to find the limits,
 and it left few repeats.
 
-## Every rate run
+## Every rate run of the first series
+
+Rampart's round interval was 30, 100 and 200 ms at 10, 50 and 100 servers, with `write_payload_once`. At 10 servers it also had
+`round_payload_bytes = 16000000`, `replay_window = 20000000`, `api_max_pending_event_count = 400000` and the default workers.
+Its opaque latency at 5,000/s, as p50 / p99 in ms, was 91–94 / 107–116, 388–395 / 424–431 and 1,052–1,059 / 1,151–1,202.
+With the default round interval, 100 servers had a p99 of 2.4 to 2.9 s, or 3.5 to 4.7 s with signatures.
 
 Times are in ms, and `inf` means that too many transactions never completed. Runs of one system are in the order of time. Other processes
 used at most 0.1 of the 26 cores, except in the first Tusk run at 100, which leftover idle servers disturbed (0.5), and in one latency run of
@@ -116,3 +122,80 @@ Rampart with default settings (1.0). The first Rampart run of each kind at 100 h
 | 10 | Mahi-Mahi | 784,000 | 784,000 | 1.0 | 150 | 488 | 22.0 |
 | 10 | Tusk | 500,000 | 305,206 | 0.753 | 3,253 | 7,224 | 20.5 |
 | 10 | Tusk | 305,000 | 254,858 | 0.871 | 533 | 882 | 12.7 |
+
+## Second series, at 0cf8a8a
+
+The peers were rebuilt at the same commits, with rewritten patches and a new harness. Bluestreak repeated its earlier result:
+48,000/s passes and 53,000 fails. Rampart's highest rate that passed three times rose from 46,000 to 60,000, and its p99 at 5,000/s and
+100 servers fell from about 1.2 to 0.7 s. The rate runs also have longer rounds, so the gain in rate is not that of the code alone.
+
+- **Rampart's limit varies between runs.** The first run, after the disk had rested, committed 82,800/s at p99 5.9 s. Later runs at 75,000 to 85,000 committed
+  about 71,000. The one failure at 65,000 directly followed a rate run of a peer, and both passes followed latency runs. Writeback in the VM's host is the
+  suspect, which is not proved. Rampart wrote 1.6 to 2.2 GB/s and left 5 or more cores idle. Bluestreak mostly wrote 0.4 to 0.5 GB/s and used every core.
+- **Two tuning runs did better and are not in the result:** 77,900/s at p99 2.8 s with 100 servers, and 790,000/s with 1.2% refused with 10.
+  They were single runs of earlier builds, outside the alternation and its 26-core limit. The series reproduced neither.
+- **No run of Rampart at 10 servers was free of refusals.** No rate below 560,000 was tried.
+- **Mahi-Mahi did worse than in the first series at every size.** At 100 servers and 5,000/s, one run completed 77%, one lost a validator, and one had p50 5.4 s.
+  An extra 4 s before the load, from the third of these runs on, did not help. The cause may be in the new harness, so the benchmarks keep its better figures too.
+- Tusk was not rebuilt.
+
+All runs follow in the order of time. Those at 5,000/s lasted 3 s. Times are in ms, and Rampart's omit refused events. Other processes used at most 0.7 of
+the 26 cores. No run of Rampart had a violation or an event with an unknown outcome.
+
+| Servers | System | Round interval | Offered | Committed | Completed share | p50 | p99 | Cores |
+|---|---|---|---|---|---|---|---|---|
+| 100 | Rampart, opaque | 300 | 90,000 | 82,835 | 1.0 | 4,193 | 5,892 | 17.6 |
+| 100 | Bluestreak |  | 48,000 | 42,017 | 1.0 | 2,395 | 4,112 | 25.6 |
+| 100 | Rampart, opaque | 110 | 5,000 | 5,033 | 1.0 | 635 | 775 | 21.3 |
+| 100 | Bluestreak |  | 5,000 | 4,615 | 1.0 | 577 | 938 | 25.1 |
+| 100 | Rampart, opaque | 300 | 80,000 | 70,386 | 0.983 | 5,501 | 8,294 | 20.9 |
+| 100 | Bluestreak |  | 53,000 | 41,229 | 1.0 | 3,922 | 6,717 | 25.9 |
+| 100 | Rampart, opaque | 130 | 5,000 | 5,045 | 1.0 | 698 | 804 | 16.4 |
+| 100 | Rampart, opaque | 300 | 85,000 | 71,767 | 0.987 | 5,390 | 8,738 | 21.0 |
+| 100 | Bluestreak |  | 48,000 | 45,632 | 1.0 | 1,913 | 3,245 | 25.8 |
+| 100 | Rampart, opaque | 110 | 5,000 | 4,899 | 1.0 | 605 | 686 | 18.1 |
+| 100 | Bluestreak |  | 5,000 | 4,211 | 1.0 | 534 | 776 | 24.6 |
+| 100 | Mahi-Mahi |  | 5,000 | 2,953 | 0.765 | 1,884 | inf | 22.6 |
+| 100 | Rampart, opaque | 300 | 75,000 | 71,712 | 1.0 | 4,543 | 6,199 | 18.6 |
+| 100 | Bluestreak |  | 48,000 | 43,306 | 1.0 | 2,081 | 3,436 | 25.4 |
+| 100 | Rampart, opaque | 110 | 5,000 | 5,034 | 1.0 | 599 | 683 | 18.0 |
+| 100 | Bluestreak |  | 5,000 | 4,475 | 1.0 | 516 | 798 | 25.2 |
+| 100 | Mahi-Mahi |  | 5,000 | 1,338 | 0.268 | inf | inf | 17.7 |
+| 100 | Rampart, opaque | 300 | 75,000 | 70,328 | 1.0 | 5,223 | 7,972 | 20.2 |
+| 50 | Rampart, opaque | 40 | 5,000 | 4,950 | 1.0 | 228 | 265 | 17.5 |
+| 50 | Bluestreak |  | 5,000 | 4,888 | 1.0 | 142 | 232 | 22.2 |
+| 100 | Mahi-Mahi |  | 5,000 | 2,320 | 1.0 | 5,404 | 6,105 | 22.7 |
+| 100 | Rampart, opaque | 300 | 65,000 | 65,016 | 1.0 | 2,645 | 3,700 | 18.7 |
+| 100 | Mahi-Mahi |  | 28,000 | 6,922 | 0.247 | inf | inf | 25.7 |
+| 100 | Rampart, opaque | 300 | 65,000 | 63,451 | 1.0 | 3,652 | 6,641 | 20.2 |
+| 10 | Rampart, opaque | 5 | 5,000 | 4,957 | 1.0 | 65 | 75 | 14.6 |
+| 10 | Bluestreak |  | 5,000 | 5,000 | 1.0 | 8 | 13 | 18.5 |
+| 10 | Mahi-Mahi |  | 5,000 | 4,905 | 1.0 | 15 | 88 | 7.6 |
+| 100 | Rampart, opaque | 300 | 65,000 | 65,039 | 1.0 | 1,846 | 2,669 | 15.5 |
+| 50 | Rampart, opaque | 40 | 5,000 | 4,890 | 1.0 | 228 | 266 | 17.9 |
+| 50 | Bluestreak |  | 5,000 | 4,878 | 1.0 | 136 | 218 | 23.5 |
+| 100 | Rampart, opaque | 300 | 60,000 | 59,578 | 1.0 | 2,228 | 3,242 | 18.8 |
+| 100 | Bluestreak |  | 48,000 | 42,599 | 1.0 | 1,999 | 3,388 | 25.7 |
+| 10 | Rampart, opaque | 5 | 5,000 | 5,026 | 1.0 | 60 | 71 | 14.5 |
+| 10 | Bluestreak |  | 5,000 | 5,000 | 1.0 | 8 | 12 | 19.0 |
+| 10 | Mahi-Mahi |  | 5,000 | 4,977 | 1.0 | 10 | 70 | 10.6 |
+| 100 | Rampart, opaque | 300 | 60,000 | 59,007 | 1.0 | 2,767 | 3,975 | 18.2 |
+| 100 | Bluestreak |  | 48,000 | 41,659 | 1.0 | 1,864 | 3,282 | 25.8 |
+| 50 | Rampart, opaque | 40 | 5,000 | 5,038 | 1.0 | 227 | 268 | 17.9 |
+| 50 | Bluestreak |  | 5,000 | 4,870 | 1.0 | 122 | 186 | 24.2 |
+| 100 | Rampart, opaque | 300 | 60,000 | 59,966 | 1.0 | 2,255 | 2,965 | 18.8 |
+| 10 | Rampart, opaque | 5 | 5,000 | 5,023 | 1.0 | 58 | 68 | 14.1 |
+| 10 | Bluestreak |  | 5,000 | 4,997 | 1.0 | 8 | 12 | 19.0 |
+| 10 | Mahi-Mahi |  | 5,000 | 4,910 | 1.0 | 12 | 98 | 9.7 |
+| 50 | Rampart, opaque | 150 | 140,000 | 137,474 | 1.0 | 2,542 | 4,277 | 16.1 |
+| 50 | Bluestreak |  | 105,000 | 94,885 | 1.0 | 733 | 1,431 | 24.7 |
+| 100 | Rampart, signatures | 300 | 30,000 | 28,963 | 1.0 | 2,220 | 2,911 | 24.7 |
+| 50 | Mahi-Mahi |  | 98,000 | 77,185 | 0.788 | 1,214 | inf | 22.9 |
+| 10 | Rampart, opaque | 50 | 700,000 | 532,978 | 0.814 | 1,571 | 2,071 | 18.2 |
+| 10 | Mahi-Mahi |  | 784,000 | 632,819 | 1.0 | 2,409 | 4,141 | 23.6 |
+| 10 | Bluestreak |  | 550,000 | 500,273 | 1.0 | 494 | 1,709 | 24.3 |
+| 100 | Rampart, signatures | 140 | 5,000 | 4,944 | 1.0 | 812 | 1,048 | 21.3 |
+| 10 | Rampart, opaque | 50 | 560,000 | 525,506 | 0.983 | 1,248 | 1,945 | 17.9 |
+| 50 | Bluestreak |  | 115,000 | 72,648 | 0.985 | 1,503 | inf | 24.9 |
+| 100 | Rampart, signatures | 300 | 36,000 | 28,864 | 0.916 | 4,154 | 5,941 | 25.5 |
+| 100 | Mahi-Mahi |  | 25,000 | 23,536 | 1.0 | 2,558 | 4,482 | 24.0 |
