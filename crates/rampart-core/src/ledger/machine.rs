@@ -71,7 +71,7 @@ impl Ledger {
             progress_recorder,
             sources: Sources::new(&context, config.request_timeout, source_seed),
             repair: Repair::default(),
-            serving: Serving::new(config.serving_bytes_per_second, federation.committee),
+            serving: Serving::new(&config, federation.committee),
             catch_up: CatchUp::new(context.clone(), config),
             effects: Effects { now, deadline: now, ..Effects::default() },
             is_halted: false,

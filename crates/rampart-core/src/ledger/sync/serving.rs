@@ -5,8 +5,8 @@ use crate::consensus::Payload;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, ignore_corruption};
 use crate::ledger::{
-    DataRequest, DayRecordKey, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, PositionRange,
-    ServingLimits, StoreError,
+    DataRequest, DayRecordKey, LedgerConfig, LedgerMessage, LogChunk, MAX_CHUNK_BYTES,
+    PositionRange, ServingLimits, StoreError,
 };
 use rampart_types::{Committee, Position, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +18,8 @@ pub(super) const MAX_REQUESTS_PER_PEER: usize = 8;
 const MIN_REPLY_COST_BYTES: usize = 16 << 10;
 /// The chunk size for a current peer. Its first request is answered at once, so chunks must be small.
 const CURRENT_PEER_CHUNK_BYTES: usize = 64 << 10;
+/// A reply may use the total rate divided by this, or twice the size that equal peers request.
+const MIN_REPLIES_PER_SECOND: u64 = 8;
 /// `f` current peers together get the total rate divided by this.
 const CURRENT_PEERS_RATE_DIVISOR: u32 = 8;
 /// How much unused budget accumulates.
@@ -41,20 +43,25 @@ impl Budget {
 
 pub(in crate::ledger) struct Serving {
     bytes_per_second: u64,
+    /// The limit on a reply. All other peers wait until `total_budget` has paid for it.
+    max_chunk_bytes: usize,
     total_budget: Budget,
     /// By peer and whether it is current, so that one that falls behind starts without debt.
     peer_budgets: BTreeMap<(ServerIndex, bool), Budget>,
     limits: ServingLimits,
     /// The total rate divided by the rate of one current peer.
     current_peer_cost_factor: u32,
-    /// The peers with queued requests, in round-robin order.
+    /// The peers with queued requests.
     queues: VecDeque<(ServerIndex, VecDeque<DataRequest>)>,
 }
 
 impl Serving {
-    pub fn new(bytes_per_second: u64, committee: Committee) -> Self {
+    pub fn new(config: &LedgerConfig, committee: Committee) -> Self {
         Self {
-            bytes_per_second: bytes_per_second.max(1),
+            bytes_per_second: config.serving_bytes_per_second.max(1),
+            max_chunk_bytes: (2 * config.chunk_bytes)
+                .max((config.serving_bytes_per_second / MIN_REPLIES_PER_SECOND) as usize)
+                .clamp(CURRENT_PEER_CHUNK_BYTES, MAX_CHUNK_BYTES),
             total_budget: Budget::default(),
             peer_budgets: BTreeMap::new(),
             limits: ServingLimits::default(),
@@ -86,11 +93,14 @@ impl Serving {
         if self.queues.is_empty() || !effects.check_deadline(self.total_budget.get_available_at()) {
             return Ok(());
         }
-        let index = self.queues.iter().position(|(peer, _)| {
+        // The least recently served peer is first, so a new one does not wait for every flooder.
+        let candidates = self.queues.iter().enumerate().filter_map(|(index, (peer, _))| {
             let key = (*peer, self.limits.current_peers.contains(*peer));
-            effects.check_deadline(self.peer_budgets.entry(key).or_default().get_available_at())
+            let budget = *self.peer_budgets.entry(key).or_default();
+            effects.check_deadline(budget.get_available_at()).then_some((budget.used_until, index))
         });
-        let Some((peer, mut queue)) = index.and_then(|index| self.queues.remove(index)) else {
+        let next = candidates.min();
+        let Some((peer, mut queue)) = next.and_then(|(_, index)| self.queues.remove(index)) else {
             return Ok(());
         };
         let Some(request) = queue.pop_front() else { return Ok(()) };
@@ -100,7 +110,7 @@ impl Serving {
         let is_current = self.limits.current_peers.contains(peer);
         let (chunk_bytes, cost_factor) = match is_current {
             true => (CURRENT_PEER_CHUNK_BYTES, self.current_peer_cost_factor),
-            false => (MAX_CHUNK_BYTES, 2),
+            false => (self.max_chunk_bytes, 2),
         };
         let reply = ignore_corruption(read_reply(log, request, chunk_bytes))?.flatten();
         let byte_count = match &reply {
