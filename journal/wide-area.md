@@ -79,3 +79,40 @@ proposed in only 81% of the rounds. Replacing the 18 slowest machines and moving
   that was noticed. Only 8 of 250 histories were checked.
 - The power loss emptied the testbed's own `cluster.json` and `hosts.json`, which were not fsynced. They were recreated from the
   seed; the servers' homes were used as the power loss left them. Both are now written durably.
+
+## 7. Short waves on saturated machines
+
+The first real run with short waves (b28b73c, layout B, 20 s each) was no better at the tail, although the model had gained 0.6 s.
+
+| Run | p50 to the receipt | p50, p99 to the last server | Refused |
+|---|---|---|---|
+| No faults, 200 ms pacing | 1.8 s | 3.1, 5.5 s | 3.0% |
+| 150 ms pacing | 2.6 s | 4.0, 6.2 s | 0.3% |
+| 60,000/s | 3.4 s | 5.8, 12.5 s | 19% |
+| 133 killed | 2.2 s | 2.3, 3.9 s | 0.9% |
+| `equivocate-in-turn` | 2.4 s | 3.4, 6.6 s | 4.6% |
+| `flood-within-rules`, unfinished | 9.5 s | 11.2, 22.4 s | 11% |
+| `mix`, unfinished | Rounds of 819 ms; see `repair-under-attack.md` | | 33% |
+
+The median machine was 15% idle, and that of the hot server 4%. In 9 s the hot server's API thread ran for 1.7 s and waited for a core for
+7.3 s, while the two provers, at nice 19, got a quarter of a core. The kernel does not treat a core that runs a niced thread as free, so the
+prover now has the idle scheduling class. Fewer writes a round (`peer-links.md`), cheaper admission (`event-cost.md`) and forwards that do
+not shrink with a lagging server's own limit (`relay-fairness.md`) came from the same profile.
+
+The final runs (0cf8a8a) also had 5 vCPUs a machine instead of 4, and generators that group for 20 ms instead of 5, so none of these changes
+has a figure of its own on real links. Only the comparison with the baseline is like for like: p50 1.4 against 3.2 s. A server made about
+490 writes a round, against 680 for the hot server before. The final code was not run on 4 vCPUs.
+
+## 8. What still exceeds 5 s
+
+- **All 133 liars equivocate at once.** 15 s after the start the federation was in round 29 instead of about 75, and the backlog shows in the
+  first 8 s of the load. A second run, sampled every 0.4 s on two servers, lost only 1.5 s: their consensus threads were busy for 0.4 to 0.7 s while
+  the proofs arrived, and about 150 vertices stayed pending for another second. The model at 400 servers loses 1.1 s. The long case was not caught.
+  The twin allowance of 149 for each supplier, which rises only after a stall timeout, is the first suspect.
+- **Partial bans.** Liars with `false-history` answer a certificate request with a false certificate. At least a tenth of the honest servers, and less than
+  half, banned all 133 and closed their links. The others kept giving the liars strong edges, since a majority received them in time. The first group made up to
+  9,400 repair requests against a median of 460, and the federation decided 22 slots by anchors in 20 s. Keeping the link for vertices would stop this liar,
+  but not one that withholds its vertices from the same minority. The selective score misses that, because requests spread over many peers and none sees `f + 1`.
+  A remedy would count the absences that the next round's vertices report against `f + 1`, not against a majority, when they persist.
+- **`flood-within-rules`** was below 4 s for 26 s, then reached 11 s for the hot server's events, with 21 slots decided by anchors and messages dropped
+  from full send queues. Not traced.
