@@ -199,3 +199,85 @@ not measured above 13 servers. The first check's finding on saturated uplinks wa
 | The doubled round interval on one or two cores | It loosened five scenarios of 7 to 9 servers, whose freshness bound rose from 5 s to between 5.6 and 7.9 s on two cores. They now set 5 s, and pass on two cores. Scenarios there still run half as many rounds a second as before |
 | Duplicate groups in the write-ahead log | It cannot hide a missing group, since distinct sequence numbers are counted. But of two *different* groups with one number it kept the first silently. That now reports a loss |
 | Acknowledging without verification | Safe. The DAG counts an acknowledgement only for the version that the edge's hash resolves to, and only for the local first version, whose header names the batch by digest. Authors are counted once, so `f + 1` include an honest one, and the earliest honest one has verified. Forwarded events are always verified |
+
+# Third check
+
+A third model, which wrote none of the code before it, checked the code with short waves, share aggregators, writing ahead,
+direct I/O and the new admission and relay rules. It listed the promises and wrote its checker before it read the sections above.
+
+## Method
+
+The recorder and checker are in Python, outside the repository, and follow `formats.md` and `api.md`. They share no code with the
+product: BLS is arkworks and Ed25519 is libsodium. They use bulk frames, binary pages, JSON receipts, lookups and streams.
+
+Each server has its own ext4 file system on a loop device. A power loss shuts that file system down without flushing its journal, so
+unsynced writes are lost, and a full disk is a real `ENOSPC`. Most runs delay each fsync by up to 5 or 20 ms, and sometimes eight times that.
+A TCP proxy carries every link. The seed draws 4 to 10 servers, up to `f` liars, the genesis parameters, 20 to 80 ms rounds, uplinks,
+`write_payload_once` and wide-area delays. A run has 40 to 70 s of faults under 300 to 1,000 events a second. Seven runs add 12,000 a second
+from the testbed.
+
+| Faults | Kinds |
+|---|---|
+| One server, up to `f + 3` at once | Kill, power loss, crash loop, pause, full disk, isolation, one-way and partial cuts, resets, delay, slow uplink or downlink |
+| One disk, at most `f` with the liars | Wipe, old copy, and flipped, zeroed, truncated or deleted files; often with a power loss during recovery |
+| Federation | Power loss on all with `f` staying down; a split without a quorum; links redrawn several times a second; overload by bytes, count or duplicates |
+
+| Promise | Check of the record |
+|---|---|
+| P1 | Every receipt, frame and page proves into its certificate, whose root is recomputed from the final feed. Up to 600 certificates a run are verified. `rampart audit` passes on one or two homes |
+| P2 | All honest feeds are identical; one checkpoint for each commit index; no ID twice; expiry windows; no gap in a stream |
+| P3 | Every day's certificate and whole chain; each entry's and label's day; no day provably shorter than 3 s |
+| P4 | With at most `f` faulty and no overload, a healthy server saves an admitted event within 5 s. Nothing is saved during a split |
+| P5 | `current` is true against all earlier replies; no position falls on an intact disk, also after a power loss; 404 is true at its label |
+| P6 | A pending event is saved unless its server restarts; all servers become `current` unaided; no honest one exits, halts without cause or equivocates |
+| P7 | Peak anonymous memory only: 319 MiB, with the background load |
+| API | Verdicts and accounts match a replay; refused, expired and forged events are absent |
+
+The checker caught six changes to a record: swapped, repeated and missing entries, a stale `current`, a false 410 and short days. With
+`fdatasync` disabled it reported falling positions, so the power losses do drop data.
+
+## Runs
+
+The machine was shared, with load averages of 13 to 180, and more during the first row.
+
+| Build | Runs | With liars | Faults | Power losses on all | Entries | Days | Slowest P4 event | Violations |
+|---|---|---|---|---|---|---|---|---|
+| An earlier one | 13 | 8 | 268 | 60 | 631,723 | 210 | 4.3 s | none |
+| `0cf8a8a` | 69 | 42 | 1,010 | 151 | 5,575,347 | 1,294 | 2.0 s | Catch-up, 2 runs; (a) |
+| The fix, without LTO | 17 | 12 | 158 | 8 | 565,149 | 294 | 1.1 s | none |
+| `f21bd41` | 26 | 17 | 414 | 56 | 2,143,655 | 464 | 1.7 s | none |
+
+- (a) A defect of the recorder in one more run: a liar proposed a queued event after the recorder had fixed the feed's length, and the
+  stream showed it. The length now covers the stream.
+- Healthy servers answered 429 to 3,194 events in the P4 periods, against 427,000 that they admitted.
+- Four retries got 503 with a label at or above their position. The code reads the label after the lookup, which explains it. Later runs
+  require that no earlier label covered the event, and passed.
+
+## Catch-up on saturated uplinks
+
+The first check's open finding is closed. With uplinks of 0.4 to 1 MB/s and twice the load that they carry, a server that was away for 12 s,
+wiped or not, was `current` after 9 to 24 s in all 15 runs without flooders. One had the first check's liar.
+
+Two `flood-within-rules` liars among 10 servers still broke it. They stopped proposing, so they had the full history budget, and requested the
+whole log. Peers were served in turn, one reply each, and all waited until the shared budget had paid for the last reply. A liar's reply had 1 MiB
+and the honest server's 37 KB. It downloaded about 90 KB/s from seven sources, also after the load had ended.
+
+A reply now has at most twice the source's own range size, or 1/8 s of its serving rate if that is more, which changes nothing from 8 MB/s up.
+The least recently served peer is first. `request_waits_for_one_short_reply` fails without either change; real processes ran only with both.
+
+| 10 servers, 600 KB/s, 2 flooders | Before (2 runs) | After (6 runs) |
+|---|---|---|
+| Until `current` | Not after 70 s, with a growing gap, nor 40 s after the load | 12 to 18 s |
+| p99 of admitted events | 12.3, 12.9 s | 3.9 to 8.7 s |
+
+A limit from the range size alone failed `download_fills_a_narrow_link`, because a requester ranks a source lower after a short reply. That cost
+remains where all sources have much slower uplinks than the requester: 23.6 s against 21.5 s, one run each. In one run the returned server was
+`current` for only two thirds of the next 10 s.
+
+## Not checked
+
+- More than 10 servers. So no coin came from a peer, which starts at 64 servers, and the fix is not measured with many flooders.
+- P4 at 30,000 events a second, and a bound on memory over a long run.
+- Torn sectors, packet loss, changed clocks, twin processes, and the clients and the founding ceremony.
+- The prover's scheduling class under a long chain: the chains had 20,000 steps.
+- Indirect decisions were at most a few percent of the slots, and no run was shown to reach a fallback wave.
