@@ -249,7 +249,9 @@ The machine was shared, with load averages of 13 to 180, and more during the fir
 
 - (a) A defect of the recorder in one more run: a liar proposed a queued event after the recorder had fixed the feed's length, and the
   stream showed it. The length now covers the stream.
-- Healthy servers answered 429 to 3,194 events in the P4 periods, against 427,000 that they admitted.
+- Healthy servers answered 429 to 3,194 events in the P4 periods, against 427,000 that they admitted. All were in six runs with an
+  author budget of 16 KB in which clients had sent duplicates to a minority; the worst refused 12%. The restriction for duplicates
+  is the likely cause, and was not traced.
 - Four retries got 503 with a label at or above their position. The code reads the label after the lookup, which explains it. Later runs
   require that no earlier label covered the event, and passed.
 
