@@ -195,7 +195,8 @@ impl Link {
         if let Some(nonce) = self.unsent_pong.take() {
             write_frame(frames, FrameKind::Pong, &nonce.to_le_bytes());
         }
-        if self.ping_due_at <= context.now {
+        // A second ping would invalidate the pong of the first, which TCP still delivers.
+        if self.ping_due_at <= context.now && self.unanswered_ping.is_none() {
             let nonce = context.rng.next_u64();
             write_frame(frames, FrameKind::Ping, &nonce.to_le_bytes());
             self.unanswered_ping = Some((nonce, read_clock()));

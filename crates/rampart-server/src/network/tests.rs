@@ -274,6 +274,24 @@ async fn nearby_peers_get_a_vertex_and_its_paced_batch_in_one_write() {
 }
 
 #[tokio::test]
+async fn a_round_trip_longer_than_the_ping_interval_is_measured() {
+    let fixture = Fixture::new(2);
+    let mut setup = fixture.build_setup(0);
+    setup.settings.ping_interval = Duration::ZERO;
+    setup.settings.keepalive_interval = TEST_TIMEOUT;
+    let mut server = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
+    let mut peer = fixture.dial(&fixture.build_setup(1)).await.unwrap();
+    server.receive_until(|server| server.has_event(1, LinkEvent::Connected)).await;
+    for nonce in 0..3 {
+        let write_count = server.counters.writes.get();
+        server.send(&[1], vec![build_marker(nonce)]);
+        wait_until(|| server.counters.writes.get() > write_count).await;
+    }
+    peer.answer_ping(Duration::ZERO).await;
+    wait_until(|| server.peers.list_statuses().any(|status| status.round_trip.is_some())).await;
+}
+
+#[tokio::test]
 async fn a_key_outside_the_genesis_file_is_refused() {
     let fixture = Fixture::new(2);
     let server = fixture.start_server(0);
