@@ -23,9 +23,15 @@ pub fn build_opaque_command(home: &Path) -> Result<Command> {
 }
 
 /// Returns the command that runs the server of `home` as one of `liars`.
-pub fn build_liar_command(home: &Path, behaviours: &str, liars: &ServerList) -> Result<Command> {
+pub fn build_liar_command(
+    home: &Path,
+    behaviours: &str,
+    liars: &ServerList,
+    first_twin_round: Option<u64>,
+) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("liar").arg("--home").arg(home);
     command.args(["--behaviour", behaviours, "--accomplices", &liars.to_string()]);
+    command.args(first_twin_round.map(|round| format!("--first-twin-round={round}")));
     Ok(command)
 }

@@ -36,6 +36,9 @@ pub struct StartArguments {
     /// What the liars do; see `liar --help`.
     #[arg(long, value_name = "NAME", requires = "liars", value_parser = validate_behaviours)]
     behaviour: Option<String>,
+    /// The round from which the liars sign twins; see `liar --help`.
+    #[arg(long, value_name = "ROUND", requires = "liars")]
+    first_twin_round: Option<u64>,
     /// The binary of honest servers [default: `rampart`, beside this binary].
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -96,7 +99,7 @@ pub(super) fn start_servers(arguments: StartArguments) -> Result<()> {
         if ServerProcess::find(&record.home)?.is_none() {
             let mut command = match &arguments.behaviour {
                 Some(behaviour) if liars.contains(server) => {
-                    build_liar_command(&record.home, behaviour, &liars)?
+                    build_liar_command(&record.home, behaviour, &liars, arguments.first_twin_round)?
                 }
                 _ if arguments.opaque => build_opaque_command(&record.home)?,
                 _ => ServerProcess::build_command(&program, &record.home),

@@ -4,7 +4,7 @@ use super::{Behaviour, LiarPlan, LyingConsensus, LyingLedger};
 use anyhow::ensure;
 use rampart_core::Context;
 use rampart_server::{Extensions, Home, run_server};
-use rampart_types::{ServerIndex, ServerSet};
+use rampart_types::{Round, ServerIndex, ServerSet};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -23,11 +23,14 @@ pub struct LiarArguments {
     /// Seeds the choices that accomplices share. All of them need the same value.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The round from which the liar signs twins [default: one below 24, by the seed].
+    #[arg(long, value_name = "ROUND")]
+    first_twin_round: Option<u64>,
 }
 
 /// Runs a lying server until SIGTERM or SIGINT.
 pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
-    let LiarArguments { home, behaviour, accomplices, seed } = arguments;
+    let LiarArguments { home, behaviour, accomplices, seed, first_twin_round } = arguments;
     let home = Home::new(home);
     let server_count = home.read_federation()?.committee.get_size();
     for index in &accomplices {
@@ -40,7 +43,11 @@ pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
     // The server wraps its context first, so the plan gets the truthful signer.
     let plan = Arc::new(OnceLock::new());
     let get_plan = move |context: &Context| {
-        plan.get_or_init(|| LiarPlan::new(&behaviour, accomplices, context, seed)).clone()
+        let create_plan = || {
+            LiarPlan::new(&behaviour, accomplices, context, seed)
+                .with_first_twin_round(first_twin_round.map(Round))
+        };
+        plan.get_or_init(create_plan).clone()
     };
     let (get_consensus_plan, get_ledger_plan) = (get_plan.clone(), get_plan.clone());
     let extensions = Extensions {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 /// The rounds for which one liar equivocates under [`Behaviour::EquivocateInTurn`].
 const TURN_ROUND_COUNT: u64 = 8;
-/// The limit on the round from which liars sign twins.
+/// The limit on the round from which liars sign twins, if the seed selects it.
 const MAX_FIRST_TWIN_ROUND: u64 = 24;
 /// The versions of each round under [`Behaviour::ForkBomb`].
 const FORK_COUNT: usize = 8;
@@ -25,6 +25,7 @@ pub struct LiarPlan {
     /// The number of liars with a lower index.
     rank: usize,
     seed: u64,
+    first_twin_round: Option<Round>,
 }
 
 impl LiarPlan {
@@ -50,7 +51,13 @@ impl LiarPlan {
             context: context.clone(),
             rank,
             seed,
+            first_twin_round: None,
         }
+    }
+
+    /// Sets the round from which the liar signs twins. With `None` the seed selects an early one.
+    pub fn with_first_twin_round(self, first_twin_round: Option<Round>) -> Self {
+        Self { first_twin_round, ..self }
     }
 
     /// Returns the behaviours, with [`Behaviour::Mix`] resolved.
@@ -97,7 +104,8 @@ impl LiarPlan {
     pub(super) fn get_version_count(&self, round: Round) -> usize {
         let has_turn = (round.0 / TURN_ROUND_COUNT) as usize % self.liars.len() == self.rank;
         // Twins matter most once commits have started, and before the liar is excluded.
-        if round.0 < self.derive_number(0) as u64 % MAX_FIRST_TWIN_ROUND {
+        let draw_round = || Round(self.derive_number(0) as u64 % MAX_FIRST_TWIN_ROUND);
+        if round < self.first_twin_round.unwrap_or_else(draw_round) {
             1
         } else if self.has_behaviour(Behaviour::ForkBomb) {
             FORK_COUNT

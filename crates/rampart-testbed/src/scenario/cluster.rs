@@ -128,9 +128,12 @@ impl ScenarioCluster {
 
     fn start_process(&self, server: ServerIndex, home: &Path) -> Result<ServerProcess> {
         let command = match self.behaviours.get(&server) {
-            Some(behaviour) => {
-                build_liar_command(home, behaviour, &self.behaviours.keys().copied().collect())?
-            }
+            Some(behaviour) => build_liar_command(
+                home,
+                behaviour,
+                &self.behaviours.keys().copied().collect(),
+                None,
+            )?,
             None => ServerProcess::build_command(&self.program, home),
         };
         // With SIGXFSZ ignored, a write beyond the file size limit fails as on a full disk.

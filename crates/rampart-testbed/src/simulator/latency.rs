@@ -10,7 +10,7 @@ use crate::liar::Behaviour;
 use anyhow::ensure;
 use rampart_core::consensus::{ConsensusConfig, ConsensusCounters};
 use rampart_core::ledger::LedgerConfig;
-use rampart_types::{Committee, Parameters, ServerIndex, ServerSet};
+use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
 use rand::seq::IteratorRandom;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -35,8 +35,7 @@ pub struct WideAreaArguments {
     /// The simulated duration of the measurement.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
-    /// The time before the measurement, in which timers and scores adapt. Liars start to
-    /// equivocate within 24 rounds.
+    /// The time before the measurement, in which timers and scores adapt.
     #[arg(long, default_value_t = 4)]
     warm_up_seconds: u32,
     /// Seeds keys, load, loss and the choice of faulty servers.
@@ -54,6 +53,9 @@ pub struct WideAreaArguments {
     /// Makes a third of the servers lie.
     #[arg(long, value_delimiter = ',')]
     behaviour: Vec<Behaviour>,
+    /// The round from which the liars sign twins [default: one below 24, by the seed].
+    #[arg(long, value_name = "ROUND", requires = "behaviour")]
+    first_twin_round: Option<u64>,
     /// Models contended machines: a typical server waits up to this long before each poll, and
     /// every eleventh three times as long. A write or a job takes a quarter of that on average.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=1000))]
@@ -185,6 +187,7 @@ impl WideAreaArguments {
             let liars = committee.iter().sample(random, max_faulty).into_iter();
             scenario.liars = liars.map(|liar| (liar, self.behaviour.clone())).collect();
         }
+        scenario.first_twin_round = self.first_twin_round.map(Round);
         let crashed_count =
             (committee.get_size() * self.crashed_percent.min(100) / 100).min(max_faulty);
         scenario.stopped_servers =

@@ -3,7 +3,7 @@
 use super::{Fault, NetworkModel, fault::draw_faults};
 use crate::liar::Behaviour;
 use rampart_core::{consensus::ConsensusConfig, ledger::LedgerConfig};
-use rampart_types::{Committee, Parameters, ServerIndex, ServerSet};
+use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -92,6 +92,8 @@ pub struct Scenario {
     pub has_adversarial_scheduler: bool,
     pub hardware: Vec<Hardware>,
     pub liars: BTreeMap<ServerIndex, Vec<Behaviour>>,
+    /// The round from which liars sign twins. With `None` the seed selects an early one.
+    pub first_twin_round: Option<Round>,
     pub load: Load,
     pub faults: Vec<Fault>,
     /// The time at which all faults end. Liars and the adversarial scheduler continue.
@@ -155,6 +157,7 @@ impl Scenario {
             has_adversarial_scheduler: false,
             hardware: vec![hardware; committee.get_size()],
             liars: BTreeMap::new(),
+            first_twin_round: None,
             load: Load {
                 events_per_second: 40.0,
                 busiest_server_share: 0.25,
