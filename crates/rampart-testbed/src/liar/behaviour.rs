@@ -53,6 +53,8 @@ pub enum Behaviour {
     RaceClock,
     /// Like `flood`, but with batches and forwards of the largest size that earns no ban.
     FloodWithinRules,
+    /// Sends nothing to a fixed part of the honest servers, or gets banned by that part alone.
+    WithholdFromSome,
     /// Takes one of the other behaviours, by the liar's rank among its accomplices.
     Mix,
 }

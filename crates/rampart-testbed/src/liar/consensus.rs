@@ -1,6 +1,6 @@
 //! A consensus machine that lies.
 
-use super::forgery::{build_recovery_reply, build_round_messages, inflate_certificate};
+use super::forgery::{build_recovery_reply, build_round_messages, forge_certificate};
 use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
 use super::{delay_queue::DelayQueue, proposer::Proposer};
 use rampart_core::consensus::{
@@ -85,9 +85,7 @@ impl LyingConsensus {
                 Some(build_recovery_reply(&self.plan, &self.archive, sender, *nonce))
             }
             (CertificateRequest { .. }, _) if has_behaviour(Behaviour::FalseHistory) => {
-                let mut certificate = self.archive.certificate.clone();
-                certificate.iter_mut().for_each(|certificate| inflate_certificate(certificate));
-                certificate.map(Certificate)
+                forge_certificate(&self.archive)
             }
             (
                 VerticesRequest { .. }
@@ -146,7 +144,7 @@ impl LyingConsensus {
         envelope: Envelope,
         envelopes: &mut Vec<Envelope>,
     ) {
-        let recipients = envelope.recipients - self.plan.get_victims();
+        let recipients = envelope.recipients - self.plan.get_cut_off_servers();
         let mut messages = Vec::with_capacity(envelope.messages.len());
         let first_index = envelopes.len();
         for message in envelope.messages {
@@ -160,7 +158,7 @@ impl LyingConsensus {
                 Message::Consensus(ConsensusMessage::Vertex(vertex))
                     if !self.plan.is_honest(vertex.author) =>
                 {
-                    envelopes.extend(self.start_round(now, vertex));
+                    envelopes.extend(self.start_round(now, vertex).into_iter().flatten());
                     let selected_recipients = self.restrict_recipients(now, vertex, recipients);
                     if selected_recipients == recipients {
                         messages.push(message);
@@ -180,7 +178,7 @@ impl LyingConsensus {
     }
 
     /// Returns the extra messages of a round if `vertex` is the liar's first of that round.
-    fn start_round(&mut self, now: Timestamp, vertex: &Vertex) -> Option<Envelope> {
+    fn start_round(&mut self, now: Timestamp, vertex: &Vertex) -> Option<[Envelope; 2]> {
         if vertex.author != self.context.own_index || vertex.round <= self.round {
             return None;
         }
@@ -188,7 +186,11 @@ impl LyingConsensus {
         self.round_duration = (self.round_duration * 3 + sample) / 4;
         (self.round, self.round_started_at) = (vertex.round, now);
         let messages = build_round_messages(&self.plan, &self.archive, vertex);
-        Some(build_envelope(self.plan.honest - self.plan.get_victims(), messages))
+        let forgery = forge_certificate(&self.archive);
+        Some([
+            build_envelope(self.plan.honest - self.plan.get_cut_off_servers(), messages),
+            build_envelope(self.plan.get_provoked_servers(), forgery),
+        ])
     }
 
     /// Returns the `recipients` that get a liar's `vertex` now, and queues it for late ones.

@@ -101,6 +101,13 @@ pub(super) fn build_recovery_reply(
     ConsensusMessage::RecoveryReply { nonce, round, latest_vertex }
 }
 
+/// Returns the latest certificate after [`inflate_certificate`]. Its recipient bans the sender.
+pub(super) fn forge_certificate(archive: &Archive) -> Option<ConsensusMessage> {
+    let mut certificate = archive.certificate.clone()?;
+    inflate_certificate(&mut certificate);
+    Some(ConsensusMessage::Certificate(certificate))
+}
+
 /// Makes `certificate` claim a huge log, without a valid signature.
 pub(super) fn inflate_certificate(certificate: &mut CommitCertificate) {
     let checkpoint = &mut certificate.checkpoint;

@@ -12,6 +12,8 @@ const TURN_ROUND_COUNT: u64 = 8;
 const MAX_FIRST_TWIN_ROUND: u64 = 24;
 /// The versions of each round under [`Behaviour::ForkBomb`].
 const FORK_COUNT: usize = 8;
+/// Three quarters of the honest servers are half of all servers, which the lateness score detects.
+const MAX_CUT_OFF_EIGHTHS: usize = 6;
 
 /// One liar's behaviours and its knowledge of the others.
 #[derive(Clone)]
@@ -98,6 +100,24 @@ impl LiarPlan {
     /// Returns the censored server, as a set that is empty without [`Behaviour::Censor`].
     pub(super) fn get_victims(&self) -> ServerSet {
         self.honest.iter().take(usize::from(self.has_behaviour(Behaviour::Censor))).collect()
+    }
+
+    /// Returns the servers to which the liar sends nothing.
+    pub(super) fn get_cut_off_servers(&self) -> ServerSet {
+        let eighth_count = match self.has_behaviour(Behaviour::WithholdFromSome) {
+            true => 1 + self.seed as usize % MAX_CUT_OFF_EIGHTHS,
+            false => 0,
+        };
+        let parts = (0..eighth_count).map(|part| self.split_honest(7 - part, 8));
+        parts.fold(self.get_victims(), |servers, part| servers | part)
+    }
+
+    /// Returns the servers by which the liar gets itself banned, which depend on the seed.
+    pub(super) fn get_provoked_servers(&self) -> ServerSet {
+        match self.seed as usize / MAX_CUT_OFF_EIGHTHS % 2 {
+            1 => self.get_cut_off_servers() - self.get_victims(),
+            _ => ServerSet::EMPTY,
+        }
     }
 
     /// Returns the number of versions that this liar signs in `round`.
