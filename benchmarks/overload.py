@@ -95,6 +95,8 @@ def main() -> None:
         "overload",
         normal_p99=normal_p99,
         recovery_s=max([end_second, *degraded_seconds]) - end_second,
+        refusal_p50=excess["generator"]["refusal_p50_ms"],
+        refusal_p99=excess["generator"]["refusal_p99_ms"],
         generator_lag_ms=excess["generator"]["lag_p99_ms"],
         reproposed=normal["counters"]["reproposed_batches"],
     )

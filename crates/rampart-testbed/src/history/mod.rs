@@ -240,6 +240,9 @@ pub struct GeneratorSummary {
     /// The time by which requests left later than planned.
     pub lag_p99_us: u64,
     pub lag_max_us: u64,
+    /// The time from a request until its refusal as `overloaded`, over the refused events.
+    pub refusal_p50_us: u64,
+    pub refusal_p99_us: u64,
     /// The CPU time of the generator's process.
     pub cpu_time_ms: u64,
 }

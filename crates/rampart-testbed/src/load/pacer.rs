@@ -75,9 +75,12 @@ impl Pacer {
         let cpu_time = (&mut self.thread).await.context("the signing thread failed")??;
         drop(self.shared.permits.acquire_many(MAX_PENDING_EVENT_COUNT).await?);
         let lags_us = self.shared.lags_us.lock();
+        let refusal_times_us = self.shared.session.refusal_times_us.lock();
         Ok(GeneratorSummary {
             lag_p99_us: lags_us.value_at_quantile(0.99),
             lag_max_us: lags_us.max(),
+            refusal_p50_us: refusal_times_us.value_at_quantile(0.5),
+            refusal_p99_us: refusal_times_us.value_at_quantile(0.99),
             cpu_time_ms: cpu_time.as_millis() as u64,
         })
     }

@@ -4,6 +4,8 @@ use super::{ClientOptions, Recorder, certificates::CertificateChecker, routing::
 use crate::server_list::ServerList;
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
 use rampart::cluster::Cluster;
 use rampart_client::{HttpVersion, ServerClient, TransportConfig};
 use rampart_types::{Federation, Nonce, Position, ServerIndex};
@@ -23,6 +25,8 @@ pub struct Session {
     /// The first half of the nonce of each event of this generator. The second half is the
     /// event's sequence number, by which a reader matches the feed with the receipts.
     pub(super) nonce_prefix: [u8; 4],
+    /// For each event that an attempt found `overloaded`, the time since that attempt's start.
+    pub(super) refusal_times_us: Mutex<Histogram<u64>>,
     /// Reads have connections of their own, so that they never queue behind submissions.
     read_clients: Vec<ServerClient>,
 }
@@ -56,6 +60,7 @@ impl Session {
                 usable_servers,
             )?,
             nonce_prefix: rand::random(),
+            refusal_times_us: Mutex::new(Histogram::new(2)?),
             read_clients: build_clients(REPLY_TIMEOUT)?,
         })
     }

@@ -108,6 +108,7 @@ impl Submission<'_> {
             progress.possible_admission_count += 1;
             indexes.push(index);
         }
+        let started_at = Instant::now();
         let result = match (&indexes[..], self.is_json) {
             ([], _) => Ok(()),
             (_, true) => self.send_json(server, wait).await,
@@ -116,7 +117,7 @@ impl Submission<'_> {
         let Err(error) = result else { return };
         match error.get_cause() {
             Some(ErrorCause::Refused(reply)) => {
-                self.handle_refusal(server, reply.error.code, indexes)
+                self.handle_refusal(server, reply.error.code, indexes, started_at)
             }
             Some(ErrorCause::Connect(_)) => {
                 let mut progress = self.progress.lock();
@@ -146,6 +147,7 @@ impl Submission<'_> {
     ) -> Result<(), ClientError> {
         let events: Vec<_> =
             indexes.iter().map(|index| self.events[*index].event.clone()).collect();
+        let started_at = Instant::now();
         let mut reply = self.session.router.get_client(server).submit_bulk(&events, wait).await?;
         while let Some(frame) = reply.read_frame().await? {
             match frame.outcomes {
@@ -157,11 +159,8 @@ impl Submission<'_> {
                     }
                 }
                 BulkOutcomes::Refused { code, event_indexes } => {
-                    self.handle_refusal(
-                        server,
-                        code,
-                        event_indexes.into_iter().map(|index| indexes[usize::from(index)]),
-                    );
+                    let refused = event_indexes.iter().map(|index| indexes[usize::from(*index)]);
+                    self.handle_refusal(server, code, refused.collect(), started_at);
                 }
                 BulkOutcomes::Unknown { .. } => {}
             }
@@ -230,8 +229,14 @@ impl Submission<'_> {
         &self,
         server: ServerIndex,
         code: ErrorCode,
-        indexes: impl IntoIterator<Item = usize>,
+        indexes: Vec<usize>,
+        started_at: Instant,
     ) {
+        if code == ErrorCode::Overloaded {
+            let elapsed_us = started_at.elapsed().as_micros() as u64;
+            let mut times_us = self.session.refusal_times_us.lock();
+            times_us.record_n(elapsed_us, indexes.len() as u64).expect("it resizes itself");
+        }
         // A server that is behind can find the expiry position too far ahead.
         let is_unavailable = code.get_http_status() == 503 || code == ErrorCode::ExpiryTooFar;
         if !is_unavailable && !code.is_transient() && code != ErrorCode::Expired {

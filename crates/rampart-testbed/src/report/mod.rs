@@ -51,11 +51,13 @@ pub struct Report {
     pub time_series: Vec<SecondReport>,
 }
 
-/// The worst scheduling lag of any generator, and the CPU use of all.
+/// The worst scheduling lag and refusal time of any generator, and the CPU use of all.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct GeneratorLoad {
     pub lag_p99_ms: f64,
     pub lag_max_ms: f64,
+    pub refusal_p50_ms: f64,
+    pub refusal_p99_ms: f64,
     pub cpu_cores: f64,
 }
 
@@ -236,6 +238,8 @@ impl GeneratorLoad {
         history.generators.iter().fold(Self::default(), |load, summary| Self {
             lag_p99_ms: load.lag_p99_ms.max(summary.lag_p99_us as f64 / 1e3),
             lag_max_ms: load.lag_max_ms.max(summary.lag_max_us as f64 / 1e3),
+            refusal_p50_ms: load.refusal_p50_ms.max(summary.refusal_p50_us as f64 / 1e3),
+            refusal_p99_ms: load.refusal_p99_ms.max(summary.refusal_p99_us as f64 / 1e3),
             cpu_cores: load.cpu_cores + summary.cpu_time_ms as f64 / duration_ms,
         })
     }
