@@ -14,7 +14,7 @@ use rampart_types::api::{Label, ServerState};
 use rampart_types::{CommitCertificate, Federation, VerifiedEvent};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::sync::{broadcast, oneshot, watch};
+use tokio::sync::{broadcast, watch};
 
 /// The number of blocks by which a subscriber may fall behind before it must read the log.
 const MAX_UNREAD_BLOCK_COUNT: usize = 128;
@@ -182,16 +182,6 @@ impl ServerHandle {
     /// Returns the links to all other servers, in index order.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
         self.0.peers.list_statuses().filter(|peer| peer.index != self.0.context.own_index).collect()
-    }
-
-    /// Runs `job` on a worker thread. The caller bounds the number of its outstanding jobs.
-    pub async fn run_on_worker<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let (sender, receiver) = oneshot::channel();
-        self.0.workers.spawn_job(move || drop(sender.send(job())));
-        receiver.await.expect("a worker job panicked")
     }
 
     /// Lets `register` add metrics. Their names get the prefix `rampart_`.

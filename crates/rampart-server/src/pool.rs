@@ -83,6 +83,16 @@ impl WorkerPool {
         }
     }
 
+    /// Queues `job`, and waits for its result.
+    pub async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.spawn_job(move || drop(sender.send(job())));
+        receiver.await.expect("a job of the pool panicked")
+    }
+
     /// Returns the number of jobs that wait for a thread.
     pub fn get_queue_length(&self) -> usize {
         self.state.lock().jobs.len()

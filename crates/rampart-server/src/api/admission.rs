@@ -6,7 +6,7 @@
 
 use super::pending::{Outcome, SavedFields, Waiter};
 use super::{Api, convert_store_error};
-use crate::ServerHandle;
+use crate::{ServerHandle, pool::WorkerPool};
 use futures::future::join_all;
 use rampart_core::consensus::Admission;
 use rampart_core::ledger::CertifiedBlock;
@@ -44,13 +44,13 @@ pub(super) fn is_overloaded(api: &Api) -> bool {
 }
 
 /// Checks and registers the events of `submissions`. With `is_refusing`, new events are refused.
+/// Otherwise consensus gets them even if it has become overloaded since their arrival.
 pub(super) async fn process_submissions(
     api: &Api,
     submissions: Vec<Submission>,
     is_refusing: bool,
 ) {
     let label = api.handle.get_label();
-    let is_overloaded = is_refusing || is_overloaded(api);
     let events: Vec<_> = {
         let pending = api.pending.lock();
         let events = submissions.iter().flat_map(|submission| &submission.events);
@@ -62,26 +62,22 @@ pub(super) async fn process_submissions(
     };
     let build_job = |events| {
         let handle = api.handle.clone();
-        move || check_events(&handle, label, is_overloaded, events)
+        move || check_events(&handle, label, is_refusing, events)
     };
-    let checks = match is_overloaded {
+    let (pool, max_part_count) = match is_refusing {
         // The workers are busy with signatures, and this job is mostly lookups.
-        true => {
-            let job = build_job(events);
-            api.read_log(&api.read_pool, |_| Ok(job())).await.expect("the job returns Ok")
-        }
-        false => {
-            let part_count = (events.len() / MIN_EVENTS_PER_WORKER).clamp(1, api.worker_count);
-            let (part_length, mut events) = (events.len().div_ceil(part_count), events.into_iter());
-            let jobs = (0..part_count).map(|_| {
-                api.handle.run_on_worker(build_job(events.by_ref().take(part_length).collect()))
-            });
-            join_all(jobs.collect::<Vec<_>>()).await.into_iter().flatten().collect()
-        }
+        true => (&api.read_pool, 1),
+        false => (&api.handle.0.workers, api.worker_count),
     };
+    let part_count = (events.len() / MIN_EVENTS_PER_WORKER).clamp(1, max_part_count);
+    let (part_length, mut events) = (events.len().div_ceil(part_count), events.into_iter());
+    let jobs: Vec<_> = (0..part_count)
+        .map(|_| pool.run_job(build_job(events.by_ref().take(part_length).collect())))
+        .collect();
+    let checks = join_all(jobs).await.into_iter().flatten().collect();
     let registered_events = register_events(api, &submissions, checks);
     if api.handle.get_label().committed_position != label.committed_position {
-        recheck_events(api, registered_events).await;
+        recheck_events(api, pool, registered_events).await;
     }
     for submission in submissions {
         let _ = submission.is_checked.send(());
@@ -92,7 +88,7 @@ pub(super) async fn process_submissions(
 fn check_events(
     handle: &ServerHandle,
     label: Label,
-    is_overloaded: bool,
+    is_refusing: bool,
     events: Vec<(Event, Option<VerifiedEvent>)>,
 ) -> Vec<Check> {
     let position = label.committed_position;
@@ -117,7 +113,7 @@ fn check_events(
             // A failed lookup must not refuse an event that this server has admitted.
             (Some(Outcome::Refused(ErrorCode::StorageError)), Some(copy)) => decide(copy, None),
             (_, Some(copy)) => decide(copy, logged),
-            (None, None) if is_overloaded => build_refusal(ErrorCode::Overloaded),
+            (None, None) if is_refusing => build_refusal(ErrorCode::Overloaded),
             (_, None) => {
                 unverified_events.push(event);
                 unverified_results.push((checks.len(), logged));
@@ -174,7 +170,7 @@ fn register_events(api: &Api, submissions: &[Submission], checks: Vec<Check>) ->
         let is_new = pending.get_event(&event.get_id()).is_none();
         if is_new && admission == Admission::Unavailable {
             waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
-        } else if is_new && (admission == Admission::Overloaded || pending.is_full()) {
+        } else if is_new && pending.is_full() {
             waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
         } else {
             pending.add_waiter(&event, waiter, now);
@@ -193,7 +189,7 @@ fn register_events(api: &Api, submissions: &[Submission], checks: Vec<Check>) ->
 }
 
 /// Looks up pending `events` in the index, and resolves those that are saved or expired.
-async fn recheck_events(api: &Api, events: Vec<Event>) {
+async fn recheck_events(api: &Api, pool: &Arc<WorkerPool>, events: Vec<Event>) {
     if events.is_empty() {
         return;
     }
@@ -203,7 +199,7 @@ async fn recheck_events(api: &Api, events: Vec<Event>) {
         let find = |event: Event| Some((event.get_id(), find_outcome(&reader, &event, position)?));
         events.into_iter().filter_map(find).collect()
     };
-    let outcomes = api.handle.run_on_worker(find_outcomes).await;
+    let outcomes = pool.run_job(find_outcomes).await;
     let mut pending = api.pending.lock();
     for (id, outcome) in outcomes {
         // After a failed lookup the outcome is unknown, which is not a refusal.
@@ -232,7 +228,7 @@ pub(super) async fn resolve_pending_events(
             () = tokio::time::sleep(CLEANUP_INTERVAL) => Position(0),
         };
         let events = api.pending.lock().list_events_expiring_by(recheck_limit);
-        recheck_events(api, events).await;
+        recheck_events(api, &api.handle.0.workers, events).await;
         if cleaned_at.elapsed() >= CLEANUP_INTERVAL {
             cleaned_at = Instant::now();
             api.pending.lock().remove_abandoned(cleaned_at);

@@ -1,4 +1,4 @@
-//! Pools submissions into check jobs, and keeps refusals from waiting behind signature checks.
+//! Pools submissions into check jobs, and decides on arrival which ones are refused for overload.
 
 use super::Api;
 use super::admission::{Submission, is_overloaded, process_submissions};
@@ -20,6 +20,9 @@ const MAX_CONCURRENT_JOB_COUNT: usize = 4;
 const SMALL_JOB_PERMIT_COUNT: u32 = MAX_CONCURRENT_JOB_COUNT as u32 / 2 + 1;
 /// New events are refused while more than a job's events are queued, the oldest for this long.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// For this long after an overload, one job verifies signatures and one job's events may wait.
+/// Admission reopens for moments, and more events would be refused late or overfill consensus.
+const SHORT_QUEUE_DURATION: Duration = Duration::from_secs(2);
 
 /// The submissions that wait for one kind of job.
 struct JobQueue {
@@ -51,16 +54,29 @@ impl JobQueue {
             && self.submissions.front().is_some_and(|(_, since)| now > *since + MAX_QUEUE_DELAY)
     }
 
+    /// Removes the submissions that the next job would not take.
+    fn take_excess(&mut self) -> Vec<Submission> {
+        let mut excess = Vec::new();
+        while let Some((submission, _)) = self.submissions.pop_back_if(|(submission, _)| {
+            self.event_count - submission.events.len() >= JOB_EVENT_COUNT
+        }) {
+            self.event_count -= submission.events.len();
+            excess.push(submission);
+        }
+        excess
+    }
+
     /// Waits until a job may start, and removes its submissions. Cancellation loses none.
-    async fn take_job(&mut self) -> (Vec<Submission>, OwnedSemaphorePermit) {
+    /// A job that `is_exclusive` counts as a small one.
+    async fn take_job(&mut self, is_exclusive: bool) -> (Vec<Submission>, OwnedSemaphorePermit) {
         if self.submissions.is_empty() {
             std::future::pending::<()>().await;
         }
         if self.event_count < JOB_EVENT_COUNT && Instant::now() < self.next_job_at {
             sleep_until(self.next_job_at).await;
         }
-        let permit_count =
-            if self.event_count < JOB_EVENT_COUNT { SMALL_JOB_PERMIT_COUNT } else { 1 };
+        let is_small = is_exclusive || self.event_count < JOB_EVENT_COUNT;
+        let permit_count = if is_small { SMALL_JOB_PERMIT_COUNT } else { 1 };
         let permit = self.permits.clone().acquire_many_owned(permit_count).await;
         let permit = permit.expect("it is never closed");
         let (mut submissions, mut event_count) = (Vec::new(), 0);
@@ -78,35 +94,69 @@ impl JobQueue {
     }
 }
 
+/// All submissions that wait for a job.
+struct SubmissionQueues {
+    verifications: JobQueue,
+    /// A submission to be refused still needs a job, because its events may be saved or pending.
+    refusals: JobQueue,
+    short_queue_until: Instant,
+}
+
+impl SubmissionQueues {
+    fn new(pooling_interval: Duration) -> Self {
+        Self {
+            verifications: JobQueue::new(pooling_interval),
+            refusals: JobQueue::new(MIN_POOLING_INTERVAL),
+            short_queue_until: Instant::now(),
+        }
+    }
+
+    fn push(&mut self, submission: Submission, is_overloaded: bool, now: Instant) {
+        match is_overloaded || self.verifications.is_backlogged(now) {
+            true => self.refusals.push(submission, now),
+            false => self.verifications.push(submission, now),
+        }
+        self.refuse_excess(is_overloaded, now);
+    }
+
+    /// Applies [`SHORT_QUEUE_DURATION`].
+    fn refuse_excess(&mut self, is_overloaded: bool, now: Instant) {
+        if is_overloaded {
+            self.short_queue_until = now + SHORT_QUEUE_DURATION;
+        }
+        if now < self.short_queue_until {
+            for submission in self.verifications.take_excess() {
+                self.refusals.push(submission, now);
+            }
+        }
+    }
+}
+
 /// Runs the checks of submissions until `receiver` closes.
-///
-/// A submission to be refused still needs a job, because its events may be saved or pending.
 pub(super) async fn admit_submissions(
     api: &Arc<Api>,
     mut receiver: mpsc::UnboundedReceiver<Submission>,
 ) {
     let config =
         api.handle.get_config().build_consensus_config(api.handle.get_federation().committee);
-    let mut verifications = JobQueue::new(
+    let mut queues = SubmissionQueues::new(
         (config.round_interval / POOLING_INTERVALS_PER_ROUND)
             .clamp(MIN_POOLING_INTERVAL, MAX_POOLING_INTERVAL),
     );
-    let mut refusals = JobQueue::new(MIN_POOLING_INTERVAL);
     loop {
+        let is_queue_short = Instant::now() < queues.short_queue_until;
         // Receiving first lets a job take all that has arrived. Budgets bound that amount.
         let ((submissions, permit), is_refusing) = tokio::select! {
             biased;
             submission = receiver.recv() => {
-                let (Some(submission), now) = (submission, Instant::now()) else { return };
-                match is_overloaded(api) || verifications.is_backlogged(now) {
-                    true => refusals.push(submission, now),
-                    false => verifications.push(submission, now),
-                }
+                let Some(submission) = submission else { return };
+                queues.push(submission, is_overloaded(api), Instant::now());
                 continue;
             }
-            job = refusals.take_job() => (job, true),
-            job = verifications.take_job() => (job, false),
+            job = queues.refusals.take_job(false) => (job, true),
+            job = queues.verifications.take_job(is_queue_short) => (job, false),
         };
+        queues.refuse_excess(is_overloaded(api), Instant::now());
         let api = api.clone();
         tokio::spawn(async move {
             process_submissions(&api, submissions, is_refusing).await;
@@ -140,8 +190,30 @@ mod tests {
         assert!(!queue.is_backlogged(later));
         queue.push(build_submission(1), now);
         assert!(queue.is_backlogged(later) && !queue.is_backlogged(now));
-        assert_eq!(queue.take_job().await.0.len(), 1);
+        assert_eq!(queue.take_job(false).await.0.len(), 1);
         assert!(!queue.is_backlogged(later));
+    }
+
+    #[test]
+    fn only_one_job_waits_for_verification_during_and_shortly_after_an_overload() {
+        let (mut queues, started_at) = (SubmissionQueues::new(Duration::ZERO), Instant::now());
+        let mut push_half_jobs = |count, is_overloaded, elapsed| {
+            for _ in 0..count {
+                let submission = build_submission(JOB_EVENT_COUNT / 2);
+                queues.push(submission, is_overloaded, started_at + elapsed);
+            }
+            let queues = [&mut queues.verifications, &mut queues.refusals];
+            queues.map(|queue| {
+                // No submission is old enough for `MAX_QUEUE_DELAY`.
+                let later = started_at + SHORT_QUEUE_DURATION;
+                queue.submissions.iter_mut().for_each(|(_, since)| *since = later);
+                queue.submissions.len()
+            })
+        };
+        assert_eq!(push_half_jobs(5, false, Duration::ZERO), [5, 0]);
+        assert_eq!(push_half_jobs(1, true, Duration::ZERO), [2, 4]);
+        assert_eq!(push_half_jobs(3, false, SHORT_QUEUE_DURATION / 2), [2, 7]);
+        assert_eq!(push_half_jobs(3, false, SHORT_QUEUE_DURATION), [5, 7]);
     }
 
     #[tokio::test]
@@ -149,10 +221,11 @@ mod tests {
         use futures::FutureExt;
         let (mut queue, now) = (JobQueue::new(Duration::ZERO), Instant::now());
         queue.push(build_submission(1), now);
-        let _running_job = queue.take_job().await;
+        let _running_job = queue.take_job(false).await;
         queue.push(build_submission(1), now);
-        assert!(queue.take_job().now_or_never().is_none());
+        assert!(queue.take_job(false).now_or_never().is_none());
         queue.push(build_submission(JOB_EVENT_COUNT), now);
-        assert_eq!(queue.take_job().await.0.len(), 2);
+        assert!(queue.take_job(true).now_or_never().is_none());
+        assert_eq!(queue.take_job(false).await.0.len(), 2);
     }
 }
