@@ -8,7 +8,7 @@ use rampart_core::consensus::TokenBucket;
 use rampart_types::ServerIndex;
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -18,7 +18,7 @@ pub(super) const MAX_UNAUTHENTICATED_COUNT: usize = 384;
 /// thread is scheduled, so a starved process starts fewer handshakes and none times out.
 const DIAL_SLOT_COUNT: usize = 2;
 const DIAL_SPACING: Duration = Duration::from_millis(1);
-const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(100);
+pub(super) const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(100);
 /// The time limit of connecting to one resolved address.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The pause after `accept` fails, which happens when descriptors run out.
@@ -144,7 +144,12 @@ impl Connector {
         let mut last_error = io::Error::other("the name has no address");
         for socket_address in tokio::net::lookup_host(address.as_str()).await? {
             match timeout(CONNECT_TIMEOUT, TcpStream::connect(socket_address)).await {
-                Ok(Ok(socket)) => return self.establish_link(socket, Some(peer)).await,
+                Ok(Ok(socket)) => {
+                    // Otherwise a busy event loop would cause a second dial, whose link replaces
+                    // the first and loses its messages. An error means that the loop has stopped.
+                    let _ = self.establish_link(socket, Some(peer)).await?.await;
+                    return Ok(());
+                }
                 Ok(Err(error)) => last_error = error,
                 Err(elapsed) => last_error = elapsed.into(),
             }
@@ -152,11 +157,12 @@ impl Connector {
         Err(last_error.into())
     }
 
+    /// The receiver completes once the event loop has added or refused the link.
     async fn establish_link(
         &self,
         socket: TcpStream,
         dialled_peer: Option<ServerIndex>,
-    ) -> Result<(), HandshakeError> {
+    ) -> Result<oneshot::Receiver<()>, HandshakeError> {
         let handshake = self.identity.authenticate(socket, dialled_peer);
         let result = timeout(self.settings.get_link_timeout(), handshake).await;
         match result.unwrap_or_else(|elapsed| Err(HandshakeError::Io(elapsed.into()))) {
@@ -168,14 +174,15 @@ impl Connector {
         }
     }
 
-    fn add_link(&self, connection: Connection) -> Result<(), HandshakeError> {
+    fn add_link(&self, connection: Connection) -> Result<oneshot::Receiver<()>, HandshakeError> {
         let (budget, now) =
             (&mut self.link_budgets.lock()[connection.peer.as_usize()], read_clock());
         if budget.get_balance(MAX_LINK_BURST, now) == 0 {
             return Err(io::Error::other("the peer reconnects too often").into());
         }
         budget.spend(1, now);
-        self.network.push_commands(vec![Command::AddLink(Box::new(connection))]);
-        Ok(())
+        let (connection, (is_handled, receiver)) = (Box::new(connection), oneshot::channel());
+        self.network.push_commands(vec![Command::AddLink { connection, is_handled }]);
+        Ok(receiver)
     }
 }

@@ -157,7 +157,11 @@ impl EventLoop {
                     None => recipients.iter().for_each(|peer| self.queue_messages(peer, &messages)),
                 }
             }
-            Command::AddLink(connection) => self.add_link(*connection),
+            Command::AddLink { connection, is_handled } => {
+                self.add_link(*connection);
+                // An error means that nobody waits.
+                let _ = is_handled.send(());
+            }
             Command::SetBanned(peers) => {
                 self.context.peers.set_banned(peers);
                 for peer in peers.iter() {

@@ -81,7 +81,7 @@ pub(crate) struct NetworkSetup {
 
 enum Command {
     Send { recipients: ServerSet, messages: Vec<EncodedMessage> },
-    AddLink(Box<Connection>),
+    AddLink { connection: Box<Connection>, is_handled: tokio::sync::oneshot::Sender<()> },
     SetBanned(ServerSet),
 }
 

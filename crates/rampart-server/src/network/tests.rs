@@ -260,8 +260,8 @@ async fn nearby_peers_get_a_vertex_and_its_paced_batch_in_one_write() {
     sender.receive_until(|sender| sender.peers.list_statuses().skip(1).all(has_round_trip)).await;
 
     // Each write takes 60 ms of the uplink.
-    sender.send(&[1, 2, 3, 4], vec![build_marker(1), build_batch(10_000)]);
     let started_at = read_clock();
+    sender.send(&[1, 2, 3, 4], vec![build_marker(1), build_batch(10_000)]);
     while receivers.iter().any(|receiver| receiver.messages.is_empty()) {
         assert!(read_clock() < started_at + TEST_TIMEOUT);
         for receiver in &mut receivers {
@@ -289,6 +289,19 @@ async fn a_round_trip_longer_than_the_ping_interval_is_measured() {
     }
     peer.answer_ping(Duration::ZERO).await;
     wait_until(|| server.peers.list_statuses().any(|status| status.round_trip.is_some())).await;
+}
+
+#[tokio::test]
+async fn a_server_does_not_dial_again_while_its_event_loop_is_busy() {
+    let fixture = Fixture::new(2);
+    let server = fixture.start_server(0);
+    // Server 0 cannot connect, and the event loop of server 1 does not run.
+    let unused_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (network, _run) = Network::start(fixture.build_setup(1), unused_listener).unwrap();
+    wait_until(|| server.counters.connections.get() > 0).await;
+    sleep(5 * connector::MIN_DIAL_BACKOFF).await;
+    assert_eq!(server.counters.connections.get(), 1);
+    network.stop();
 }
 
 #[tokio::test]
