@@ -77,6 +77,27 @@ fn frozen_peers_end_the_quorum_until_they_resume() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_pause_returns_once_every_thread_has_stopped() {
+    const PF_EXITING: u32 = 4;
+    let mut cluster = TestCluster::start(1, 0);
+    let task_directory = format!("/proc/{}/task", find_process(&cluster, 0).get_pid());
+    for _ in 0..100 {
+        cluster.pause(0);
+        for entry in fs::read_dir(&task_directory).unwrap() {
+            // A thread that was exiting at the signal has no state, or that of its exit.
+            let Ok(status) = fs::read_to_string(entry.unwrap().path().join("stat")) else {
+                continue;
+            };
+            let fields: Vec<_> = status.rsplit(") ").next().unwrap().split(' ').collect();
+            let is_exiting = fields[6].parse::<u32>().unwrap() & PF_EXITING != 0;
+            assert!(is_exiting || fields[0].eq_ignore_ascii_case("T"), "{status}");
+        }
+        cluster.resume(0);
+    }
+}
+
+#[test]
 fn a_sole_server_does_not_start_a_second_log_after_a_disk_loss() {
     let mut cluster = TestCluster::start(1, 0);
     cluster.kill(0);

@@ -16,9 +16,6 @@ use std::{
     time::Duration,
 };
 
-/// The time in which every thread of a process stops after `SIGSTOP`.
-const PAUSE_DELAY: Duration = Duration::from_millis(100);
-
 /// A cluster on loopback. Dropping it kills its processes.
 pub(super) struct ScenarioCluster {
     pub cluster: Cluster,
@@ -112,7 +109,6 @@ impl ScenarioCluster {
     ) -> Result<()> {
         let process = self.get_process(server)?;
         process.send_signal(Signal::STOP)?;
-        std::thread::sleep(PAUSE_DELAY);
         copy_directory(source, destination).and(process.send_signal(Signal::CONT))
     }
 

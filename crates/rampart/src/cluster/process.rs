@@ -6,8 +6,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::{
-    io::Errno,
-    process::{Pid, kill_process},
+    io::{Errno, retry_on_intr},
+    process::{Pid, WaitId, WaitIdOptions, kill_process, waitid},
 };
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
@@ -96,15 +96,22 @@ impl ServerProcess {
         }
     }
 
-    /// Sends `signal`, unless the process has exited.
+    /// Sends `signal`, unless the process has exited. If this process has started the server,
+    /// `SIGSTOP` returns only once all its threads have stopped.
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         if !self.is_running()? {
             return Ok(());
         }
         match kill_process(self.pid, signal) {
-            Ok(()) | Err(Errno::SRCH) => Ok(()),
+            Ok(()) | Err(Errno::SRCH) => {}
             Err(error) => bail!("cannot signal process {}: {error}", self.get_pid()),
         }
+        if signal == Signal::STOP && self.child.is_some() {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            retry_on_intr(|| waitid(WaitId::Pid(self.pid), options))
+                .with_context(|| format!("cannot wait for process {}", self.get_pid()))?;
+        }
+        Ok(())
     }
 
     /// Sends `SIGKILL` and waits for the exit.
