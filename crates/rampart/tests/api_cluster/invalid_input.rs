@@ -134,6 +134,6 @@ fn clients_that_stall_in_a_request_are_disconnected() {
     let without_body = send_prefix("POST /v1/events HTTP/1.1\r\nContent-Length: 9\r\n\r\n{");
     read_json(without_body).assert_error(408, "request_timeout", "in time");
     for mut stream in without_headers {
-        assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+        assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), 0);
     }
 }

@@ -134,6 +134,11 @@ impl Drop for TestCluster {
                 let tail = lines[lines.len().saturating_sub(20)..].join("\n");
                 eprintln!("--- log of server {} ---\n{tail}", server.index);
             }
+            for (index, process) in self.supervisor.get_processes() {
+                if matches!(process.is_running(), Ok(false)) {
+                    eprintln!("server {index} has exited: {}", process.describe_exit());
+                }
+            }
         }
         for process in self.supervisor.get_processes().values_mut() {
             // The supervisor reports a process that cannot be stopped.
