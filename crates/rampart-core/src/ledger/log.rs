@@ -56,10 +56,8 @@ pub(super) struct Log {
     /// The commits that follow `head`, without gaps. Consensus bounds their number.
     executed_commits: VecDeque<ExecutedCommit>,
     unsynced_blocks: Vec<ServedBlock>,
-    /// Whether the fsync of `unsynced_blocks` runs. Commits are executed meanwhile, but not stored.
-    is_syncing: bool,
-    /// The highest certificate that arrived during that fsync.
-    waiting_certificate: Option<CommitCertificate>,
+    /// The blocks before `unsynced_blocks` whose fsync is outstanding.
+    syncing_blocks: Vec<ServedBlock>,
     /// Covers the stored entries that the replay set lacks since the start or a download.
     unread_range: PositionRange,
     /// The log size at which the running download ends, or 0.
@@ -88,8 +86,7 @@ impl Log {
             queued_commits: VecDeque::new(),
             executed_commits: VecDeque::new(),
             unsynced_blocks: Vec::new(),
-            is_syncing: false,
-            waiting_certificate: None,
+            syncing_blocks: Vec::new(),
             unread_range: PositionRange { first: Position(1), last: head.log_size },
             download_end: Position(0),
         })
@@ -240,11 +237,6 @@ impl Log {
         if last_commit.checkpoint != certificate.checkpoint {
             return Err(HaltReason::CheckpointMismatch(commit_index));
         }
-        if self.is_syncing {
-            self.waiting_certificate.take_if(|other| other.checkpoint.commit_index < commit_index);
-            self.waiting_certificate.get_or_insert_with(|| certificate.clone());
-            return Ok(());
-        }
         let resume_state = last_commit.resume_state.clone();
         let state = CertifiedState { certificate: certificate.clone(), resume_state };
         let mut block = CertifiedBlock { entries: Vec::new(), leaf_hashes: Vec::new(), state };
@@ -293,7 +285,6 @@ impl Log {
         block: CertifiedBlock,
         own_vertex_created_at: Option<Timestamp>,
     ) -> Result<(), StoreError> {
-        assert!(!self.is_syncing, "a block is appended during an fsync");
         self.store.append(&block)?;
         self.head = LogHead::from(&block.state);
         self.executor.remove_stored_registrations(self.head.log_size);
@@ -301,14 +292,15 @@ impl Log {
         Ok(())
     }
 
-    /// Returns whether an fsync is outstanding, during which no block may be appended.
-    pub fn is_syncing(&self) -> bool {
-        self.is_syncing
+    /// Returns whether appended blocks wait for the start of their fsync.
+    pub fn has_unsynced_blocks(&self) -> bool {
+        !self.unsynced_blocks.is_empty()
     }
 
     /// Starts the fsync of the appended blocks, unless one is outstanding.
     pub fn start_sync(&mut self, effects: &mut Effects) {
-        if !self.unsynced_blocks.is_empty() && !std::mem::replace(&mut self.is_syncing, true) {
+        if self.has_unsynced_blocks() && self.syncing_blocks.is_empty() {
+            self.syncing_blocks = std::mem::take(&mut self.unsynced_blocks);
             effects.start_job(Work::Sync(self.store.start_sync()));
         }
     }
@@ -316,11 +308,11 @@ impl Log {
     /// Announces the blocks that the outstanding fsync has made durable (L7).
     pub fn complete_sync(&mut self, effects: &mut Effects) -> Result<(), HaltReason> {
         self.store.complete_sync()?;
-        (self.is_syncing, self.served_day) = (false, self.head.day);
-        let last = self.unsynced_blocks.last().expect("an fsync covers at least one block");
+        let last = self.syncing_blocks.last().expect("an fsync covers at least one block");
+        self.served_day = LogHead::from(&last.block.state).day;
         effects.send_report(LedgerReport::Certified(Box::new(last.block.state.clone())));
-        effects.outputs.extend(self.unsynced_blocks.drain(..).map(LedgerOutput::Served));
-        self.waiting_certificate.take().map_or(Ok(()), |certificate| self.certify(&certificate))
+        effects.outputs.extend(self.syncing_blocks.drain(..).map(LedgerOutput::Served));
+        Ok(())
     }
 }
 

@@ -162,9 +162,9 @@ impl Ledger {
             self.day_shares.start_day(log.get_served_day(), effects);
         }
         sources.expire_attempts(effects);
-        if !log.is_syncing() {
-            self.catch_up.advance_log(log, sources, effects)?;
-        }
+        // The disk writes the blocks of earlier polls while this one appends.
+        log.start_sync(effects);
+        self.catch_up.advance_log(log, sources, effects)?;
         log.start_sync(effects);
         self.repair.poll(&mut *log.store, sources, effects)?;
         log.rebuild_replay_set(effects)?;

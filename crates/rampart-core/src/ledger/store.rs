@@ -55,9 +55,9 @@ pub trait LedgerStore: Send {
     /// nor served before [`LedgerStore::sync`].
     fn append(&mut self, block: &CertifiedBlock) -> Result<(), StoreError>;
 
-    /// Returns the fsync of all appended blocks, which any thread may run. No block may be appended
-    /// until it has succeeded and [`LedgerStore::complete_sync`] has been called.
-    fn start_sync(&self) -> PendingSync;
+    /// Returns the fsync of all appended blocks, which any thread may run. Blocks may be appended
+    /// meanwhile. The next fsync, which covers them, starts after [`LedgerStore::complete_sync`].
+    fn start_sync(&mut self) -> PendingSync;
 
     /// Makes the blocks of a successful [`PendingSync`] visible to the API's readers.
     fn complete_sync(&mut self) -> Result<(), StoreError>;

@@ -40,8 +40,8 @@ use std::{
     sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
-/// The state that the writer, the readers and maintenance share. Only `maintenance_state` is
-/// locked during disk operations, and readers never take that lock.
+/// The state that the writer, the readers and maintenance share. Only `maintenance_state` and
+/// `sync_lock` are locked during disk operations, and readers take neither.
 struct Log {
     disk: Arc<dyn Disk>,
     config: StorageConfig,
@@ -67,6 +67,8 @@ struct Log {
     maintenance_state: Mutex<maintenance::MaintenanceState>,
     /// Whether the next start must replay the whole log.
     is_snapshot_invalid: AtomicBool,
+    /// Of two concurrent fsyncs of a file, only one would report a write error.
+    sync_lock: Mutex<()>,
     /// The first failed write, which ends all writing.
     failure: OnceLock<StoreError>,
 }
@@ -95,6 +97,12 @@ impl From<LogError> for StoreError {
 impl Log {
     fn get_served_tip(&self) -> Arc<LogTip> {
         self.served_tip.read().clone()
+    }
+
+    /// Makes the segment that ends at or contains `end_offset` durable.
+    fn sync_segment(&self, end_offset: u64) -> Result<(), StoreError> {
+        let _guard = self.sync_lock.lock();
+        self.guard_write(|| Ok(self.segments.locate(end_offset - 1)?.0.sync()?))
     }
 
     /// Runs `write` unless an earlier write has failed, and records its failure.

@@ -171,6 +171,7 @@ fn open_log(
         maintenance_signal: Default::default(),
         maintenance_state: maintenance_state.into(),
         is_snapshot_invalid: Default::default(),
+        sync_lock: Default::default(),
         failure: Default::default(),
         disk,
     })
@@ -182,7 +183,8 @@ fn replay_blocks(log: &Log, store: &mut LogStore, log_length: u64) -> Result<boo
     while let Some((block, headers)) = read_block(log, store.tip.end_offset, log_length)? {
         let Ok(extension) = store.extend_tree(&block) else { return Ok(false) };
         store.index_block(&block, extension, &headers);
-        store.publish_tip().map_err(StoreError::from)?;
+        store.freeze_tip();
+        store.publish_frozen_tip().map_err(StoreError::from)?;
     }
     Ok(true)
 }

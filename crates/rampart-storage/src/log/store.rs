@@ -22,21 +22,18 @@ const MAX_PENDING_TIP_COUNT: usize = 3;
 /// The size at which encoded frames are written, so that the buffer stays in the CPU cache.
 const WRITE_BUFFER_BYTES: usize = 512 << 10;
 
-/// The size at which blocks that wait for a common fsync start their way to the disk.
-const WRITEBACK_BYTES: u64 = 2 << 20;
-
 /// The durable log of certified entries.
 pub struct LogStore {
     log: Arc<Log>,
     /// The end of the last appended block.
     pub(super) tip: Arc<LogTip>,
     synced_offset: u64,
-    /// The last tip that was handed to maintenance.
-    frozen_tip: Arc<LogTip>,
+    /// The tip that the outstanding fsync covers, and whether it gets a snapshot.
+    frozen_tip: Option<(Arc<LogTip>, bool)>,
+    /// The last tip at which the key indexes were frozen for a snapshot.
+    snapshot_tip: Arc<LogTip>,
     /// The offset at which the page cache was last trimmed.
     evicted_offset: u64,
-    /// The offset at which writeback was last started.
-    writeback_offset: u64,
     buffer: Vec<u8>,
 }
 
@@ -52,11 +49,11 @@ impl LogStore {
         let (synced_offset, evicted_offset) = (tip.end_offset, tip.end_offset);
         Self {
             log,
-            frozen_tip: tip.clone(),
+            frozen_tip: None,
+            snapshot_tip: tip.clone(),
             tip,
             synced_offset,
             evicted_offset,
-            writeback_offset: synced_offset,
             buffer: Vec::new(),
         }
     }
@@ -116,22 +113,34 @@ impl LogStore {
         });
     }
 
-    /// Shows the tip, which must be durable, to readers, and schedules a snapshot if one is due.
-    pub(super) fn publish_tip(&mut self) -> LogResult<()> {
+    /// Selects the tip for the next [`Self::publish_frozen_tip`]. If a snapshot is due, later
+    /// blocks go to new tables of the key indexes.
+    pub(super) fn freeze_tip(&mut self) {
+        assert!(self.frozen_tip.is_none(), "the previous fsync is outstanding");
         let (log, tip) = (&*self.log, &self.tip);
+        let entry_count = tip.get_log_size().0 - self.snapshot_tip.get_log_size().0;
+        let is_snapshot_due = log.is_writable
+            && (entry_count >= log.config.snapshot_entry_count.max(1)
+                || tip.end_offset - self.snapshot_tip.end_offset >= log.config.snapshot_log_bytes);
+        if is_snapshot_due {
+            log.ids.freeze_table();
+            log.accounts.freeze_table();
+            self.snapshot_tip = tip.clone();
+        }
+        self.frozen_tip = Some((tip.clone(), is_snapshot_due));
+    }
+
+    /// Shows the frozen tip, which must be durable, to readers, and schedules its snapshot.
+    pub(super) fn publish_frozen_tip(&mut self) -> LogResult<()> {
+        let Some((tip, is_snapshot_due)) = self.frozen_tip.take() else { return Ok(()) };
+        let log = &*self.log;
         self.synced_offset = tip.end_offset;
         *log.served_tip.write() = tip.clone();
-        let entry_count = tip.get_log_size().0 - self.frozen_tip.get_log_size().0;
-        let is_snapshot_due = entry_count >= log.config.snapshot_entry_count.max(1)
-            || tip.end_offset - self.frozen_tip.end_offset >= log.config.snapshot_log_bytes;
-        if !is_snapshot_due || !log.is_writable {
+        if !is_snapshot_due {
             return Ok(());
         }
-        log.ids.freeze_table();
-        log.accounts.freeze_table();
-        log.pending_tips.lock().push_back(tip.clone());
+        log.pending_tips.lock().push_back(tip);
         log.maintenance_signal.notify_one();
-        self.frozen_tip = tip.clone();
         if log.pending_tips.lock().len() > MAX_PENDING_TIP_COUNT {
             let state = &mut log.maintenance_state.lock();
             log.guard_write(|| log.flush_pending_tip(state))?;
@@ -142,18 +151,14 @@ impl LogStore {
     fn append_block(&mut self, block: &CertifiedBlock) -> LogResult<()> {
         let extension = self.extend_tree(block)?;
         let (mut file, mut file_offset) = self.log.segments.locate(self.tip.end_offset)?;
-        // Only the newest segment may hold unsynced bytes.
-        let is_synced = self.synced_offset == self.tip.end_offset;
-        if is_synced && file_offset >= self.log.config.segment_bytes.max(1) {
+        if file_offset >= self.log.config.segment_bytes.max(1) {
+            // Only the newest segment may hold unsynced bytes.
+            if self.synced_offset < self.tip.end_offset {
+                self.log.sync_segment(self.tip.end_offset)?;
+            }
             file.evict_cache(0..file_offset)?;
             self.log.segments.create_segment(self.tip.end_offset)?;
             (file, file_offset) = self.log.segments.locate(self.tip.end_offset)?;
-        }
-        // The disk then works while a download encodes its next blocks, and the fsync waits for little.
-        let dirty_bytes = self.tip.end_offset - self.writeback_offset.max(self.synced_offset);
-        if dirty_bytes >= WRITEBACK_BYTES {
-            file.evict_cache(file_offset - dirty_bytes..file_offset)?;
-            self.writeback_offset = self.tip.end_offset;
         }
         let mut headers = Vec::<FrameHeader>::new();
         let mut entry_index = 0;
@@ -202,20 +207,6 @@ impl LogStore {
         })
     }
 
-    fn publish_synced_blocks(&mut self) -> LogResult<()> {
-        if self.synced_offset == self.tip.end_offset {
-            return Ok(());
-        }
-        let (file, file_length) = self.log.segments.locate(self.tip.end_offset)?;
-        self.publish_tip()?;
-        let cached_bytes = self.log.config.cached_tail_bytes;
-        if self.synced_offset - self.evicted_offset >= cached_bytes / 4 {
-            self.evicted_offset = self.synced_offset;
-            file.evict_cache(0..file_length.saturating_sub(cached_bytes))?;
-        }
-        Ok(())
-    }
-
     fn rewrite_frame(&self, entries: &[Entry]) -> LogResult<bool> {
         let Some(first_position) = entries.first().map(|entry| entry.position) else {
             return Ok(false);
@@ -257,19 +248,31 @@ impl LedgerStore for LogStore {
         self.log.clone().guard_write(|| self.append_block(block))
     }
 
-    fn start_sync(&self) -> PendingSync {
+    fn start_sync(&mut self) -> PendingSync {
         let (log, end_offset) = (self.log.clone(), self.tip.end_offset);
-        let is_synced = self.synced_offset == end_offset;
+        if self.synced_offset == end_offset || log.failure.get().is_some() {
+            return PendingSync(Box::new(move || log.guard_write(|| Ok(()))));
+        }
+        self.freeze_tip();
+        let cached_bytes = log.config.cached_tail_bytes;
+        let is_eviction_due = end_offset - self.evicted_offset >= cached_bytes / 4;
+        if is_eviction_due {
+            self.evicted_offset = end_offset;
+        }
         PendingSync(Box::new(move || {
-            log.guard_write(|| match is_synced {
-                true => Ok(()),
-                false => Ok(log.segments.locate(end_offset)?.0.sync()?),
+            log.sync_segment(end_offset)?;
+            log.guard_write(|| {
+                if is_eviction_due {
+                    let (file, last_offset) = log.segments.locate(end_offset - 1)?;
+                    file.evict_cache(0..(last_offset + 1).saturating_sub(cached_bytes))?;
+                }
+                Ok(())
             })
         }))
     }
 
     fn complete_sync(&mut self) -> Result<(), StoreError> {
-        self.log.clone().guard_write(|| self.publish_synced_blocks())
+        self.log.clone().guard_write(|| self.publish_frozen_tip())
     }
 
     fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {

@@ -7,9 +7,9 @@ use crate::{
     },
     log_model::{LogModel, count_blocks, get_expected_registration},
 };
-use rampart_core::ledger::{DayRecordKey, LedgerStore};
+use rampart_core::ledger::{DayRecordKey, LedgerStore, StoreError};
 use rampart_storage::{
-    AccountFile, FileDisk, StorageConfig, encode_account_file, initialize_data_directory,
+    AccountFile, FileDisk, Storage, StorageConfig, encode_account_file, initialize_data_directory,
     open_log_read_only, open_storage,
 };
 use rampart_types::{AccountKey, Day, Digest, Entry, Position, merkle::MerkleFrontier};
@@ -40,6 +40,41 @@ fn power_loss_at_every_operation_keeps_synced_blocks() {
             synced_count = model.append_blocks(&mut storage);
         }
         assert_eq!(synced_count, model.blocks.len());
+    }
+}
+
+/// Appends two blocks after each fsync has run and before it is completed, until an error.
+fn append_during_syncs(model: &LogModel, storage: &mut Storage) -> Result<(), StoreError> {
+    for blocks in model.blocks.chunks(2).chain([&[][..]]) {
+        let covered_head = storage.log_store.get_head();
+        storage.log_store.start_sync().0()?;
+        blocks.iter().try_for_each(|block| storage.log_store.append(block))?;
+        storage.log_store.complete_sync()?;
+        assert_eq!(storage.log_reader.get_head().as_deref(), covered_head.as_ref());
+        storage.maintenance.run_step()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn blocks_appended_during_an_fsync_wait_for_the_next_and_survive_power_loss_after_it() {
+    let (model, disk) = (LogModel::new(40), create_disk());
+    let mut storage = open_disk(&disk).unwrap();
+    append_during_syncs(&model, &mut storage).unwrap();
+    assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
+    assert!(list_files(&disk, "log-").len() > 2, "segments must fill during an fsync");
+    model.check_intact(&storage.log_reader, 1);
+    for seed in 0..disk.get_operation_count() * 3 {
+        let disk = create_disk();
+        disk.fail_after(seed / 3);
+        let synced_count = open_disk(&disk).map_or(0, |mut storage| {
+            let _ = append_during_syncs(&model, &mut storage);
+            count_blocks(&storage.log_reader)
+        });
+        let storage = recover_with_crashes(&disk, seed);
+        assert!(!storage.wal_contents.is_incomplete, "seed {seed}");
+        assert!(count_blocks(&storage.log_reader) >= synced_count, "seed {seed}");
+        model.check_intact(&storage.log_reader, 17);
     }
 }
 

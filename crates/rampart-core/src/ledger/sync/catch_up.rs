@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 
 /// The limit on verified states that wait for their entries. The highest are dropped.
 const MAX_STATE_COUNT: usize = 1024;
-/// The chunks that one poll verifies and stores, with one fsync.
-const MAX_CHUNKS_PER_POLL: usize = 32;
+/// The limit on the chunks that are verified and stored before their fsync starts.
+const MAX_CHUNKS_PER_SYNC: usize = 32;
 
 pub(in crate::ledger) struct CatchUp {
     context: Context,
@@ -23,6 +23,8 @@ pub(in crate::ledger) struct CatchUp {
     download: Option<Download>,
     /// Verified states above the stored log. A stored block must end at one of them.
     states: BTreeMap<CommitIndex, CertifiedState>,
+    /// The chunks that count toward [`MAX_CHUNKS_PER_SYNC`].
+    unsynced_chunk_count: usize,
     head_fetch: Fetch,
     next_head_request_at: Timestamp,
 }
@@ -35,6 +37,7 @@ impl CatchUp {
             target: None,
             download: None,
             states: BTreeMap::new(),
+            unsynced_chunk_count: 0,
             head_fetch: Fetch::default(),
             next_head_request_at: Timestamp::ZERO,
         }
@@ -137,7 +140,13 @@ impl CatchUp {
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
-        for _ in 0..MAX_CHUNKS_PER_POLL {
+        if !log.has_unsynced_blocks() {
+            self.unsynced_chunk_count = 0;
+        } else if self.unsynced_chunk_count == MAX_CHUNKS_PER_SYNC {
+            // The end of the outstanding fsync causes a poll.
+            return Ok(());
+        }
+        while self.unsynced_chunk_count < MAX_CHUNKS_PER_SYNC {
             let Some(download) = &mut self.download else { return Ok(()) };
             while let Some(entry) = self.states.first_entry()
                 && LogHead::from(entry.get()).log_size <= download.get_verified_size()
@@ -145,6 +154,7 @@ impl CatchUp {
                 log.append_downloaded(download.take_block(entry.remove()))?;
             }
             let Some(state) = download.verify_next_chunk(sources, effects) else { return Ok(()) };
+            self.unsynced_chunk_count += 1;
             self.insert_state(state);
         }
         effects.schedule_poll(effects.now);
