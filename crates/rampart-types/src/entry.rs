@@ -1,5 +1,6 @@
 //! A log entry, its binary encoding and its Merkle leaf.
 
+use crate::event::{EVENT_OVERHEAD_BYTES, prefetch_bytes};
 use crate::{
     Coin, Day, DayCertificate, Digest, Event, EventError, EventId, FederationId, Position, encode,
 };
@@ -164,7 +165,9 @@ impl Entry {
         first_position: Position,
         mut buffer: Bytes,
     ) -> Result<Vec<Self>, EntryError> {
-        let mut entries = Vec::new();
+        prefetch_bytes(&buffer);
+        // No entry is shorter, so the vector never moves.
+        let mut entries = Vec::with_capacity(buffer.len() / EVENT_OVERHEAD_BYTES);
         while !buffer.is_empty() {
             let position = first_position + entries.len() as u64;
             entries.push(Self::split_next(position, &mut buffer, Event::split_next)?);

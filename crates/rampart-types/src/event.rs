@@ -140,6 +140,7 @@ impl Event {
 
     /// Applies [`Self::split_next`] to all of `buffer`.
     pub(crate) fn split_all(mut buffer: Bytes) -> Result<Vec<Self>, EventError> {
+        prefetch_bytes(&buffer);
         // A batch stays in memory for many rounds, so its vector gets the exact size.
         let (mut event_count, mut offset) = (0, 0);
         while offset < buffer.len() {
@@ -222,10 +223,16 @@ impl Event {
     pub fn get_header(&self) -> EventHeader {
         EventHeader {
             account: AccountKey(read_array(&self.bytes, 1)),
-            kind: EventKind::ALL[usize::from(self.bytes[33])],
+            kind: self.get_kind(),
             expiry_position: Position(u64::from_le_bytes(read_array(&self.bytes, 34))),
             nonce: Nonce(read_array(&self.bytes, 42)),
         }
+    }
+
+    /// Returns the kind, which reads one byte of the header.
+    #[inline]
+    pub fn get_kind(&self) -> EventKind {
+        EventKind::ALL[usize::from(self.bytes[33])]
     }
 
     /// Returns the account's signature.
@@ -267,6 +274,13 @@ impl std::ops::Deref for VerifiedEvent {
     fn deref(&self) -> &Event {
         &self.0
     }
+}
+
+/// Loads `bytes` into the CPU cache with independent loads. In a walk over events each address
+/// depends on the previous length, so their cache misses would not overlap.
+pub(crate) fn prefetch_bytes(bytes: &[u8]) {
+    const CACHE_LINE_BYTES: usize = 64;
+    std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
 }
 
 #[inline]

@@ -112,6 +112,7 @@ impl Executor {
     /// Adds certified entries at or below the log size to the replay set, in any order.
     pub(super) fn record_certified(&mut self, entries: &[Entry]) {
         for chunk in entries.chunks(PREFETCHED_EVENT_COUNT) {
+            Event::prefetch_headers(chunk.iter().filter_map(Entry::get_event));
             self.replay_set.prefetch_slots(chunk.iter().filter_map(Entry::get_event));
             for event in chunk.iter().filter_map(Entry::get_event) {
                 self.replay_set.insert(event);

@@ -12,8 +12,8 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore, PendingSync, StoreError};
 use rampart_types::{
-    AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EntryContent, Event, Position,
-    merkle::MerkleFrontier,
+    AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EntryContent, Event, EventKind,
+    Position, merkle::MerkleFrontier,
 };
 use std::{io, ops::RangeInclusive, sync::Arc};
 
@@ -96,7 +96,12 @@ impl LogStore {
         log.frames.append(headers.iter().copied());
         log.tree.append(self.tip.get_log_size().0, &block.leaf_hashes, &extension.interior_levels);
         log.ids.insert_entries(&block.entries);
-        log.accounts.insert_entries(&block.entries);
+        // This loop is short, so the cache misses on the events overlap.
+        let is_registration = |entry: &&Entry| {
+            entry.get_event().map(Event::get_kind) == Some(EventKind::Registration)
+        };
+        let registrations: Vec<_> = block.entries.iter().filter(is_registration).cloned().collect();
+        log.accounts.insert_entries(&registrations);
         for entry in &block.entries {
             if let EntryContent::DayEnd(_) = entry.content {
                 log.day_end_positions.write().push(entry.position);
