@@ -119,7 +119,9 @@ impl State {
     }
 
     fn add_root(&mut self, root: RootObservation) {
-        if self.seen_roots.insert((root.source, root.log_size, root.root_prefix)) {
+        let is_new = self.seen_roots.insert((root.source, root.log_size, root.root_prefix));
+        // The checker ignores the feed of an excluded server, which may be the first one read.
+        if is_new || root.source == RootSource::Feed {
             self.certified_sizes.insert(root.log_size);
             self.known_position = self.known_position.max(root.log_size);
             match root.source {
@@ -372,5 +374,27 @@ fn flush_periodically(recorder: Weak<Recorder>) {
         }
         recorder.flush_records(is_complete);
         std::thread::sleep(RECEIPT_FLUSH_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recomputed_root_is_recorded_for_each_server() {
+        let recorder = Recorder::default();
+        for source in [RootSource::Checkpoint, RootSource::Feed] {
+            for server in [3, 0] {
+                recorder.add_root(source, ServerIndex(server), Position(1), &Digest::default());
+            }
+        }
+        let records = recorder.finish(GeneratorSummary::default()).unwrap().records;
+        let roots = records.iter().filter_map(|record| match record {
+            Record::Root(root) => Some((root.source, root.server.0)),
+            _ => None,
+        });
+        let expected = [(RootSource::Checkpoint, 3), (RootSource::Feed, 3), (RootSource::Feed, 0)];
+        assert_eq!(roots.collect::<Vec<_>>(), expected);
     }
 }
