@@ -9,6 +9,9 @@ use std::{cmp::Reverse, time::Duration};
 
 /// The share of the uplink for bulk messages. Priority messages and packet headers use the rest.
 pub const BULK_SHARE_OF_UPLINK: f64 = 0.85;
+/// History is guaranteed the bulk budget divided by this, and competes with batches for the rest.
+/// With only its turn among all peers, catch-up would be slower than a load that fills the uplinks.
+pub const HISTORY_GUARANTEE_DIVISOR: u64 = 3;
 /// The uplink time of the largest burst of bulk messages.
 pub const BULK_BURST_DURATION: Duration = Duration::from_millis(25);
 

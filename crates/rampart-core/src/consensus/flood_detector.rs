@@ -1,4 +1,5 @@
-//! Finds the peers that keep requesting more than their budget although they are not behind.
+//! Finds the peers that keep requesting more than their budget although they are not behind,
+//! or that keep forwarding although their forwards are discarded.
 
 use super::environment::Environment;
 use crate::Timestamp;
@@ -13,12 +14,20 @@ const PERIOD_ROUNDS: u32 = 2;
 /// other period subtracts one. An honest peer turns to other sources after a refusal.
 const FLOODING_SCORE: u8 = 6;
 const MAX_SCORE: u8 = 2 * FLOODING_SCORE;
+/// The rounds of debt that a discarded forward adds. An honest origin backs off before any is
+/// discarded, unless it gets no refusals. It then avoids the relay for doubling periods.
+pub const DISCARDED_FORWARD_ROUNDS: u64 = 3;
+/// The debt at which an origin is banned.
+const MAX_FORWARD_DEBT_ROUNDS: u64 = 192;
 
-/// Classifies peers. A peer that falls behind leaves both sets, so no limit keeps it from catching up.
+/// Classifies peers. A peer that falls behind leaves both sets, at the latest when its score has
+/// decayed, so no limit keeps it from catching up.
 pub struct FloodDetector {
     scores: Vec<u8>,
     /// The round of each peer's latest vertex at the last update.
     latest_rounds: Vec<Round>,
+    /// The round in which each peer's debt for discarded forwards is repaid.
+    forward_debts: Vec<Round>,
     /// The peers with a refused request in this period.
     refused: ServerSet,
     current: ServerSet,
@@ -32,6 +41,7 @@ impl FloodDetector {
         Self {
             scores: vec![0; committee.get_size()],
             latest_rounds: vec![Round(0); committee.get_size()],
+            forward_debts: vec![Round(0); committee.get_size()],
             refused: ServerSet::EMPTY,
             current: ServerSet::EMPTY,
             flooding: ServerSet::EMPTY,
@@ -44,12 +54,26 @@ impl FloodDetector {
         self.refused.insert(peer);
     }
 
-    /// Returns the peers that keep proposing. The set is empty during a stall.
+    /// Records that a forward of `peer` was discarded, and bans it if it does not back off.
+    pub fn observe_discarded_forward(&mut self, environment: &mut Environment, peer: ServerIndex) {
+        // The rounds of a stalled server repay nothing, although those of the origin may advance.
+        if environment.timing.is_stalled(environment.now) {
+            return;
+        }
+        let (debt, round) =
+            (&mut self.forward_debts[peer.as_usize()], environment.get_base_round());
+        *debt = (*debt).max(round) + DISCARDED_FORWARD_ROUNDS;
+        if *debt > round + MAX_FORWARD_DEBT_ROUNDS {
+            environment.peers.ban(peer, &"forwards without backoff", environment.now);
+        }
+    }
+
+    /// Returns the peers that keep proposing or are flooding. Only the latter remain during a stall.
     pub fn get_current(&self) -> ServerSet {
         self.current
     }
 
-    /// Returns the current peers that keep exhausting their budget.
+    /// Returns the peers that have lately kept exhausting their budget while they proposed.
     pub fn get_flooding(&self) -> ServerSet {
         self.flooding
     }
@@ -79,11 +103,13 @@ impl FloodDetector {
             };
         }
         let is_flooding = |peer: &ServerIndex| self.scores[peer.as_usize()] >= FLOODING_SCORE;
-        self.flooding = self.current.iter().filter(is_flooding).collect();
+        // Flooders keep their limits through a short stall, which their full budgets would prolong.
+        self.flooding = environment.get_committee().iter().filter(is_flooding).collect();
         // More than `f` peers include an honest one, so the demand is real.
         if self.flooding.len() > environment.get_committee().get_max_faulty() {
             self.flooding = ServerSet::EMPTY;
         }
+        self.current |= self.flooding;
         true
     }
 }

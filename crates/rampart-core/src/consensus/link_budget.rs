@@ -1,12 +1,14 @@
 //! The part of this server's link that batches may use (B5).
 
 use super::{ConsensusConfig, environment::Environment, token_bucket::TokenBucket};
-use crate::Timestamp;
+use crate::{BULK_SHARE_OF_UPLINK, HISTORY_GUARANTEE_DIVISOR, Timestamp};
 
 /// The share of the link for all consensus messages. Packet headers and clients use the rest.
 const CONSENSUS_SHARE_OF_LINK: f64 = 0.8;
 /// The share of the uplink that batches keep whatever other messages take.
 const MIN_PAYLOAD_SHARE_OF_UPLINK: f64 = 0.3;
+/// The share of the uplink that is reserved for history at most, which is its guarantee.
+const MAX_HISTORY_SHARE_OF_UPLINK: f64 = BULK_SHARE_OF_UPLINK / HISTORY_GUARANTEE_DIVISOR as f64;
 /// The rounds for which unused link time accrues.
 const BURST_ROUNDS: usize = 2;
 
@@ -15,10 +17,12 @@ pub struct LinkBudget {
     link_bytes_per_second: f64,
     uplink: TokenBucket,
     downlink: TokenBucket,
-    /// The moving average of the rate of vertices, replies and forwards.
+    /// The moving average of the rate of vertices, replies, forwards and history.
     overhead_bytes_per_second: f64,
     sample_started_at: Timestamp,
     sample_bytes: usize,
+    /// The queued history that no sample has counted yet.
+    history_bytes: usize,
     /// `ConsensusCounters::proposed_vertex_bytes` at the start of the sample.
     earlier_vertex_bytes: u64,
 }
@@ -35,6 +39,7 @@ impl LinkBudget {
             overhead_bytes_per_second: 0.0,
             sample_started_at: Timestamp::ZERO,
             sample_bytes: 0,
+            history_bytes: 0,
             earlier_vertex_bytes: 0,
         }
     }
@@ -42,6 +47,12 @@ impl LinkBudget {
     /// Counts sent replies or forwards.
     pub fn add_overhead(&mut self, byte_count: usize) {
         self.sample_bytes += byte_count;
+    }
+
+    /// Counts a reply with history. Samples take it at its guaranteed rate, for at most a second.
+    pub fn add_history(&mut self, byte_count: usize) {
+        let max_bytes = self.link_bytes_per_second * MAX_HISTORY_SHARE_OF_UPLINK;
+        self.history_bytes = (self.history_bytes + byte_count).min(max_bytes as usize);
     }
 
     /// Gives batches the rate that the other messages have lately left.
@@ -52,7 +63,11 @@ impl LinkBudget {
         }
         let total_vertex_bytes = environment.counters.proposed_vertex_bytes;
         let vertex_bytes = (total_vertex_bytes - self.earlier_vertex_bytes) as usize;
-        let byte_count = self.sample_bytes + vertex_bytes * count_recipients(environment);
+        let history_rate = self.link_bytes_per_second * MAX_HISTORY_SHARE_OF_UPLINK;
+        let history_bytes = self.history_bytes.min((history_rate * elapsed.as_secs_f64()) as usize);
+        self.history_bytes -= history_bytes;
+        let byte_count =
+            self.sample_bytes + history_bytes + vertex_bytes * count_recipients(environment);
         self.overhead_bytes_per_second +=
             (byte_count as f64 / elapsed.as_secs_f64() - self.overhead_bytes_per_second) / 4.0;
         let spare_rate =

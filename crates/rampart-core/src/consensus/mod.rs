@@ -75,6 +75,7 @@ pub use budget::compute_max_forward_bytes;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use delivery::MAX_UNEXECUTED_COMMITS;
+pub use flood_detector::DISCARDED_FORWARD_ROUNDS;
 pub use intake::PENDING_WINDOW_ROUNDS;
 pub use interface::*;
 pub use machine::Consensus;

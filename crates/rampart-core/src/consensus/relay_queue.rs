@@ -86,6 +86,11 @@ impl RelayQueue {
         self.byte_count
     }
 
+    /// Returns whether `origin` has ignored so many refusals that its forwards are discarded.
+    pub fn is_discarding(&self, origin: ServerIndex, round: Round) -> bool {
+        self.origins[origin.as_usize()].debt.proves_flooding(round)
+    }
+
     /// Queues a forward if it fits `capacity`, if necessary in place of those of heavier origins,
     /// and otherwise refuses it. With `allows_oversized`, a forward of any size fits an empty queue.
     pub fn try_accept(

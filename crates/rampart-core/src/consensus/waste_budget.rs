@@ -1,9 +1,10 @@
-//! Restricts authors whose ordered events are duplicates or expired (B5, journal/flooding.md).
+//! Restricts authors whose ordered events are repeated or stale (B5, journal/flooding.md).
 //!
 //! The scores follow from the log, so servers that execute the same commits restrict the same
 //! authors. An author that restarts or skips commits learns its restriction from its peers. Peers
-//! and clients can cause waste in an honest author's batches. It therefore lowers its own budget
-//! before it reaches the limit, and the penalty is a smaller budget, never a ban.
+//! can cause waste in an honest author's batches by forwarding it. The author therefore stops
+//! relaying far below the limit, and the penalty is a smaller budget. Only an author that keeps
+//! exceeding that budget is banned.
 
 use super::{ConsensusMessage, budget::compute_window_allowance, environment::Environment};
 use super::{batch_store::Proposal, committer::OrderedCommit};
@@ -14,10 +15,16 @@ use std::collections::VecDeque;
 /// of a restricted author.
 const RESTRICTION_DIVISOR: usize = 4;
 /// The waste, in author budgets and beyond two events of the maximum size, that restricts an author.
-const MAX_WASTE_ROUNDS: usize = 4;
-const RESTRICTION_ROUNDS: u64 = 2048;
+const MAX_WASTE_ROUNDS: usize = 8;
+/// An author stops relaying at the limit divided by this. The rest covers its batches in flight.
+const RELAYING_DIVISOR: usize = 6;
+/// The rounds without waste after which a restriction ends.
+const RESTRICTION_ROUNDS: u64 = 128;
+/// The number of ignored batches without `f + 1` acknowledgements at which their author is banned.
+/// Each shows that `f + 1` honest servers restrict it, whose notices an honest author obeys.
+const MAX_UNACKNOWLEDGED_COUNT: u32 = 16;
 /// A notice overstates a restriction by this many rounds, so that not every extension needs one.
-const NOTICE_MARGIN_ROUNDS: u64 = 256;
+const NOTICE_MARGIN_ROUNDS: u64 = 64;
 /// The rounds for which the acknowledgements of an ignored batch are watched. Its bytes are kept as
 /// long.
 const WATCHED_ROUNDS: u64 = super::PENDING_WINDOW_ROUNDS;
@@ -29,6 +36,8 @@ struct Author {
     restricted_until: Round,
     /// The round of the last notice to this author on its current link.
     notified_until: Round,
+    /// The ignored batches of this restriction that did not gain `f + 1` acknowledgements.
+    unacknowledged_count: u32,
 }
 
 /// The waste of each author.
@@ -101,8 +110,12 @@ impl WasteBudget {
             let wasted_bytes = self.get_wasted_bytes(environment, index) + size;
             let author = &mut self.authors[index.as_usize()];
             (author.wasted_bytes, author.updated_in) = (wasted_bytes.min(max_bytes), round);
-            if wasted_bytes > max_bytes {
-                author.restricted_until = round + RESTRICTION_ROUNDS;
+            let is_restricted = author.restricted_until > round;
+            if !is_restricted {
+                author.unacknowledged_count = 0;
+            }
+            if is_restricted || wasted_bytes > max_bytes {
+                author.restricted_until = author.restricted_until.max(round + RESTRICTION_ROUNDS);
             }
         }
         let restricted = self.authors.iter().filter(|author| author.restricted_until > round);
@@ -139,8 +152,9 @@ impl WasteBudget {
 
     /// Returns whether this server may put forwarded events in its batches.
     pub fn allows_relaying(&self, environment: &Environment) -> bool {
-        let wasted_bytes = self.get_wasted_bytes(environment, environment.context.own_index);
-        wasted_bytes <= compute_max_waste(environment) / 3
+        let own_index = environment.context.own_index;
+        let max_bytes = compute_max_waste(environment) / RELAYING_DIVISOR;
+        !self.is_restricted(own_index) && self.get_wasted_bytes(environment, own_index) <= max_bytes
     }
 
     /// Returns the mean size of the batches that this server may propose.
@@ -154,17 +168,29 @@ impl WasteBudget {
         }
     }
 
+    /// Returns the size of the largest batch of (`round`, `author`) that servers do not ignore.
+    pub fn compute_allowance(
+        &self,
+        environment: &Environment,
+        round: Round,
+        author: ServerIndex,
+    ) -> usize {
+        let budget_bytes = match self.is_restricted(author) {
+            true => compute_restricted_budget(environment),
+            false => environment.context.federation.get_author_bytes_per_round(),
+        };
+        compute_window_allowance(environment, round, author, budget_bytes)
+    }
+
     /// Returns whether the batch `header` of a restricted peer exceeds its budget, and then watches it.
     pub fn try_ignore(
         &mut self,
         environment: &Environment,
         (round, author, header): Proposal,
     ) -> bool {
-        let budget_bytes = compute_restricted_budget(environment);
         let is_ignored = self.is_restricted(author)
             && author != environment.context.own_index
-            && header.size as usize
-                > compute_window_allowance(environment, round, author, budget_bytes);
+            && header.size as usize > self.compute_allowance(environment, round, author);
         if is_ignored {
             self.ignored.push((round, author, header));
         }
@@ -174,12 +200,29 @@ impl WasteBudget {
     /// Removes the ignored batches that `f + 1` servers acknowledge, and that a commit will therefore
     /// order. That happens while an honest server has not executed the author's waste.
     pub fn take_acknowledged(&mut self, environment: &Environment) -> Vec<Proposal> {
-        self.ignored.retain(|(round, ..)| *round + WATCHED_ROUNDS > environment.get_base_round());
         let weak_quorum = environment.get_committee().get_weak_quorum();
         let is_acknowledged = |(round, author, _): &mut Proposal| {
             environment.dag.count_acknowledgers(*round, *author) >= weak_quorum
         };
         self.ignored.extract_if(.., is_acknowledged).collect()
+    }
+
+    /// Stops watching old ignored batches, and bans the authors of too many. Their bytes would
+    /// otherwise keep filling this server's downlink.
+    pub fn expire_ignored(&mut self, environment: &mut Environment) {
+        let base_round = environment.get_base_round();
+        let is_old = |(round, ..): &mut Proposal| *round + WATCHED_ROUNDS <= base_round;
+        for (_, index, _) in self.ignored.extract_if(.., is_old) {
+            let count = &mut self.authors[index.as_usize()].unacknowledged_count;
+            *count += 1;
+            if *count >= MAX_UNACKNOWLEDGED_COUNT {
+                environment.peers.ban(
+                    index,
+                    &"batches above the restricted budget",
+                    environment.now,
+                );
+            }
+        }
     }
 
     fn is_restricted(&self, author: ServerIndex) -> bool {

@@ -14,6 +14,7 @@ mod message;
 mod replay_set;
 mod store;
 mod sync;
+mod waste;
 
 pub use application::*;
 pub use executor::*;

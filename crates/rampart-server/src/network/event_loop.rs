@@ -8,7 +8,7 @@ use super::send_queue::EncodedMessage;
 use super::{Command, NetworkSetup};
 use crate::{mailbox::Mailbox, read_clock};
 use mio::{Events, Interest, Poll, Token};
-use rampart_core::{BroadcastPlan, LinkEvent, Timestamp};
+use rampart_core::{BroadcastPlan, HISTORY_GUARANTEE_DIVISOR, LinkEvent, Timestamp};
 use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
 use rand::SeedableRng;
 use std::{cmp::Reverse, collections::VecDeque, io, sync::Arc, time::Duration};
@@ -19,9 +19,6 @@ pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(2);
 /// The limit of paced turns between two polls.
 const MAX_BULK_TURNS_PER_PASS: usize = 256;
-/// History is guaranteed the bulk budget divided by this, and competes with batches for the rest.
-/// With only its turn among all peers, catch-up would be slower than a load that fills the uplinks.
-const HISTORY_GUARANTEE_DIVISOR: u64 = 3;
 /// The time between two checks of keepalives and timeouts.
 const TIMER_INTERVAL: Duration = Duration::from_millis(500);
 

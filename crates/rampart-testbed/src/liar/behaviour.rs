@@ -51,7 +51,7 @@ pub enum Behaviour {
     FastHash,
     /// Runs the day clock 100 times too fast.
     RaceClock,
-    /// Like `flood`, but with batches and forwards of the largest size that earns no ban.
+    /// Like `flood`, but with batches and forwards of the largest size and rate that earn no ban.
     FloodWithinRules,
     /// Sends nothing to a fixed part of the honest servers, or gets banned by that part alone.
     WithholdFromSome,

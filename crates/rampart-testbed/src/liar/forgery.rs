@@ -1,7 +1,9 @@
 //! The false and superfluous consensus messages of liars.
 
 use super::{Behaviour, LiarPlan, archive::Archive};
-use rampart_core::consensus::{ConsensusMessage, Payload, compute_max_forward_bytes};
+use rampart_core::consensus::{
+    ConsensusMessage, DISCARDED_FORWARD_ROUNDS, Payload, compute_max_forward_bytes,
+};
 use rampart_types::{
     CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex, VertexBody,
 };
@@ -40,7 +42,9 @@ pub(super) fn build_round_messages(
             messages.push(ConsensusMessage::Batch(events.clone()));
             messages.push(ConsensusMessage::Forward { forward_id: vertex.round.0, events });
         }
-    } else if plan.has_behaviour(Behaviour::FloodWithinRules) {
+    } else if plan.has_behaviour(Behaviour::FloodWithinRules)
+        && (vertex.round.0 + u64::from(vertex.author.0)).is_multiple_of(DISCARDED_FORWARD_ROUNDS)
+    {
         let max_bytes = compute_max_forward_bytes(&plan.context.federation);
         let events = archive.fill_payload(number >> 8, max_bytes).map(Payload);
         let forward_id = vertex.round.0;

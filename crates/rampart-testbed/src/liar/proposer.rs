@@ -38,6 +38,8 @@ pub(super) struct Proposer {
     round_interval: Duration,
     round: Round,
     proposed_at: Timestamp,
+    /// The size of the largest batch that earns no ban in `round`.
+    batch_allowance: usize,
     records: BTreeMap<Round, RoundRecord>,
     /// Forwarded events for the next batch under [`Behaviour::BatchForAccomplices`].
     forwarded_events: Vec<u8>,
@@ -53,6 +55,7 @@ impl Proposer {
             round_interval,
             round: Round(0),
             proposed_at: Timestamp::ZERO,
+            batch_allowance: 0,
             records: BTreeMap::new(),
             forwarded_events: Vec::new(),
             attachments: Vec::new(),
@@ -125,6 +128,7 @@ impl Proposer {
             return None;
         }
         (self.round, self.proposed_at) = (round, now);
+        self.batch_allowance = consensus.compute_batch_allowance(round);
         self.records = self.records.split_off(&(round - 2 * federation.get_parameters().gc_depth));
 
         let previous = dag.get_round(round - 1);
@@ -220,7 +224,7 @@ impl Proposer {
             (archive.fill_payload(number, max_bytes)?, true)
         } else if self.plan.has_behaviour(Behaviour::FloodWithinRules) {
             let budget_bytes = self.context.federation.get_author_bytes_per_round();
-            (archive.fill_payload(number, budget_bytes)?, true)
+            (archive.fill_payload(number, budget_bytes.min(self.batch_allowance))?, true)
         } else if self.plan.has_behaviour(Behaviour::Replay) || version == 1 {
             (archive.choose_payload(number)?, true)
         } else {

@@ -137,6 +137,11 @@ impl Simulation {
 
     pub(super) fn resubmit_event(&mut self, event: VerifiedEvent) {
         let server = self.workload.draw_server();
+        self.submit_copy(server, event);
+    }
+
+    /// Submits an earlier `event` to `server`, as a client does after a failover.
+    pub fn submit_copy(&mut self, server: ServerIndex, event: VerifiedEvent) {
         if self.is_admitting(server) {
             self.admit_event(server, event);
         }

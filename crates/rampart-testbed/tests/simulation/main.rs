@@ -12,3 +12,4 @@ mod restarts;
 mod seeds;
 mod support;
 mod undecided_slots;
+mod waste;

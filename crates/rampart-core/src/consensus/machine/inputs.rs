@@ -33,6 +33,9 @@ impl Consensus {
             ConsensusInput::Ledger(LedgerReport::Wasted { commit_index, sizes }) => {
                 self.mempool.waste_budget.observe_waste(&self.environment, commit_index, &sizes)
             }
+            ConsensusInput::Ledger(LedgerReport::Served { byte_count }) => {
+                self.mempool.link_budget.add_history(byte_count)
+            }
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.certifier.add_checkpoint(&self.environment, checkpoint)
             }
@@ -122,7 +125,10 @@ impl Consensus {
 
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
         let environment = &mut self.environment;
-        if let ConsensusMessage::VerticesRequest { round, authors } = request {
+        // With `f` flooders, one honest request would otherwise make any author look selective.
+        if let ConsensusMessage::VerticesRequest { round, authors } = request
+            && !self.responder.flood_detector.get_flooding().contains(sender)
+        {
             self.proposer.reputation.observe_request(environment, *round, sender, **authors);
         }
         if matches!(request, ConsensusMessage::RecoveryRequest { .. }) {
@@ -179,6 +185,8 @@ impl Consensus {
             is_eligible,
         ) {
             self.batches.pool.push(&self.environment, PayloadPurpose::Forward(header), events.0);
+        } else if self.mempool.relayed.is_discarding(sender, self.environment.get_base_round()) {
+            self.responder.flood_detector.observe_discarded_forward(&mut self.environment, sender);
         }
     }
 

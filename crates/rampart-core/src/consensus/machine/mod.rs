@@ -82,6 +82,12 @@ impl Consensus {
     pub fn has_batch(&self, digest: &Digest) -> bool {
         self.batches.find_batch(*digest).is_some()
     }
+
+    /// Returns the size of the largest own batch that peers acknowledge in `round` (B5).
+    pub fn compute_batch_allowance(&self, round: Round) -> usize {
+        let own_index = self.environment.context.own_index;
+        self.mempool.waste_budget.compute_allowance(&self.environment, round, own_index)
+    }
 }
 
 impl Machine for Consensus {

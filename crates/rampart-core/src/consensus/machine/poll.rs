@@ -28,6 +28,7 @@ impl Consensus {
             {
                 self.add_proposal(round, author, header);
             }
+            self.mempool.waste_budget.expire_ignored(&mut self.environment);
             self.batches.store_acknowledged(&mut self.environment);
         }
         let committee = self.environment.get_committee();

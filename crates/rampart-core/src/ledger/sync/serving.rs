@@ -5,8 +5,8 @@ use crate::consensus::Payload;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, ignore_corruption};
 use crate::ledger::{
-    DataRequest, DayRecordKey, LedgerConfig, LedgerMessage, LogChunk, MAX_CHUNK_BYTES,
-    PositionRange, ServingLimits, StoreError,
+    DataRequest, DayRecordKey, LedgerConfig, LedgerMessage, LedgerReport, LogChunk,
+    MAX_CHUNK_BYTES, PositionRange, ServingLimits, StoreError,
 };
 use rampart_types::{Committee, Position, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};
@@ -124,6 +124,9 @@ impl Serving {
         let peer_budget = self.peer_budgets.entry((peer, is_current)).or_default();
         peer_budget.charge_cost(effects.now, cost_factor * cost);
         effects.counters.served_bytes += byte_count as u64;
+        if byte_count > 0 {
+            effects.send_report(LedgerReport::Served { byte_count });
+        }
         effects.send(peer, reply.unwrap_or(LedgerMessage::Unavailable(request)));
         if !self.queues.is_empty() {
             effects.schedule_poll(effects.now);

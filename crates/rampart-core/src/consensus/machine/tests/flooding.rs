@@ -3,7 +3,7 @@
 use super::*;
 use crate::consensus::committer::OrderedBatch;
 use crate::consensus::{Payload, compute_max_forward_bytes, responder::Responder};
-use crate::ledger::{LedgerRequest, ServingLimits};
+use crate::ledger::{LedgerReport, LedgerRequest, ServingLimits};
 
 const ROUND_DURATION: Duration = Duration::from_millis(800);
 
@@ -136,7 +136,7 @@ fn add_waste(server: &mut Consensus, authors: &[u16], rounds: std::ops::Range<u6
 fn ignores_the_large_batches_of_a_wasteful_author_until_an_honest_server_acknowledges_them() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());
-    add_waste(&mut server, &[1], 1..8);
+    add_waste(&mut server, &[1], 1..14);
     let size = fixture.contexts[0].federation.get_author_bytes_per_round() as u32;
     let get_header = |round: u8, author: u16| BatchHeader {
         size,
@@ -167,18 +167,18 @@ fn an_author_lowers_its_budget_before_its_waste_restricts_it() {
     };
     add_waste(&mut server, &[0], 1..3);
     assert_eq!(get_limits(&server), (false, full_bytes));
-    add_waste(&mut server, &[0], 3..5);
+    add_waste(&mut server, &[0], 3..9);
     assert_eq!(get_limits(&server), (false, full_bytes / 4));
-    add_waste(&mut server, &[], 5..20);
+    add_waste(&mut server, &[], 9..40);
     assert_eq!(get_limits(&server), (true, full_bytes));
 
     // A restriction outlasts the waste, unless a majority is restricted.
     for (authors, first_round, expected) in
-        [(&[0][..], 20, full_bytes / 4), (&[1, 2], 60, full_bytes)]
+        [(&[0][..], 40, (false, full_bytes / 4)), (&[1, 2], 100, (true, full_bytes))]
     {
-        add_waste(&mut server, authors, first_round..first_round + 8);
-        add_waste(&mut server, &[], first_round + 8..first_round + 40);
-        assert_eq!(get_limits(&server), (true, expected));
+        add_waste(&mut server, authors, first_round..first_round + 14);
+        add_waste(&mut server, &[], first_round + 14..first_round + 60);
+        assert_eq!(get_limits(&server), expected);
     }
 }
 
@@ -211,9 +211,9 @@ fn a_restarted_author_learns_its_restriction_from_f_plus_one_peers() {
         messages.retain(|(_, message)| matches!(message, ConsensusMessage::Restricted { .. }));
         messages
     };
-    add_waste(&mut peer, &[1], 1..8);
+    add_waste(&mut peer, &[1], 1..14);
     assert_eq!(poll_notices(&mut peer, 1).len(), 1);
-    add_waste(&mut peer, &[1], 8..20);
+    add_waste(&mut peer, &[1], 14..20);
     assert_eq!(poll_notices(&mut peer, 2).len(), 0);
     let link = ConsensusInput::Link { peer: ServerIndex(1), event: LinkEvent::Connected };
     peer.handle_input(ROUND_DURATION * 3, link);
@@ -228,10 +228,141 @@ fn a_restarted_author_learns_its_restriction_from_f_plus_one_peers() {
     receive_message(&mut author, Timestamp::ZERO, 3, inflated_notice);
     assert_eq!(get_budget(&author), full_bytes);
     receive_message(&mut author, Timestamp::ZERO, 2, notice);
-    for (round, expected_bytes) in
-        [(20, full_bytes / 4), (2066, full_bytes / 4), (2400, full_bytes)]
+    for (round, expected_bytes) in [(20, full_bytes / 4), (146, full_bytes / 4), (220, full_bytes)]
     {
         add_waste(&mut author, &[], round..round + 1);
         assert_eq!(get_budget(&author), expected_bytes, "round {round}");
     }
+}
+
+#[test]
+fn a_restriction_lasts_until_128_rounds_after_the_last_waste() {
+    let mut server = Fixture::new().start_server(Vec::new());
+    let full_bytes = server.environment.context.federation.get_author_bytes_per_round();
+    add_waste(&mut server, &[0], 1..14);
+    add_waste(&mut server, &[0], 100..101);
+    for (round, expected_bytes) in [(227, full_bytes / 4), (228, full_bytes)] {
+        add_waste(&mut server, &[], round..round + 1);
+        assert_eq!(server.mempool.waste_budget.get_own_budget(&server.environment), expected_bytes);
+    }
+}
+
+#[test]
+fn bans_a_restricted_author_only_for_large_batches_that_no_honest_server_acknowledges() {
+    let fixture = Fixture::with_size(13);
+    let mut server = fixture.start_server(Vec::new());
+    add_waste(&mut server, &[1, 2, 3], 1..14);
+    let full_bytes = fixture.contexts[0].federation.get_author_bytes_per_round() as u32;
+    let mut vertices = Vec::new();
+    for round in 1..=40 {
+        // Author 1 obeys its restriction. Author 2 does not know of it, and nor do the other peers.
+        let sign = |author: u16| {
+            fixture.sign_vertex(author, &vertices, |body| {
+                let size = if author == 1 { full_bytes / 4 } else { full_bytes };
+                let header = BatchHeader { size, ..BatchHeader::compute(&[round, author as u8]) };
+                body.batch = (author <= 3).then_some(header);
+                for group in &mut body.edges {
+                    group.unacknowledged = [1, 3].into_iter().map(ServerIndex).collect();
+                }
+            })
+        };
+        vertices = (1..13).map(sign).collect();
+        let now = ROUND_DURATION * round.into();
+        receive_round(&mut server, now, &vertices);
+        server.poll_outputs(now);
+    }
+    assert_eq!(server.environment.peers.get_banned(), ServerSet::from_iter([ServerIndex(3)]));
+}
+
+#[test]
+fn bans_an_origin_that_keeps_sending_discarded_forwards() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let mut vertices = Vec::new();
+    for round in 1..=30 {
+        let now = ROUND_DURATION * round;
+        vertices = fixture.sign_round(&vertices);
+        receive_round(&mut server, now, &vertices);
+        server.poll_outputs(now);
+        // An empty forward is always refused. Origin 1 sends as if it got no refusal until a timeout.
+        for (origin, count) in [(1, if round % 10 < 5 { 2 } else { 0 }), (2, 4)] {
+            for forward_id in 0..count {
+                let events = Payload(Default::default());
+                let message = ConsensusMessage::Forward { forward_id, events };
+                receive_message(&mut server, now, origin, message);
+            }
+        }
+    }
+    assert_eq!(server.environment.peers.get_banned(), ServerSet::from_iter([ServerIndex(2)]));
+}
+
+/// Runs 20 rounds in which peers 1 to 4 exhaust their reply budgets with requests for all vertices.
+/// Peer 5 asks for those of author 6.
+fn run_request_flood(fixture: &Fixture) -> Consensus {
+    let mut server = fixture.start_server(Vec::new());
+    let committee = server.environment.get_committee();
+    let config = ConsensusConfig {
+        upload_bytes_per_second: 20_000,
+        ..ConsensusConfig::for_committee(committee)
+    };
+    server.responder = Responder::new(&config, committee, Round(0));
+    let mut vertices = Vec::new();
+    for round in 1..=20 {
+        let now = ROUND_DURATION * round;
+        vertices = fixture.sign_round(&vertices);
+        receive_round(&mut server, now, &vertices);
+        server.poll_outputs(now);
+        let requests = (0..200).flat_map(|_| 1..=4).map(|peer| (peer, committee.to_set()));
+        let honest_request = (round > 16).then(|| (5, ServerSet::from_iter([ServerIndex(6)])));
+        for (peer, authors) in requests.chain(honest_request) {
+            let (round, authors) = (Round(round.into()), Box::new(authors));
+            receive_message(
+                &mut server,
+                now,
+                peer,
+                ConsensusMessage::VerticesRequest { round, authors },
+            );
+        }
+    }
+    assert_eq!(server.responder.flood_detector.get_flooding().len(), 4);
+    server
+}
+
+#[test]
+fn requests_of_flooders_do_not_make_an_author_selective() {
+    let mut server = run_request_flood(&Fixture::with_size(13));
+    for proposal_round in (21..=23).map(Round) {
+        server.proposer.reputation.evaluate_round(&server.environment, proposal_round);
+    }
+    assert_eq!(server.proposer.reputation.get_selective(), ServerSet::EMPTY);
+}
+
+#[test]
+fn flooders_keep_their_limits_through_a_short_stall_only() {
+    let mut server = run_request_flood(&Fixture::with_size(13));
+    let stalled_at = ROUND_DURATION * 20 + server.environment.timing.get_stall_timeout();
+    server.poll_outputs(stalled_at);
+    assert_eq!(server.serving_limits.current_peers, (1..=4).map(ServerIndex).collect());
+    (1..=7).for_each(|period| _ = server.poll_outputs(stalled_at + ROUND_DURATION * 2 * period));
+    assert_eq!(server.serving_limits.current_peers, ServerSet::EMPTY);
+}
+
+#[test]
+fn served_history_lowers_the_size_of_batches_by_its_guaranteed_share() {
+    let fixture = Fixture::new();
+    let compute_batch_share = |history_share: f64| {
+        let mut server = fixture.start_server(Vec::new());
+        let config = ConsensusConfig::for_committee(server.environment.get_committee());
+        let period = config.round_interval;
+        let period_bytes = config.upload_bytes_per_second as f64 * period.as_secs_f64();
+        for now in (1..100).map(|index| period * index) {
+            let report =
+                LedgerReport::Served { byte_count: (period_bytes * history_share) as usize };
+            server.handle_input(now, ConsensusInput::Ledger(report));
+            server.poll_outputs(now);
+        }
+        let batch_bytes = server.mempool.link_budget.get_sustained_batch_bytes(&server.environment);
+        (100.0 * 3.0 * batch_bytes as f64 / period_bytes).round()
+    };
+    assert_eq!([0.0, 0.1, 0.8].map(compute_batch_share), [80.0, 70.0, 52.0]);
 }
