@@ -66,5 +66,6 @@ define_scenario_tests! {
     distant_server_is_not_censored: "distant-server",
     absent_server_resumes_catch_up: "long-absence",
     server_catches_up_over_saturated_uplinks: "saturated-uplinks",
+    batches_for_few_servers_stall_nobody: "partial-batches",
     fast_liars_cannot_shorten_days: "fast-liars",
 }

@@ -15,6 +15,9 @@ use std::sync::Arc;
 /// The number of batches that one peer may send ahead of their vertices.
 const MAX_UNCLAIMED_BATCHES: usize = 2 * PENDING_WINDOW_ROUNDS as usize;
 
+/// The multiple of `retained_batch_bytes` that is retained of batches that peers have to fetch.
+const WITHHELD_RETENTION_FACTOR: usize = 3;
+
 /// A batch, with the round and the author of a vertex that proposes it.
 pub type Proposal = (Round, ServerIndex, BatchHeader);
 
@@ -40,6 +43,13 @@ struct Slot {
     has_other_claims: bool,
 }
 
+#[derive(Default)]
+struct RetainedBatches {
+    proposals: VecDeque<Proposal>,
+    byte_count: usize,
+    max_bytes: usize,
+}
+
 /// The batches that accepted vertices propose, and those that arrived before their vertices.
 pub struct BatchStore {
     /// Never iterated, so its order affects nothing.
@@ -54,10 +64,9 @@ pub struct BatchStore {
     newly_available: Vec<(Round, ServerIndex, Arc<Batch>)>,
     /// The ordered batches that are not in the stored log yet, with the indexes of their commits.
     ordered_batches: VecDeque<(CommitIndex, Proposal)>,
-    /// The newest batches of the stored log, which slow peers can still fetch.
-    retained_batches: VecDeque<Proposal>,
-    retained_bytes: usize,
-    max_retained_bytes: usize,
+    /// The newest batches of the stored log, which slow peers can still fetch. The second queue has
+    /// those of authors of which a server complains, so that other batches do not displace them.
+    retained: [RetainedBatches; 2],
     pub pool: VerificationPool,
 }
 
@@ -72,9 +81,10 @@ impl BatchStore {
             available: BTreeMap::new(),
             newly_available: Vec::new(),
             ordered_batches: VecDeque::new(),
-            retained_batches: VecDeque::new(),
-            retained_bytes: 0,
-            max_retained_bytes: config.retained_batch_bytes,
+            retained: [1, WITHHELD_RETENTION_FACTOR].map(|factor| RetainedBatches {
+                max_bytes: config.retained_batch_bytes * factor,
+                ..RetainedBatches::default()
+            }),
             pool: VerificationPool::new(config),
         }
     }
@@ -162,6 +172,14 @@ impl BatchStore {
         self.publish_proposals(&header);
     }
 
+    /// Undoes [`Self::add_proposal`] for a missing batch, and returns whether it was in effect. The
+    /// batch is still stored if it arrives, and then counts for a new proposal (B4).
+    pub fn withdraw_proposal(&mut self, (round, author, header): Proposal) -> bool {
+        self.slots.get_mut(&header).is_some_and(|slot| {
+            slot.proposals.extract_if(.., |proposal| *proposal == (round, author)).count() > 0
+        })
+    }
+
     /// Registers that a vertex of (`round`, `author`) needs the batch `header`, which is then
     /// verified, written to the log and kept until `round` is pruned.
     pub fn require_batch(
@@ -174,16 +192,17 @@ impl BatchStore {
         self.claim_slot(environment, round, author, header);
     }
 
-    /// Takes a batch from `sender`.
+    /// Takes a batch from `sender`, and returns its header unless it is oversized.
     pub fn receive_batch(
         &mut self,
         environment: &mut Environment,
         sender: ServerIndex,
         bytes: Bytes,
-    ) {
+    ) -> Option<BatchHeader> {
         let federation = &environment.context.federation;
         if bytes.len() > federation.get_max_batch_bytes() {
-            return environment.peers.ban(sender, &"oversized batch", environment.now);
+            environment.peers.ban(sender, &"oversized batch", environment.now);
+            return None;
         }
         let header = BatchHeader::compute(&bytes);
         match self.slots.get_mut(&header) {
@@ -205,6 +224,7 @@ impl BatchStore {
                 }
             }
         }
+        Some(header)
     }
 
     /// Takes the result of verifying the batch `header`. An invalid batch gets its authors banned,
@@ -233,19 +253,28 @@ impl BatchStore {
 
     /// Deletes the batches of the commits up to `stored_index`, except the newest ones and those
     /// that another proposal needs. A peer that lacks one downloads its entries from the log (R4).
-    pub fn release_stored(&mut self, stored_index: CommitIndex) {
+    pub fn release_stored(
+        &mut self,
+        stored_index: CommitIndex,
+        has_complaint: impl Fn(ServerIndex) -> bool,
+    ) {
         while let Some((_, proposal)) =
             self.ordered_batches.pop_front_if(|(index, _)| *index <= stored_index)
         {
-            self.retained_bytes += proposal.2.size as usize;
-            self.retained_batches.push_back(proposal);
+            let retained = &mut self.retained[usize::from(has_complaint(proposal.1))];
+            retained.byte_count += proposal.2.size as usize;
+            retained.proposals.push_back(proposal);
         }
-        while let Some((round, author, header)) =
-            self.retained_batches.pop_front_if(|(_, _, header)| {
-                self.retained_bytes > self.max_retained_bytes || !self.slots.contains_key(header)
-            })
-        {
-            self.retained_bytes -= header.size as usize;
+        let mut released = Vec::new();
+        for retained in &mut self.retained {
+            while let Some(proposal) = retained.proposals.pop_front_if(|(_, _, header)| {
+                retained.byte_count > retained.max_bytes || !self.slots.contains_key(header)
+            }) {
+                retained.byte_count -= proposal.2.size as usize;
+                released.push(proposal);
+            }
+        }
+        for (round, author, header) in released {
             let has_no_other_use = |slot: &Slot| {
                 (slot.round, slot.first_claim) == (round, Some((round, author)))
                     && !slot.has_other_claims

@@ -109,8 +109,8 @@ impl EdgeSelector {
             let depth = (round.0 - parent_round.0) as u16;
             let mut parents = strong_parents;
             if depth > 1 {
-                let unacknowledged =
-                    available - *acknowledged - committer.get_ordered_authors(parent_round);
+                // Acknowledging an ordered batch tells the servers that lack it of another source.
+                let unacknowledged = available - *acknowledged;
                 let unreached = vertices.authors - self.history.get_authors(parent_round);
                 parents = ((unreached - covered) | unacknowledged) - excluded;
                 parents -= held_by_round.get(&parent_round).copied().unwrap_or_default();

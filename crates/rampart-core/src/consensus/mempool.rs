@@ -8,6 +8,7 @@ use super::event_queue::{EventQueue, QueuedEvent};
 use super::queue_limit::{MAX_QUEUED_BYTES, PERIODS_PER_DELAY, QueueLimit};
 use super::relay_queue::{ForwardHeader, RelayQueue};
 use super::waste_budget::WasteBudget;
+use super::withholding_budget::WithholdingBudget;
 use super::{ConsensusConfig, environment::Environment, link_budget::LinkBudget};
 use crate::Timestamp;
 use rampart_types::{Batch, CommitIndex, Committee, Round, VerifiedEvent};
@@ -53,6 +54,7 @@ pub struct Mempool {
     congestion_limit: CongestionLimit,
     pub backlog_limit: BacklogLimit,
     pub waste_budget: WasteBudget,
+    pub withholding_budget: WithholdingBudget,
 }
 
 impl Mempool {
@@ -70,6 +72,7 @@ impl Mempool {
             congestion_limit: CongestionLimit::default(),
             backlog_limit: BacklogLimit::default(),
             waste_budget: WasteBudget::new(committee),
+            withholding_budget: WithholdingBudget::default(),
         }
     }
 
@@ -209,7 +212,8 @@ impl Mempool {
         self.adjust_congestion_limit(environment, round);
         let (own_index, budget_bytes) =
             (environment.context.own_index, self.waste_budget.get_own_budget(environment));
-        let allowance = compute_window_allowance(environment, round, own_index, budget_bytes);
+        let allowance = compute_window_allowance(environment, round, own_index, budget_bytes)
+            .min(self.withholding_budget.get_own_allowance());
         let is_new = self.expired.is_empty();
         let unordered = if is_new {
             let batch = self.build_batch(environment, allowance);
@@ -221,6 +225,7 @@ impl Mempool {
             environment.counters.reproposed_batch_count += 1;
             expired
         };
+        self.withholding_budget.charge_own_batch(unordered.batch.bytes.len());
         let proposed = ProposedBatch { batch: unordered.batch.clone(), is_new };
         self.unordered.insert(round, unordered);
         Some(proposed)
@@ -259,7 +264,11 @@ impl Mempool {
     /// Returns the author budget of one round, or the lowest limit below it.
     fn get_max_round_bytes(&self, environment: &Environment) -> usize {
         let author_bytes = self.waste_budget.get_own_budget(environment);
-        let limits = [self.congestion_limit.get_bytes(), self.backlog_limit.get_bytes(environment)];
+        let limits = [
+            self.congestion_limit.get_bytes(),
+            self.backlog_limit.get_bytes(environment),
+            self.withholding_budget.get_own_limit(),
+        ];
         limits.into_iter().flatten().fold(author_bytes, usize::min)
     }
 

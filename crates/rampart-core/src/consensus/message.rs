@@ -63,4 +63,9 @@ pub enum ConsensusMessage {
     Coin { round: Round, signature: BlsSignature },
     /// The sender ignores the recipient's batches above the restricted budget, at most up to `until`.
     Restricted { until: Round },
+    /// The authors whose batches the sender has lately had to fetch. It replaces the last complaint.
+    /// The sender requests up to `reply_bytes_per_second` of each peer.
+    Complaint { authors: Box<ServerSet>, reply_bytes_per_second: u32 },
+    /// The bytes a round at which the sender acknowledges the recipient's batches.
+    BatchLimit(u32),
 }

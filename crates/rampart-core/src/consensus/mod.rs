@@ -6,7 +6,8 @@
 //! | Handle equivocation | `twin_budget`, `twin_guesses`, `proof_exchange`, `fork_exposure` |
 //! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher` |
 //! | Answer requests | `responder`, `flood_detector` |
-//! | Receive batches | `batch_store`, `batch_fetcher`, `batch_pauses`, `budget`, `waste_budget` |
+//! | Receive batches | `batch_store`, `batch_fetcher`, `batch_sources`, `batch_pauses` |
+//! | Limit peers' batches | `budget`, `waste_budget`, `complaints`, `withholding_budget` |
 //! | Verify batches | `verification_pool`, `verification_job`, `verification_share`, `verification_offload` |
 //! | Queue events | `mempool`, `event_queue`, `queue_limit` |
 //! | Limit own batches | `link_budget`, `congestion`, `backlog` |
@@ -23,11 +24,13 @@ mod authors;
 mod backlog;
 mod batch_fetcher;
 mod batch_pauses;
+mod batch_sources;
 mod batch_store;
 mod budget;
 mod certifier;
 mod coin_exchange;
 mod committer;
+mod complaints;
 mod congestion;
 mod dag;
 mod delivery;
@@ -70,6 +73,7 @@ mod verification_pool;
 mod verification_share;
 mod wal_record;
 mod waste_budget;
+mod withholding_budget;
 
 pub use budget::compute_max_forward_bytes;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};

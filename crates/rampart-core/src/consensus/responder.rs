@@ -24,6 +24,13 @@ const SHARED_BURST_COUNT: usize = 4;
 /// The factor by which the refill rate of `f` flooding peers is lower. Fewer of them lose less.
 const MAX_FLOODING_COST_FACTOR: usize = 8;
 
+/// What one peer can expect of its budget for vertices and batches.
+#[derive(Clone, Copy)]
+pub struct ReplyLimits {
+    pub bytes_per_second: f64,
+    pub burst_bytes: usize,
+}
+
 /// The reply budgets, and the limit of what this server may show of its own vertices.
 ///
 /// Together the budgets refill at half of the uplink, so `f` flooding peers get a sixth of it.
@@ -36,6 +43,7 @@ pub struct Responder {
     certificate_budgets: Vec<TokenBucket>,
     shared_budget: TokenBucket,
     guaranteed_burst_bytes: usize,
+    data_bytes_per_second: f64,
     pub flood_detector: FloodDetector,
     /// Own vertices above this round are not durable yet, and must not leave the process (V5).
     pub durable_own_round: Round,
@@ -59,9 +67,25 @@ impl Responder {
             guaranteed_burst_bytes: (uplink_bytes_per_second * GUARANTEED_BURST_SECONDS) as usize
                 / committee.get_size()
                 + NOMINAL_VERTEX_BYTES,
+            data_bytes_per_second: uplink_bytes_per_second * DATA_SHARE_OF_UPLINK
+                / committee.get_size() as f64,
             flood_detector: FloodDetector::new(committee),
             durable_own_round,
         }
+    }
+
+    /// Returns the limits that every peer is guaranteed.
+    pub fn get_limits(&self) -> ReplyLimits {
+        ReplyLimits {
+            bytes_per_second: self.data_bytes_per_second,
+            burst_bytes: self.guaranteed_burst_bytes,
+        }
+    }
+
+    /// Makes the budget of `peer` refill at `factor` times the guaranteed rate (B6).
+    pub fn set_refill_factor(&mut self, environment: &Environment, peer: ServerIndex, factor: f64) {
+        self.data_budgets[peer.as_usize()]
+            .set_bytes_per_second(self.data_bytes_per_second * factor, environment.now);
     }
 
     /// Charges `peer` for `item_count` small items, and returns whether it had any budget left.

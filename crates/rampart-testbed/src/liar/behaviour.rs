@@ -55,6 +55,28 @@ pub enum Behaviour {
     FloodWithinRules,
     /// Sends nothing to a fixed part of the honest servers, or gets banned by that part alone.
     WithholdFromSome,
+    /// Sends the largest batches of new valid events to two honest servers, and answers no request
+    /// for a batch.
+    BatchForTwo,
+    /// Like `batch-for-two`, to as many honest servers as make a majority with the liars.
+    BatchForMajority,
+    /// Like `batch-for-two`, to just under half of the honest servers.
+    BatchForHalf,
+    /// Like `batch-for-two`, to as many honest servers as make a quorum with the liars.
+    BatchForQuorum,
+    /// Like `batch-for-two`, to all honest servers but one.
+    BatchForAllButOne,
+    /// Makes `batch-for-two` and its variants choose other recipients for each batch, and gives
+    /// each liar of `false-complaints` other authors.
+    RotateTargets,
+    /// Makes `batch-for-two` and its variants disregard the limits that complaints cause.
+    ExceedLimits,
+    /// Makes `batch-for-two` and its variants acknowledge the liars' batches of 32 rounds together.
+    DelayAcks,
+    /// Makes `batch-for-two` and its variants send the batches of 32 rounds together.
+    DelayBatches,
+    /// Complains of `f` honest authors that send all their batches.
+    FalseComplaints,
     /// Takes one of the other behaviours, by the liar's rank among its accomplices.
     Mix,
 }
@@ -81,6 +103,11 @@ impl Behaviour {
                 | Replay
                 | Flood
                 | FloodWithinRules
+                | BatchForTwo
+                | BatchForMajority
+                | BatchForHalf
+                | BatchForQuorum
+                | BatchForAllButOne
         )
     }
 }

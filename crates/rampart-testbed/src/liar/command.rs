@@ -1,6 +1,6 @@
 //! The `liar` command: a real server process that lies.
 
-use super::{Behaviour, LiarPlan, LyingConsensus, LyingLedger};
+use super::{Behaviour, LiarPlan, LyingConsensus, LyingLedger, create_event_signer};
 use anyhow::ensure;
 use rampart_core::Context;
 use rampart_server::{Extensions, Home, run_server};
@@ -63,6 +63,7 @@ pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
                 context.clone(),
                 config,
                 inner,
+                create_event_signer(context.federation.id),
             ))
         })),
         wrap_ledger: Some(Box::new(move |inner, context, _| {

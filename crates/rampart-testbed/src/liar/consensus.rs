@@ -1,6 +1,7 @@
 //! A consensus machine that lies.
 
 use super::forgery::{build_recovery_reply, build_round_messages, forge_certificate};
+use super::partial_batches::{EventSigner, build_false_complaint, choose_holders};
 use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
 use super::{delay_queue::DelayQueue, proposer::Proposer};
 use rampart_core::consensus::{
@@ -40,10 +41,11 @@ impl LyingConsensus {
         context: Context,
         config: &ConsensusConfig,
         inner: Consensus,
+        sign_event: EventSigner,
     ) -> Self {
         let needs_proposer = plan.get_behaviours().iter().any(|lie| lie.needs_own_proposer());
         let create_proposer =
-            || Proposer::new(plan.clone(), context.clone(), config.round_interval);
+            || Proposer::new(plan.clone(), context.clone(), config.round_interval, sign_event);
         Self {
             proposer: needs_proposer.then(create_proposer),
             plan,
@@ -80,6 +82,10 @@ impl LyingConsensus {
                 proposer.store_forwarded_events(&events.0);
                 return false;
             }
+            (BatchLimit(bytes), Some(proposer)) if is_honest => {
+                proposer.partial_batches.limits.insert(sender, *bytes as usize);
+                None
+            }
             (Forward { .. }, _) if has_behaviour(Behaviour::DropForwards) => return false,
             (RecoveryRequest { nonce }, _) if has_behaviour(Behaviour::FalseRecovery) => {
                 Some(build_recovery_reply(&self.plan, &self.archive, sender, *nonce))
@@ -95,6 +101,11 @@ impl LyingConsensus {
                 | CertificateRequest { .. },
                 _,
             ) if has_behaviour(Behaviour::IgnoreRequests) => return false,
+            (BatchRequest(_), _)
+                if is_honest && choose_holders(&self.plan, self.round).is_some() =>
+            {
+                return false;
+            }
             (_, Some(proposer)) => proposer.answer_request(message),
             (_, None) => None,
         };
@@ -153,6 +164,8 @@ impl LyingConsensus {
                     ConsensusMessage::CheckpointShare { .. }
                     | ConsensusMessage::CheckpointAggregate { .. },
                 ) if self.plan.has_behaviour(Behaviour::NoShares) => {}
+                Message::Consensus(ConsensusMessage::Complaint { .. })
+                    if self.plan.has_behaviour(Behaviour::FalseComplaints) => {}
                 Message::Consensus(ConsensusMessage::RecoveryRequest { .. })
                     if self.proposer.is_some() => {}
                 Message::Consensus(ConsensusMessage::Vertex(vertex))
@@ -178,7 +191,7 @@ impl LyingConsensus {
     }
 
     /// Returns the extra messages of a round if `vertex` is the liar's first of that round.
-    fn start_round(&mut self, now: Timestamp, vertex: &Vertex) -> Option<[Envelope; 2]> {
+    fn start_round(&mut self, now: Timestamp, vertex: &Vertex) -> Option<[Envelope; 3]> {
         if vertex.author != self.context.own_index || vertex.round <= self.round {
             return None;
         }
@@ -190,6 +203,7 @@ impl LyingConsensus {
         Some([
             build_envelope(self.plan.honest - self.plan.get_cut_off_servers(), messages),
             build_envelope(self.plan.get_provoked_servers(), forgery),
+            build_false_complaint(&self.plan, vertex.round),
         ])
     }
 

@@ -9,6 +9,7 @@ mod consensus;
 mod delay_queue;
 mod forgery;
 mod ledger;
+mod partial_batches;
 mod plan;
 mod proposer;
 mod signer;
@@ -17,6 +18,7 @@ pub use behaviour::Behaviour;
 pub use command::{LiarArguments, run_liar};
 pub use consensus::LyingConsensus;
 pub use ledger::LyingLedger;
+pub use partial_batches::{EventSigner, LIAR_ACCOUNT_INDEX, create_event_signer};
 pub use plan::LiarPlan;
 
 use rampart_core::{Envelope, Message, consensus::ConsensusMessage};

@@ -1,5 +1,6 @@
 //! Builds the vertices that an honest proposer would not sign.
 
+use super::partial_batches::{EventSigner, PartialBatches, choose_holders, delay_acknowledgements};
 use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
 use bytes::Bytes;
 use rampart_core::consensus::{Consensus, ConsensusMessage, DagRound, Payload};
@@ -43,12 +44,18 @@ pub(super) struct Proposer {
     records: BTreeMap<Round, RoundRecord>,
     /// Forwarded events for the next batch under [`Behaviour::BatchForAccomplices`].
     forwarded_events: Vec<u8>,
+    pub partial_batches: PartialBatches,
     /// Messages that leave with the next vertex.
     pub attachments: Vec<ConsensusMessage>,
 }
 
 impl Proposer {
-    pub fn new(plan: LiarPlan, context: Context, round_interval: Duration) -> Self {
+    pub fn new(
+        plan: LiarPlan,
+        context: Context,
+        round_interval: Duration,
+        sign_event: EventSigner,
+    ) -> Self {
         Self {
             plan,
             context,
@@ -58,6 +65,7 @@ impl Proposer {
             batch_allowance: 0,
             records: BTreeMap::new(),
             forwarded_events: Vec::new(),
+            partial_batches: PartialBatches::new(sign_event),
             attachments: Vec::new(),
         }
     }
@@ -163,10 +171,13 @@ impl Proposer {
                     unacknowledged: unacknowledged & parents,
                     parents_digest: hash_parents(digests),
                 }));
+                delay_acknowledgements(&self.plan, dag, &mut body);
                 self.sign_version(body, digests, version, archive)
             })
             .collect();
-        Some((versions[0].clone(), self.address_versions(&versions)))
+        let envelopes = self.address_versions(&versions);
+        let envelopes = self.partial_batches.withhold_batches(&self.plan, round, envelopes);
+        Some((versions[0].clone(), envelopes))
     }
 
     /// Liars acknowledge each other's batches without having them.
@@ -216,6 +227,10 @@ impl Proposer {
         let max_bytes = self.context.federation.get_max_batch_bytes();
         let (bytes, is_revealed) = if !self.forwarded_events.is_empty() {
             (std::mem::take(&mut self.forwarded_events).into(), false)
+        } else if choose_holders(&self.plan, self.round).is_some() {
+            let certificate = archive.certificate.as_ref();
+            let log_size = certificate.map(|it| it.checkpoint.log_size).unwrap_or_default();
+            (self.partial_batches.build_batch(&self.plan, self.round, log_size)?, true)
         } else if self.plan.has_behaviour(Behaviour::WithholdBatches) {
             (number.to_le_bytes().repeat(32).into(), false)
         } else if self.plan.has_behaviour(Behaviour::ForgeBatches) {

@@ -107,6 +107,7 @@ impl Simulation {
                     context,
                     config,
                     consensus,
+                    self.keys.create_event_signer(),
                 ))),
                 MachineThread::new(Box::new(LyingLedger::new(plan, ledger))),
             ),

@@ -3,6 +3,7 @@
 use super::model_crypto::ModelKeys;
 use super::scenario::create_random;
 use super::{PlantedBug, Scenario};
+use crate::liar::{EventSigner, LIAR_ACCOUNT_INDEX};
 use parking_lot::Mutex;
 use rampart_core::Context;
 use rampart_types::crypto::{
@@ -45,6 +46,7 @@ impl Signer for RecordingSigner {
 }
 
 /// The keys of all servers and accounts.
+#[derive(Clone)]
 pub struct Keys {
     pub federation: Arc<Federation>,
     pub verifier: Arc<dyn Verifier>,
@@ -103,6 +105,14 @@ impl Keys {
             verifier: self.verifier.clone(),
         };
         servers.map(create_context).collect()
+    }
+
+    /// Returns the signer of the liars' own events.
+    pub fn create_event_signer(&self) -> EventSigner {
+        let keys = self.clone();
+        Arc::new(move |expiry_position, nonce, body| {
+            keys.sign_event(LIAR_ACCOUNT_INDEX, EventKind::Post, expiry_position, nonce, body)
+        })
     }
 
     /// Returns an event of account `account_index` with a valid signature.

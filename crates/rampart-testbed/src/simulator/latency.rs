@@ -41,7 +41,7 @@ pub struct WideAreaArguments {
     /// Seeds keys, load, loss and the choice of faulty servers.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Each server's uplink, in Mbit/s. `round_payload_bytes` scales with it.
+    /// Each server's uplink, in Mbit/s. `round_payload_bytes` and the retained batches scale with it.
     #[arg(long, default_value_t = DEFAULT_UPLINK_MBIT)]
     uplink_mbit: f64,
     /// The share of packets that TCP retransmits.
@@ -148,6 +148,8 @@ impl WideAreaArguments {
         let config = &mut scenario.consensus_config;
         *config = ConsensusConfig::for_committee(committee);
         config.upload_bytes_per_second = uplink_bytes_per_second;
+        config.retained_batch_bytes =
+            (config.retained_batch_bytes as f64 * self.uplink_mbit / DEFAULT_UPLINK_MBIT) as usize;
         config.round_interval =
             self.round_interval_ms.map_or(config.round_interval, Duration::from_millis);
         config.idle_round_interval = config.idle_round_interval.max(config.round_interval);

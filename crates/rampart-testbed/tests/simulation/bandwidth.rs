@@ -17,7 +17,7 @@ struct Command {
     arguments: WideAreaArguments,
 }
 
-fn run_model(arguments: &str) -> LatencyReport {
+pub fn run_model(arguments: &str) -> LatencyReport {
     let words = COMMON_ARGUMENTS.split(' ').chain(arguments.split(' '));
     Command::parse_from(words).arguments.run_measurement().unwrap()
 }

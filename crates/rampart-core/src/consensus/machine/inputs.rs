@@ -55,11 +55,22 @@ impl Consensus {
                 if vertex.author == sender {
                     self.batch_pauses.set_paused(sender, false);
                     self.proposer.observe_direct_vertex(environment, vertex.round, sender);
+                } else {
+                    self.batch_fetcher.sources.observe_vertex_reply(sender, environment.now);
                 }
                 self.intake.receive_vertex(environment, sender, vertex);
             }
             ConsensusMessage::Batch(payload) => {
-                self.batches.receive_batch(environment, sender, payload.0)
+                if let Some(header) = self.batches.receive_batch(environment, sender, payload.0) {
+                    self.batch_fetcher.observe_batch(sender, header);
+                }
+            }
+            ConsensusMessage::Complaint { authors, reply_bytes_per_second } => self
+                .batch_fetcher
+                .complaints
+                .receive_complaint(environment, sender, *authors, reply_bytes_per_second),
+            ConsensusMessage::BatchLimit(bytes) => {
+                self.mempool.withholding_budget.receive_notice(environment, sender, bytes)
             }
             ConsensusMessage::PauseBatches { is_paused } => {
                 self.batch_pauses.set_paused(sender, is_paused)
@@ -134,6 +145,8 @@ impl Consensus {
         if matches!(request, ConsensusMessage::RecoveryRequest { .. }) {
             self.intake.proofs.observe_restart(sender);
         }
+        let factor = self.batch_fetcher.complaints.get_reply_factor_of(sender);
+        self.responder.set_refill_factor(environment, sender, factor);
         let reply_bytes = self.responder.answer_request(
             environment,
             &self.batches,
@@ -250,6 +263,7 @@ impl Consensus {
             self.mempool.expire_batches(checkpoint.gc_round);
         }
         self.delivery.skip_to(checkpoint);
+        self.batch_fetcher.skip_to(checkpoint.commit_index);
         self.certifier.advance_to(&state.certificate);
         self.certified_round = state.resume_state.round;
         self.schedule.certified_at = self.environment.now;
@@ -257,6 +271,8 @@ impl Consensus {
         self.environment.dag.raise_floor(checkpoint.gc_round, prune_round);
         self.intake.raise_floor(checkpoint.gc_round);
         self.batches.prune(prune_round);
-        self.batches.release_stored(checkpoint.commit_index);
+        self.batches.release_stored(checkpoint.commit_index, |author| {
+            self.batch_fetcher.complaints.get_count(author) > 0
+        });
     }
 }

@@ -23,9 +23,11 @@ impl Consensus {
         self.environment.peers.decay_penalties(self.environment.now);
         self.accept_vertices();
         if self.batches.pool.is_review_due(self.environment.now) {
-            for (round, author, header) in
-                self.mempool.waste_budget.take_acknowledged(&self.environment)
-            {
+            let budget = &mut self.mempool.withholding_budget;
+            budget.update_limits(&mut self.environment, &self.batch_fetcher.complaints);
+            let mut proposals = budget.take_released(&self.environment);
+            proposals.extend(self.mempool.waste_budget.take_acknowledged(&self.environment));
+            for (round, author, header) in proposals {
                 self.add_proposal(round, author, header);
             }
             self.mempool.waste_budget.expire_ignored(&mut self.environment);
@@ -127,17 +129,23 @@ impl Consensus {
         let Some(header) = vertex.batch else { return };
         let is_first_version =
             environment.dag.find_node(&vertex.get_id()).is_some_and(|(key, _)| key.version == 0);
-        if !is_first_version || environment.peers.is_banned(author) {
+        if !is_first_version {
             return;
         }
-        if header.size as usize <= compute_allowance(environment, round, author) {
-            if !self.mempool.waste_budget.try_ignore(environment, (round, author, header)) {
+        let proposal = (round, author, header);
+        if environment.peers.is_banned(author) {
+            self.mempool.withholding_budget.ignore_batch(proposal);
+        } else if header.size as usize <= compute_allowance(environment, round, author) {
+            if !self.mempool.waste_budget.try_ignore(environment, proposal)
+                && !self.mempool.withholding_budget.try_delay(environment, proposal)
+            {
                 self.add_proposal(round, author, header);
             }
-        } else if author != environment.context.own_index
-            && exceeds_budget_repeatedly(environment, round, author)
-        {
-            environment.peers.ban(author, &"batches above the author budget", environment.now);
+        } else if author != environment.context.own_index {
+            self.mempool.withholding_budget.ignore_batch(proposal);
+            if exceeds_budget_repeatedly(environment, round, author) {
+                environment.peers.ban(author, &"batches above the author budget", environment.now);
+            }
         }
     }
 
@@ -189,7 +197,7 @@ impl Consensus {
                 self.batches
                     .observe_ordering(commit.index, (batch.round, batch.author, batch.header));
                 if self.batches.is_missing(&batch.header) {
-                    self.batch_fetcher.fetch_ordered(environment, batch);
+                    self.batch_fetcher.fetch_ordered(environment, commit.index, batch);
                 }
             }
             self.mempool.release_ordered(environment, &commit);
@@ -300,7 +308,17 @@ impl Consensus {
             &self.batches,
             self.delivery.get_gc_round(),
         );
-        self.batch_fetcher.request_missing(environment, &self.batches, &self.committer);
+        let has_proposed = |round| self.proposer.get_creation_time(round).is_some();
+        for proposal in self.batch_fetcher.request_missing(
+            environment,
+            &self.batches,
+            &self.committer,
+            has_proposed,
+        ) {
+            if self.batches.withdraw_proposal(proposal) {
+                self.mempool.withholding_budget.ignore_batch(proposal);
+            }
+        }
         self.mempool.waste_budget.send_notices(environment);
         if !self.certifier.is_dag_out_of_reach(environment) {
             self.repair.request_missing(environment, &mut self.intake, network_round);

@@ -22,12 +22,13 @@ impl Consensus {
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
         let own_round = authors.get_latest_round(context.own_index);
         let mut peers = Peers::new(committee, seed);
+        let responder = Responder::new(&config, committee, own_round);
         let mut consensus = Self {
             recovery: Recovery::new(signing_floor, own_vertex, peers.draw_nonce()),
             intake: Intake::new(committee),
             repair: Repair::default(),
             batches: BatchStore::new(&config, peers.draw_nonce()),
-            batch_fetcher: BatchFetcher::new(config.upload_bytes_per_second),
+            batch_fetcher: BatchFetcher::new(&config, committee, responder.get_limits()),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config, committee),
             forwarder: Forwarder::new(committee, peers.draw_nonce()),
@@ -36,7 +37,7 @@ impl Consensus {
             committer: Committer::new(),
             delivery: Delivery::default(),
             certifier: Certifier::default(),
-            responder: Responder::new(&config, committee, own_round),
+            responder,
             schedule: Schedule {
                 last_stall_check_at: now,
                 certified_at: now,

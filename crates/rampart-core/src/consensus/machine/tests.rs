@@ -20,6 +20,7 @@ mod parent_selection;
 mod relaying;
 mod repair;
 mod verification;
+mod withholding;
 mod writes;
 
 /// The keys of a federation, by default of four servers. Server 0 is under test.

@@ -1,6 +1,7 @@
 //! Checks every served entry against an independent replay of the ledger's rules (L1 to L4, D4).
 
-use rampart_types::crypto::Verifier;
+use crate::{liar::LIAR_ACCOUNT_INDEX, simulator::model_crypto::ModelKeys};
+use rampart_types::crypto::{AccountSigner, Verifier};
 use rampart_types::day_proof::{DayProver, compute_first_seed, compute_next_seed};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
@@ -14,6 +15,8 @@ pub struct LogChecker {
     federation: Arc<Federation>,
     verifier: Arc<dyn Verifier>,
     pub submitted_events: HashMap<EventId, Event>,
+    /// The key of the liars' account in the model scheme and in the real one.
+    liar_accounts: [AccountKey; 2],
     pub entries: Vec<Entry>,
     pub positions: HashMap<EventId, Position>,
     frontier: MerkleFrontier,
@@ -37,6 +40,10 @@ impl LogChecker {
             federation,
             verifier,
             submitted_events: HashMap::new(),
+            liar_accounts: [
+                ModelKeys::derive_account_key(LIAR_ACCOUNT_INDEX),
+                AccountSigner::for_test_account(LIAR_ACCOUNT_INDEX).get_account_key(),
+            ],
             entries: Vec::new(),
             positions: HashMap::new(),
             prefixes: vec![(frontier.compute_root(), Day(0))],
@@ -82,7 +89,8 @@ impl LogChecker {
         verdict: Verdict,
     ) -> Result<(), String> {
         let (header, parameters) = (event.get_header(), self.federation.get_parameters());
-        require(self.submitted_events.get(&event.get_id()) == Some(event), || {
+        let is_submitted = self.submitted_events.get(&event.get_id()) == Some(event);
+        require(is_submitted || self.is_signed_by_liars(event), || {
             format!("no client signed {event:?}")
         })?;
         let allowed_expiries = position..=position + parameters.replay_window;
@@ -106,6 +114,11 @@ impl LogChecker {
             _ => Verdict::Accepted,
         };
         require(verdict == expected, || format!("verdict is {verdict:?}; expected {expected:?}"))
+    }
+
+    fn is_signed_by_liars(&self, event: &Event) -> bool {
+        self.liar_accounts.contains(&event.get_header().account)
+            && self.verifier.find_invalid_events(&[event]).is_empty()
     }
 
     fn check_day_end(&mut self, day_end: &DayEnd) -> Result<(), String> {

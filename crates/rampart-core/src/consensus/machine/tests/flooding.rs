@@ -197,7 +197,7 @@ fn requests_an_ordered_batch_also_from_later_acknowledgers() {
 
     let acknowledgers = ServerSet::from_iter([author]);
     let ordered = OrderedBatch { round: Round(1), author, header, acknowledgers };
-    server.batch_fetcher.fetch_ordered(&server.environment, &ordered);
+    server.batch_fetcher.fetch_ordered(&mut server.environment, CommitIndex(1), &ordered);
     let messages = poll_messages(&mut server, ROUND_DURATION);
     assert!(messages.iter().any(|(_, it)| matches!(it, ConsensusMessage::BatchRequest(_))));
 }

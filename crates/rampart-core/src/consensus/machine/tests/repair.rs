@@ -225,7 +225,7 @@ fn asks_every_acknowledger_of_an_ordered_batch_within_a_few_timeouts() {
     let (round, author, header) = (Round(1), ServerIndex(1), BatchHeader::compute(b"withheld"));
     server.batches.require_batch(&mut server.environment, round, author, header);
     let batch = OrderedBatch { round, author, header, acknowledgers };
-    server.batch_fetcher.fetch_ordered(&server.environment, &batch);
+    server.batch_fetcher.fetch_ordered(&mut server.environment, CommitIndex(1), &batch);
     let mut asked = ServerSet::EMPTY;
     // An attempt times out after about 110 ms.
     for step in 0..300 {

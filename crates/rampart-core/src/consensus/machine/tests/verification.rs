@@ -125,11 +125,15 @@ fn releases_a_batch_once_its_only_proposal_is_in_the_stored_log() {
         batches.observe_ordering(CommitIndex(index), (Round(3 + index), ServerIndex(1), header));
     }
 
-    batches.release_stored(CommitIndex(3));
+    batches.release_stored(CommitIndex(3), |_| false);
 
     // Batch 1 has a second proposal, batch 2 fits the limit, and commit 4 is not stored.
     let is_held = headers.map(|header| batches.get_batch(&header).is_some());
     assert_eq!(is_held, [false, true, true, true]);
+
+    // The batch of an author of which a peer complains has its own limit, and displaces no other.
+    batches.release_stored(CommitIndex(4), |_| true);
+    assert!(headers[2..].iter().all(|header| batches.get_batch(header).is_some()));
 }
 
 #[test]
