@@ -18,10 +18,14 @@ const MAX_CONCURRENT_JOB_COUNT: usize = 4;
 /// A job that is not full takes this many permits, so it never runs beside another such job. The
 /// longer a job waits for a core, the more signatures the next one verifies together.
 const SMALL_JOB_PERMIT_COUNT: u32 = MAX_CONCURRENT_JOB_COUNT as u32 / 2 + 1;
-/// New events are refused while more than a job's events are queued, the oldest for this long.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// New events are refused while more events than one of these counts are queued, the oldest for
+/// the time beside it. Consensus gets every queued event, also if it is overloaded by then.
+const BACKLOG_LIMITS: [(usize, Duration); 2] = [
+    (JOB_EVENT_COUNT, Duration::from_millis(500)),
+    (8 * JOB_EVENT_COUNT, Duration::from_millis(100)),
+];
 /// For this long after an overload, one job verifies signatures and one job's events may wait.
-/// Admission reopens for moments, and more events would be refused late or overfill consensus.
+/// Admission reopens for moments, and more events would overfill the queue of consensus.
 const SHORT_QUEUE_DURATION: Duration = Duration::from_secs(2);
 
 /// The submissions that wait for one kind of job.
@@ -50,20 +54,10 @@ impl JobQueue {
     }
 
     fn is_backlogged(&self, now: Instant) -> bool {
-        self.event_count > JOB_EVENT_COUNT
-            && self.submissions.front().is_some_and(|(_, since)| now > *since + MAX_QUEUE_DELAY)
-    }
-
-    /// Removes the submissions that the next job would not take.
-    fn take_excess(&mut self) -> Vec<Submission> {
-        let mut excess = Vec::new();
-        while let Some((submission, _)) = self.submissions.pop_back_if(|(submission, _)| {
-            self.event_count - submission.events.len() >= JOB_EVENT_COUNT
-        }) {
-            self.event_count -= submission.events.len();
-            excess.push(submission);
-        }
-        excess
+        let Some((_, since)) = self.submissions.front() else { return false };
+        BACKLOG_LIMITS
+            .iter()
+            .any(|(count, delay)| self.event_count > *count && now > *since + *delay)
     }
 
     /// Waits until a job may start, and removes its submissions. Cancellation loses none.
@@ -112,22 +106,14 @@ impl SubmissionQueues {
     }
 
     fn push(&mut self, submission: Submission, is_overloaded: bool, now: Instant) {
-        match is_overloaded || self.verifications.is_backlogged(now) {
-            true => self.refusals.push(submission, now),
-            false => self.verifications.push(submission, now),
-        }
-        self.refuse_excess(is_overloaded, now);
-    }
-
-    /// Applies [`SHORT_QUEUE_DURATION`].
-    fn refuse_excess(&mut self, is_overloaded: bool, now: Instant) {
         if is_overloaded {
             self.short_queue_until = now + SHORT_QUEUE_DURATION;
         }
-        if now < self.short_queue_until {
-            for submission in self.verifications.take_excess() {
-                self.refusals.push(submission, now);
-            }
+        let is_full =
+            now < self.short_queue_until && self.verifications.event_count >= JOB_EVENT_COUNT;
+        match is_overloaded || is_full || self.verifications.is_backlogged(now) {
+            true => self.refusals.push(submission, now),
+            false => self.verifications.push(submission, now),
         }
     }
 }
@@ -156,7 +142,6 @@ pub(super) async fn admit_submissions(
             job = queues.refusals.take_job(false) => (job, true),
             job = queues.verifications.take_job(is_queue_short) => (job, false),
         };
-        queues.refuse_excess(is_overloaded(api), Instant::now());
         let api = api.clone();
         tokio::spawn(async move {
             process_submissions(&api, submissions, is_refusing).await;
@@ -185,7 +170,7 @@ mod tests {
     #[tokio::test]
     async fn a_queue_is_backlogged_only_while_it_is_both_long_and_old() {
         let (mut queue, now) = (JobQueue::new(Duration::ZERO), Instant::now());
-        let later = now + 2 * MAX_QUEUE_DELAY;
+        let later = now + 2 * BACKLOG_LIMITS[0].1;
         queue.push(build_submission(JOB_EVENT_COUNT), now);
         assert!(!queue.is_backlogged(later));
         queue.push(build_submission(1), now);
@@ -195,25 +180,31 @@ mod tests {
     }
 
     #[test]
-    fn only_one_job_waits_for_verification_during_and_shortly_after_an_overload() {
+    fn a_queue_of_many_jobs_is_backlogged_sooner() {
+        let (mut queue, now) = (JobQueue::new(Duration::ZERO), Instant::now());
+        let (event_count, delay) = BACKLOG_LIMITS[1];
+        queue.push(build_submission(event_count), now);
+        assert!(!queue.is_backlogged(now + 2 * delay));
+        queue.push(build_submission(1), now);
+        assert!(queue.is_backlogged(now + 2 * delay) && !queue.is_backlogged(now));
+    }
+
+    #[test]
+    fn only_one_job_may_queue_shortly_after_an_overload() {
         let (mut queues, started_at) = (SubmissionQueues::new(Duration::ZERO), Instant::now());
-        let mut push_half_jobs = |count, is_overloaded, elapsed| {
-            for _ in 0..count {
+        let mut count_accepted = |is_overloaded, elapsed| {
+            for _ in 0..5 {
                 let submission = build_submission(JOB_EVENT_COUNT / 2);
                 queues.push(submission, is_overloaded, started_at + elapsed);
             }
-            let queues = [&mut queues.verifications, &mut queues.refusals];
-            queues.map(|queue| {
-                // No submission is old enough for `MAX_QUEUE_DELAY`.
-                let later = started_at + SHORT_QUEUE_DURATION;
-                queue.submissions.iter_mut().for_each(|(_, since)| *since = later);
-                queue.submissions.len()
-            })
+            std::mem::replace(&mut queues.verifications, JobQueue::new(Duration::ZERO))
+                .submissions
+                .len()
         };
-        assert_eq!(push_half_jobs(5, false, Duration::ZERO), [5, 0]);
-        assert_eq!(push_half_jobs(1, true, Duration::ZERO), [2, 4]);
-        assert_eq!(push_half_jobs(3, false, SHORT_QUEUE_DURATION / 2), [2, 7]);
-        assert_eq!(push_half_jobs(3, false, SHORT_QUEUE_DURATION), [5, 7]);
+        assert_eq!(count_accepted(false, Duration::ZERO), 5);
+        assert_eq!(count_accepted(true, Duration::ZERO), 0);
+        assert_eq!(count_accepted(false, SHORT_QUEUE_DURATION / 2), 2);
+        assert_eq!(count_accepted(false, SHORT_QUEUE_DURATION), 5);
     }
 
     #[tokio::test]
