@@ -77,6 +77,8 @@ pub enum Behaviour {
     DelayBatches,
     /// Complains of `f` honest authors that send all their batches.
     FalseComplaints,
+    /// Like `equivocate`, but each liar draws its own halves, and none passes on a proof.
+    EquivocateRandomly,
     /// Takes one of the other behaviours, by the liar's rank among its accomplices.
     Mix,
 }
@@ -94,6 +96,7 @@ impl Behaviour {
             self,
             Equivocate
                 | EquivocateInTurn
+                | EquivocateRandomly
                 | ForkBomb
                 | WithholdBatches
                 | ForgeBatches

@@ -168,6 +168,8 @@ impl LyingConsensus {
                     if self.plan.has_behaviour(Behaviour::FalseComplaints) => {}
                 Message::Consensus(ConsensusMessage::RecoveryRequest { .. })
                     if self.proposer.is_some() => {}
+                Message::Consensus(ConsensusMessage::Equivocation(_))
+                    if self.plan.has_behaviour(Behaviour::EquivocateRandomly) => {}
                 Message::Consensus(ConsensusMessage::Vertex(vertex))
                     if !self.plan.is_honest(vertex.author) =>
                 {

@@ -130,6 +130,7 @@ impl LiarPlan {
         } else if self.has_behaviour(Behaviour::ForkBomb) {
             FORK_COUNT
         } else if self.has_behaviour(Behaviour::Equivocate)
+            || self.has_behaviour(Behaviour::EquivocateRandomly)
             || self.has_behaviour(Behaviour::EquivocateInTurn) && has_turn
         {
             2
@@ -155,6 +156,16 @@ impl LiarPlan {
     /// Returns part `index` of `count` disjoint parts of the honest servers.
     pub(super) fn split_honest(&self, index: usize, count: usize) -> ServerSet {
         self.honest.iter().skip(index).step_by(count).collect()
+    }
+
+    /// Returns the honest servers that get version `index` of `count` first.
+    pub(super) fn choose_recipients(&self, index: usize, count: usize) -> ServerSet {
+        if !self.has_behaviour(Behaviour::EquivocateRandomly) {
+            return self.split_honest(index, count);
+        }
+        let liar = u64::from(self.context.own_index.0);
+        let draw = |server: &ServerIndex| self.derive_number(liar << 32 | u64::from(server.0));
+        self.honest.iter().filter(|server| draw(server) % count == index).collect()
     }
 
     pub(super) fn is_honest(&self, server: ServerIndex) -> bool {

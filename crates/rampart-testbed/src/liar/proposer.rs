@@ -286,7 +286,7 @@ impl Proposer {
         }
         let count = if self.plan.has_behaviour(Behaviour::ForkBomb) { versions.len() } else { 1 };
         (0..versions.len())
-            .map(|index| build(self.plan.split_honest(index, versions.len()), index, count))
+            .map(|index| build(self.plan.choose_recipients(index, versions.len()), index, count))
             .chain([build(self.plan.get_accomplices(), 0, versions.len())])
             .collect()
     }

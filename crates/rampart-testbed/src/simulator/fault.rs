@@ -1,7 +1,7 @@
 //! The temporary faults of a seeded run.
 
 use super::network::draw_uniform;
-use super::scenario::choose;
+use super::scenario::{choose, create_random};
 use super::{LinkEffect, ROUND_INTERVAL, Scenario};
 use rampart_core::{Message, consensus::ConsensusMessage, ledger::LedgerMessage};
 use rampart_types::{ServerIndex, ServerSet};
@@ -137,4 +137,18 @@ fn draw_kind(category: u32, scenario: &Scenario, random: &mut ChaCha8Rng) -> Fau
         11 => FaultKind::CorruptDisk(server),
         _ => FaultKind::RestoredDisk(server),
     }
+}
+
+/// Returns the faults that keep 40% of the honest servers down from the start, for up to `max_delay`.
+pub(super) fn draw_late_starts(scenario: &Scenario, max_delay: Duration) -> Vec<Fault> {
+    let random = &mut create_random(scenario.seed, 9);
+    let draw_fault = |server| {
+        let (servers, kind) = (ServerSet::from_iter([server]), CrashKind::Kill);
+        (!max_delay.is_zero() && random.random_bool(0.4)).then(|| Fault {
+            start: Duration::ZERO,
+            duration: draw_uniform(random, max_delay),
+            kind: FaultKind::Crash { servers, kind, after_operation_count: None },
+        })
+    };
+    scenario.get_honest_set().iter().filter_map(draw_fault).collect()
 }

@@ -1,6 +1,7 @@
 //! The `simulate-wide-area` command: modelled latency between five sites.
 
 use super::command::parse_committee;
+use super::fault::draw_late_starts;
 use super::scenario::create_random;
 use super::stages::{STAGE_NAMES, StageIndex};
 use super::traffic::KindTotals;
@@ -56,6 +57,9 @@ pub struct WideAreaArguments {
     /// The round from which the liars sign twins [default: one below 24, by the seed].
     #[arg(long, value_name = "ROUND", requires = "behaviour")]
     first_twin_round: Option<u64>,
+    /// Starts 40% of the honest servers up to this much later than the others.
+    #[arg(long, default_value_t = 0)]
+    late_start_ms: u64,
     /// Models contended machines: a typical server waits up to this long before each poll, and
     /// every eleventh three times as long. A write or a job takes a quarter of that on average.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=1000))]
@@ -190,6 +194,7 @@ impl WideAreaArguments {
             scenario.liars = liars.map(|liar| (liar, self.behaviour.clone())).collect();
         }
         scenario.first_twin_round = self.first_twin_round.map(Round);
+        scenario.faults = draw_late_starts(&scenario, Duration::from_millis(self.late_start_ms));
         let crashed_count =
             (committee.get_size() * self.crashed_percent.min(100) / 100).min(max_faulty);
         scenario.stopped_servers =
