@@ -119,6 +119,12 @@ impl Authors {
         self.equivocations.get(&author).map(|proof| proof.first.round)
     }
 
+    /// Returns the authors whose latest proof is of `round` or an earlier one.
+    pub fn find_forked(&self, round: Round) -> ServerSet {
+        let proofs = self.equivocations.iter().filter(|(_, proof)| proof.first.round <= round);
+        proofs.map(|(author, _)| *author).collect()
+    }
+
     /// Iterates over the latest proof against each equivocator.
     pub fn iter_equivocations(&self) -> impl Iterator<Item = &Equivocation> {
         self.equivocations.values()

@@ -5,9 +5,9 @@ use rampart_types::{
     Committee, Digest, EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexId, hash_parents,
     hash_selected_parents,
 };
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::{borrow::Cow, cell::Cell};
 
 /// The number of edge hashes that each round remembers.
 const CACHED_EDGE_HASH_COUNT: usize = 16;
@@ -99,6 +99,14 @@ impl Node {
             parents.twins.insert(*key);
         }
         parents
+    }
+
+    /// Iterates over [`Self::get_parents`] without an allocation.
+    pub fn iter_parents(&self, group: &EdgeGroup) -> impl Iterator<Item = NodeKey> {
+        let parent_round = self.vertex.get_parent_round(group);
+        let twins = self.twin_parents.iter().filter(move |(round, _)| *round == parent_round);
+        let first_versions = group.parents - twins.clone().map(|(_, key)| key.author).collect();
+        first_versions.iter().map(NodeKey::for_first_version).chain(twins.map(|(_, key)| *key))
     }
 
     /// Returns the parents in the previous round.
@@ -248,11 +256,11 @@ impl DagRound {
     /// Returns the digests of `authors`' first versions, with `substitutes` replacing theirs.
     pub fn collect_digests(&self, authors: &ServerSet, substitutes: &[VertexId]) -> Vec<[u8; 32]> {
         let mut digests = Vec::with_capacity(authors.len());
-        authors.select_items(&self.first_digests, &mut digests);
-        for substitute in substitutes.iter().filter(|id| authors.contains(id.author)) {
-            let index = authors.iter().take_while(|author| *author < substitute.author).count();
-            digests[index] = substitute.digest.0;
+        let mut all_digests = Cow::from(&self.first_digests);
+        for substitute in substitutes {
+            all_digests.to_mut()[substitute.author.as_usize()] = substitute.digest.0;
         }
+        authors.select_items(&all_digests, &mut digests);
         digests
     }
 

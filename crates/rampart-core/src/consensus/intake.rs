@@ -1,6 +1,8 @@
 //! Verifies received vertices and decides which of them to keep (V2, V3, V8).
 
-use super::{ConsensusMessage, environment::Environment, pending::PendingSet};
+use super::{
+    AncestryRequest, ConsensusMessage, ParentHint, environment::Environment, pending::PendingSet,
+};
 use super::{proof_exchange::ProofExchange, twin_budget::TwinBudget};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::{collections::BTreeMap, sync::Arc};
@@ -16,7 +18,7 @@ pub struct Intake {
     pub proofs: ProofExchange,
     unverified: Vec<(ServerIndex, Arc<Vertex>)>,
     /// The number of vertices requested from each peer and not yet received. Twins and vertices
-    /// of excluded authors are kept only on request.
+    /// of excluded authors are kept only on request. A peer loses its credit when it is excluded.
     request_credits: Vec<usize>,
 }
 
@@ -82,8 +84,11 @@ impl Intake {
         versions: [Arc<Vertex>; 2],
     ) {
         let (round, author) = (versions[0].round, versions[0].author);
-        if self.proofs.receive_proof(environment, sender, &versions)
-            && author != environment.context.own_index
+        if !self.proofs.receive_proof(environment, sender, &versions) {
+            return;
+        }
+        self.request_credits[author.as_usize()] = 0;
+        if author != environment.context.own_index
             && (environment.dag.get_floor() + 1..=compute_window_end(environment)).contains(&round)
         {
             for version in versions {
@@ -117,6 +122,32 @@ impl Intake {
     ) {
         self.add_credit(environment, peer, 1);
         environment.outbox.send(peer, ConsensusMessage::VersionRequest(id));
+    }
+
+    /// Asks `peer` for up to `max_vertex_count` equivocators' vertices in the history of `id`.
+    pub fn request_ancestry(
+        &mut self,
+        environment: &mut Environment,
+        peer: ServerIndex,
+        id: VertexId,
+        max_vertex_count: usize,
+    ) {
+        self.add_credit(environment, peer, max_vertex_count);
+        let request = AncestryRequest::new(environment, id, max_vertex_count);
+        environment.outbox.send(peer, ConsensusMessage::AncestryRequest(Box::new(request)));
+    }
+
+    /// Takes a hint of `sender`. Only a peer that has been asked for vertices sends one.
+    pub fn receive_hint(
+        &mut self,
+        environment: &Environment,
+        sender: ServerIndex,
+        hint: ParentHint,
+    ) {
+        if self.request_credits[sender.as_usize()] > 0 {
+            let list_due_at = environment.now + environment.timing.get_repair_interval();
+            self.pending.apply_hint(sender, hint, list_due_at);
+        }
     }
 
     /// Asks `sender` for the unknown vertices among its `tips`.
@@ -211,6 +242,7 @@ impl Intake {
             && self.proofs.report_versions(environment, [first, &vertex])
             && author != environment.context.own_index
         {
+            self.request_credits[author.as_usize()] = 0;
             return self.pending.insert(vertex, sender, environment.now);
         }
         if sender == author {

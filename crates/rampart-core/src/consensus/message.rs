@@ -1,5 +1,6 @@
 //! The messages between consensus machines.
 
+use super::{AncestryRequest, ParentHint};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_types::{
@@ -41,6 +42,10 @@ pub enum ConsensusMessage {
     ParentsRequest { vertex: VertexId, depth: u16 },
     /// The digests behind an edge group, in author order.
     Parents { vertex: VertexId, depth: u16, digests: Vec<[u8; 32]> },
+    /// Asks for a `ParentHint` and for the equivocators' vertices in the history of a vertex.
+    AncestryRequest(Box<AncestryRequest>),
+    /// The versions that a vertex references.
+    ParentHint(Box<ParentHint>),
     /// Asks for the batch with this digest.
     BatchRequest(Digest),
     /// Vertices that the sender has accepted and not referenced, sent while it cannot propose.
@@ -57,6 +62,8 @@ pub enum ConsensusMessage {
     RecoveryReply { nonce: u64, round: Round, latest_vertex: Option<Arc<Vertex>> },
     /// Two signed versions of one (round, author).
     Equivocation([Arc<Vertex>; 2]),
+    /// Asks for the proofs against equivocators other than `excluded`.
+    ProofsRequest { excluded: Box<ServerSet> },
     /// Whether the sender is too far behind to use the batches of new vertices.
     PauseBatches { is_paused: bool },
     /// The threshold signature that the coin shares of `round` form.

@@ -3,8 +3,8 @@
 //! | Role | Modules |
 //! |---|---|
 //! | Receive vertices | `intake`, `pending`, `dag`, `server_matrix`, `authors` |
-//! | Handle equivocation | `twin_budget`, `twin_guesses`, `proof_exchange`, `fork_exposure` |
-//! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher` |
+//! | Handle equivocation | `twin_budget`, `twin_guesses`, `twin_hints`, `proof_exchange`, `fork_exposure`, `fork_timeout` |
+//! | Fetch vertices | `repair`, `slot_fetcher`, `twin_fetcher`, `twin_ancestry` |
 //! | Answer requests | `responder`, `flood_detector` |
 //! | Receive batches | `batch_store`, `batch_fetcher`, `batch_sources`, `batch_pauses` |
 //! | Limit peers' batches | `budget`, `waste_budget`, `complaints`, `withholding_budget` |
@@ -39,6 +39,7 @@ mod environment;
 mod event_queue;
 mod flood_detector;
 mod fork_exposure;
+mod fork_timeout;
 mod forwarder;
 mod intake;
 mod interface;
@@ -64,9 +65,11 @@ mod server_matrix;
 mod slot_fetcher;
 mod timing;
 mod token_bucket;
+mod twin_ancestry;
 mod twin_budget;
 mod twin_fetcher;
 mod twin_guesses;
+mod twin_hints;
 mod verification_job;
 mod verification_offload;
 mod verification_pool;
@@ -86,5 +89,7 @@ pub use machine::Consensus;
 pub use message::*;
 pub use queue_limit::MAX_QUEUED_BYTES;
 pub use token_bucket::TokenBucket;
+pub use twin_ancestry::AncestryRequest;
+pub use twin_hints::ParentHint;
 pub use verification_job::{VerificationJob, VerificationResult};
 pub use wal_record::*;

@@ -1,6 +1,6 @@
 //! Decides when the next proposal is due (V4).
 
-use super::environment::Environment;
+use super::{environment::Environment, fork_timeout::compute_fork_timeout};
 use crate::Timestamp;
 use rampart_types::{Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
@@ -118,7 +118,7 @@ impl Pacer {
             match (find_quorum(avoided).or_else(find_entered), find_quorum(excluded)) {
                 (Some(round), _) => return Ok(round + 1),
                 (None, Some(round)) => (round, environment.timing.get_avoidance_timeout()),
-                (None, None) => (quorum_round, environment.timing.get_stall_timeout()),
+                (None, None) => (quorum_round, compute_fork_timeout(environment, quorum_round)),
             };
         match (quorum_round >= own_round).then_some(proposed_at + delay) {
             Some(timeout_at) if now >= timeout_at => Ok(round + 1),

@@ -3,6 +3,7 @@
 //! A vertex is examined only after a change to what it waits for, so vertices that never resolve
 //! cost memory but no time.
 
+use super::twin_hints::{ParentHint, TwinHints};
 use super::{dag::Dag, peers::Retry, twin_guesses::TwinGuesses};
 use crate::Timestamp;
 use rampart_types::{
@@ -36,6 +37,10 @@ pub struct PendingVertex {
     pub blocker: Blocker,
     /// The requests that resolve `Mismatch` and `MissingTwins`.
     pub retry: Retry,
+    /// The peer that has been sent an [`AncestryRequest`](super::AncestryRequest) for the vertex.
+    ancestry_source: Option<ServerIndex>,
+    /// Whether that peer has not answered yet.
+    awaits_hint: bool,
     /// The number of leading edge groups whose authors all have an accepted version.
     pub complete_group_count: usize,
     matched_group_count: usize,
@@ -47,11 +52,14 @@ pub struct PendingSet {
     committee: Committee,
     vertices: BTreeMap<VertexId, Box<PendingVertex>>,
     guesses: TwinGuesses,
+    hints: TwinHints,
     waiting_ids: BTreeSet<(Trigger, VertexId)>,
     /// The vertices that the next [`Self::accept_ready`] examines.
     triggered_ids: BTreeSet<VertexId>,
     /// The vertices whose sources or needs repair has not seen yet.
     changed_ids: BTreeSet<VertexId>,
+    /// The vertices for which [`PendingVertex::needs_ancestry`] held at their last examination.
+    incomplete_ids: BTreeSet<VertexId>,
     /// Whether one of `changed_ids` needs data that cannot be in flight.
     has_urgent_change: bool,
 }
@@ -63,9 +71,11 @@ impl PendingSet {
             committee,
             vertices: BTreeMap::new(),
             guesses: TwinGuesses::default(),
+            hints: TwinHints::new(committee),
             waiting_ids: BTreeSet::new(),
             triggered_ids: BTreeSet::new(),
             changed_ids: BTreeSet::new(),
+            incomplete_ids: BTreeSet::new(),
             has_urgent_change: false,
         }
     }
@@ -82,6 +92,11 @@ impl PendingSet {
     }
 
     /// Returns the pending vertex `id`.
+    pub fn get(&self, id: &VertexId) -> Option<&PendingVertex> {
+        self.vertices.get(id).map(|pending| &**pending)
+    }
+
+    /// Like [`Self::get`].
     pub fn get_mut(&mut self, id: &VertexId) -> Option<&mut PendingVertex> {
         self.vertices.get_mut(id).map(|pending| &mut **pending)
     }
@@ -90,6 +105,11 @@ impl PendingSet {
     /// by twins.
     pub fn take_urgent_change(&mut self) -> bool {
         std::mem::take(&mut self.has_urgent_change)
+    }
+
+    /// Removes and returns the vertices that were found to wait for equivocators' vertices.
+    pub fn take_incomplete(&mut self) -> BTreeSet<VertexId> {
+        std::mem::take(&mut self.incomplete_ids)
     }
 
     /// Returns the round of the vertex that [`Self::pop_changed`] returns next.
@@ -150,6 +170,8 @@ impl PendingSet {
             vertex,
             blocker: Blocker::MissingAuthors,
             retry: Retry::new(now),
+            ancestry_source: None,
+            awaits_hint: false,
             complete_group_count: 0,
             matched_group_count: 0,
             twin_parents: Vec::new(),
@@ -199,23 +221,39 @@ impl PendingSet {
         self.changed_ids.insert(*id);
     }
 
+    /// Keeps `hint`, which may precede its vertex. If it answers a request, the digest list is
+    /// due at `list_due_at`, in case that the hint does not resolve the vertex.
+    pub fn apply_hint(&mut self, sender: ServerIndex, hint: ParentHint, list_due_at: Timestamp) {
+        if let Some(pending) = self.vertices.get_mut(&hint.vertex) {
+            if pending.ancestry_source == Some(sender)
+                && std::mem::take(&mut pending.awaits_hint)
+                && !matches!(pending.blocker, Blocker::MissingTwins(_))
+            {
+                pending.retry = Retry::new(list_due_at);
+            }
+            self.triggered_ids.insert(hint.vertex);
+        }
+        self.hints.insert(sender, hint);
+    }
+
     /// Notes that the DAG has a new version of (`round`, `author`).
     pub fn observe_acceptance(&mut self, round: Round, author: ServerIndex) {
         self.fire_trigger((round, Some(author)));
     }
 
     /// Moves every vertex whose parents are accepted into `dag`, and calls `on_accepted` with the
-    /// vertex and its twin parents.
+    /// vertex and its twin parents. The vertices of `excluded` authors arrive only on request.
     pub fn accept_ready(
         &mut self,
         dag: &mut Dag,
+        excluded: &ServerSet,
         mut on_accepted: impl FnMut(Arc<Vertex>, Vec<VertexId>),
     ) {
         let mut guessed_rounds = Vec::new();
         while let Some(id) = self.triggered_ids.pop_first() {
             let Some(pending) = self.vertices.get_mut(&id) else { continue };
             let earlier_progress = (pending.complete_group_count, pending.matched_group_count);
-            match pending.try_resolve(dag, &mut self.guesses, &mut guessed_rounds) {
+            match pending.try_resolve(dag, &self.hints, &mut self.guesses, &mut guessed_rounds) {
                 Ok(()) => {
                     dag.insert(pending.vertex.clone(), &pending.twin_parents);
                     on_accepted(pending.vertex.clone(), std::mem::take(&mut pending.twin_parents));
@@ -224,12 +262,19 @@ impl PendingSet {
                 }
                 Err(trigger) => {
                     self.waiting_ids.insert((trigger, id));
+                    if matches!(pending.blocker, Blocker::Mismatch { .. }) {
+                        self.waiting_ids.insert(((trigger.0, None), id));
+                    }
                     let progress = (pending.complete_group_count, pending.matched_group_count);
                     if progress != earlier_progress {
                         self.changed_ids.insert(id);
                     }
                     self.has_urgent_change |= self.changed_ids.contains(&id)
                         && (pending.is_relayed || pending.blocker != Blocker::MissingAuthors);
+                    if !excluded.is_empty() && pending.needs_ancestry(dag, excluded) {
+                        self.incomplete_ids.insert(id);
+                        self.has_urgent_change = true;
+                    }
                 }
             }
             guessed_rounds.drain(..).for_each(|round| self.fire_trigger((round, None)));
@@ -241,6 +286,7 @@ impl PendingSet {
         let lowest_id = get_lowest_id(floor + 1, ServerIndex(0));
         self.vertices = self.vertices.split_off(&lowest_id);
         self.changed_ids = self.changed_ids.split_off(&lowest_id);
+        self.incomplete_ids = self.incomplete_ids.split_off(&lowest_id);
         self.guesses.raise_floor(floor);
         let retained = self.waiting_ids.split_off(&((floor + 1, None), lowest_id));
         let released = std::mem::replace(&mut self.waiting_ids, retained);
@@ -264,11 +310,38 @@ impl PendingSet {
 }
 
 impl PendingVertex {
+    /// Returns whether the vertex waits for a version of one of `excluded`, or for a guess that
+    /// involves one, and its ancestry has not been requested.
+    pub fn needs_ancestry(&self, dag: &Dag, excluded: &ServerSet) -> bool {
+        let is_blocking = |(round, group): (Round, &EdgeGroup)| {
+            let authors = group.parents & *excluded;
+            match self.blocker {
+                Blocker::MissingAuthors => !authors.is_subset(&dag.get_authors(round)),
+                Blocker::Mismatch { depth, .. } => depth == group.depth && !authors.is_empty(),
+                Blocker::MissingTwins(_) => false,
+            }
+        };
+        self.ancestry_source.is_none() && dag.get_live_groups(&self.vertex).any(is_blocking)
+    }
+
+    /// Notes that `peer` has been asked for the ancestry of the vertex.
+    pub fn observe_ancestry_request(&mut self, peer: ServerIndex) {
+        (self.ancestry_source, self.awaits_hint) = (Some(peer), true);
+    }
+
+    /// Returns the hint of the peer that was asked for one, or else that of any source.
+    fn find_hint<'a>(&self, hints: &'a TwinHints) -> Option<&'a ParentHint> {
+        let id = self.vertex.get_id();
+        let mut peers = self.ancestry_source.into_iter().chain(self.sources.iter());
+        peers.find_map(|peer| hints.find(peer, &id))
+    }
+
     /// Matches the remaining edge groups against the DAG, and updates the blocker if one fails.
     /// Appends the rounds whose guesses have changed to `guessed_rounds`.
     fn try_resolve(
         &mut self,
         dag: &Dag,
+        hints: &TwinHints,
         guesses: &mut TwinGuesses,
         guessed_rounds: &mut Vec<Round>,
     ) -> Result<(), Trigger> {
@@ -280,7 +353,7 @@ impl PendingVertex {
             self.complete_group_count += 1;
         }
         for (round, group) in dag.get_live_groups(&vertex).skip(self.matched_group_count) {
-            let twins = self.find_twin_parents(dag, round, group, guesses)?;
+            let twins = self.find_twin_parents(dag, (round, group), hints, guesses)?;
             if !twins.is_empty() && guesses.add_match(round, group.parents, &twins) {
                 guessed_rounds.push(round);
             }
@@ -294,8 +367,8 @@ impl PendingVertex {
     fn find_twin_parents(
         &mut self,
         dag: &Dag,
-        round: Round,
-        group: &EdgeGroup,
+        (round, group): (Round, &EdgeGroup),
+        hints: &TwinHints,
         guesses: &TwinGuesses,
     ) -> Result<Vec<VertexId>, Trigger> {
         let tried_revision = match &self.blocker {
@@ -313,7 +386,12 @@ impl PendingVertex {
         };
         self.blocker =
             Blocker::Mismatch { depth: group.depth, tried_revision: guesses.get_revision() };
-        guesses.find_match(dag, round, group, tried_revision).ok_or((round, None))
+        let missing_author =
+            match self.find_hint(hints).map(|hint| hint.find_twins(dag, round, group)) {
+                Some(Ok(twins)) if dag.matches_group(round, group, &twins) => return Ok(twins),
+                result => result.and_then(Result::err),
+            };
+        guesses.find_match(dag, round, group, tried_revision).ok_or((round, missing_author))
     }
 }
 

@@ -1,15 +1,24 @@
 //! Spreads proofs of equivocation (V8). A server without the proof keeps building on the
 //! equivocator, and every other server then has to fetch those vertices in each round.
 
-use super::{ConsensusMessage, environment::Environment};
+use super::{ConsensusMessage, environment::Environment, peers::Peers};
+use crate::Timestamp;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
 use std::{sync::Arc, time::Duration};
 
-/// The number of random peers that get a new proof.
-const GOSSIP_RECIPIENT_COUNT: usize = 4;
+/// The number of random peers that get each of the first [`WIDE_GOSSIP_PROOF_COUNT`] proofs of a burst.
+/// Gossip to `k` peers misses `exp(-k)` of the servers.
+const WIDE_GOSSIP_RECIPIENT_COUNT: usize = 16;
+const WIDE_GOSSIP_PROOF_COUNT: usize = 4;
+/// The same for the later proofs. A server that gets one of a burst asks for those that it missed.
+const GOSSIP_RECIPIENT_COUNT: usize = 3;
+/// The limit on the proofs in one reply, which shares a budget with the vertices that a quorum needs.
+const MAX_LISTED_PROOF_COUNT: usize = 8;
+/// The rounds after the last new proof at which its burst ends.
+const BURST_ROUND_COUNT: u32 = 2;
 /// The rounds after a proof in which edges to the equivocator are explained by the gossip's delay.
 const GOSSIP_ROUND_COUNT: u64 = 2;
-/// The expected number of servers that send each proof to a peer that has restarted.
+/// The expected number of servers that send each proof to a peer that lacks it.
 const RESENDING_SERVER_COUNT: u64 = 16;
 
 /// The proofs that peers have been sent.
@@ -20,6 +29,10 @@ pub struct ProofExchange {
     restarted: ServerSet,
     /// For each peer, the round of this server from which it may be sent the proofs again.
     next_resend_rounds: Vec<Round>,
+    /// The number of new proofs in the latest burst.
+    burst_proof_count: usize,
+    burst_ends_at: Timestamp,
+    next_request_at: Timestamp,
 }
 
 impl ProofExchange {
@@ -29,6 +42,9 @@ impl ProofExchange {
             informed: vec![ServerSet::EMPTY; committee.get_size()],
             restarted: ServerSet::EMPTY,
             next_resend_rounds: vec![Round(0); committee.get_size()],
+            burst_proof_count: 0,
+            burst_ends_at: Timestamp::ZERO,
+            next_request_at: Timestamp::ZERO,
         }
     }
 
@@ -61,10 +77,10 @@ impl ProofExchange {
             self.next_resend_rounds[peer.as_usize()] =
                 environment.get_base_round() + environment.get_parameters().gc_depth;
         }
-        let server_count = environment.get_committee().get_size() as u64;
+        let committee = environment.get_committee();
         for proof in environment.authors.iter_equivocations() {
             if equivocators.contains(proof.first.author)
-                && environment.peers.draw_nonce() % server_count < RESENDING_SERVER_COUNT
+                && draw_resender(&mut environment.peers, committee)
             {
                 let versions = [proof.first.clone(), proof.second.clone()];
                 environment.outbox.send(peer, ConsensusMessage::Equivocation(versions));
@@ -91,7 +107,7 @@ impl ProofExchange {
             return true;
         }
         let mut candidates = environment.get_other_servers() - environment.get_excluded();
-        for _ in 0..GOSSIP_RECIPIENT_COUNT {
+        for _ in 0..self.extend_burst(environment) {
             let Some(peer) = environment.peers.draw_nearby(candidates, Duration::from_secs(60))
             else {
                 break;
@@ -100,6 +116,34 @@ impl ProofExchange {
             environment.outbox.send(peer, ConsensusMessage::Equivocation(versions.map(Arc::clone)));
         }
         true
+    }
+
+    /// Counts a new proof, and returns the number of peers that get it.
+    fn extend_burst(&mut self, environment: &Environment) -> usize {
+        if environment.now >= self.burst_ends_at {
+            self.burst_proof_count = 0;
+        }
+        self.burst_proof_count += 1;
+        self.burst_ends_at =
+            environment.now + environment.timing.get_round_duration() * BURST_ROUND_COUNT;
+        match self.burst_proof_count <= WIDE_GOSSIP_PROOF_COUNT {
+            true => WIDE_GOSSIP_RECIPIENT_COUNT,
+            false => GOSSIP_RECIPIENT_COUNT,
+        }
+    }
+
+    /// During a burst, asks one nearby peer at a time for the proofs that gossip has not delivered.
+    pub fn request_missed(&mut self, environment: &mut Environment) {
+        let (now, interval) = (environment.now, environment.timing.get_repair_interval());
+        if now >= self.burst_ends_at || now < self.next_request_at {
+            return;
+        }
+        let excluded = Box::new(environment.get_excluded());
+        let candidates = environment.get_other_servers() - *excluded;
+        if let Some(peer) = environment.peers.draw_nearby(candidates, interval) {
+            self.next_request_at = now + environment.peers.get_round_trip(peer) + interval / 2;
+            environment.outbox.send(peer, ConsensusMessage::ProofsRequest { excluded });
+        }
     }
 
     /// Verifies and uses a peer's proof, and returns whether it has started an exclusion.
@@ -128,7 +172,7 @@ impl ProofExchange {
         self.report_versions(environment, [first, second])
     }
 
-    /// Sends the author of `vertex` the proofs against its strong parents, once for each proof.
+    /// Sends the author of `vertex` a random share of the proofs against its parents, once for each proof.
     /// Gossip misses some servers, and one that was absent has none of the proofs.
     pub fn inform_author(
         &mut self,
@@ -137,7 +181,9 @@ impl ProofExchange {
         excluded: &ServerSet,
     ) {
         let informed = &mut self.informed[vertex.author.as_usize()];
-        let equivocators = (vertex.get_strong_parents() & *excluded) - *informed;
+        let parents = vertex.edges.iter().fold(ServerSet::EMPTY, |all, it| all | it.parents);
+        let (equivocators, committee) =
+            ((parents & *excluded) - *informed, environment.get_committee());
         if equivocators.is_empty()
             || excluded.contains(vertex.author)
             || vertex.author == environment.context.own_index
@@ -147,6 +193,7 @@ impl ProofExchange {
         for proof in environment.authors.iter_equivocations() {
             if equivocators.contains(proof.first.author)
                 && vertex.round > proof.get_detection_round() + GOSSIP_ROUND_COUNT
+                && draw_resender(&mut environment.peers, committee)
             {
                 informed.insert(proof.first.author);
                 let versions = [proof.first.clone(), proof.second.clone()];
@@ -154,4 +201,21 @@ impl ProofExchange {
             }
         }
     }
+}
+
+/// Returns whether this server is one of those that send a proof. All of them together would fill
+/// the recipient's downlink for a second after `f` servers have equivocated.
+fn draw_resender(peers: &mut Peers, committee: Committee) -> bool {
+    peers.draw_nonce() % (committee.get_size() as u64) < RESENDING_SERVER_COUNT
+}
+
+/// Returns some proofs against the other servers that are excluded here and not in `known`.
+pub fn list_proofs(environment: &Environment, known: &ServerSet) -> Vec<ConsensusMessage> {
+    let equivocators = environment.get_excluded() - *known;
+    let proofs = environment.authors.iter_equivocations();
+    proofs
+        .filter(|proof| equivocators.contains(proof.first.author))
+        .take(MAX_LISTED_PROOF_COUNT)
+        .map(|proof| ConsensusMessage::Equivocation([proof.first.clone(), proof.second.clone()]))
+        .collect()
 }

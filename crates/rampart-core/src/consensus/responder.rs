@@ -1,5 +1,6 @@
 //! Answers peers' requests within a budget for each peer.
 
+use super::proof_exchange::list_proofs;
 use super::{
     ConsensusConfig, ConsensusMessage, Payload, batch_store::BatchStore, certifier::Certifier,
 };
@@ -129,7 +130,14 @@ impl Responder {
         }
         let mut spent_bytes = NOMINAL_MESSAGE_BYTES;
         for reply in self.build_replies(environment, batches, certifier, peer, request) {
-            if balance > 0 || !matches!(reply, ConsensusMessage::Vertex(_)) {
+            if balance > 0
+                || !matches!(
+                    reply,
+                    ConsensusMessage::Vertex(_)
+                        | ConsensusMessage::ParentHint(_)
+                        | ConsensusMessage::Equivocation(_)
+                )
+            {
                 let size = estimate_size(&reply);
                 (balance, spent_bytes) = (balance.saturating_sub(size), spent_bytes + size);
                 environment.outbox.send(peer, reply);
@@ -216,6 +224,10 @@ impl Responder {
                     reply.into_iter().collect(),
                 )
             }
+            ConsensusMessage::AncestryRequest(request) => {
+                request.build_replies(dag, environment.get_committee(), to_reply)
+            }
+            ConsensusMessage::ProofsRequest { excluded } => list_proofs(environment, excluded),
             ConsensusMessage::BatchRequest(digest) => batches
                 .find_batch(*digest)
                 .map(|batch| ConsensusMessage::Batch(Payload(batch.bytes.clone())))
@@ -249,7 +261,10 @@ fn estimate_size(reply: &ConsensusMessage) -> usize {
         ConsensusMessage::Batch(payload) => payload.0.len(),
         ConsensusMessage::Parents { digests, .. } => digests.as_flattened().len(),
         // A vertex of a small committee is a third of nominal, and a faulty author's many times more.
-        ConsensusMessage::Vertex(_) | ConsensusMessage::RecoveryReply { .. } => {
+        ConsensusMessage::Vertex(_)
+        | ConsensusMessage::ParentHint(_)
+        | ConsensusMessage::Equivocation(_)
+        | ConsensusMessage::RecoveryReply { .. } => {
             borsh::object_length(reply).unwrap_or(NOMINAL_VERTEX_BYTES)
         }
         _ => NOMINAL_MESSAGE_BYTES,

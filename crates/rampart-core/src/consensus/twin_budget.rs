@@ -10,6 +10,11 @@ const TWIN_BASE_BYTES: usize = 1100;
 /// The memory that the twins of any `f` suppliers can occupy at the highest allowance.
 const MAX_FAULTY_TWIN_BYTES: usize = 512 << 20;
 
+/// Returns the allowance outside a stall. One honest vertex can reference a twin of every liar.
+pub fn compute_base_allowance(committee: Committee) -> usize {
+    16 + committee.get_max_faulty()
+}
+
 /// The units that each peer has been charged for twins above the floor, pending or accepted.
 pub struct TwinBudget {
     charges: BTreeMap<Round, Vec<(ServerIndex, usize)>>,
@@ -22,8 +27,7 @@ pub struct TwinBudget {
 impl TwinBudget {
     /// Returns a budget without charges.
     pub fn new(committee: Committee) -> Self {
-        // One honest vertex can reference a twin of every liar.
-        let base_allowance = 16 + committee.get_max_faulty();
+        let base_allowance = compute_base_allowance(committee);
         Self {
             charges: BTreeMap::new(),
             spent_units: vec![0; committee.get_size()],

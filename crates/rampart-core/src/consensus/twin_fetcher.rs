@@ -1,9 +1,10 @@
-//! Fetches the digest lists and the twins that pending vertices wait for (V1, V8).
+//! Fetches the ancestries, the digest lists and the twins that pending vertices wait for (V1, V8).
 
+use super::pending::{Blocker, PendingSet};
 use super::slot_fetcher::SlotFetcher;
-use super::{ConsensusMessage, environment::Environment, intake::Intake, pending::Blocker};
+use super::{ConsensusMessage, environment::Environment, intake::Intake};
 use crate::Timestamp;
-use rampart_types::{Round, ServerIndex, ServerSet, VertexId};
+use rampart_types::{EdgeGroup, Round, ServerIndex, ServerSet, VertexId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of digest lists of one round that are requested at once. The other vertices wait
@@ -11,8 +12,57 @@ use std::collections::{BTreeMap, BTreeSet};
 const IMMEDIATE_LIST_COUNT: usize = 4;
 /// That wait, in repair intervals.
 const GUESS_WAIT_INTERVALS: u32 = 3;
+/// The number of vertices of one round whose ancestry requests may use a peer's whole allowance.
+/// The others probably lack the same ancestors, and get [`SMALL_ANCESTRY_COUNT`] each.
+const LARGE_ANCESTRY_REQUEST_COUNT: usize = 2;
+const SMALL_ANCESTRY_COUNT: usize = 16;
+/// The ancestry requests to one peer in one pass, from which further ones go to the vertices' authors.
+const MAX_ANCESTRY_LOAD: usize = 8;
+/// The number of rounds above the base round up to which ancestries are requested.
+const MAX_ANCESTRY_LEAD_ROUNDS: u64 = 2;
 /// The number of rounds below a missing twin that are requested with it.
 const MAX_PREFETCH_ROUNDS: u64 = 8;
+
+/// What one pass over the forked vertices may ask of each peer.
+struct Pass {
+    excluded: ServerSet,
+    usable: ServerSet,
+    /// The usable peers with a positive balance.
+    suppliers: ServerSet,
+    /// The twins that may still be requested from each peer.
+    balances: Vec<usize>,
+    /// The number of ancestry requests to each peer.
+    ancestry_loads: Vec<usize>,
+    resolvable_authors: BTreeMap<Round, ServerSet>,
+}
+
+impl Pass {
+    fn new(environment: &Environment, intake: &Intake) -> Self {
+        let usable = environment.peers.get_reachable() - environment.get_ignored_suppliers();
+        let balances: Vec<_> =
+            environment.get_committee().iter().map(|it| intake.twins.get_balance(it)).collect();
+        Self {
+            excluded: environment.get_excluded(),
+            usable,
+            suppliers: usable.iter().filter(|peer| balances[peer.as_usize()] > 0).collect(),
+            ancestry_loads: vec![0; balances.len()],
+            balances,
+            resolvable_authors: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the peers to ask for the ancestry of a vertex of `author` that `sources` claim. A
+    /// peer that has supplied a whole round has no reply budget for all its hints.
+    fn select_ancestry_sources(&self, sources: ServerSet, author: ServerIndex) -> ServerSet {
+        let is_loaded =
+            |peer: ServerIndex| self.ancestry_loads[peer.as_usize()] >= MAX_ANCESTRY_LOAD;
+        let sources = sources & self.suppliers;
+        match self.suppliers.contains(author) && sources.iter().all(is_loaded) {
+            true => [author].into_iter().collect(),
+            false => sources,
+        }
+    }
+}
 
 /// The pending vertices that reference versions other than this server's first ones.
 #[derive(Default)]
@@ -20,6 +70,8 @@ pub struct TwinFetcher {
     forked_ids: BTreeSet<VertexId>,
     /// For each referenced round, the number of vertices that have needed a digest list.
     mismatch_counts: BTreeMap<Round, usize>,
+    /// For each round, the number of its vertices whose ancestry has been requested.
+    ancestry_counts: BTreeMap<Round, usize>,
     /// When the latest request for each twin times out.
     requested_until: BTreeMap<VertexId, Timestamp>,
     /// The slots that [`Self::prefetch_chains`] has requested.
@@ -35,12 +87,15 @@ impl TwinFetcher {
         slots: &SlotFetcher,
         mut ids: Vec<VertexId>,
     ) {
+        ids.extend(intake.pending.take_incomplete());
         ids.sort_by_key(|id| environment.peers.get_round_trip(id.author));
+        let excluded = environment.get_excluded();
         let guess_wait = environment.timing.get_repair_interval() * GUESS_WAIT_INTERVALS;
         for id in &ids {
             if self.forked_ids.insert(*id)
                 && let Some(pending) = intake.pending.get_mut(id)
                 && let Blocker::Mismatch { depth, .. } = pending.blocker
+                && !pending.needs_ancestry(&environment.dag, &excluded)
             {
                 let count = self.mismatch_counts.entry(id.round - u64::from(depth)).or_default();
                 *count += 1;
@@ -60,6 +115,7 @@ impl TwinFetcher {
         slots: &SlotFetcher,
     ) {
         self.mismatch_counts = self.mismatch_counts.split_off(&environment.dag.get_floor());
+        self.ancestry_counts = self.ancestry_counts.split_off(&environment.dag.get_floor());
         self.prefetched = self.prefetched.split_off(&environment.dag.get_floor());
         self.requested_until.retain(|_, until| *until > environment.now);
         let mut due_ids = Vec::new();
@@ -82,22 +138,25 @@ impl TwinFetcher {
             return;
         }
         let (now, slack) = (environment.now, environment.timing.get_active_round_duration() / 2);
-        let excluded = environment.get_excluded();
-        let usable = environment.peers.get_reachable() - environment.get_ignored_suppliers();
-        let mut balances: Vec<_> =
-            environment.get_committee().iter().map(|it| intake.twins.get_balance(it)).collect();
-        let has_balance = |peer: &ServerIndex| balances[peer.as_usize()] > 0;
-        let mut suppliers: ServerSet = usable.iter().filter(has_balance).collect();
+        let mut pass = Pass::new(environment, intake);
         for id in ids {
+            let ancestry_limit = self.find_ancestry_limit(
+                environment,
+                &intake.pending,
+                &id,
+                &mut pass.resolvable_authors,
+            );
             let Some(pending) = intake.pending.get_mut(&id) else { continue };
             let mut sources = pending.sources;
-            if !excluded.contains(id.author) {
+            if !pass.excluded.contains(id.author) {
                 sources |= slots.get_sources(id.round, id.author);
             }
-            sources &= match pending.blocker {
-                Blocker::MissingAuthors => ServerSet::EMPTY,
-                Blocker::Mismatch { .. } => usable,
-                Blocker::MissingTwins(_) => suppliers,
+            let ancestry_limit = ancestry_limit.filter(|_| !(sources & pass.suppliers).is_empty());
+            sources = match pending.blocker {
+                _ if ancestry_limit.is_some() => pass.select_ancestry_sources(sources, id.author),
+                Blocker::MissingAuthors => continue,
+                Blocker::Mismatch { .. } => sources & pass.usable,
+                Blocker::MissingTwins(_) => sources & pass.suppliers,
             };
             pending.retry.restart_on_new_source(|| sources, now);
             if sources.is_empty() || !pending.retry.is_due(now) {
@@ -109,29 +168,54 @@ impl TwinFetcher {
             else {
                 continue;
             };
-            match pending.blocker.clone() {
-                Blocker::MissingAuthors => {}
-                Blocker::Mismatch { depth, .. } => {
-                    environment.counters.repair_request_count += 1;
-                    let request = ConsensusMessage::ParentsRequest { vertex: id, depth };
-                    environment.outbox.send(peer, request);
-                }
-                Blocker::MissingTwins(twins) => {
-                    let balance = &mut balances[peer.as_usize()];
-                    self.request_twins(
-                        environment,
-                        intake,
-                        peer,
-                        &twins,
-                        is_first_attempt,
-                        balance,
-                    );
-                    if *balance == 0 {
-                        suppliers.remove(peer);
-                    }
+            let balance = &mut pass.balances[peer.as_usize()];
+            if let Some(limit) = ancestry_limit {
+                pending.observe_ancestry_request(peer);
+                pass.ancestry_loads[peer.as_usize()] += 1;
+                *self.ancestry_counts.entry(id.round).or_default() += 1;
+                intake.request_ancestry(environment, peer, id, limit.min(*balance));
+            } else if let Blocker::Mismatch { depth, .. } = pending.blocker {
+                environment.counters.repair_request_count += 1;
+                environment
+                    .outbox
+                    .send(peer, ConsensusMessage::ParentsRequest { vertex: id, depth });
+            } else if let Blocker::MissingTwins(twins) = pending.blocker.clone() {
+                self.request_twins(environment, intake, peer, &twins, is_first_attempt, balance);
+                if *balance == 0 {
+                    pass.suppliers.remove(peer);
                 }
             }
         }
+    }
+
+    /// Returns the number of ancestors to request for the vertex `id`, if that request is of use.
+    /// `resolvable_authors` caches [`PendingSet::get_resolvable_authors`].
+    fn find_ancestry_limit(
+        &self,
+        environment: &Environment,
+        pending_set: &PendingSet,
+        id: &VertexId,
+        resolvable_authors: &mut BTreeMap<Round, ServerSet>,
+    ) -> Option<usize> {
+        let (dag, excluded) = (&environment.dag, environment.get_excluded());
+        // A server that is behind fetches whole rounds, which hold most of the ancestors.
+        let pending = pending_set.get(id).filter(|pending| {
+            id.round <= environment.get_base_round() + MAX_ANCESTRY_LEAD_ROUNDS
+                && pending.needs_ancestry(dag, &excluded)
+        })?;
+        let count_missing = |(round, group): (Round, &EdgeGroup)| {
+            let resolvable = resolvable_authors
+                .entry(round)
+                .or_insert_with(|| pending_set.get_resolvable_authors(round, &excluded));
+            ((group.parents & excluded) - dag.get_authors(round) - *resolvable).len()
+        };
+        let limit = match self.ancestry_counts.get(&id.round) {
+            Some(LARGE_ANCESTRY_REQUEST_COUNT..) => SMALL_ANCESTRY_COUNT,
+            _ => usize::MAX,
+        };
+        let is_useful = pending.blocker != Blocker::MissingAuthors
+            || (1..=limit).contains(&dag.get_live_groups(&pending.vertex).map(count_missing).sum());
+        is_useful.then_some(limit)
     }
 
     /// Asks `peer` for up to `balance` of `twins`, and lowers `balance`. Many vertices name the same

@@ -97,6 +97,8 @@ impl LyingConsensus {
                 VerticesRequest { .. }
                 | VersionRequest(_)
                 | ParentsRequest { .. }
+                | AncestryRequest(_)
+                | ProofsRequest { .. }
                 | BatchRequest(_)
                 | CertificateRequest { .. },
                 _,

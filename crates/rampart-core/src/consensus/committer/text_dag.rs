@@ -211,7 +211,7 @@ impl<'a> Observer<'a> {
     /// Accepts what is ready, and returns whether it then supplied a requested digest list.
     fn accept_vertices(&mut self) -> bool {
         use crate::consensus::pending::Blocker;
-        self.pending.accept_ready(&mut self.dag, |_, _| {});
+        self.pending.accept_ready(&mut self.dag, &ServerSet::EMPTY, |_, _| {});
         let request = self.pending.iter().find_map(|pending| match pending.blocker {
             Blocker::Mismatch { depth, .. } => Some((pending.vertex.clone(), depth)),
             _ => None,

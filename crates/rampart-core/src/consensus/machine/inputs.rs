@@ -99,6 +99,9 @@ impl Consensus {
                     environment.now,
                 );
             }
+            ConsensusMessage::ParentHint(hint) => {
+                self.intake.receive_hint(environment, sender, *hint)
+            }
             ConsensusMessage::Tips(tips) => {
                 if !environment.get_ignored_suppliers().contains(sender)
                     && self.responder.try_charge(environment, sender, tips.len().div_ceil(4))
@@ -128,6 +131,8 @@ impl Consensus {
             request @ (ConsensusMessage::VerticesRequest { .. }
             | ConsensusMessage::VersionRequest(_)
             | ConsensusMessage::ParentsRequest { .. }
+            | ConsensusMessage::AncestryRequest(_)
+            | ConsensusMessage::ProofsRequest { .. }
             | ConsensusMessage::BatchRequest(_)
             | ConsensusMessage::CertificateRequest { .. }
             | ConsensusMessage::RecoveryRequest { .. }) => self.handle_request(sender, &request),

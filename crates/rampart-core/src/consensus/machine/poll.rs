@@ -109,10 +109,12 @@ impl Consensus {
                 environment.now,
             );
         }
-        let mut accepted = Vec::new();
-        self.intake.pending.accept_ready(&mut environment.dag, |vertex, twin_parents| {
-            accepted.push((vertex, twin_parents))
-        });
+        let (mut accepted, excluded) = (Vec::new(), environment.get_excluded());
+        self.intake.pending.accept_ready(
+            &mut environment.dag,
+            &excluded,
+            |vertex, twin_parents| accepted.push((vertex, twin_parents)),
+        );
         for (vertex, twin_parents) in accepted {
             self.record_vertex(vertex, twin_parents);
         }
@@ -320,6 +322,7 @@ impl Consensus {
             }
         }
         self.mempool.waste_budget.send_notices(environment);
+        self.intake.proofs.request_missed(environment);
         if !self.certifier.is_dag_out_of_reach(environment) {
             self.repair.request_missing(environment, &mut self.intake, network_round);
         }

@@ -15,6 +15,7 @@ use std::{sync::Arc, time::Duration};
 mod admission;
 mod batch_pauses;
 mod coins;
+mod equivocation;
 mod flooding;
 mod parent_selection;
 mod relaying;
