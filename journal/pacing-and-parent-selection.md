@@ -78,3 +78,44 @@ acknowledgement of a vertex that its strong parents already reference.
 The first version waited up to 12 rounds for the majority. One simulated seed in 4,000 (303405) then stalled: with `gc_depth` 12, four
 servers and a liar that announced nothing, a slow honest server's vertices were too deep by the time of their release. A hold now
 lasts at most a third of `gc_depth`.
+
+## Vertices withheld from a part of the servers
+
+On 400 real servers, liars that only a minority had banned caused a p99 of 15.6 s, with 22% of the slots decided by anchors. We added two
+behaviours to study it: `withhold-from-some` cuts off a fixed part, and `withhold-in-turn` a part that changes. All figures are single runs of the
+wide-area model with 200 ms pacing and `--poll-delay-ms 20`, at 100 events/s. `partial-batches.md` covers the payload, which was the larger cost.
+
+**A fixed part.** The worst size is exactly `f`: the liars and the other honest servers then form a quorum that does not wait. The cut-off servers
+avoided the liars, gave each other strong edges a round late, and left their slots with neither `q` votes nor `q` non-votes.
+
+| Option | Result |
+|---|---|
+| Count `f + 1` absences as selective | Not built. It misses a part of `f`, and lets the liars and one distant server frame any author |
+| Subscribe to the liars' vertices at nearby peers | Not built. The next option sufficed |
+| Do not avoid an author on which `f + 1` others build | 100 servers, three seeds: p99 2.5, 2.4, 2.4 s before; 1.7, 1.6, 1.7 s after, with no anchor |
+
+**A changing part** was worse than any behaviour that we had. Every server found 19 of 20 liars selective and trusted a different one by luck. Those few
+strong edges exposed every liar's chain. The table has the worst p99 at 61 servers, over parts of a half and five eighths and turns of 1 to 10 rounds.
+
+| Build, each with the rows above it | Worst p99 |
+|---|---|
+| Before | 5.6 s |
+| The rule for a fixed part | 3.8 s, with a half only |
+| Selective peers are the last choice for requests | 4.4 s; no clear gain of its own |
+| The selective score reaches 64 instead of 18 | 3.9 s. Medians fell by up to 0.7 s; the onset set the tail |
+| A gap in an author's own stream counts at once | 5.1 s. It cured turns of one round (2.0 s), and left the others in a mixed state |
+| A selective author is reported as absent | 3.0 s |
+
+We first feared that the rule for a fixed part would keep liars trusted, and limited it to authors with no direct vertex in 4 or 16 rounds. That was worse
+in the first builds and made no difference in the last. Removing the gap rule from the last build gave 3.8 s, and removing the higher score 4.8 s.
+
+| 100 servers, `withhold-in-turn` | Before | After |
+|---|---|---|
+| Three eighths, new in every round | 4.2 s | 2.5 s |
+| Half, new in every round | 7.9 s | 1.8 s |
+| Half, every 2 rounds | 5.4 s | 2.6 s |
+| Half, every 4 rounds | 2.4 s | 3.0 s |
+| Three eighths, every 8 rounds | 1.7 s | 2.7 s |
+| Half, every 8 rounds | 2.3 s | 4.0 s |
+
+Long turns lose, because the servers pass through the mixed state on their way to avoiding the liars. We accepted that for the lower worst case.

@@ -34,6 +34,8 @@ pub struct Peers {
     banned_until: BTreeMap<ServerIndex, Timestamp>,
     /// The keys of `banned_until`.
     banned: ServerSet,
+    /// The peers that withhold their own vertices, and so probably their replies too.
+    withholding: ServerSet,
     next_decay_at: Timestamp,
     random: ChaCha8Rng,
 }
@@ -51,6 +53,7 @@ impl Peers {
             connected: ServerSet::EMPTY,
             banned_until: BTreeMap::new(),
             banned: ServerSet::EMPTY,
+            withholding: ServerSet::EMPTY,
             next_decay_at: Timestamp::ZERO,
             random: ChaCha8Rng::from_seed(seed),
         }
@@ -99,6 +102,11 @@ impl Peers {
         self.banned.contains(peer)
     }
 
+    /// Makes `peers` the last choice for requests.
+    pub fn set_withholding(&mut self, peers: ServerSet) {
+        self.withholding = peers;
+    }
+
     /// Makes `peer` a less likely choice after `byte_count` bytes were asked of it, which spreads
     /// a large download over many peers.
     pub fn add_transfer_penalty(&mut self, peer: ServerIndex, byte_count: usize) {
@@ -123,7 +131,7 @@ impl Peers {
     pub fn find_nearest(&self, candidates: ServerSet) -> Option<ServerIndex> {
         (candidates & self.get_reachable()).iter().min_by_key(|index| {
             let peer = &self.peers[index.as_usize()];
-            peer.round_trip + peer.jitter + peer.penalty
+            (self.withholding.contains(*index), peer.round_trip + peer.jitter + peer.penalty)
         })
     }
 

@@ -7,7 +7,7 @@ use super::{
 };
 use super::{mempool::Mempool, pacer::Pacer, pacer::ProposalWait, reputation::Reputation};
 use crate::Timestamp;
-use rampart_types::{Committee, DayCertificate, Round, ServerIndex, Vertex, VertexBody, encode};
+use rampart_types::{Committee, DayCertificate, Round, Vertex, VertexBody, encode};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -38,15 +38,10 @@ impl Proposer {
         }
     }
 
-    /// Notes that `author` itself sent a vertex of `round`.
-    pub fn observe_direct_vertex(
-        &mut self,
-        environment: &Environment,
-        round: Round,
-        author: ServerIndex,
-    ) {
-        if self.reputation.observe_direct_vertex(environment, round, author) {
-            self.pacer.observe_arrival(environment, round, author);
+    /// Notes that `vertex` came from its author.
+    pub fn observe_direct_vertex(&mut self, environment: &Environment, vertex: &Vertex) {
+        if self.reputation.observe_direct_vertex(environment, vertex) {
+            self.pacer.observe_arrival(environment, vertex.round, vertex.author);
         }
     }
 
@@ -79,6 +74,7 @@ impl Proposer {
         if self.ready_since.0 != round {
             self.ready_since = (round, now);
             self.reputation.evaluate_round(environment, round);
+            environment.peers.set_withholding(self.reputation.get_withholding());
         }
         let wait_until = self.ready_since.1 + environment.timing.get_pacing_interval() / 2;
         self.wait = ProposalWait::Timer(wait_until);
@@ -103,7 +99,11 @@ impl Proposer {
                 round,
                 parents,
             ),
-            deferred: environment.dag.get_authors(round - 1) - parents,
+            // A withholding author is reported as absent, so that all servers distrust it once a
+            // majority does.
+            deferred: environment.dag.get_authors(round - 1)
+                - parents
+                - self.reputation.get_withholding(),
             batch: proposed.as_ref().map(|proposed| proposed.batch.header),
             coin_share: environment.context.signer.sign_coin_share(round),
             day_certificate: self.day_certificate.clone(),

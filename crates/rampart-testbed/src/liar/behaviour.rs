@@ -55,6 +55,8 @@ pub enum Behaviour {
     FloodWithinRules,
     /// Sends nothing to a fixed part of the honest servers, or gets banned by that part alone.
     WithholdFromSome,
+    /// Sends nothing to a part of the honest servers that each liar draws anew every few rounds.
+    WithholdInTurn,
     /// Sends the largest batches of new valid events to two honest servers, and answers no request
     /// for a batch.
     BatchForTwo,

@@ -29,6 +29,8 @@ pub struct LyingConsensus {
     /// The liar's latest round, and when it began.
     round: Round,
     round_started_at: Timestamp,
+    /// The result of [`LiarPlan::draw_cut_off_servers`] for `round`.
+    drawn_servers: ServerSet,
     round_duration: Duration,
     max_round_duration: Duration,
     polled_at: Timestamp,
@@ -56,6 +58,7 @@ impl LyingConsensus {
             delayed: DelayQueue::default(),
             round: Round(0),
             round_started_at: Timestamp::ZERO,
+            drawn_servers: ServerSet::EMPTY,
             round_duration: config.round_interval,
             max_round_duration: config.round_interval * 4,
             polled_at: Timestamp::ZERO,
@@ -157,7 +160,7 @@ impl LyingConsensus {
         envelope: Envelope,
         envelopes: &mut Vec<Envelope>,
     ) {
-        let recipients = envelope.recipients - self.plan.get_cut_off_servers();
+        let recipients = envelope.recipients - self.plan.get_cut_off_servers() - self.drawn_servers;
         let mut messages = Vec::with_capacity(envelope.messages.len());
         let first_index = envelopes.len();
         for message in envelope.messages {
@@ -202,6 +205,7 @@ impl LyingConsensus {
         let sample = now.saturating_sub(self.round_started_at).min(self.max_round_duration);
         self.round_duration = (self.round_duration * 3 + sample) / 4;
         (self.round, self.round_started_at) = (vertex.round, now);
+        self.drawn_servers = self.plan.draw_cut_off_servers(vertex.round);
         let messages = build_round_messages(&self.plan, &self.archive, vertex);
         let forgery = forge_certificate(&self.archive);
         Some([

@@ -105,11 +105,28 @@ impl LiarPlan {
     /// Returns the servers to which the liar sends nothing.
     pub(super) fn get_cut_off_servers(&self) -> ServerSet {
         let eighth_count = match self.has_behaviour(Behaviour::WithholdFromSome) {
-            true => 1 + self.seed as usize % MAX_CUT_OFF_EIGHTHS,
+            true => self.get_cut_off_eighths(),
             false => 0,
         };
         let parts = (0..eighth_count).map(|part| self.split_honest(7 - part, 8));
         parts.fold(self.get_victims(), |servers, part| servers | part)
+    }
+
+    /// Returns the further servers to which the liar sends no consensus message during `round`.
+    pub(super) fn draw_cut_off_servers(&self, round: Round) -> ServerSet {
+        if !self.has_behaviour(Behaviour::WithholdInTurn) {
+            return ServerSet::EMPTY;
+        }
+        let turn = round.0 >> (self.seed / MAX_CUT_OFF_EIGHTHS as u64 % 4);
+        let is_drawn = |server: &ServerIndex| {
+            let input = (turn << 32) | ((self.rank as u64) << 16) | u64::from(server.0);
+            self.derive_number(input) % 8 < self.get_cut_off_eighths()
+        };
+        self.honest.iter().filter(is_drawn).collect()
+    }
+
+    fn get_cut_off_eighths(&self) -> usize {
+        1 + self.seed as usize % MAX_CUT_OFF_EIGHTHS
     }
 
     /// Returns the servers by which the liar gets itself banned, which depend on the seed.

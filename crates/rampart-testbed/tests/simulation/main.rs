@@ -14,3 +14,4 @@ mod seeds;
 mod support;
 mod undecided_slots;
 mod waste;
+mod withheld_vertices;

@@ -54,7 +54,7 @@ impl Consensus {
             ConsensusMessage::Vertex(vertex) => {
                 if vertex.author == sender {
                     self.batch_pauses.set_paused(sender, false);
-                    self.proposer.observe_direct_vertex(environment, vertex.round, sender);
+                    self.proposer.observe_direct_vertex(environment, &vertex);
                 } else {
                     self.batch_fetcher.sources.observe_vertex_reply(sender, environment.now);
                 }

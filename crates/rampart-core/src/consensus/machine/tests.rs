@@ -20,6 +20,7 @@ mod flooding;
 mod parent_selection;
 mod relaying;
 mod repair;
+mod reputation;
 mod verification;
 mod withholding;
 mod writes;

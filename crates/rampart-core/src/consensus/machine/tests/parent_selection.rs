@@ -104,10 +104,10 @@ fn a_copy_that_arrives_two_rounds_late_is_not_direct() {
     let Holder { fixture, mut server, first_round, .. } = Holder::new();
     let second_round = fixture.sign_round(&first_round);
     server.environment.authors.observe_vertex(&fixture.sign_vertex(0, &second_round, |_| {}));
-    for (round, is_direct) in [(Round(1), false), (Round(2), true)] {
+    for (vertices, is_direct) in [(first_round, false), (second_round, true)] {
         let reputation = &mut server.proposer.reputation;
         assert_eq!(
-            reputation.observe_direct_vertex(&server.environment, round, STRAGGLER),
+            reputation.observe_direct_vertex(&server.environment, vertices.last().unwrap()),
             is_direct
         );
     }

@@ -1,0 +1,20 @@
+//! Latency in the wide-area model while liars send their vertices to only some honest servers (V7).
+
+use crate::bandwidth::run_model;
+use std::time::Duration;
+
+const COMMON_ARGUMENTS: &str = "--uplink-mbit 200 --rate 50 --poll-delay-ms 20";
+
+#[test]
+fn liars_that_omit_half_of_the_servers_in_each_round_are_avoided() {
+    let arguments = "--servers 31 --seconds 15 --behaviour withhold-in-turn --seed 3";
+    let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments}"));
+    assert!(report.quantiles[1] < Duration::from_millis(2500), "{report:?}");
+}
+
+#[test]
+fn slots_are_decided_directly_while_liars_cut_off_f_servers() {
+    let arguments = "--servers 61 --seconds 5 --behaviour withhold-from-some --seed 3";
+    let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments}"));
+    assert_eq!(report.counters["indirect_decision_count"], 0, "{report:?}");
+}
