@@ -39,6 +39,9 @@ pub struct StartArguments {
     /// The round from which the liars sign twins; see `liar --help`.
     #[arg(long, value_name = "ROUND", requires = "liars")]
     first_twin_round: Option<u64>,
+    /// The seed of the liars' choices.
+    #[arg(long, value_name = "SEED", default_value_t = 0, requires = "liars")]
+    liar_seed: u64,
     /// The binary of honest servers [default: `rampart`, beside this binary].
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -99,7 +102,14 @@ pub(super) fn start_servers(arguments: StartArguments) -> Result<()> {
         if ServerProcess::find(&record.home)?.is_none() {
             let mut command = match &arguments.behaviour {
                 Some(behaviour) if liars.contains(server) => {
-                    build_liar_command(&record.home, behaviour, &liars, arguments.first_twin_round)?
+                    let mut command = build_liar_command(
+                        &record.home,
+                        behaviour,
+                        &liars,
+                        arguments.first_twin_round,
+                    )?;
+                    command.arg(format!("--seed={}", arguments.liar_seed));
+                    command
                 }
                 _ if arguments.opaque => build_opaque_command(&record.home)?,
                 _ => ServerProcess::build_command(&program, &record.home),

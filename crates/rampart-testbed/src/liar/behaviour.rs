@@ -91,6 +91,14 @@ impl Behaviour {
         Self::value_variants().split_last().map_or(&[], |(_, concrete)| concrete)
     }
 
+    /// Returns the behaviours of [`Behaviour::Mix`]: those that deviate without another one.
+    pub(super) fn list_mixed() -> Vec<Self> {
+        use Behaviour::*;
+        let is_modifier =
+            |it: &Self| matches!(it, RotateTargets | ExceedLimits | DelayAcks | DelayBatches);
+        Self::list_concrete().iter().copied().filter(|it| !is_modifier(it)).collect()
+    }
+
     /// Returns whether the behaviour needs vertices that an honest proposer would not sign.
     pub(super) fn needs_own_proposer(self) -> bool {
         use Behaviour::*;

@@ -41,9 +41,9 @@ impl LiarPlan {
         let mut liars = accomplices;
         liars.insert(context.own_index);
         let rank = liars.iter().take_while(|liar| *liar < context.own_index).count();
-        let concrete = Behaviour::list_concrete();
+        let mixed = Behaviour::list_mixed();
         let resolve = |behaviour: &Behaviour| match behaviour {
-            Behaviour::Mix => concrete[rank % concrete.len()],
+            Behaviour::Mix => mixed[rank % mixed.len()],
             _ => *behaviour,
         };
         Self {
