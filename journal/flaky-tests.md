@@ -1,0 +1,44 @@
+# Tests that failed at random
+
+`nearby_peers_get_a_vertex_and_its_paced_batch_in_one_write` timed out once in CI. One such failure rejects a whole
+change, so every test with real time, threads, sockets or processes was read for races and then run under disturbance.
+
+## Method
+
+A script repeats a test binary in its own session, on 2 cores and on 32. Every 0.1 to 1 s on average it picks one of the
+session's processes and holds all or some of its threads for 50 to 500 ms. It uses `PTRACE_INTERRUPT`, because a
+`SIGCONT` would also resume a server that the test has paused, and `SIGSTOP` cannot hold a single thread. The machine
+had a load average of 40 to 300 from other work.
+
+## Findings
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| `nearby_peers_get_a_vertex` | 12 of 57 runs | A second ping replaced the unanswered one, or a second link replaced the first | One ping at a time, and the next row |
+| `messages_of_all_sizes` | 1 of 57 | The dialer saw no link 50 ms after its handshake, because the event loop had not run. It dialled again, and the second link dropped the first one's queue | A dial ends when the event loop has taken the link |
+| `twin-process.toml` | 1 of 5 | A reader that fails over to the twin records the roots first. The checker ignores that server, and the honest servers' equal roots were dropped as duplicates | Each server's recomputed roots are recorded |
+| `clients_that_stall` | 3 of 3 | A read with a timeout returns `EINTR` after a stop | `read_to_end`, which retries |
+| Tests that pause servers | Found by reading | `SIGSTOP` stops a process only when one chosen thread is scheduled, and the others vote until then | The sender waits with `waitid` |
+| `nearby_peers_get_a_vertex` | Found by reading | It read the start time after the send, so a descheduled test saw no pacing | It reads the time first |
+
+The reader of the twin scenario changes server when its first server is behind the load's start position. That occurred
+3 times in 35 runs, two thirds of them with 5 ms days. Those three readers moved to an honest server, and 38 runs of the
+old code with such days all passed. So the move to the twin is inferred: nothing else makes the checker drop those roots.
+
+## A paused server that vanished
+
+`frozen_server_is_not_current_in_its_first_reply` once got a connection reset, and server 0 had exited without a log
+line. If the parent of a background test exits while a server is paused, the process group becomes orphaned and the
+kernel sends `SIGHUP`. That seemed wrong at first, because the test itself had survived. But on Linux 7.3 of this machine
+only the stopped member got the signal, also with two `sleep` processes. Such a parent reproduced the failure twice in
+two attempts, and 142 runs in a session of their own passed. A failed test now prints the exit status of each server.
+
+## What remains
+
+Pauses of up to 2 s break two tests, in both cases through intended behaviour:
+
+- `nearby_peers_get_a_vertex`, 4 of 60 runs: a vertex waits at most 750 ms for its batch there.
+- `edge_case_signatures`, 1 of 5 runs: a server that is 16 rounds behind answers `unavailable`, and the test does not retry.
+
+Two short timeouts never failed a test: a refused request body is discarded for 250 ms, and a connection beyond the
+limit is answered for 1 s.
