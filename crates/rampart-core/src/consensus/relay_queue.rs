@@ -4,6 +4,7 @@
 //! this relay least goes first, and one that ignores refusals gets nothing (journal/flooding.md).
 
 use super::{ConsensusMessage, environment::Environment};
+use crate::ledger::compute_id_prefix;
 use rampart_types::{Batch, Committee, Round, ServerIndex};
 use std::sync::Arc;
 
@@ -130,14 +131,32 @@ impl RelayQueue {
         true
     }
 
-    /// Stores the verified `events` of a queued forward, or removes it if they are invalid.
-    pub fn complete_verification(&mut self, header: ForwardHeader, events: Option<Arc<Batch>>) {
+    /// Stores the verified `events` of a queued forward, or removes it if they are invalid. It is
+    /// refused if it would repeat an event in the next batch, which would be this server's waste.
+    pub fn complete_verification(
+        &mut self,
+        environment: &mut Environment,
+        header: ForwardHeader,
+        events: Option<Arc<Batch>>,
+    ) {
         let is_match = |entry: &Entry| entry.header == header && entry.events.is_none();
         let Some(index) = self.entries.iter().position(is_match) else { return };
-        match events {
-            Some(_) => self.entries[index].events = events,
-            None => self.byte_count -= self.entries.remove(index).header.size,
+        let is_valid = events.is_some();
+        self.entries[index].events = events;
+        if !is_valid || self.has_repeated_event() {
+            self.byte_count -= self.entries.remove(index).header.size;
+            if is_valid {
+                self.refuse_forward(environment, header);
+            }
         }
+    }
+
+    fn has_repeated_event(&self) -> bool {
+        let batches = self.entries.iter().filter_map(|entry| entry.events.as_ref());
+        let mut prefixes: Vec<u64> =
+            batches.flat_map(|batch| &batch.events).map(compute_id_prefix).collect();
+        prefixes.sort_unstable();
+        prefixes.windows(2).any(|pair| pair[0] == pair[1])
     }
 
     /// Removes the first verified forward of at most `max_bytes`.

@@ -54,7 +54,7 @@ pub struct ServingLimits {
 /// From the ledger to consensus.
 #[derive(Debug)]
 pub enum LedgerReport {
-    /// The size of the repeated and stale events in each batch of a commit that has any. It
+    /// The weighted size of the repeated and stale events in each batch of a commit that has any. It
     /// precedes that commit's `Executed`.
     Wasted { commit_index: CommitIndex, sizes: Vec<usize> },
     /// A reply with this much history has been sent. It takes uplink time from batches.

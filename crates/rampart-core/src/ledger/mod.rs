@@ -24,3 +24,4 @@ pub use job::*;
 pub use machine::Ledger;
 pub use message::*;
 pub use store::*;
+pub(crate) use waste::compute_id_prefix;

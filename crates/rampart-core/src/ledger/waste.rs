@@ -15,6 +15,9 @@ const RECENT_COMMIT_COUNT: usize = 128;
 /// A batch has no waste unless its rejected events exceed the author budget divided by this. That
 /// skips the search of the recent commits for occasional duplicates.
 const TOLERANCE_DIVISOR: usize = 8;
+/// The factor for a repeat within a batch. No peer or client can put many in an honest author's batch,
+/// so they need less tolerance than stale events, which a relay cannot recognize.
+const REPEAT_WEIGHT: usize = 4;
 
 struct RecentCommit {
     index: CommitIndex,
@@ -56,7 +59,7 @@ impl WasteMeter {
         let is_expired = *outcome == EventOutcome::Expired;
         self.rejections.push(Rejection {
             batch_index,
-            key: compute_key(event),
+            key: compute_id_prefix(event),
             size: event.as_bytes().len(),
             expiry_position: is_expired.then(|| event.get_header().expiry_position),
         });
@@ -77,7 +80,7 @@ impl WasteMeter {
         if self.recent_commits.len() == RECENT_COMMIT_COUNT {
             self.recent_commits.pop_front();
         }
-        let keys = entries.iter().filter_map(Entry::get_event).map(compute_key).collect();
+        let keys = entries.iter().filter_map(Entry::get_event).map(compute_id_prefix).collect();
         self.recent_commits.push_back(RecentCommit { index, previous_log_size, keys });
 
         let mut rejections = std::mem::take(&mut self.rejections);
@@ -88,15 +91,13 @@ impl WasteMeter {
             return None;
         }
         sizes.fill(0);
-        for rejection in self.select_avoidable(&rejections) {
-            sizes[rejection.batch_index] += rejection.size;
-        }
+        self.add_avoidable(&rejections, &mut sizes);
         sizes.iter().any(|size| *size > 0).then_some(sizes)
     }
 
-    /// Returns the `rejections` that repeat an earlier one of their batch, or are stale. None is stale
+    /// Adds to `sizes` the `rejections` that repeat an earlier one of their batch, or are stale. None is stale
     /// until [`RECENT_COMMIT_COUNT`] consecutive commits are known.
-    fn select_avoidable<'a>(&self, rejections: &'a [Rejection]) -> Vec<&'a Rejection> {
+    fn add_avoidable(&self, rejections: &[Rejection], sizes: &mut [usize]) {
         #[derive(Default)]
         struct KeyState {
             is_recent: bool,
@@ -113,7 +114,7 @@ impl WasteMeter {
             }
         }
         let stale_log_size = self.recent_commits[0].previous_log_size;
-        let is_avoidable = |rejection: &&Rejection| {
+        for rejection in rejections {
             let state = states.entry(rejection.key).or_default();
             let batch_index = Some(rejection.batch_index);
             let is_repeated =
@@ -122,14 +123,15 @@ impl WasteMeter {
                 Some(position) => position <= stale_log_size,
                 None => !state.is_recent,
             };
-            is_repeated || is_window_full && is_stale
-        };
-        rejections.iter().filter(is_avoidable).collect()
+            let weight =
+                if is_repeated { REPEAT_WEIGHT } else { usize::from(is_window_full && is_stale) };
+            sizes[rejection.batch_index] += weight * rejection.size;
+        }
     }
 }
 
-/// Returns the first 64 bits of the ID. A collision changes only the measured waste.
-fn compute_key(event: &Event) -> u64 {
+/// Returns the first 64 bits of the ID. A collision affects only speed.
+pub(crate) fn compute_id_prefix(event: &Event) -> u64 {
     u64::from_le_bytes(event.get_id().0.as_chunks().0[0])
 }
 
@@ -184,7 +186,7 @@ mod tests {
         for outcome in [EventOutcome::Duplicate, EventOutcome::Expired] {
             let batches: [&[u64]; 4] = [&[80, 200, 201], &[80, 200], &[200, 200, 200], &[1, 70]];
             let counts = count_waste(&mut create_meter(200), 201, outcome, &batches);
-            assert_eq!(counts, Some(vec![0, 0, 2, 2]));
+            assert_eq!(counts, Some(vec![0, 0, 2 * REPEAT_WEIGHT, 2]));
         }
     }
 

@@ -251,7 +251,11 @@ impl Consensus {
                             self.environment.now,
                         );
                     }
-                    self.mempool.relayed.complete_verification(header, batch);
+                    self.mempool.relayed.complete_verification(
+                        &mut self.environment,
+                        header,
+                        batch,
+                    );
                 }
             }
         }

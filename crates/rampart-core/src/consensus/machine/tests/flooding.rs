@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::consensus::committer::OrderedBatch;
+use crate::consensus::relay_queue::ForwardHeader;
 use crate::consensus::{Payload, compute_max_forward_bytes, responder::Responder};
 use crate::ledger::{LedgerReport, LedgerRequest, ServingLimits};
 
@@ -365,4 +366,23 @@ fn served_history_lowers_the_size_of_batches_by_its_guaranteed_share() {
         (100.0 * 3.0 * batch_bytes as f64 / period_bytes).round()
     };
     assert_eq!([0.0, 0.1, 0.8].map(compute_batch_share), [80.0, 70.0, 52.0]);
+}
+
+#[test]
+fn a_relay_refuses_a_forward_that_would_repeat_an_event_in_its_batch() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let (event, federation_id) = (fixture.sign_event(), fixture.contexts[0].federation.id);
+    for (origin, copy_count) in [(1, 2), (2, 1), (3, 1)] {
+        let bytes = event.as_bytes().repeat(copy_count);
+        let header =
+            ForwardHeader { origin: ServerIndex(origin), forward_id: 0, size: bytes.len() };
+        assert!(server.mempool.try_accept_forward(&mut server.environment, header, false, true));
+        let events = Arc::new(Batch::decode(&federation_id, bytes.into()).unwrap());
+        server.mempool.relayed.complete_verification(&mut server.environment, header, Some(events));
+    }
+    let mut messages = poll_messages(&mut server, Timestamp::ZERO);
+    messages.retain(|(_, message)| matches!(message, ConsensusMessage::ForwardRefused { .. }));
+    assert_eq!(messages.iter().map(|(peer, _)| *peer).collect::<Vec<_>>(), [1, 3]);
+    assert_eq!(server.mempool.relayed.get_byte_count(), event.as_bytes().len());
 }
