@@ -12,6 +12,9 @@ use rampart_types::{
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, sync::Arc};
 
+/// The number of unanswered ancestry requests after which a vertex needs a digest list.
+const MAX_ANCESTRY_ATTEMPT_COUNT: u32 = 2;
+
 /// What a pending vertex waits for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Blocker {
@@ -311,7 +314,7 @@ impl PendingSet {
 
 impl PendingVertex {
     /// Returns whether the vertex waits for a version of one of `excluded`, or for a guess that
-    /// involves one, and its ancestry has not been requested.
+    /// involves one, and no ancestry request for it has been answered.
     pub fn needs_ancestry(&self, dag: &Dag, excluded: &ServerSet) -> bool {
         let is_blocking = |(round, group): (Round, &EdgeGroup)| {
             let authors = group.parents & *excluded;
@@ -321,7 +324,9 @@ impl PendingVertex {
                 Blocker::MissingTwins(_) => false,
             }
         };
-        self.ancestry_source.is_none() && dag.get_live_groups(&self.vertex).any(is_blocking)
+        let may_ask = self.ancestry_source.is_none()
+            || self.awaits_hint && self.retry.get_attempt_count() < MAX_ANCESTRY_ATTEMPT_COUNT;
+        may_ask && dag.get_live_groups(&self.vertex).any(is_blocking)
     }
 
     /// Notes that `peer` has been asked for the ancestry of the vertex.

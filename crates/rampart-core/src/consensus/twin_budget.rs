@@ -1,5 +1,7 @@
 //! Limits the twins that each peer may supply (V8, P7).
 
+use super::timing::Timing;
+use crate::Timestamp;
 use rampart_types::{Committee, EdgeGroup, Round, ServerIndex, Vertex};
 use std::collections::BTreeMap;
 
@@ -22,6 +24,8 @@ pub struct TwinBudget {
     allowance: usize,
     base_allowance: usize,
     max_allowance: usize,
+    /// When a shortage last raised the allowance.
+    raised_at: Timestamp,
 }
 
 impl TwinBudget {
@@ -33,6 +37,7 @@ impl TwinBudget {
             spent_units: vec![0; committee.get_size()],
             allowance: base_allowance,
             base_allowance,
+            raised_at: Timestamp::ZERO,
             max_allowance: MAX_FAULTY_TWIN_BYTES / UNIT_BYTES / committee.get_max_faulty().max(1),
         }
     }
@@ -58,6 +63,18 @@ impl TwinBudget {
     /// that every liar has shown to that peer.
     pub fn raise_allowance(&mut self) {
         self.allowance = (self.allowance + self.base_allowance).min(self.max_allowance);
+    }
+
+    /// Notes that a vertex needs twins, and that none of its sources has a balance. While the next
+    /// quorum is overdue, that raises the allowance once in the duration of a round.
+    pub fn observe_shortage(&mut self, timing: &Timing, now: Timestamp) {
+        let duration = timing.get_round_duration();
+        if now >= timing.get_round_advanced_at() + duration * 3 / 2
+            && now >= self.raised_at + duration
+        {
+            self.raised_at = now;
+            self.raise_allowance();
+        }
     }
 
     /// Lowers a raised allowance after a round of progress.

@@ -1,8 +1,8 @@
 //! Fetches the ancestries, the digest lists and the twins that pending vertices wait for (V1, V8).
 
 use super::pending::{Blocker, PendingSet};
-use super::slot_fetcher::SlotFetcher;
 use super::{ConsensusMessage, environment::Environment, intake::Intake};
+use super::{peers::Peers, slot_fetcher::SlotFetcher};
 use crate::Timestamp;
 use rampart_types::{EdgeGroup, Round, ServerIndex, ServerSet, VertexId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +16,10 @@ const GUESS_WAIT_INTERVALS: u32 = 3;
 /// The others probably lack the same ancestors, and get [`SMALL_ANCESTRY_COUNT`] each.
 const LARGE_ANCESTRY_REQUEST_COUNT: usize = 2;
 const SMALL_ANCESTRY_COUNT: usize = 16;
-/// The ancestry requests to one peer in one pass, from which further ones go to the vertices' authors.
-const MAX_ANCESTRY_LOAD: usize = 8;
+/// The digest lists that one pass requests from a peer before it turns to the vertices' authors.
+const MAX_LISTS_PER_PEER: usize = 2;
+/// The number of hints that have the size of one digest list.
+const HINTS_PER_LIST: usize = 8;
 /// The number of rounds above the base round up to which ancestries are requested.
 const MAX_ANCESTRY_LEAD_ROUNDS: u64 = 2;
 /// The number of rounds below a missing twin that are requested with it.
@@ -31,8 +33,8 @@ struct Pass {
     suppliers: ServerSet,
     /// The twins that may still be requested from each peer.
     balances: Vec<usize>,
-    /// The number of ancestry requests to each peer.
-    ancestry_loads: Vec<usize>,
+    /// The size of the hints and lists requested from each peer, in hints.
+    loads: Vec<usize>,
     resolvable_authors: BTreeMap<Round, ServerSet>,
 }
 
@@ -45,22 +47,30 @@ impl Pass {
             excluded: environment.get_excluded(),
             usable,
             suppliers: usable.iter().filter(|peer| balances[peer.as_usize()] > 0).collect(),
-            ancestry_loads: vec![0; balances.len()],
+            loads: vec![0; balances.len()],
             balances,
             resolvable_authors: BTreeMap::new(),
         }
     }
 
-    /// Returns the peers to ask for the ancestry of a vertex of `author` that `sources` claim. A
-    /// peer that has supplied a whole round has no reply budget for all its hints.
-    fn select_ancestry_sources(&self, sources: ServerSet, author: ServerIndex) -> ServerSet {
+    /// Returns the peers to ask about the parents of a vertex of `author` that `sources` claim. A
+    /// peer that has supplied a whole round has no reply budget for all its hints or lists.
+    fn select_sources(&self, sources: ServerSet, author: ServerIndex) -> ServerSet {
         let is_loaded =
-            |peer: ServerIndex| self.ancestry_loads[peer.as_usize()] >= MAX_ANCESTRY_LOAD;
-        let sources = sources & self.suppliers;
-        match self.suppliers.contains(author) && sources.iter().all(is_loaded) {
+            |peer: ServerIndex| self.loads[peer.as_usize()] >= MAX_LISTS_PER_PEER * HINTS_PER_LIST;
+        match !sources.is_empty()
+            && self.suppliers.contains(author)
+            && sources.iter().all(is_loaded)
+        {
             true => [author].into_iter().collect(),
             false => sources,
         }
+    }
+
+    /// Notes a request of the size of `hint_count` hints, which makes another peer the nearest.
+    fn add_load(&mut self, peers: &mut Peers, peer: ServerIndex, hint_count: usize) {
+        self.loads[peer.as_usize()] += hint_count;
+        peers.add_transfer_penalty(peer, hint_count * self.loads.len() * size_of::<u32>());
     }
 }
 
@@ -138,7 +148,7 @@ impl TwinFetcher {
             return;
         }
         let (now, slack) = (environment.now, environment.timing.get_active_round_duration() / 2);
-        let mut pass = Pass::new(environment, intake);
+        let (mut pass, mut lacks_supplier) = (Pass::new(environment, intake), false);
         for id in ids {
             let ancestry_limit = self.find_ancestry_limit(
                 environment,
@@ -153,10 +163,16 @@ impl TwinFetcher {
             }
             let ancestry_limit = ancestry_limit.filter(|_| !(sources & pass.suppliers).is_empty());
             sources = match pending.blocker {
-                _ if ancestry_limit.is_some() => pass.select_ancestry_sources(sources, id.author),
+                _ if ancestry_limit.is_some() => {
+                    pass.select_sources(sources & pass.suppliers, id.author)
+                }
                 Blocker::MissingAuthors => continue,
-                Blocker::Mismatch { .. } => sources & pass.usable,
-                Blocker::MissingTwins(_) => sources & pass.suppliers,
+                Blocker::Mismatch { .. } => pass.select_sources(sources & pass.usable, id.author),
+                Blocker::MissingTwins(_) => {
+                    lacks_supplier |= !(sources & pass.usable).is_empty()
+                        && (sources & pass.suppliers).is_empty();
+                    sources & pass.suppliers
+                }
             };
             pending.retry.restart_on_new_source(|| sources, now);
             if sources.is_empty() || !pending.retry.is_due(now) {
@@ -168,23 +184,32 @@ impl TwinFetcher {
             else {
                 continue;
             };
-            let balance = &mut pass.balances[peer.as_usize()];
             if let Some(limit) = ancestry_limit {
                 pending.observe_ancestry_request(peer);
-                pass.ancestry_loads[peer.as_usize()] += 1;
+                pass.add_load(&mut environment.peers, peer, 1);
                 *self.ancestry_counts.entry(id.round).or_default() += 1;
-                intake.request_ancestry(environment, peer, id, limit.min(*balance));
+                intake.request_ancestry(
+                    environment,
+                    peer,
+                    id,
+                    limit.min(pass.balances[peer.as_usize()]),
+                );
             } else if let Blocker::Mismatch { depth, .. } = pending.blocker {
+                pass.add_load(&mut environment.peers, peer, HINTS_PER_LIST);
                 environment.counters.repair_request_count += 1;
                 environment
                     .outbox
                     .send(peer, ConsensusMessage::ParentsRequest { vertex: id, depth });
             } else if let Blocker::MissingTwins(twins) = pending.blocker.clone() {
+                let balance = &mut pass.balances[peer.as_usize()];
                 self.request_twins(environment, intake, peer, &twins, is_first_attempt, balance);
                 if *balance == 0 {
                     pass.suppliers.remove(peer);
                 }
             }
+        }
+        if lacks_supplier {
+            intake.twins.observe_shortage(&environment.timing, now);
         }
     }
 

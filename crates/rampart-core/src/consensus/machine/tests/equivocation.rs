@@ -181,3 +181,36 @@ fn waits_for_a_quorum_without_equivocators_only_while_one_is_possible() {
     environment.dag.insert(fixture.sign_vertex(4, &second_round, |_| {}), &[]);
     assert_eq!(compute_fork_timeout(environment, Round(2)), Duration::ZERO);
 }
+
+#[test]
+fn raises_an_exhausted_allowance_before_the_stall_timeout() {
+    let fixture = Fixture::with_size(7);
+    let forks = sign_forks(&fixture);
+    let (mut requester, mut holder) = start_requester_and_holder(&fixture, &forks);
+    while requester.intake.twins.try_charge(ServerIndex(1), &forks.child) {}
+    let stall_timeout = requester.environment.timing.get_stall_timeout();
+    for now in (0..45).map(|step| stall_timeout * step / 50) {
+        for reply in collect_replies(&mut requester, &mut holder, now) {
+            receive_message(&mut requester, now, 1, reply);
+        }
+    }
+    assert!(requester.get_dag().find_node(&forks.child.get_id()).is_some());
+}
+
+#[test]
+fn spreads_the_requests_for_digest_lists_over_the_authors_of_a_relayed_round() {
+    let fixture = Fixture::with_size(13);
+    let mut parents = fixture.sign_round(&[]);
+    let mut server = fixture.start_server(build_records(&parents));
+    parents[11] = sign_twin(&fixture, 12, &[], 1);
+    for vertex in fixture.sign_round(&parents) {
+        receive_message(&mut server, ZERO, 1, ConsensusMessage::Vertex(vertex));
+    }
+    server.poll_outputs(ZERO);
+
+    let requests = poll_messages(&mut server, Duration::from_millis(50));
+    let peers =
+        requests.iter().filter(|(_, it)| matches!(it, ConsensusMessage::ParentsRequest { .. }));
+    let peers: Vec<_> = peers.map(|(peer, _)| *peer).collect();
+    assert_eq!((peers.len(), peers.iter().filter(|peer| **peer == 1).count()), (8, 2));
+}
