@@ -80,11 +80,18 @@ impl NodeSet {
     }
 }
 
+/// The twins that one edge group references, at most one of each author.
+struct TwinGroup {
+    depth: u16,
+    authors: ServerSet,
+    keys: Vec<NodeKey>,
+}
+
 /// An accepted vertex with its resolved edges.
 pub struct Node {
     pub vertex: Arc<Vertex>,
     /// The parents that are not first versions.
-    twin_parents: Vec<(Round, NodeKey)>,
+    twin_groups: Vec<TwinGroup>,
     /// The floor at acceptance. Edges at or below it are unresolved.
     floor: Round,
 }
@@ -92,21 +99,37 @@ pub struct Node {
 impl Node {
     /// Returns the vertices that `group` references. Its round must be above the DAG's floor.
     pub fn get_parents(&self, group: &EdgeGroup) -> NodeSet {
-        let parent_round = self.vertex.get_parent_round(group);
-        let mut parents = NodeSet { first_versions: group.parents, twins: BTreeSet::new() };
-        for (_, key) in self.twin_parents.iter().filter(|(round, _)| *round == parent_round) {
-            parents.first_versions.remove(key.author);
-            parents.twins.insert(*key);
-        }
-        parents
+        let (first_versions, twins) = self.split_parents(group);
+        NodeSet { first_versions, twins: twins.iter().copied().collect() }
     }
 
     /// Iterates over [`Self::get_parents`] without an allocation.
     pub fn iter_parents(&self, group: &EdgeGroup) -> impl Iterator<Item = NodeKey> {
-        let parent_round = self.vertex.get_parent_round(group);
-        let twins = self.twin_parents.iter().filter(move |(round, _)| *round == parent_round);
-        let first_versions = group.parents - twins.clone().map(|(_, key)| key.author).collect();
-        first_versions.iter().map(NodeKey::for_first_version).chain(twins.map(|(_, key)| *key))
+        let (first_versions, twins) = self.split_parents(group);
+        first_versions.iter().map(NodeKey::for_first_version).chain(twins.iter().copied())
+    }
+
+    /// Returns whether `group` references members of `nodes` by at least `min_author_count` authors.
+    pub fn has_parents_in(
+        &self,
+        group: &EdgeGroup,
+        nodes: &NodeSet,
+        min_author_count: usize,
+    ) -> bool {
+        let (first_versions, twins) = self.split_parents(group);
+        let missing_count =
+            min_author_count.saturating_sub((first_versions & nodes.first_versions).len());
+        missing_count <= twins.len().min(nodes.twins.len())
+            && twins.iter().filter(|key| nodes.twins.contains(key)).take(missing_count).count()
+                == missing_count
+    }
+
+    /// Returns the authors whose first versions `group` references, and the twins that it references.
+    fn split_parents(&self, group: &EdgeGroup) -> (ServerSet, &[NodeKey]) {
+        match self.twin_groups.iter().find(|twins| twins.depth == group.depth) {
+            Some(twins) => (group.parents - twins.authors, &twins.keys),
+            None => (group.parents, &[]),
+        }
     }
 
     /// Returns the parents in the previous round.
@@ -225,8 +248,13 @@ impl DagRound {
         }
         children.first_versions -= self.forked_nodes.first_versions;
         for key in self.forked_nodes.iter() {
-            let authors = self.get_node(key).get_strong_parents().get_common_authors(parents);
-            if authors.len() >= min_author_count {
+            let node = self.get_node(key);
+            if node
+                .vertex
+                .edges
+                .first()
+                .is_some_and(|it| node.has_parents_in(it, parents, min_author_count))
+            {
                 children.insert(key);
             }
         }
@@ -398,15 +426,22 @@ impl Dag {
 
     /// Adds a new, valid vertex above the floor whose live groups all match, given `twin_parents`.
     pub fn insert(&mut self, vertex: Arc<Vertex>, twin_parents: &[VertexId]) -> NodeKey {
-        let resolve =
-            |id: &VertexId| (id.round, self.find_node(id).expect("the edge group matched").0);
-        // A stored twin is replayed as the first version if the record of the other one is lost.
-        let live_parents = twin_parents.iter().filter(|id| id.round > self.floor).map(resolve);
-        let twin_parents = live_parents.filter(|(_, key)| key.version > 0).collect();
-        let node = Node { vertex: vertex.clone(), twin_parents, floor: self.floor };
+        let build_group = |(round, group): (Round, &EdgeGroup)| {
+            let ids = twin_parents.iter().filter(|id| id.round == round);
+            let keys = ids.map(|id| self.find_node(id).expect("the edge group matched").0);
+            // A stored twin is replayed as the first version if the record of the other one is lost.
+            let keys: Vec<_> = keys.filter(|key| key.version > 0).collect();
+            (!keys.is_empty()).then(|| TwinGroup {
+                depth: group.depth,
+                authors: keys.iter().map(|key| key.author).collect(),
+                keys,
+            })
+        };
+        let twin_groups = self.get_live_groups(&vertex).filter_map(build_group).collect();
+        let node = Node { vertex: vertex.clone(), twin_groups, floor: self.floor };
         let server_count = self.committee.get_size();
         for (round, group) in self.get_live_groups(&vertex) {
-            let acknowledged = node.get_parents(group).first_versions - group.unacknowledged;
+            let acknowledged = node.split_parents(group).0 - group.unacknowledged;
             let parents = self.rounds.get_mut(&round).expect("the edge group matched");
             let authors = acknowledged & parents.batch_authors;
             parents.acknowledgements.insert(server_count, vertex.author, &authors);
@@ -415,7 +450,7 @@ impl Dag {
             self.rounds.entry(vertex.round).or_insert_with(|| DagRound::new(server_count));
         let versions = &mut vertices.versions[vertex.author.as_usize()];
         let key = NodeKey { author: vertex.author, version: versions.as_slice().len() };
-        if key.version > 0 || !node.twin_parents.is_empty() {
+        if key.version > 0 || !node.twin_groups.is_empty() {
             vertices.forked_nodes.insert(key);
         }
         versions.push(node);

@@ -58,8 +58,11 @@ impl ForkExposure {
 
     fn count_parent_links(&self, environment: &Environment, node: &Node) -> usize {
         let counts = environment.dag.get_live_groups(&node.vertex).filter_map(|(round, group)| {
-            let (levels, parents) = (self.rounds.get(&round)?, node.get_parents(group));
-            Some(levels.partition_point(|nodes| !parents.get_common_authors(nodes).is_empty()))
+            Some(
+                self.rounds
+                    .get(&round)?
+                    .partition_point(|nodes| node.has_parents_in(group, nodes, 1)),
+            )
         });
         counts.max().unwrap_or_default()
     }
