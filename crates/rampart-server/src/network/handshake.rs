@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// The version of the hello, the frames and the messages.
-pub(super) const PROTOCOL_VERSION: u32 = 2;
+pub(super) const PROTOCOL_VERSION: u32 = 3;
 const HELLO_BYTES: usize = 52;
 /// The kernel takes no more data while this much is unsent, so a slow link's backlog stays in the
 /// send queue, where other messages can overtake payload.
