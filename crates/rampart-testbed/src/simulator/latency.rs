@@ -1,12 +1,12 @@
 //! The `simulate-wide-area` command: modelled latency between five sites.
 
 use super::command::parse_committee;
-use super::fault::draw_late_starts;
+use super::fault::{Fault, FaultKind, MessageClass, draw_late_starts};
 use super::scenario::create_random;
 use super::stages::{STAGE_NAMES, StageIndex};
 use super::traffic::KindTotals;
 use super::workload::Obligation;
-use super::{Hardware, Load, NetworkModel, Scenario, Simulation, Violation};
+use super::{Hardware, LinkEffect, Load, NetworkModel, Scenario, Simulation, Violation};
 use crate::liar::Behaviour;
 use anyhow::ensure;
 use rampart_core::consensus::{ConsensusConfig, ConsensusCounters};
@@ -68,6 +68,12 @@ pub struct WideAreaArguments {
     /// forward as busy honest servers do. Behaviours with a separate proposer refuse them.
     #[arg(long, default_value_t = 0, requires = "behaviour")]
     liar_load_factor: u32,
+    /// The simulated time at which the load of `--liar-load-factor` starts.
+    #[arg(long, default_value_t = 0, requires = "liar_load_factor")]
+    liar_load_start_seconds: u32,
+    /// Splits the servers into halves for this long, between the warm-up and the measurement.
+    #[arg(long, default_value_t = 0)]
+    partition_seconds: u32,
     /// The time to verify one byte of a batch. An average event has about 215 bytes.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     verification_byte_ns: u64,
@@ -90,6 +96,8 @@ pub struct WideAreaArguments {
 pub struct LatencyReport {
     pub admitted_count: usize,
     pub refused_count: u64,
+    /// The time from the start of the measurement to its last refusal, or zero.
+    pub last_refusal_time: Duration,
     /// The quantiles 0.5, 0.99, 0.999 and 1. An event that was never served has `Duration::MAX`.
     pub quantiles: [Duration; 4],
     pub worst_server_p99: Duration,
@@ -122,7 +130,9 @@ impl WideAreaArguments {
     /// Runs the scenario and returns its latencies.
     pub fn run_measurement(&self) -> anyhow::Result<LatencyReport> {
         let duration = Duration::from_secs(self.seconds.max(1).into());
-        let warm_up_duration = Duration::from_secs(self.warm_up_seconds.into());
+        let warm_up_duration = Duration::from_secs(
+            u64::from(self.warm_up_seconds) + u64::from(self.partition_seconds),
+        );
         Ok(measure_latency(self.build_scenario()?, warm_up_duration, duration)?)
     }
 
@@ -185,8 +195,18 @@ impl WideAreaArguments {
             resubmission_probability: 0.0,
             early_expiry_probability: 0.0,
             liar_load_factor: self.liar_load_factor,
+            liar_load_start: Duration::from_secs(self.liar_load_start_seconds.into()),
             burst_factor: self.burst_factor.into(),
         };
+        if self.partition_seconds > 0 {
+            let senders: ServerSet = committee.iter().take(committee.get_size() / 2).collect();
+            let (recipients, effect) = (committee.to_set() - senders, LinkEffect::Disconnect);
+            scenario.faults.push(Fault {
+                start: Duration::from_secs(self.warm_up_seconds.into()),
+                duration: Duration::from_secs(self.partition_seconds.into()),
+                kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
+            });
+        }
         let random = &mut create_random(self.seed, 0);
         let max_faulty = committee.get_max_faulty();
         if !self.behaviour.is_empty() {
@@ -212,6 +232,9 @@ pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
     };
     let [p50, p99, p999, max] = report.quantiles.map(format_latency);
     println!("events: {} admitted, {} refused", report.admitted_count, report.refused_count);
+    if report.refused_count > 0 {
+        println!("last refusal: after {}", format_latency(report.last_refusal_time));
+    }
     println!("latency: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}");
     println!("worst server's p99: {}", format_latency(report.worst_server_p99));
     let [p50, p99] = report.busiest_server_quantiles.map(format_latency);
@@ -260,6 +283,7 @@ pub fn measure_latency(
         }
     }
     let refused_count = simulation.workload.refused_count;
+    let last_refusal_time = simulation.workload.last_refused_at.saturating_sub(warm_up_duration);
 
     // The load continues, so that the last measured events do not see an idle federation.
     let ended_at = simulation.get_time();
@@ -278,6 +302,7 @@ pub fn measure_latency(
         busiest_server_quantiles: [0.5, 0.99].map(|quantile| get_quantile(busiest, quantile)),
         admitted_count: all_latencies.len(),
         refused_count,
+        last_refusal_time,
         quantiles: [0.5, 0.99, 0.999, 1.0].map(|quantile| get_quantile(&all_latencies, quantile)),
         worst_server_p99: server_p99s.max().unwrap_or_default(),
         mean_round_duration: duration.checked_div(round_count).unwrap_or(Duration::MAX),

@@ -56,6 +56,8 @@ pub struct Load {
     pub early_expiry_probability: f64,
     /// The number of fresh valid events that go to random liars with each event of an honest server.
     pub liar_load_factor: u32,
+    /// The time from which the liars get those events.
+    pub liar_load_start: Duration,
     /// The rate during 0.5 s of every 5 s, as a multiple of the rate in between.
     pub burst_factor: f64,
 }
@@ -164,6 +166,7 @@ impl Scenario {
                 resubmission_probability: 0.1,
                 early_expiry_probability: 0.0,
                 liar_load_factor: 0,
+                liar_load_start: Duration::ZERO,
                 burst_factor: 1.0,
             },
             faults: Vec::new(),
@@ -222,6 +225,7 @@ impl Scenario {
             resubmission_probability: 0.15,
             early_expiry_probability: 0.05,
             liar_load_factor: 0,
+            liar_load_start: Duration::ZERO,
             burst_factor: 1.0,
         };
     }

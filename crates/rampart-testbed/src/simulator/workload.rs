@@ -35,6 +35,7 @@ pub struct Workload {
     pub is_stopped: bool,
     pub obligations: Vec<Obligation>,
     pub refused_count: u64,
+    pub last_refused_at: Duration,
 }
 
 impl Workload {
@@ -53,6 +54,7 @@ impl Workload {
             is_stopped: false,
             obligations: Vec::new(),
             refused_count: 0,
+            last_refused_at: Duration::ZERO,
         }
     }
 
@@ -120,12 +122,16 @@ impl Simulation {
             return;
         }
         let (now, server) = (self.get_time(), self.workload.draw_server());
-        for _ in 0..load.liar_load_factor {
+        let liar_event_count = if now < load.liar_load_start { 0 } else { load.liar_load_factor };
+        for _ in 0..liar_event_count {
             let liar = self.scenario.liars.keys().copied().choose(&mut self.workload.random);
             liar.and_then(|liar| self.submit_event(liar));
         }
         let event = self.submit_event(server);
-        self.workload.refused_count += u64::from(event.is_none());
+        if event.is_none() {
+            self.workload.refused_count += 1;
+            self.workload.last_refused_at = now;
+        }
         let random = &mut self.workload.random;
         if let Some(event) = event.filter(|_| random.random_bool(load.resubmission_probability)) {
             let limit = self.scenario.consensus_config.round_interval * choose(random, &[1, 50]);
