@@ -48,9 +48,6 @@ pub struct Forwarder {
     copy_counts: BTreeMap<u64, usize>,
     next_forward_id: u64,
     relays: RelayTable,
-    /// The size of a forward. It follows the relays' capacity rather than this server's, because
-    /// a server that is short of CPU needs them most.
-    forward_bytes: usize,
 }
 
 impl Forwarder {
@@ -61,7 +58,6 @@ impl Forwarder {
             copy_counts: BTreeMap::new(),
             next_forward_id: first_forward_id,
             relays: RelayTable::new(committee),
-            forward_bytes: usize::MAX,
         }
     }
 
@@ -93,12 +89,11 @@ impl Forwarder {
         }
         let allows_failed = is_older(mempool, round_duration * LAST_RESORT_AGE_ROUNDS);
         let probe = mempool.queue.find_small_event().filter(|_| !allows_failed).cloned();
-        let nominal_bytes = mempool.get_nominal_batch_bytes(environment);
-        self.forward_bytes = self.forward_bytes.clamp(
-            target_bytes.min(nominal_bytes / MAX_FORWARD_SHRINKAGE) / FORWARDS_PER_BATCH,
-            nominal_bytes / FORWARDS_PER_BATCH,
-        );
-        let relays = self.relays.rank_relays(environment, distrusted, nominal_bytes);
+        let relay_batch_bytes = mempool.get_relay_batch_bytes(environment);
+        let size_limits =
+            [target_bytes.min(relay_batch_bytes / MAX_FORWARD_SHRINKAGE), relay_batch_bytes]
+                .map(|batch_bytes| batch_bytes / FORWARDS_PER_BATCH);
+        let relays = self.relays.rank_relays(environment, distrusted, relay_batch_bytes);
         let (mut proven, mut unproven): (VecDeque<_>, VecDeque<_>) =
             relays.into_iter().partition(|relay| self.relays.is_proven(*relay));
         let mut probe_count = INITIAL_PROBE_COUNT.saturating_sub(self.forwards.len());
@@ -113,11 +108,12 @@ impl Forwarder {
                 recipients = usable.copied().take(copy_count).collect();
                 unproven.retain(|relay| !recipients.contains(*relay));
             }
-            if recipients.is_empty() {
+            let sizes = recipients.iter().map(|it| self.relays.get_forward_bytes(it, size_limits));
+            let Some(forward_bytes) = sizes.min() else {
                 probe_count += 1;
                 break;
-            }
-            let events = mempool.queue.take_oldest(self.forward_bytes, MAX_EVENT_BYTES);
+            };
+            let events = mempool.queue.take_oldest(forward_bytes, MAX_EVENT_BYTES);
             self.copy_counts.insert(self.next_forward_id, recipients.len());
             self.send_forward(environment, mempool, recipients, events);
             probe_count += 1;
@@ -184,7 +180,6 @@ impl Forwarder {
         if is_late {
             return self.fail_forward(environment, mempool, (relay, forward_id), forward);
         }
-        self.forward_bytes -= self.forward_bytes / 32;
         if self.release_copy(forward_id) {
             mempool.requeue(environment, forward.events);
         }
@@ -211,7 +206,7 @@ impl Forwarder {
         for (_, forward) in self.forwards.range_mut((author, 0)..=(author, u64::MAX)) {
             if matches!(forward.progress, Progress::Sent { .. }) && forward.is_contained_in(batch) {
                 forward.progress = Progress::Proposed { round };
-                self.forward_bytes = self.forward_bytes.saturating_add(self.forward_bytes / 16 + 1);
+                self.relays.observe_proposal(author);
             }
         }
     }

@@ -83,6 +83,11 @@ impl LinkBudget {
         compute_round_bytes(&self.uplink, environment) / count_recipients(environment)
     }
 
+    /// Returns the batch size that a peer with an equal link and no other traffic sustains.
+    pub fn get_peer_batch_bytes(&self, environment: &Environment) -> usize {
+        compute_round_bytes(&self.downlink, environment) / count_recipients(environment)
+    }
+
     /// Returns the batch size that the uplink allows at `time`, if `target_bytes` are usual.
     pub fn get_batch_balance(
         &self,

@@ -129,7 +129,10 @@ impl Mempool {
     /// size keeps the backlog short at any drain rate. An event that a relay has failed is old for
     /// another reason, and does not count.
     pub fn is_overloaded(&self, environment: &Environment) -> bool {
-        let is_backlogged = self.is_delayed(environment, compute_overload_delay(environment))
+        let max_delay = compute_overload_delay(environment)
+            * self.queue_limit.get_max_period_count()
+            / PERIODS_PER_DELAY;
+        let is_backlogged = self.is_delayed(environment, max_delay)
             || self.get_own_bytes() > self.queue_limit.get_max_bytes();
         self.get_queued_bytes() >= MAX_QUEUED_BYTES
             || is_backlogged && self.get_own_bytes() > 2 * self.get_target_batch_bytes(environment)
@@ -144,6 +147,10 @@ impl Mempool {
         is_fetching: bool,
     ) {
         let period = compute_overload_delay(environment) / PERIODS_PER_DELAY;
+        if self.backlog_limit.get_bytes(environment).or(self.congestion_limit.get_bytes()).is_some()
+        {
+            self.queue_limit.end_transient_delay();
+        }
         self.queue_limit.adjust_limit(
             (environment.now, environment.get_base_round()),
             period * 7 / 8,
@@ -166,9 +173,16 @@ impl Mempool {
     }
 
     /// Like [`Self::get_target_batch_bytes`], for a server that no congestion, backlog or waste limits.
-    pub fn get_nominal_batch_bytes(&self, environment: &Environment) -> usize {
+    fn get_nominal_batch_bytes(&self, environment: &Environment) -> usize {
         let author_bytes = environment.context.federation.get_author_bytes_per_round();
         self.link_budget.get_sustained_batch_bytes(environment).min(author_bytes).max(1)
+    }
+
+    /// Returns the presumed size of a relay's full batch. This server's own is smaller, because its
+    /// forwards take a part of its uplink.
+    pub fn get_relay_batch_bytes(&self, environment: &Environment) -> usize {
+        let author_bytes = environment.context.federation.get_author_bytes_per_round();
+        self.link_budget.get_peer_batch_bytes(environment).min(author_bytes).max(1)
     }
 
     /// Counts the commits up to `executed_index` as executed.

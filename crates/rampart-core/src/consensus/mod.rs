@@ -11,7 +11,7 @@
 //! | Verify batches | `verification_pool`, `verification_job`, `verification_share`, `verification_offload` |
 //! | Queue events | `mempool`, `event_queue`, `queue_limit` |
 //! | Limit own batches | `link_budget`, `congestion`, `backlog` |
-//! | Forward events | `forwarder` and `relay_table` at the origin, `relay_queue` at the relay |
+//! | Forward events | `forwarder` and `relay_table` at the origin, `relay_queue` and `relay_usage` at the relay |
 //! | Propose | `proposer`, `pacer`, `edge_selector`, `reputation`, `announcer`, `own_history` |
 //! | Commit | `coin_exchange`, `committer`, `delivery`, `certifier` |
 //! | Restart | `recovery`, `wal_record`, `outbox` |
@@ -58,6 +58,7 @@ mod queue_limit;
 mod recovery;
 mod relay_queue;
 mod relay_table;
+mod relay_usage;
 mod repair;
 mod reputation;
 mod responder;

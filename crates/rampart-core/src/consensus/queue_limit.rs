@@ -8,6 +8,11 @@ use std::time::Duration;
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The number of adjustment periods in the allowed delay.
 pub const PERIODS_PER_DELAY: u32 = 4;
+/// The same while the delay is new, and probably the effect of a burst or a pause. More would
+/// lengthen the wait at the onset of an overload (journal/hot-servers.md).
+const PERIODS_PER_TRANSIENT_DELAY: u32 = 6;
+/// The periods for which a delay is new.
+const TRANSIENT_PERIOD_COUNT: u32 = 16;
 
 /// A limit on the waiting time alone would admit a whole delay's worth of submissions before the
 /// first refusal. If relays are full, that backlog takes many times the delay to drain.
@@ -20,6 +25,8 @@ pub struct QueueLimit {
     /// The moving average of the bytes that leave the queue in a period. It is negative while
     /// relays return more than leaves.
     drained_bytes: f64,
+    /// Rises with each period in which the queue is delayed, and falls with each other one.
+    delayed_period_count: u32,
 }
 
 impl Default for QueueLimit {
@@ -30,6 +37,7 @@ impl Default for QueueLimit {
             period_start_round: Round(0),
             offered_bytes: 0,
             drained_bytes: 0.0,
+            delayed_period_count: 0,
         }
     }
 }
@@ -38,6 +46,19 @@ impl QueueLimit {
     /// Returns the size of the queue above which submissions are refused.
     pub fn get_max_bytes(&self) -> usize {
         self.max_bytes
+    }
+
+    /// Returns the number of periods for which an event may wait.
+    pub fn get_max_period_count(&self) -> u32 {
+        match self.delayed_period_count < TRANSIENT_PERIOD_COUNT {
+            true => PERIODS_PER_TRANSIENT_DELAY,
+            false => PERIODS_PER_DELAY,
+        }
+    }
+
+    /// Allows only the usual delay. Under congestion or a backlog, events also wait after the queue.
+    pub fn end_transient_delay(&mut self) {
+        self.delayed_period_count = self.delayed_period_count.max(TRANSIENT_PERIOD_COUNT + 1);
     }
 
     /// Counts admitted bytes.
@@ -65,7 +86,11 @@ impl QueueLimit {
         }
         let sample = self.offered_bytes as f64 - queued_bytes as f64;
         self.drained_bytes += (sample - self.drained_bytes) / 2.0;
-        let drainable_bytes = self.drained_bytes as usize * PERIODS_PER_DELAY as usize;
+        self.delayed_period_count = match is_delayed {
+            true => (self.delayed_period_count + 1).min(2 * TRANSIENT_PERIOD_COUNT),
+            false => self.delayed_period_count.saturating_sub(1),
+        };
+        let drainable_bytes = self.drained_bytes as usize * self.get_max_period_count() as usize;
         let raised_bytes = self.max_bytes.max(drainable_bytes) * 5 / 4;
         self.max_bytes = match is_delayed {
             true => drainable_bytes.min(raised_bytes),
@@ -92,11 +117,24 @@ mod tests {
         let mut limit = QueueLimit::default();
         limit.add_admitted(1_000_000);
         adjust_limit(&mut limit, 1, 950_000, true);
-        assert_eq!(limit.get_max_bytes(), 100_000);
+        assert_eq!(limit.get_max_bytes(), 150_000);
         adjust_limit(&mut limit, 2, 945_000, true);
-        assert_eq!(limit.get_max_bytes(), 60_000);
+        assert_eq!(limit.get_max_bytes(), 90_000);
         (3..24).for_each(|index| adjust_limit(&mut limit, index, 0, false));
         assert_eq!(limit.get_max_bytes(), MAX_QUEUED_BYTES);
+    }
+
+    #[test]
+    fn a_persistent_delay_lowers_the_limit() {
+        let mut limit = QueueLimit::default();
+        limit.add_admitted(50_000);
+        let mut limits = Vec::new();
+        for index in 1..=TRANSIENT_PERIOD_COUNT {
+            limit.add_admitted(1000);
+            adjust_limit(&mut limit, index, 50_000, true);
+            limits.push(limit.get_max_bytes());
+        }
+        assert_eq!(limits[limits.len() - 2..], [6 * 999, 4 * 999]);
     }
 
     #[test]

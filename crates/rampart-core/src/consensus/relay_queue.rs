@@ -1,10 +1,10 @@
 //! The events that peers have forwarded to this server, with fairness between their origins (B5).
 //!
-//! A relay cannot tell a busy server from a liar with valid events. So the origin that has used
-//! this relay least goes first, and one that ignores refusals gets nothing (journal/flooding.md).
+//! [`RelayUsage`] decides which origins go first, and one that ignores refusals gets
+//! nothing (journal/flooding.md).
 
-use super::{ConsensusMessage, environment::Environment};
 use crate::ledger::compute_id_prefix;
+use super::{ConsensusMessage, environment::Environment, relay_usage::RelayUsage};
 use rampart_types::{Batch, Committee, Round, ServerIndex};
 use std::sync::Arc;
 
@@ -13,11 +13,16 @@ const REFUSAL_DEBT_ROUNDS: u64 = 4;
 /// The debt above which an honest origin sends nothing to the relay.
 const BACKOFF_DEBT_ROUNDS: u64 = 3 * REFUSAL_DEBT_ROUNDS;
 /// The debt above which a relay discards the origin's forwards. The distance from
-/// `BACKOFF_DEBT_ROUNDS` covers the refusals in flight.
-const DISCARD_DEBT_ROUNDS: u64 = 8 * REFUSAL_DEBT_ROUNDS;
+/// `BACKOFF_DEBT_ROUNDS` covers the refusals in flight, and proposals that reach the origin after
+/// later refusals.
+const DISCARD_DEBT_ROUNDS: u64 = 14 * REFUSAL_DEBT_ROUNDS;
 const MAX_DEBT_ROUNDS: u64 = 2 * DISCARD_DEBT_ROUNDS;
-/// The rounds in which an origin's usage halves.
-const USAGE_HALF_LIFE_ROUNDS: u64 = 64;
+/// The rounds of debt that a forward in a batch repays. So an origin that a full relay keeps serving
+/// need not back off, and the refused bytes stay in proportion to the relay's batches.
+const REPAID_DEBT_ROUNDS: u64 = 2 * REFUSAL_DEBT_ROUNDS;
+/// Once in this many rounds, an established origin's event that exceeds a batch evicts all other
+/// forwards. The queues of busy relays are never empty, so it would otherwise find no relay.
+const EXCLUSIVE_PERIOD_ROUNDS: u64 = 8;
 
 /// The recent refusals between one origin and one relay. Both keep this count.
 #[derive(Clone, Copy, Default)]
@@ -30,6 +35,11 @@ impl RefusalDebt {
     pub fn add_refusal(&mut self, round: Round) {
         self.repaid_in =
             (self.repaid_in.max(round) + REFUSAL_DEBT_ROUNDS).min(round + MAX_DEBT_ROUNDS);
+    }
+
+    /// Counts a forward that is in a batch of the relay.
+    pub fn add_proposal(&mut self) {
+        self.repaid_in = self.repaid_in - REPAID_DEBT_ROUNDS;
     }
 
     /// Returns whether the origin must not forward to the relay in `round`.
@@ -52,23 +62,19 @@ pub struct ForwardHeader {
 
 struct Entry {
     header: ForwardHeader,
+    /// Whether it is a large event that has the next batch to itself.
+    is_exclusive: bool,
     /// `None` until the events are verified.
     events: Option<Arc<Batch>>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Origin {
-    /// The decaying sum of its bytes in this server's batches and in the queue.
-    usage_bytes: usize,
-    debt: RefusalDebt,
 }
 
 /// The accepted forwards that are in no batch yet. Their origins remain responsible for them.
 pub struct RelayQueue {
     entries: Vec<Entry>,
     byte_count: usize,
-    origins: Vec<Origin>,
-    next_decay_round: Round,
+    debts: Vec<RefusalDebt>,
+    usage: RelayUsage,
+    next_exclusive_round: Round,
 }
 
 impl RelayQueue {
@@ -77,8 +83,9 @@ impl RelayQueue {
         Self {
             entries: Vec::new(),
             byte_count: 0,
-            origins: vec![Origin::default(); committee.get_size()],
-            next_decay_round: Round(0),
+            debts: vec![RefusalDebt::default(); committee.get_size()],
+            usage: RelayUsage::new(committee),
+            next_exclusive_round: Round(0),
         }
     }
 
@@ -89,11 +96,11 @@ impl RelayQueue {
 
     /// Returns whether `origin` has ignored so many refusals that its forwards are discarded.
     pub fn is_discarding(&self, origin: ServerIndex, round: Round) -> bool {
-        self.origins[origin.as_usize()].debt.proves_flooding(round)
+        self.debts[origin.as_usize()].proves_flooding(round)
     }
 
-    /// Queues a forward if it fits `capacity`, if necessary in place of those of heavier origins,
-    /// and otherwise refuses it. With `allows_oversized`, a forward of any size fits an empty queue.
+    /// Queues a forward if it fits `capacity`, if necessary in place of those with a lower priority,
+    /// and otherwise refuses it. With `allows_oversized`, a forward of any size can be the only one.
     pub fn try_accept(
         &mut self,
         environment: &mut Environment,
@@ -102,32 +109,36 @@ impl RelayQueue {
         allows_oversized: bool,
     ) -> bool {
         let round = environment.get_base_round();
-        self.decay_usage(round);
-        let origin = self.origins[header.origin.as_usize()];
-        let get_usage = |entry: &Entry| self.origins[entry.header.origin.as_usize()].usage_bytes;
-        self.entries.sort_by_key(get_usage);
-        let fits = |other_bytes: usize| {
-            other_bytes + header.size <= capacity || other_bytes == 0 && allows_oversized
+        self.usage.advance_to(round);
+        let is_eligible = header.size > 0
+            && !self.is_discarding(header.origin, round)
+            && !self.entries.iter().any(|entry| entry.is_exclusive);
+        let is_oversized = allows_oversized && header.size > capacity;
+        let is_exclusive =
+            is_oversized && round >= self.next_exclusive_round && self.usage.is_established(header);
+        let new_index = self.entries.len();
+        let kept_indexes = if !is_eligible {
+            Vec::new()
+        } else if is_exclusive || is_oversized && self.entries.is_empty() {
+            vec![new_index]
+        } else if self.byte_count + header.size <= capacity {
+            (0..=new_index).collect()
+        } else {
+            let headers = self.entries.iter().map(|entry| entry.header).chain([header]);
+            self.usage.select_forwards(&headers.collect::<Vec<_>>(), capacity)
         };
-        let (mut kept_count, mut kept_bytes) = (self.entries.len(), self.byte_count);
-        while !fits(kept_bytes)
-            && let Some(heaviest) = self.entries[..kept_count].last()
-            && get_usage(heaviest) > origin.usage_bytes + header.size
-        {
-            (kept_count, kept_bytes) = (kept_count - 1, kept_bytes - heaviest.header.size);
-        }
-        if header.size == 0 || origin.debt.proves_flooding(round) || !fits(kept_bytes) {
+        if !kept_indexes.contains(&new_index) {
             self.refuse_forward(environment, header);
             return false;
         }
-        for Entry { header: evicted, .. } in self.entries.split_off(kept_count) {
-            let usage_bytes = &mut self.origins[evicted.origin.as_usize()].usage_bytes;
-            *usage_bytes = usage_bytes.saturating_sub(evicted.size);
-            self.refuse_forward(environment, evicted);
+        for index in (0..new_index).rev().filter(|index| !kept_indexes.contains(index)) {
+            self.refuse_entry(environment, index);
         }
-        self.origins[header.origin.as_usize()].usage_bytes += header.size;
-        self.byte_count = kept_bytes + header.size;
-        self.entries.push(Entry { header, events: None });
+        if is_exclusive {
+            self.next_exclusive_round = round + EXCLUSIVE_PERIOD_ROUNDS;
+        }
+        self.byte_count += header.size;
+        self.entries.push(Entry { header, is_exclusive, events: None });
         true
     }
 
@@ -164,39 +175,31 @@ impl RelayQueue {
         let is_ready = |entry: &Entry| entry.events.is_some() && entry.header.size <= max_bytes;
         let entry = self.entries.remove(self.entries.iter().position(is_ready)?);
         self.byte_count -= entry.header.size;
+        self.debts[entry.header.origin.as_usize()].add_proposal();
+        self.usage.add_bytes(entry.header.origin, entry.header.size);
         entry.events
     }
 
     /// Refuses the verified forwards that a batch has left behind, so that their origins do not wait.
     pub fn refuse_verified(&mut self, environment: &mut Environment) {
         while let Some(index) = self.entries.iter().position(|entry| entry.events.is_some()) {
-            let header = self.entries.remove(index).header;
-            self.byte_count -= header.size;
-            self.refuse_forward(environment, header);
+            self.refuse_entry(environment, index);
         }
+    }
+
+    fn refuse_entry(&mut self, environment: &mut Environment, index: usize) {
+        let header = self.entries.remove(index).header;
+        self.byte_count -= header.size;
+        self.refuse_forward(environment, header);
     }
 
     /// The debt bounds the rate of these replies.
     fn refuse_forward(&mut self, environment: &mut Environment, header: ForwardHeader) {
         let ForwardHeader { origin, forward_id, .. } = header;
-        let (debt, round) =
-            (&mut self.origins[origin.as_usize()].debt, environment.get_base_round());
+        let (debt, round) = (&mut self.debts[origin.as_usize()], environment.get_base_round());
         if !debt.proves_flooding(round) {
             environment.outbox.send(origin, ConsensusMessage::ForwardRefused { forward_id });
         }
         debt.add_refusal(round);
-    }
-
-    fn decay_usage(&mut self, round: Round) {
-        if round >= self.next_decay_round {
-            let elapsed_rounds = (round - self.next_decay_round.0).0;
-            let step_rounds = USAGE_HALF_LIFE_ROUNDS / 8;
-            let factor =
-                0.5f64.powf((elapsed_rounds + step_rounds) as f64 / USAGE_HALF_LIFE_ROUNDS as f64);
-            for origin in &mut self.origins {
-                origin.usage_bytes = (origin.usage_bytes as f64 * factor) as usize;
-            }
-            self.next_decay_round = round + step_rounds;
-        }
     }
 }

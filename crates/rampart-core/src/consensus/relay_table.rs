@@ -1,5 +1,6 @@
 //! What an origin knows of each relay, and the order in which it uses them (B5).
 
+use super::budget::FORWARDS_PER_BATCH;
 use super::{environment::Environment, relay_queue::RefusalDebt};
 use crate::Timestamp;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet};
@@ -15,6 +16,12 @@ const MAX_FAILURE_COUNT: u32 = 12;
 const FAILURE_COST: Duration = Duration::from_millis(30);
 /// The random part of a relay's cost, which keeps origins from all choosing the same relays.
 const RELAY_COST_SPREAD: Duration = Duration::from_millis(20);
+/// The steps by which a refusal shrinks the forwards to a relay. A proposal undoes one.
+const STEPS_PER_REFUSAL: u32 = 2;
+/// The steps from the largest forward to the smallest.
+const MAX_SHRINKAGE: u32 = 10;
+/// The cost of each step, because a relay that has refused will probably refuse again.
+const SHRINKAGE_COST: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Default)]
 struct Relay {
@@ -25,6 +32,8 @@ struct Relay {
     delivery_count: u32,
     is_proven: bool,
     debt: RefusalDebt,
+    /// The steps by which refusals have shrunk the forwards to this relay.
+    shrinkage: u32,
 }
 
 /// The record of every peer as a relay.
@@ -49,18 +58,36 @@ impl RelayTable {
         self.relays[relay.as_usize()].failure_count > 0
     }
 
-    /// Records a message to `relay`, which gets at most two in a round.
+    /// Returns the size of the next forward to `relay`, from `min_bytes` to `max_bytes`.
+    pub fn get_forward_bytes(
+        &self,
+        relay: ServerIndex,
+        [min_bytes, max_bytes]: [usize; 2],
+    ) -> usize {
+        let shrinkage = self.relays[relay.as_usize()].shrinkage;
+        let ratio = min_bytes as f64 / max_bytes.max(1) as f64;
+        (max_bytes as f64 * ratio.powf(f64::from(shrinkage) / f64::from(MAX_SHRINKAGE))) as usize
+    }
+
+    /// Records a message to `relay`, which gets at most a full batch in a round.
     pub fn observe_forward(&mut self, environment: &Environment, relay: ServerIndex) {
-        self.relays[relay.as_usize()].available_at =
-            environment.now + environment.timing.get_active_round_duration() / 2;
+        self.relays[relay.as_usize()].available_at = environment.now
+            + environment.timing.get_active_round_duration() / FORWARDS_PER_BATCH as u32;
     }
 
     /// Records that `relay` had no capacity.
     pub fn observe_refusal(&mut self, environment: &Environment, relay: ServerIndex) {
         let relay = &mut self.relays[relay.as_usize()];
-        relay.available_at =
-            environment.now + environment.timing.get_active_round_duration() * 3 / 2;
+        relay.available_at = environment.now + environment.timing.get_active_round_duration() / 2;
+        relay.shrinkage = (relay.shrinkage + STEPS_PER_REFUSAL).min(MAX_SHRINKAGE);
         relay.debt.add_refusal(environment.get_base_round());
+    }
+
+    /// Records that a batch of `relay` holds a forward.
+    pub fn observe_proposal(&mut self, relay: ServerIndex) {
+        let relay = &mut self.relays[relay.as_usize()];
+        relay.shrinkage = relay.shrinkage.saturating_sub(1);
+        relay.debt.add_proposal();
     }
 
     /// Records that forwarded events have gained a majority in a batch of `relay`.
@@ -116,7 +143,9 @@ impl RelayTable {
                 environment.timing.get_active_round_duration().mul_f64(fullness * fullness / 3.0);
             let distance_cost = environment.peers.get_round_trip(peer) / 2
                 + environment.peers.draw_duration(RELAY_COST_SPREAD);
-            costs.push((load_cost + FAILURE_COST * relay.failure_count + distance_cost, peer));
+            let history_cost =
+                SHRINKAGE_COST * relay.shrinkage + FAILURE_COST * relay.failure_count;
+            costs.push((load_cost + history_cost + distance_cost, peer));
         }
         costs.sort_unstable();
         costs.into_iter().map(|(_, peer)| peer).collect()

@@ -80,6 +80,9 @@ pub struct WideAreaArguments {
     /// The pacing interval under load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     round_interval_ms: Option<u64>,
+    /// The genesis parameter `round_payload_bytes`. By default it scales with the uplink.
+    #[arg(long)]
+    round_payload_bytes: Option<u64>,
     /// The genesis parameter `wave_length`.
     #[arg(long, default_value_t = Parameters::default().wave_length)]
     wave_length: u64,
@@ -146,15 +149,16 @@ impl WideAreaArguments {
         ensure!((0.0..=50.0).contains(&self.loss_percent), "loss-percent must be from 0 to 50");
         let committee = self.servers;
         let mut scenario = Scenario::new(self.seed, committee);
+        let scaled_payload_bytes = Parameters::default().round_payload_bytes as f64
+            * self.uplink_mbit
+            / DEFAULT_UPLINK_MBIT;
         scenario.parameters = Parameters {
             wave_length: self.wave_length,
             leader_slot_count: self.leader_slot_count,
             gc_depth: self.gc_depth,
             day_iterations: scenario.parameters.day_iterations,
             day_min_duration_ms: 20_000,
-            round_payload_bytes: (Parameters::default().round_payload_bytes as f64
-                * self.uplink_mbit
-                / DEFAULT_UPLINK_MBIT) as u64,
+            round_payload_bytes: self.round_payload_bytes.unwrap_or(scaled_payload_bytes as u64),
             ..Parameters::default()
         };
         scenario.parameters.validate()?;
@@ -198,15 +202,6 @@ impl WideAreaArguments {
             liar_load_start: Duration::from_secs(self.liar_load_start_seconds.into()),
             burst_factor: self.burst_factor.into(),
         };
-        if self.partition_seconds > 0 {
-            let senders: ServerSet = committee.iter().take(committee.get_size() / 2).collect();
-            let (recipients, effect) = (committee.to_set() - senders, LinkEffect::Disconnect);
-            scenario.faults.push(Fault {
-                start: Duration::from_secs(self.warm_up_seconds.into()),
-                duration: Duration::from_secs(self.partition_seconds.into()),
-                kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
-            });
-        }
         let random = &mut create_random(self.seed, 0);
         let max_faulty = committee.get_max_faulty();
         if !self.behaviour.is_empty() {
@@ -219,6 +214,15 @@ impl WideAreaArguments {
             (committee.get_size() * self.crashed_percent.min(100) / 100).min(max_faulty);
         scenario.stopped_servers =
             committee.iter().sample(random, crashed_count).into_iter().collect();
+        if self.partition_seconds > 0 {
+            let senders: ServerSet = committee.iter().take(committee.get_size() / 2).collect();
+            let (recipients, effect) = (committee.to_set() - senders, LinkEffect::Disconnect);
+            scenario.faults.push(Fault {
+                start: Duration::from_secs(self.warm_up_seconds.into()),
+                duration: Duration::from_secs(self.partition_seconds.into()),
+                kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
+            });
+        }
         Ok(scenario)
     }
 }

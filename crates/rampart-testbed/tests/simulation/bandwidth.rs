@@ -64,3 +64,26 @@ fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_c
     );
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
+
+#[test]
+fn bursts_above_the_link_capacity_cause_no_refusal() {
+    let report = run_model("--rate 2400 --burst-factor 2 --seconds 3");
+    assert!(report.refused_count == 0 && report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+fn an_established_hot_server_refuses_nothing_while_liars_forward_fresh_events() {
+    let report = run_model(
+        "--rate 1500 --behaviour drop-forwards --liar-load-factor 2 --liar-load-start-seconds 10 \
+         --warm-up-seconds 10",
+    );
+    assert!(report.refused_count == 0 && report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+fn refusals_end_within_3_seconds_after_a_partition() {
+    let report = run_model("--rate 1800 --partition-seconds 12");
+    assert!(report.refused_count > 0, "{report:?}");
+    assert!(report.last_refusal_time < Duration::from_secs(3), "{report:?}");
+    assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
