@@ -42,6 +42,8 @@ pub struct Complaints {
     /// For each author, the number of complaints that name it.
     counts: Vec<usize>,
     updated_in: Round,
+    /// The last round whose batches a stall may have lost, as a partition does. They cause no complaint.
+    excused_until: Round,
 }
 
 impl Complaints {
@@ -54,12 +56,19 @@ impl Complaints {
             complaints: BTreeMap::new(),
             counts: vec![0; committee.get_size()],
             updated_in: Round(0),
+            excused_until: Round(0),
         }
     }
 
     /// Records that this server has to request a batch.
-    pub fn observe_overdue(&mut self, environment: &Environment, (_, author, header): Proposal) {
-        self.overdue.entry((author, header)).or_insert(environment.get_base_round());
+    pub fn observe_overdue(
+        &mut self,
+        environment: &Environment,
+        (round, author, header): Proposal,
+    ) {
+        if round > self.excused_until {
+            self.overdue.entry((author, header)).or_insert(environment.get_base_round());
+        }
     }
 
     /// Records that `sender` has sent the batch `header`.
@@ -142,6 +151,10 @@ impl Complaints {
     /// Once a round, expires complaints and broadcasts this server's if it has changed or is old.
     pub fn send_complaint(&mut self, environment: &mut Environment) {
         let round = environment.get_base_round();
+        if environment.timing.is_stalled(environment.now) {
+            self.excused_until = round + 2;
+            self.overdue.clear();
+        }
         if std::mem::replace(&mut self.updated_in, round) == round {
             return;
         }

@@ -3,8 +3,8 @@
 //! [`RelayUsage`] decides which origins go first, and one that ignores refusals gets
 //! nothing (journal/flooding.md).
 
-use crate::ledger::compute_id_prefix;
 use super::{ConsensusMessage, environment::Environment, relay_usage::RelayUsage};
+use crate::ledger::compute_id_prefix;
 use rampart_types::{Batch, Committee, Round, ServerIndex};
 use std::sync::Arc;
 

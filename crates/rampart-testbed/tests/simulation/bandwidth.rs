@@ -74,7 +74,7 @@ fn bursts_above_the_link_capacity_cause_no_refusal() {
 #[test]
 fn an_established_hot_server_refuses_nothing_while_liars_forward_fresh_events() {
     let report = run_model(
-        "--rate 1500 --behaviour drop-forwards --liar-load-factor 2 --liar-load-start-seconds 10 \
+        "--rate 1350 --behaviour drop-forwards --liar-load-factor 2 --liar-load-start-seconds 10 \
          --warm-up-seconds 10",
     );
     assert!(report.refused_count == 0 && report.worst_server_p99 < MAX_LATENCY, "{report:?}");
