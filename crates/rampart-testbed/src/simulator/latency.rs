@@ -6,7 +6,9 @@ use super::scenario::create_random;
 use super::stages::{STAGE_NAMES, StageIndex};
 use super::traffic::KindTotals;
 use super::workload::Obligation;
-use super::{Hardware, LinkEffect, Load, NetworkModel, Scenario, Simulation, Violation};
+use super::{
+    Hardware, LinkEffect, Load, NetworkModel, Scenario, Simulation, SlowDownlink, Violation,
+};
 use crate::liar::Behaviour;
 use anyhow::ensure;
 use rampart_core::consensus::{ConsensusConfig, ConsensusCounters};
@@ -17,6 +19,8 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// The time after the measurement at which an event that is not served counts as infinite.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// The duration of `--slow-downlink-percent`.
+const SLOW_DOWNLINK_DURATION: Duration = Duration::from_secs(6);
 /// The uplink for which the default `round_payload_bytes` is sized.
 const DEFAULT_UPLINK_MBIT: f64 = 200.0;
 
@@ -48,6 +52,10 @@ pub struct WideAreaArguments {
     /// The share of packets that TCP retransmits.
     #[arg(long, default_value_t = 0.1)]
     loss_percent: f64,
+    /// Lowers one honest server's downlink to this share of its rate for the first 6 s of the
+    /// measurement.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
+    slow_downlink_percent: Option<u8>,
     /// The share of the servers, at most a third, that crash when the measurement starts.
     #[arg(long, default_value_t = 0, conflicts_with = "behaviour")]
     crashed_percent: usize,
@@ -178,9 +186,6 @@ impl WideAreaArguments {
             ),
             ..LedgerConfig::default()
         };
-        let packet_loss_probability = self.loss_percent / 100.0;
-        scenario.network =
-            NetworkModel::WideArea { uplink_bytes_per_second, packet_loss_probability };
         for (index, hardware) in scenario.hardware.iter_mut().enumerate() {
             // 11 is coprime to the cycle of sites, so every site has slow servers.
             let slowdown_factor = if index % 11 == 10 { 3 } else { 1 };
@@ -223,7 +228,21 @@ impl WideAreaArguments {
                 kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
             });
         }
+        scenario.network = NetworkModel::WideArea {
+            uplink_bytes_per_second,
+            packet_loss_probability: self.loss_percent / 100.0,
+            slow_downlink: self.build_slow_downlink(&scenario),
+        };
         Ok(scenario)
+    }
+
+    fn build_slow_downlink(&self, scenario: &Scenario) -> Option<SlowDownlink> {
+        let start = Duration::from_secs(self.warm_up_seconds.into());
+        Some(SlowDownlink {
+            rate_factor: f64::from(self.slow_downlink_percent?) / 100.0,
+            server: (scenario.get_honest_set() - scenario.stopped_servers).iter().next()?,
+            period: start..start + SLOW_DOWNLINK_DURATION,
+        })
     }
 }
 

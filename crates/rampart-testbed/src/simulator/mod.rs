@@ -30,7 +30,7 @@ pub use command::{SimulateArguments, run_simulate};
 pub use convergence::{RunSummary, run_scenario};
 pub use fault::{CrashKind, Fault, FaultKind, MessageClass};
 pub use latency::{LatencyReport, WideAreaArguments, measure_latency, run_wide_area};
-pub use network::{LinkEffect, LinkRule, NetworkModel, RuleId};
+pub use network::{LinkEffect, LinkRule, NetworkModel, RuleId, SlowDownlink};
 pub use scenario::{Hardware, Load, PlantedBug, ROUND_INTERVAL, Scenario};
 pub use server::ProcessView;
 pub use simulation::{SentMessage, Simulation};

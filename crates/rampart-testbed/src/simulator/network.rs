@@ -14,7 +14,19 @@ pub enum NetworkModel {
     /// exponential extra delay, which reorders messages.
     Random { max_link_delay: Duration, mean_jitter: Duration },
     /// Five sites, limited uplinks and downlinks, and TCP retransmission.
-    WideArea { uplink_bytes_per_second: u64, packet_loss_probability: f64 },
+    WideArea {
+        uplink_bytes_per_second: u64,
+        packet_loss_probability: f64,
+        slow_downlink: Option<SlowDownlink>,
+    },
+}
+
+/// A period in which one server's downlink has only `rate_factor` times its rate.
+#[derive(Clone, Debug)]
+pub struct SlowDownlink {
+    pub server: ServerIndex,
+    pub period: Range<Duration>,
+    pub rate_factor: f64,
 }
 
 /// What a [`LinkRule`] does to a message.
@@ -135,13 +147,16 @@ impl Network {
                     mean_jitter,
                 }
             }
-            NetworkModel::WideArea { uplink_bytes_per_second, packet_loss_probability } => {
-                Links::WideArea(WideAreaLinks::new(
-                    server_count,
-                    uplink_bytes_per_second,
-                    packet_loss_probability,
-                ))
-            }
+            NetworkModel::WideArea {
+                uplink_bytes_per_second,
+                packet_loss_probability,
+                ref slow_downlink,
+            } => Links::WideArea(WideAreaLinks::new(
+                server_count,
+                uplink_bytes_per_second,
+                packet_loss_probability,
+                slow_downlink.clone(),
+            )),
         };
         Self { server_count, links, rules: Vec::new(), next_rule_id: 0, random }
     }

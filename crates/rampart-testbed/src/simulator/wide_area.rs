@@ -1,6 +1,6 @@
 //! The timing of links between five sites.
 
-use super::network::Transmission;
+use super::network::{SlowDownlink, Transmission};
 use rampart_core::{BULK_BURST_DURATION, BULK_SHARE_OF_UPLINK, BroadcastPlan, Message};
 use rampart_types::{ServerIndex, ServerSet};
 use rand::RngExt;
@@ -71,6 +71,7 @@ pub struct WideAreaLinks {
     retransmissions: Vec<Retransmission>,
     uplink_bytes_per_second: u64,
     packet_loss_probability: f64,
+    slow_downlink: Option<SlowDownlink>,
 }
 
 impl WideAreaLinks {
@@ -79,6 +80,7 @@ impl WideAreaLinks {
         server_count: usize,
         uplink_bytes_per_second: u64,
         packet_loss_probability: f64,
+        slow_downlink: Option<SlowDownlink>,
     ) -> Self {
         Self {
             uplinks: vec![Uplink::default(); server_count],
@@ -86,6 +88,7 @@ impl WideAreaLinks {
             retransmissions: vec![Retransmission::default(); server_count * server_count],
             uplink_bytes_per_second,
             packet_loss_probability,
+            slow_downlink,
         }
     }
 
@@ -119,7 +122,10 @@ impl WideAreaLinks {
         if is_history(&transmission.get_messages()[0]) {
             return Duration::ZERO;
         }
-        let duration = self.compute_wire_duration(transmission);
+        let rate_factor = (self.slow_downlink.as_ref())
+            .filter(|slow| slow.server == transmission.recipient && slow.period.contains(&now))
+            .map_or(1.0, |slow| slow.rate_factor);
+        let duration = self.compute_wire_duration(transmission).div_f64(rate_factor);
         let done_at = &mut self.downlinks[transmission.recipient.as_usize()];
         let delay = done_at.saturating_sub(now);
         *done_at = now + delay + duration;

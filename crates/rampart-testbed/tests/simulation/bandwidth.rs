@@ -29,6 +29,15 @@ fn commits_take_under_5_seconds_while_liars_flood_within_the_rules() {
 }
 
 #[test]
+fn commits_take_under_5_seconds_while_liars_flood_a_server_with_a_slow_downlink() {
+    let report = run_model(
+        "--rate 900 --behaviour flood-within-rules --seed 1 \
+         --warm-up-seconds 12 --seconds 8 --slow-downlink-percent 50",
+    );
+    assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
 fn commits_take_under_5_seconds_while_liars_forward_fresh_events() {
     let report = run_model("--rate 900 --behaviour drop-forwards --liar-load-factor 5");
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");

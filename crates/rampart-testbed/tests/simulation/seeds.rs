@@ -119,6 +119,7 @@ fn lost_quorum_is_detected_as_a_stall() {
 fn wide_area_latency_covers_a_wave_of_intercontinental_rounds() -> TestResult {
     let mut scenario = create_scenario(10);
     scenario.network = NetworkModel::WideArea {
+        slow_downlink: None,
         uplink_bytes_per_second: 25_000_000,
         packet_loss_probability: 0.001,
     };
