@@ -60,6 +60,8 @@ pub enum Behaviour {
     /// Sends the largest batches of new valid events to two honest servers, and answers no request
     /// for a batch.
     BatchForTwo,
+    /// Like `batch-for-two`, to one honest server.
+    BatchForOne,
     /// Like `batch-for-two`, to as many honest servers as make a majority with the liars.
     BatchForMajority,
     /// Like `batch-for-two`, to just under half of the honest servers.
@@ -117,6 +119,7 @@ impl Behaviour {
                 | Flood
                 | FloodWithinRules
                 | BatchForTwo
+                | BatchForOne
                 | BatchForMajority
                 | BatchForHalf
                 | BatchForQuorum

@@ -128,6 +128,7 @@ impl PartialBatches {
 pub(super) fn choose_holders(plan: &LiarPlan, round: Round) -> Option<ServerSet> {
     let (committee, honest_count) = (plan.context.federation.committee, plan.honest.len());
     let count = plan.get_behaviours().iter().find_map(|behaviour| match behaviour {
+        Behaviour::BatchForOne => Some(1),
         Behaviour::BatchForTwo => Some(2),
         Behaviour::BatchForMajority => Some(committee.get_majority() - plan.liars.len()),
         Behaviour::BatchForHalf => Some((honest_count - 1) / 2),
