@@ -17,6 +17,9 @@ const MAX_COMPLAINT_ROUNDS: u64 = 2048;
 pub const REFRESH_ROUNDS: u64 = 16;
 /// The rounds after which a peer's complaint or limit expires unless it is sent again.
 pub const EXPIRY_ROUNDS: u64 = 40;
+/// The smallest factor by which the reply budget of a complaining peer grows. It is that of `f`
+/// complaints, so more of them give liars nothing more.
+const MIN_REPLY_FACTOR: f64 = 1.5;
 /// The largest factor by which the reply budget of a complaining peer grows.
 const MAX_REPLY_FACTOR: f64 = 3.0;
 /// The part of the author budget that a reply budget carries in a round, on the link for which
@@ -114,11 +117,11 @@ impl Complaints {
         if self.complaints.contains_key(&server) { self.compute_reply_factor() } else { 1.0 }
     }
 
-    /// Returns the factor by which the reply budget of a complaining peer grows. All of them
-    /// together get at most the budgets of half of the servers, or else their usual ones.
+    /// Returns the factor by which the reply budget of a complaining peer grows. Up to `f` of
+    /// them together get at most the budgets of half of the servers.
     fn compute_reply_factor(&self) -> f64 {
         let factor = self.counts.len() as f64 / 2.0 / self.complaints.len().max(1) as f64;
-        factor.clamp(1.0, MAX_REPLY_FACTOR)
+        factor.clamp(MIN_REPLY_FACTOR, MAX_REPLY_FACTOR)
     }
 
     /// Replaces the complaint of `sender`. One that names more than `f` authors counts as empty.
