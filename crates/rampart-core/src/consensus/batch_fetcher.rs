@@ -141,8 +141,8 @@ impl BatchFetcher {
         self.fetches.retain(|_, fetch| !matches!(fetch.sources, Sources::Ordered(index, _) if index <= stored_index));
     }
 
-    /// Forgets the batches that are not needed any more, and sends the requests and the complaint
-    /// that are due. `has_proposed` tells whether this process created a vertex in a round.
+    /// Forgets the batches that are not needed any more, and sends the requests that are due.
+    /// `has_proposed` tells whether this process created a vertex in a round.
     ///
     /// Returns the old batches that a withholding author has sent to nobody. It could otherwise send
     /// them all to one server, and have them ordered before the others can fetch them.
@@ -201,7 +201,7 @@ impl BatchFetcher {
             }
         }
         self.fetches = fetches;
-        self.complaints.send_complaint(environment);
+        self.complaints.update_complaints(environment);
         self.is_delaying_commit = (self.fetches.iter())
             .any(|((_, _, header), fetch)| fetch.is_ordered() && store.is_missing(header));
         withheld

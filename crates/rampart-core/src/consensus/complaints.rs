@@ -40,6 +40,8 @@ pub struct Complaints {
     /// The authors that never sent such a batch, with the round in which the complaint ends.
     withholders: BTreeMap<ServerIndex, Round>,
     complaints: BTreeMap<ServerIndex, Complaint>,
+    /// This server's last broadcast complaint, and its round.
+    last_sent: (ServerSet, Round),
     /// The rate at which this server replies to each peer, and takes each peer to reply.
     reply_bytes_per_second: f64,
     /// For each author, the number of complaints that name it.
@@ -54,6 +56,7 @@ impl Complaints {
     pub fn new(committee: Committee, reply_bytes_per_second: f64) -> Self {
         Self {
             reply_bytes_per_second,
+            last_sent: (ServerSet::EMPTY, Round(0)),
             overdue: BTreeMap::new(),
             withholders: BTreeMap::new(),
             complaints: BTreeMap::new(),
@@ -151,8 +154,8 @@ impl Complaints {
         }
     }
 
-    /// Once a round, expires complaints and broadcasts this server's if it has changed or is old.
-    pub fn send_complaint(&mut self, environment: &mut Environment) {
+    /// Once a round, expires the peers' complaints and updates this server's.
+    pub fn update_complaints(&mut self, environment: &Environment) {
         let round = environment.get_base_round();
         if environment.timing.is_stalled(environment.now) {
             self.excused_until = round + 2;
@@ -165,19 +168,30 @@ impl Complaints {
             self.complaints.iter().filter(|(_, it)| it.received_in + EXPIRY_ROUNDS <= round);
         let expired: ServerSet = expired.map(|(sender, _)| *sender).collect();
         expired.iter().for_each(|sender| self.remove_complaint(sender));
-        let authors = self.select_authors(round, environment.get_committee().get_max_faulty());
-        let own_index = environment.context.own_index;
-        let is_due = match self.complaints.get(&own_index) {
-            Some(sent) => sent.authors != authors || sent.received_in + REFRESH_ROUNDS <= round,
-            None => !authors.is_empty(),
-        };
-        if is_due {
-            let reply_bytes_per_second = self.reply_bytes_per_second as u32;
-            self.receive_complaint(environment, own_index, authors, reply_bytes_per_second);
-            let message =
-                ConsensusMessage::Complaint { authors: Box::new(authors), reply_bytes_per_second };
-            environment.outbox.multicast(environment.peers.get_reachable(), vec![message]);
+        self.update_own_complaint(environment);
+    }
+
+    /// Adds this server's complaint to the write of its new vertex, if it has changed or is old.
+    /// A message of its own would double the number of writes while an overload delays batches.
+    pub fn broadcast_complaint(&mut self, environment: &mut Environment) {
+        let (authors, round) =
+            (self.update_own_complaint(environment), environment.get_base_round());
+        let (sent_authors, sent_in) = self.last_sent;
+        if authors != sent_authors || !authors.is_empty() && sent_in + REFRESH_ROUNDS <= round {
+            self.last_sent = (authors, round);
+            environment.outbox.broadcast_after_write(ConsensusMessage::Complaint {
+                authors: Box::new(authors),
+                reply_bytes_per_second: self.reply_bytes_per_second as u32,
+            });
         }
+    }
+
+    fn update_own_complaint(&mut self, environment: &Environment) -> ServerSet {
+        let max_count = environment.get_committee().get_max_faulty();
+        let authors = self.select_authors(environment.get_base_round(), max_count);
+        let own_index = environment.context.own_index;
+        self.receive_complaint(environment, own_index, authors, self.reply_bytes_per_second as u32);
+        authors
     }
 
     /// Returns up to `max_count` authors, those that have withheld the most batches first.

@@ -264,6 +264,7 @@ impl Consensus {
             self.environment.dag.insert(vertex.clone(), &[]);
             self.intake.pending.observe_acceptance(vertex.round, vertex.author);
             self.record_vertex(vertex, Vec::new());
+            self.batch_fetcher.complaints.broadcast_complaint(&mut self.environment);
         }
     }
 
