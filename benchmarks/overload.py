@@ -7,6 +7,7 @@ import concurrent.futures
 import contextlib
 import http.client
 import json
+import pathlib
 import time
 import urllib.parse
 
@@ -51,11 +52,36 @@ def time_probe(address: str, event: bytes) -> tuple[int, float]:
         return connection.getresponse().status, (time.perf_counter() - started_at) * 1e3
 
 
+def read_api_thread_seconds(cluster: Cluster) -> dict[str, tuple[float, float]]:
+    """Returns how long each API thread of the busiest server has run, and waited for a core."""
+    times = {}
+    for path in pathlib.Path(f"/proc/{cluster.servers[0]['pid']}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if (path / "comm").read_text().strip() in ("rampart", "api"):
+                running_ns, waiting_ns, _ = map(int, (path / "schedstat").read_text().split())
+                times[path.name] = (running_ns / 1e9, waiting_ns / 1e9)
+    return times
+
+
+def measure_api_threads(cluster: Cluster, seconds: int) -> None:
+    """Prints the second in which an API thread was least idle, as fractions of that second."""
+    samples = []
+    for _ in range(seconds):
+        initial = read_api_thread_seconds(cluster)
+        time.sleep(1)
+        for thread, (running, waiting) in read_api_thread_seconds(cluster).items():
+            if thread in initial:
+                samples.append((running - initial[thread][0], waiting - initial[thread][1]))
+    running, waiting = max(samples, key=sum)
+    print_figures("api_thread", running=running, waiting=waiting)
+
+
 def measure_refusals(cluster: Cluster, event: bytes, seconds: int) -> None:
     """Probes the busiest server in an open loop, and prints the reply times by HTTP status."""
     address = urllib.parse.urlparse(cluster.servers[0]["api_url"]).netloc
     futures, deadline = [], time.monotonic() + seconds
     with concurrent.futures.ThreadPoolExecutor(256) as pool:
+        pool.submit(measure_api_threads, cluster, seconds)
         while time.monotonic() < deadline:
             futures.append(pool.submit(time_probe, address, event))
             time.sleep(PROBE_INTERVAL_SECONDS)
