@@ -24,6 +24,9 @@ const LISTEN_BACKLOG: u32 = 4096;
 const MIN_SPARE_DESCRIPTOR_COUNT: u64 = 768;
 /// The limit on threads for DNS lookups and the API's disk reads.
 const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+/// Beside many busy workers, one thread gets too little CPU time to answer requests at once.
+const WORKERS_PER_API_THREAD: usize = 4;
+const MAX_API_THREAD_COUNT: usize = 4;
 
 /// Runs the server of `home` on the calling thread until SIGTERM or SIGINT.
 ///
@@ -31,9 +34,15 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
     let config = home.read_config()?;
     logging::install_subscriber(&config);
-    let runtime = tokio::runtime::Builder::new_current_thread()
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let api_thread_count = config.get_worker_thread_count() / WORKERS_PER_API_THREAD;
+    if api_thread_count > 1 {
+        builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(api_thread_count.min(MAX_API_THREAD_COUNT));
+    }
+    let runtime = builder
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .thread_name("blocking")
+        .thread_name("api")
         .enable_all()
         .build()
         .context("cannot start the asynchronous runtime")?;

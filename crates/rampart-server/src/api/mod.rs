@@ -1,6 +1,6 @@
 //! The HTTP API. `docs/api.md` specifies it.
 //!
-//! All tasks share one thread, which never verifies a signature or reads the disk.
+//! Its tasks never verify a signature or read the disk. They share one thread on a small machine.
 
 mod admission;
 mod budget;
