@@ -152,22 +152,23 @@ impl RelayQueue {
     ) {
         let is_match = |entry: &Entry| entry.header == header && entry.events.is_none();
         let Some(index) = self.entries.iter().position(is_match) else { return };
-        let is_valid = events.is_some();
-        self.entries[index].events = events;
-        if !is_valid || self.has_repeated_event() {
-            self.byte_count -= self.entries.remove(index).header.size;
-            if is_valid {
-                self.refuse_forward(environment, header);
-            }
+        if events.as_ref().is_some_and(|batch| !self.would_repeat_event(batch)) {
+            self.entries[index].events = events;
+            return;
+        }
+        self.byte_count -= self.entries.remove(index).header.size;
+        if events.is_some() {
+            self.refuse_forward(environment, header);
         }
     }
 
-    fn has_repeated_event(&self) -> bool {
-        let batches = self.entries.iter().filter_map(|entry| entry.events.as_ref());
-        let mut prefixes: Vec<u64> =
-            batches.flat_map(|batch| &batch.events).map(compute_id_prefix).collect();
+    fn would_repeat_event(&self, batch: &Batch) -> bool {
+        let mut prefixes: Vec<u64> = batch.events.iter().map(compute_id_prefix).collect();
         prefixes.sort_unstable();
+        let batches = self.entries.iter().filter_map(|entry| entry.events.as_ref());
+        let mut queued_prefixes = batches.flat_map(|batch| &batch.events).map(compute_id_prefix);
         prefixes.windows(2).any(|pair| pair[0] == pair[1])
+            || queued_prefixes.any(|prefix| prefixes.binary_search(&prefix).is_ok())
     }
 
     /// Removes the first verified forward of at most `max_bytes`.

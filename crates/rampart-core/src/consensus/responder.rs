@@ -83,8 +83,10 @@ impl Responder {
         }
     }
 
-    /// Makes the budget of `peer` refill at `factor` times the guaranteed rate (B6).
+    /// Makes the budget of `peer` refill at `factor` times the guaranteed rate (B6), unless it is
+    /// flooding.
     pub fn set_refill_factor(&mut self, environment: &Environment, peer: ServerIndex, factor: f64) {
+        let factor = if self.flood_detector.get_flooding().contains(peer) { 1.0 } else { factor };
         self.data_budgets[peer.as_usize()]
             .set_bytes_per_second(self.data_bytes_per_second * factor, environment.now);
     }

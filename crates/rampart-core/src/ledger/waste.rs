@@ -15,8 +15,8 @@ const RECENT_COMMIT_COUNT: usize = 128;
 /// A batch has no waste unless its rejected events exceed the author budget divided by this. That
 /// skips the search of the recent commits for occasional duplicates.
 const TOLERANCE_DIVISOR: usize = 8;
-/// The factor for a repeat within a batch. No peer or client can put many in an honest author's batch,
-/// so they need less tolerance than stale events, which a relay cannot recognize.
+/// The factor for the third and later rejected copies in one batch. An honest author's batch has at
+/// most two, one from a client and one from a forward, so these need less tolerance than other waste.
 const REPEAT_WEIGHT: usize = 4;
 
 struct RecentCommit {
@@ -101,7 +101,9 @@ impl WasteMeter {
         #[derive(Default)]
         struct KeyState {
             is_recent: bool,
-            last_batch_index: Option<usize>,
+            /// The last batch with a rejected copy, and the number of its copies so far.
+            batch_index: usize,
+            copy_count: usize,
         }
         let mut states = HashMap::with_hasher(self.hasher.clone());
         states.extend(rejections.iter().map(|rejection| (rejection.key, KeyState::default())));
@@ -116,15 +118,19 @@ impl WasteMeter {
         let stale_log_size = self.recent_commits[0].previous_log_size;
         for rejection in rejections {
             let state = states.entry(rejection.key).or_default();
-            let batch_index = Some(rejection.batch_index);
-            let is_repeated =
-                std::mem::replace(&mut state.last_batch_index, batch_index) == batch_index;
+            if state.batch_index != rejection.batch_index {
+                (state.batch_index, state.copy_count) = (rejection.batch_index, 0);
+            }
+            state.copy_count += 1;
             let is_stale = match rejection.expiry_position {
                 Some(position) => position <= stale_log_size,
                 None => !state.is_recent,
             };
-            let weight =
-                if is_repeated { REPEAT_WEIGHT } else { usize::from(is_window_full && is_stale) };
+            let weight = match state.copy_count {
+                1 => usize::from(is_window_full && is_stale),
+                2 => 1,
+                _ => REPEAT_WEIGHT,
+            };
             sizes[rejection.batch_index] += weight * rejection.size;
         }
     }
@@ -186,7 +192,7 @@ mod tests {
         for outcome in [EventOutcome::Duplicate, EventOutcome::Expired] {
             let batches: [&[u64]; 4] = [&[80, 200, 201], &[80, 200], &[200, 200, 200], &[1, 70]];
             let counts = count_waste(&mut create_meter(200), 201, outcome, &batches);
-            assert_eq!(counts, Some(vec![0, 0, 2 * REPEAT_WEIGHT, 2]));
+            assert_eq!(counts, Some(vec![0, 0, 1 + REPEAT_WEIGHT, 2]));
         }
     }
 

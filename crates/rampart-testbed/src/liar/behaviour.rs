@@ -73,7 +73,8 @@ pub enum Behaviour {
     /// Makes `batch-for-two` and its variants choose other recipients for each batch, and gives
     /// each liar of `false-complaints` other authors.
     RotateTargets,
-    /// Makes `batch-for-two` and its variants disregard the limits that complaints cause.
+    /// Makes `batch-for-two` and its variants disregard the limits that complaints cause, and
+    /// `flood-within-rules` its restriction and the limit on discarded forwards.
     ExceedLimits,
     /// Makes `batch-for-two` and its variants acknowledge the liars' batches of 32 rounds together.
     DelayAcks,

@@ -43,7 +43,9 @@ pub(super) fn build_round_messages(
             messages.push(ConsensusMessage::Forward { forward_id: vertex.round.0, events });
         }
     } else if plan.has_behaviour(Behaviour::FloodWithinRules)
-        && (vertex.round.0 + u64::from(vertex.author.0)).is_multiple_of(DISCARDED_FORWARD_ROUNDS)
+        && (plan.has_behaviour(Behaviour::ExceedLimits)
+            || (vertex.round.0 + u64::from(vertex.author.0))
+                .is_multiple_of(DISCARDED_FORWARD_ROUNDS))
     {
         let max_bytes = compute_max_forward_bytes(&plan.context.federation);
         let events = archive.fill_payload(number >> 8, max_bytes).map(Payload);

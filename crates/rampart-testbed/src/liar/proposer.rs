@@ -239,7 +239,11 @@ impl Proposer {
             (archive.fill_payload(number, max_bytes)?, true)
         } else if self.plan.has_behaviour(Behaviour::FloodWithinRules) {
             let budget_bytes = self.context.federation.get_author_bytes_per_round();
-            (archive.fill_payload(number, budget_bytes.min(self.batch_allowance))?, true)
+            let size = match self.plan.has_behaviour(Behaviour::ExceedLimits) {
+                true => budget_bytes,
+                false => budget_bytes.min(self.batch_allowance),
+            };
+            (archive.fill_payload(number, size)?, true)
         } else if self.plan.has_behaviour(Behaviour::Replay) || version == 1 {
             (archive.choose_payload(number)?, true)
         } else {

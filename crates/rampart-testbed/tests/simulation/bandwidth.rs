@@ -24,8 +24,10 @@ pub fn run_model(arguments: &str) -> LatencyReport {
 
 #[test]
 fn commits_take_under_5_seconds_while_liars_flood_within_the_rules() {
-    let report = run_model("--rate 900 --behaviour flood-within-rules");
-    assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+    for modifier in ["", ",exceed-limits", ",false-complaints"] {
+        let report = run_model(&format!("--rate 900 --behaviour flood-within-rules{modifier}"));
+        assert!(report.worst_server_p99 < MAX_LATENCY, "{modifier}: {report:?}");
+    }
 }
 
 #[test]

@@ -42,14 +42,20 @@ fn events_that_clients_submit_to_several_servers_lower_no_budget() -> TestResult
 }
 
 #[test]
-fn liars_that_flood_within_the_rules_are_restricted_and_not_banned() -> TestResult {
-    let mut scenario = create_liar_scenario(SERVER_COUNT, &[Behaviour::FloodWithinRules]);
-    scenario.parameters.round_payload_bytes = SERVER_COUNT as u64 * AUTHOR_BYTES_PER_ROUND;
-    let mut simulation = start_simulation(scenario)?;
-    run_rounds(&mut simulation, 200)?;
-    assert_eq!(find_restricted(&simulation), build_set([5, 6]));
-    for server in 0..5 {
-        assert_eq!(get_view(&simulation, server).consensus.banned_peers, ServerSet::EMPTY);
+fn flooders_are_restricted_and_banned_only_if_they_exceed_that_limit() -> TestResult {
+    use Behaviour::{ExceedLimits, FloodWithinRules};
+    let liars = build_set([5, 6]);
+    for (behaviours, expected) in
+        [(&[FloodWithinRules][..], ServerSet::EMPTY), (&[FloodWithinRules, ExceedLimits], liars)]
+    {
+        let mut scenario = create_liar_scenario(SERVER_COUNT, behaviours);
+        scenario.parameters.round_payload_bytes = SERVER_COUNT as u64 * AUTHOR_BYTES_PER_ROUND;
+        let mut simulation = start_simulation(scenario)?;
+        run_rounds(&mut simulation, 200)?;
+        assert_eq!(find_restricted(&simulation), liars);
+        for server in 0..5 {
+            assert_eq!(get_view(&simulation, server).consensus.banned_peers, expected);
+        }
     }
     Ok(())
 }

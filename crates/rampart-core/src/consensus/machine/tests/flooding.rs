@@ -386,3 +386,20 @@ fn a_relay_refuses_a_forward_that_would_repeat_an_event_in_its_batch() {
     assert_eq!(messages.iter().map(|(peer, _)| *peer).collect::<Vec<_>>(), [1, 3]);
     assert_eq!(server.mempool.relayed.get_byte_count(), event.as_bytes().len());
 }
+
+#[test]
+fn a_complaint_does_not_raise_the_reply_budget_of_a_flooder() {
+    let mut server = run_request_flood(&Fixture::with_size(13));
+    let flooder = ServerIndex(1);
+    let mut count_refilled_items = |factor| {
+        let (responder, environment) = (&mut server.responder, &mut server.environment);
+        environment.now += Duration::from_secs(3600);
+        responder.set_refill_factor(environment, flooder, factor);
+        while responder.try_charge(environment, flooder, 1) {}
+        environment.now += Duration::from_secs(10);
+        (0..).take_while(|_| responder.try_charge(environment, flooder, 1)).count()
+    };
+    let item_count = count_refilled_items(1.0);
+    assert!(item_count > 0);
+    assert_eq!(count_refilled_items(3.0), item_count);
+}
