@@ -58,7 +58,7 @@ left events unsaved under `equivocate-in-turn`; those builds were not traced, an
 A trace of the second version showed why: one vertex referenced 53 twins, its only source could supply 29, and the round
 took 0.9 s. That is past the stall timeout, after which servers build on equivocators and so cause the next slow round.
 
-At 400 servers and 20 events a second, p99 at the onset is 2.9 and 2.8 s.
+At 400 servers and 20 events a second, p99 at the onset was 2.9 and 2.8 s. Slower servers made it much worse; see `equivocation-onset.md`.
 
 ## Hidden chains under `mix`
 

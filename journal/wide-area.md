@@ -108,7 +108,8 @@ has a figure of its own on real links. Only the comparison with the baseline is 
 - **All 133 liars equivocate at once.** 15 s after the start the federation was in round 29 instead of about 75, and the backlog shows in the
   first 8 s of the load. A second run, sampled every 0.4 s on two servers, lost only 1.5 s: their consensus threads were busy for 0.4 to 0.7 s while
   the proofs arrived, and about 150 vertices stayed pending for another second. The model at 400 servers loses 1.1 s. The long case was not caught.
-  The twin allowance of 149 for each supplier, which rises only after a stall timeout, is the first suspect.
+  The twin allowance of 149 for each supplier, which rose only after a stall timeout, was the first suspect. The model later showed other causes; see
+  `equivocation-onset.md`.
 - **Partial bans.** Liars with `false-history` answer a certificate request with a false certificate. At least a tenth of the honest servers, and less than
   half, banned all 133 and closed their links. The others kept giving the liars strong edges, since a majority received them in time. The first group made up to
   9,400 repair requests against a median of 460, and the federation decided 22 slots by anchors in 20 s. Keeping the link for vertices would stop this liar,
