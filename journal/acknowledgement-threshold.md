@@ -42,3 +42,6 @@ round to just enough honest servers to reach the threshold (11 or 1), and answer
 `f + 1` gains up to 0.75 round on slow machines, and loses 11 rounds under the attack, because every commit waits until all
 servers have found the one holder. The majority stays. With short waves a fetch has three rounds instead of six before it
 delays a commit, which adds about 250 ms to the p99 under this attack; six-round waves had a p99 of 2,148 to 2,168 ms under it.
+
+These batches were small, and their holders rotated. Full batches for fixed holders stopped the commits altogether,
+which [partial-batches.md](partial-batches.md) fixes without changing the thresholds.
