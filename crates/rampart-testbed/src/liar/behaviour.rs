@@ -95,7 +95,7 @@ impl Behaviour {
     }
 
     /// Returns the behaviours of [`Behaviour::Mix`]: those that deviate without another one.
-    pub(super) fn list_mixed() -> Vec<Self> {
+    pub fn list_mixed() -> Vec<Self> {
         use Behaviour::*;
         let is_modifier =
             |it: &Self| matches!(it, RotateTargets | ExceedLimits | DelayAcks | DelayBatches);

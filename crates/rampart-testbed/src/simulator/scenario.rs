@@ -276,5 +276,9 @@ impl Scenario {
 
 fn draw_behaviours(random: &mut ChaCha8Rng) -> Vec<Behaviour> {
     let count = choose(random, &[1, 1, 2, 3, 5]);
-    Behaviour::list_concrete().sample(random, count).copied().collect()
+    let standalone = Behaviour::list_mixed();
+    let mut behaviours: Vec<_> = standalone.sample(random, count).copied().collect();
+    let modifiers = Behaviour::list_concrete().iter().filter(|it| !standalone.contains(it));
+    behaviours.extend(modifiers.filter(|_| random.random_bool(0.25)));
+    behaviours
 }

@@ -21,7 +21,7 @@ fn assert_scenarios_pass(scenarios: impl ParallelIterator<Item = Scenario>) {
 
 #[test]
 fn first_seeds_keep_every_promise() {
-    assert_scenarios_pass((0..200).into_par_iter().map(|seed| Scenario::draw(seed, None)));
+    assert_scenarios_pass((0..290).into_par_iter().map(|seed| Scenario::draw(seed, None)));
 }
 
 #[test]
