@@ -17,6 +17,7 @@ had a load average of 40 to 300 from other work.
 | `nearby_peers_get_a_vertex` | 12 of 57 runs | A second ping replaced the unanswered one, or a second link replaced the first | One ping at a time, and the next row |
 | `messages_of_all_sizes` | 1 of 57 | The dialer saw no link 50 ms after its handshake, because the event loop had not run. It dialled again, and the second link dropped the first one's queue | A dial ends when the event loop has taken the link |
 | `twin-process.toml` | 1 of 5 | A reader that fails over to the twin records the roots first. The checker ignores that server, and the honest servers' equal roots were dropped as duplicates | Each server's recomputed roots are recorded |
+| `edge_case_signatures` | 1 of about 40 on 32 cores; 1 of 5 with pauses of up to 2 s | A server that is 16 rounds behind answers `unavailable`, as documented. With rounds of 5 ms that takes a pause of 80 ms | The helpers that submit to one server retry on that code, as clients do |
 | `clients_that_stall` | 3 of 3 | A read with a timeout returns `EINTR` after a stop | `read_to_end`, which retries |
 | Tests that pause servers | Found by reading | `SIGSTOP` stops a process only when one chosen thread is scheduled, and the others vote until then | The sender waits with `waitid` |
 | `nearby_peers_get_a_vertex` | Found by reading | It read the start time after the send, so a descheduled test saw no pacing | It reads the time first |
@@ -35,10 +36,10 @@ two attempts, and 142 runs in a session of their own passed. A failed test now p
 
 ## What remains
 
-Pauses of up to 2 s break two tests, in both cases through intended behaviour:
+Pauses of up to 2 s broke `nearby_peers_get_a_vertex` in 4 of 60 runs. A vertex waits at most 750 ms for its batch there.
 
-- `nearby_peers_get_a_vertex`, 4 of 60 runs: a vertex waits at most 750 ms for its batch there.
-- `edge_case_signatures`, 1 of 5 runs: a server that is 16 rounds behind answers `unavailable`, and the test does not retry.
+`a_pause_returns_once_every_thread_has_stopped` once saw a running thread, probably because the script's detach wakes a
+stopped thread for a moment. It passed 550 runs of 100 pauses each without the script's pauses.
 
 Two short timeouts never failed a test: a refused request body is discarded for 250 ms, and a connection beyond the
 limit is answered for 1 s.
