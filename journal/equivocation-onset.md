@@ -27,7 +27,7 @@ showed these steps:
    That caused the next slow round. At 100 servers this lasted for up to eight rounds, until the round estimate had grown.
 
 Our first suspect, the twin allowance, appeared in none of the traces that we read. Processor time was not the cause either: in the
-model a server spent about 0.1 s on the whole onset.
+model a server spent under 0.2 s on the whole onset.
 
 ## Changes
 
