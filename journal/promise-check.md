@@ -251,7 +251,7 @@ The machine was shared, with load averages of 13 to 180, and more during the fir
   stream showed it. The length now covers the stream.
 - Healthy servers answered 429 to 3,194 events in the P4 periods, against 427,000 that they admitted. All were in six runs with an
   author budget of 16 KB in which clients had sent duplicates to a minority; the worst refused 12%. The restriction for duplicates
-  is the likely cause, and was not traced.
+  was the cause; see "Waste that an author cannot avoid" in `flooding.md`.
 - Four retries got 503 with a label at or above their position. The code reads the label after the lookup, which explains it. Later runs
   require that no earlier label covered the event, and passed.
 
@@ -274,7 +274,7 @@ The least recently served peer is first. `request_waits_for_one_short_reply` fai
 
 A limit from the range size alone failed `download_fills_a_narrow_link`, because a requester ranks a source lower after a short reply. That cost
 remains where all sources have much slower uplinks than the requester: 23.6 s against 21.5 s, one run each. In one run the returned server was
-`current` for only two thirds of the next 10 s.
+`current` for only two thirds of the next 10 s. "History on a saturated uplink" in `flooding.md` has the cause of the remaining p99.
 
 ## Not checked
 

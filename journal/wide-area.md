@@ -116,4 +116,4 @@ has a figure of its own on real links. Only the comparison with the baseline is 
   but not one that withholds its vertices from the same minority. The selective score misses that, because requests spread over many peers and none sees `f + 1`.
   A remedy would count the absences that the next round's vertices report against `f + 1`, not against a majority, when they persist.
 - **`flood-within-rules`** was below 4 s for 26 s, then reached 11 s for the hot server's events, with 21 slots decided by anchors and messages dropped
-  from full send queues. Not traced.
+  from full send queues. See "One slow link under a flood" in `flooding.md`.
