@@ -73,7 +73,7 @@ pub struct RelayQueue {
     entries: Vec<Entry>,
     byte_count: usize,
     debts: Vec<RefusalDebt>,
-    usage: RelayUsage,
+    pub usage: RelayUsage,
     next_exclusive_round: Round,
 }
 
@@ -109,7 +109,6 @@ impl RelayQueue {
         allows_oversized: bool,
     ) -> bool {
         let round = environment.get_base_round();
-        self.usage.advance_to(round);
         let is_eligible = header.size > 0
             && !self.is_discarding(header.origin, round)
             && !self.entries.iter().any(|entry| entry.is_exclusive);
