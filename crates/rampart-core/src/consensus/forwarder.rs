@@ -202,11 +202,18 @@ impl Forwarder {
     }
 
     /// Notes that the batch of (`round`, `author`) is available.
-    pub fn observe_proposal(&mut self, round: Round, author: ServerIndex, batch: &Batch) {
+    pub fn observe_proposal(
+        &mut self,
+        environment: &Environment,
+        round: Round,
+        author: ServerIndex,
+        batch: &Batch,
+    ) {
         for (_, forward) in self.forwards.range_mut((author, 0)..=(author, u64::MAX)) {
             if matches!(forward.progress, Progress::Sent { .. }) && forward.is_contained_in(batch) {
                 forward.progress = Progress::Proposed { round };
-                self.relays.observe_proposal(author);
+                let size = forward.events.iter().map(QueuedEvent::get_size).sum();
+                self.relays.observe_proposal(environment, author, size);
             }
         }
     }

@@ -350,7 +350,7 @@ impl Mempool {
             append_events(&mut bytes, &mut self.queue);
         }
         let mut relayed_bytes = 0;
-        while let Some(events) = self.relayed.pop_verified(get_limit(bytes.len())) {
+        while let Some(events) = self.relayed.pop_verified(environment, get_limit(bytes.len())) {
             relayed_bytes += events.bytes.len();
             bytes.extend_from_slice(&events.bytes);
         }

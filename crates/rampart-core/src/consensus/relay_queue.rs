@@ -3,9 +3,10 @@
 //! [`RelayUsage`] decides which origins go first, and one that ignores refusals gets
 //! nothing (journal/flooding.md).
 
+use super::budget::compute_max_forward_bytes;
 use super::{ConsensusMessage, environment::Environment, relay_usage::RelayUsage};
 use crate::ledger::compute_id_prefix;
-use rampart_types::{Batch, Committee, Round, ServerIndex};
+use rampart_types::{Batch, Committee, EVENT_OVERHEAD_BYTES, Round, ServerIndex};
 use std::sync::Arc;
 
 /// The rounds of debt that one refusal adds. Debt falls by one in each round.
@@ -17,9 +18,13 @@ const BACKOFF_DEBT_ROUNDS: u64 = 3 * REFUSAL_DEBT_ROUNDS;
 /// later refusals.
 const DISCARD_DEBT_ROUNDS: u64 = 14 * REFUSAL_DEBT_ROUNDS;
 const MAX_DEBT_ROUNDS: u64 = 2 * DISCARD_DEBT_ROUNDS;
-/// The rounds of debt that a forward in a batch repays. So an origin that a full relay keeps serving
-/// need not back off, and the refused bytes stay in proportion to the relay's batches.
-const REPAID_DEBT_ROUNDS: u64 = 2 * REFUSAL_DEBT_ROUNDS;
+/// The most rounds of debt that a forward in a batch repays. So an origin that a full relay keeps
+/// serving need not back off.
+const MAX_REPAID_DEBT_ROUNDS: u64 = 2 * REFUSAL_DEBT_ROUNDS;
+/// The refused bytes that one byte in a batch repays at most.
+const REPAID_BYTES_PER_BYTE: u64 = 8;
+/// The limit of one origin's queued forwards. An honest one sends three a round.
+const MAX_ENTRIES_PER_ORIGIN: usize = 16;
 /// Once in this many rounds, an established origin's event that exceeds a batch evicts all other
 /// forwards. The queues of busy relays are never empty, so it would otherwise find no relay.
 const EXCLUSIVE_PERIOD_ROUNDS: u64 = 8;
@@ -37,9 +42,11 @@ impl RefusalDebt {
             (self.repaid_in.max(round) + REFUSAL_DEBT_ROUNDS).min(round + MAX_DEBT_ROUNDS);
     }
 
-    /// Counts a forward that is in a batch of the relay.
-    pub fn add_proposal(&mut self) {
-        self.repaid_in = self.repaid_in - REPAID_DEBT_ROUNDS;
+    /// Counts a forward of `size` bytes that is in a batch of the relay.
+    pub fn add_proposal(&mut self, environment: &Environment, size: usize) {
+        let max_bytes = compute_max_forward_bytes(&environment.context.federation).max(1) as u64;
+        let round_count = size as u64 * REPAID_BYTES_PER_BYTE * REFUSAL_DEBT_ROUNDS / max_bytes;
+        self.repaid_in = self.repaid_in - round_count.min(MAX_REPAID_DEBT_ROUNDS);
     }
 
     /// Returns whether the origin must not forward to the relay in `round`.
@@ -109,14 +116,17 @@ impl RelayQueue {
         allows_oversized: bool,
     ) -> bool {
         let round = environment.get_base_round();
-        let is_eligible = header.size > 0
+        let origin_entries =
+            self.entries.iter().filter(|entry| entry.header.origin == header.origin);
+        let is_eligible = header.size >= EVENT_OVERHEAD_BYTES
+            && origin_entries.count() < MAX_ENTRIES_PER_ORIGIN
             && !self.is_discarding(header.origin, round)
             && !self.entries.iter().any(|entry| entry.is_exclusive);
         let is_oversized = allows_oversized && header.size > capacity;
         let is_exclusive =
             is_oversized && round >= self.next_exclusive_round && self.usage.is_established(header);
         let new_index = self.entries.len();
-        let kept_indexes = if !is_eligible {
+        let mut kept_indexes = if !is_eligible {
             Vec::new()
         } else if is_exclusive || is_oversized && self.entries.is_empty() {
             vec![new_index]
@@ -126,11 +136,13 @@ impl RelayQueue {
             let headers = self.entries.iter().map(|entry| entry.header).chain([header]);
             self.usage.select_forwards(&headers.collect::<Vec<_>>(), capacity)
         };
-        if !kept_indexes.contains(&new_index) {
+        kept_indexes.sort_unstable();
+        if kept_indexes.last() != Some(&new_index) {
             self.refuse_forward(environment, header);
             return false;
         }
-        for index in (0..new_index).rev().filter(|index| !kept_indexes.contains(index)) {
+        for index in (0..new_index).rev().filter(|index| kept_indexes.binary_search(index).is_err())
+        {
             self.refuse_entry(environment, index);
         }
         if is_exclusive {
@@ -171,11 +183,15 @@ impl RelayQueue {
     }
 
     /// Removes the first verified forward of at most `max_bytes`.
-    pub fn pop_verified(&mut self, max_bytes: usize) -> Option<Arc<Batch>> {
+    pub fn pop_verified(
+        &mut self,
+        environment: &Environment,
+        max_bytes: usize,
+    ) -> Option<Arc<Batch>> {
         let is_ready = |entry: &Entry| entry.events.is_some() && entry.header.size <= max_bytes;
         let entry = self.entries.remove(self.entries.iter().position(is_ready)?);
         self.byte_count -= entry.header.size;
-        self.debts[entry.header.origin.as_usize()].add_proposal();
+        self.debts[entry.header.origin.as_usize()].add_proposal(environment, entry.header.size);
         self.usage.add_bytes(entry.header.origin, entry.header.size);
         entry.events
     }

@@ -83,11 +83,11 @@ impl RelayTable {
         relay.debt.add_refusal(environment.get_base_round());
     }
 
-    /// Records that a batch of `relay` holds a forward.
-    pub fn observe_proposal(&mut self, relay: ServerIndex) {
+    /// Records that a batch of `relay` holds a forward of `size` bytes.
+    pub fn observe_proposal(&mut self, environment: &Environment, relay: ServerIndex, size: usize) {
         let relay = &mut self.relays[relay.as_usize()];
         relay.shrinkage = relay.shrinkage.saturating_sub(1);
-        relay.debt.add_proposal();
+        relay.debt.add_proposal(environment, size);
     }
 
     /// Records that forwarded events have gained a majority in a batch of `relay`.

@@ -6,6 +6,7 @@
 
 use super::relay_queue::ForwardHeader;
 use rampart_types::{Committee, Round, ServerIndex};
+use std::collections::BTreeMap;
 
 /// The rounds between two updates of the averages.
 const STEP_ROUNDS: u64 = 8;
@@ -95,10 +96,12 @@ impl RelayUsage {
     pub fn select_forwards(&self, forwards: &[ForwardHeader], capacity: usize) -> Vec<usize> {
         // The origin's recent usage after each forward, and that divided by its long-term usage.
         let mut candidates = Vec::with_capacity(forwards.len());
+        let mut queued_sizes = BTreeMap::<_, usize>::new();
         for (index, forward) in forwards.iter().enumerate() {
             let usage = &self.origins[forward.origin.as_usize()];
-            let queued = forwards[..=index].iter().filter(|other| other.origin == forward.origin);
-            let recent_bytes = usage.compute_recent_bytes(queued.map(|other| other.size).sum());
+            let queued_bytes = queued_sizes.entry(forward.origin).or_default();
+            *queued_bytes += forward.size;
+            let recent_bytes = usage.compute_recent_bytes(*queued_bytes);
             candidates.push((index, recent_bytes, recent_bytes / usage.long_term_bytes));
         }
         let (mut indexes, mut byte_count) = (Vec::new(), 0);

@@ -180,7 +180,7 @@ impl Consensus {
     fn order_commits(&mut self) {
         let environment = &mut self.environment;
         for (round, author, batch) in self.batches.take_newly_available() {
-            self.forwarder.observe_proposal(round, author, &batch);
+            self.forwarder.observe_proposal(environment, round, author, &batch);
             self.batch_fetcher.observe_arrival(round, author, environment.now);
             self.mempool.backlog_limit.observe_verified(batch.bytes.len());
             if author != environment.context.own_index {

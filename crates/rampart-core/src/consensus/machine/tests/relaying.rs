@@ -67,3 +67,28 @@ fn own_events_and_a_full_downlink_leave_no_capacity_for_forwards() {
         server.mempool.submit(&server.environment, events);
     }));
 }
+
+#[test]
+fn an_origin_queues_a_bounded_number_of_small_forwards() {
+    for (size, expected_count) in [(1, 0), (200, 16)] {
+        let mut server = Fixture::new().start_server(Vec::new());
+        for forward_id in 0..5000 {
+            let header = ForwardHeader { origin: ServerIndex(1), forward_id, size };
+            server.mempool.relayed.try_accept(&mut server.environment, header, 1 << 20, false);
+        }
+        assert_eq!(server.mempool.relayed.get_byte_count(), expected_count * size);
+    }
+}
+
+#[test]
+fn only_a_large_proposed_forward_repays_a_refusal() {
+    let server = Fixture::new().start_server(Vec::new());
+    let max_bytes =
+        crate::consensus::compute_max_forward_bytes(&server.environment.context.federation);
+    let mut debt = RefusalDebt::default();
+    (0..4).for_each(|_| debt.add_refusal(Round(0)));
+    debt.add_proposal(&server.environment, max_bytes / 100);
+    assert!(debt.requires_backoff(Round(0)));
+    debt.add_proposal(&server.environment, max_bytes / 4);
+    assert!(!debt.requires_backoff(Round(0)));
+}
