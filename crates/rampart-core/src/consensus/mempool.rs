@@ -214,7 +214,6 @@ impl Mempool {
         let capacity = if is_relaying { batch_bytes.saturating_sub(own_bytes) } else { 0 };
         // A single large event exceeds every capacity, and goes to a relay with little else to send.
         let allows_oversized = is_single_event && capacity > target_bytes / 2;
-        self.relayed.usage.advance_to(environment.get_base_round(), target_bytes);
         self.relayed.try_accept(environment, header, capacity, allows_oversized)
     }
 
@@ -358,7 +357,6 @@ impl Mempool {
         self.queue_limit
             .discount_drained(bytes.len().min(capacity).saturating_sub(limited_capacity));
         self.last_own_bytes = bytes.len() - relayed_bytes;
-        self.relayed.usage.add_bytes(environment.context.own_index, self.last_own_bytes);
         if bytes.is_empty() {
             return None;
         }

@@ -80,7 +80,7 @@ pub struct RelayQueue {
     entries: Vec<Entry>,
     byte_count: usize,
     debts: Vec<RefusalDebt>,
-    pub usage: RelayUsage,
+    usage: RelayUsage,
     next_exclusive_round: Round,
 }
 
@@ -116,6 +116,7 @@ impl RelayQueue {
         allows_oversized: bool,
     ) -> bool {
         let round = environment.get_base_round();
+        self.usage.advance_to(round);
         let origin_entries =
             self.entries.iter().filter(|entry| entry.header.origin == header.origin);
         let is_eligible = header.size >= EVENT_OVERHEAD_BYTES

@@ -14,11 +14,6 @@ const STEP_ROUNDS: u64 = 8;
 const RECENT_STEP_COUNT: u64 = 8;
 /// The steps that the long-term usage averages: an hour at 200 ms a round.
 const LONG_TERM_STEP_COUNT: u64 = 2250;
-/// The part of a full batch above which the long-term usage stays unchanged, so that an attack
-/// neither establishes its origins nor lowers the usage of the others.
-const SATURATED_SHARE: f64 = 0.85;
-/// The steps that the long-term usage covers before saturation stops it.
-const MIN_LONG_TERM_STEP_COUNT: u64 = 2 * RECENT_STEP_COUNT;
 /// An origin is established while its recent usage is at most this multiple of its long-term usage.
 const MAX_ESTABLISHED_GROWTH: f64 = 2.0;
 /// The part of the capacity in which established origins go first.
@@ -43,7 +38,7 @@ impl Usage {
 pub struct RelayUsage {
     origins: Vec<Usage>,
     step_started_in: Round,
-    /// The steps that the long-term usage covers so far. The first forward sets `RECENT_STEP_COUNT`.
+    /// The steps since the first forward, plus `RECENT_STEP_COUNT`. No average covers more.
     step_count: u64,
 }
 
@@ -54,8 +49,8 @@ impl RelayUsage {
         Self { origins, step_started_in: Round(0), step_count: 0 }
     }
 
-    /// Updates the averages if a step has ended before `round`. A full batch has `batch_bytes`.
-    pub fn advance_to(&mut self, round: Round, batch_bytes: usize) {
+    /// Updates the averages if a step has ended before `round`.
+    pub fn advance_to(&mut self, round: Round) {
         if self.step_count == 0 {
             (self.step_started_in, self.step_count) = (round, RECENT_STEP_COUNT);
         }
@@ -64,15 +59,9 @@ impl RelayUsage {
             return;
         }
         self.step_started_in = self.step_started_in + elapsed_count * STEP_ROUNDS;
-        let step_bytes: usize = self.origins.iter().map(|usage| usage.step_bytes).sum();
-        let recent_bytes: f64 = self.origins.iter().map(|usage| usage.recent_bytes).sum();
-        let used_bytes = recent_bytes.max(step_bytes as f64 / elapsed_count as f64);
-        let is_saturated = self.step_count >= MIN_LONG_TERM_STEP_COUNT
-            && used_bytes > (batch_bytes as u64 * STEP_ROUNDS) as f64 * SATURATED_SHARE;
-        let long_term_count = if is_saturated { 0 } else { elapsed_count };
-        self.step_count = (self.step_count + long_term_count).min(LONG_TERM_STEP_COUNT);
-        let recent_weight = (elapsed_count as f64 / RECENT_STEP_COUNT as f64).min(1.0);
-        let long_term_weight = (long_term_count as f64 / self.step_count as f64).min(1.0);
+        self.step_count += elapsed_count;
+        let [recent_weight, long_term_weight] = [RECENT_STEP_COUNT, LONG_TERM_STEP_COUNT]
+            .map(|count| (elapsed_count as f64 / self.step_count.min(count) as f64).min(1.0));
         for usage in &mut self.origins {
             let sample = std::mem::take(&mut usage.step_bytes) as f64 / elapsed_count as f64;
             usage.recent_bytes += (sample - usage.recent_bytes) * recent_weight;
@@ -80,7 +69,7 @@ impl RelayUsage {
         }
     }
 
-    /// Counts the bytes of `origin` in a batch. `origin` may be this server.
+    /// Counts a forward of `origin` that a batch takes.
     pub fn add_bytes(&mut self, origin: ServerIndex, byte_count: usize) {
         self.origins[origin.as_usize()].step_bytes += byte_count;
     }
@@ -134,18 +123,16 @@ mod tests {
     const CAPACITY: usize = 12_000;
     const FORWARD_BYTES: usize = 1500;
 
-    /// Offers a whole batch for each of `origins` in each of `rounds`, in rotating order. The
-    /// relay is saturated if `batch_bytes` is `CAPACITY`. Returns
+    /// Offers a whole batch for each of `origins` in each of `rounds`, in rotating order. Returns
     /// the bytes that each origin gets in a round.
     fn run_rounds(
         usage: &mut RelayUsage,
         origins: &[u16],
         rounds: std::ops::Range<u64>,
-        batch_bytes: usize,
     ) -> Vec<usize> {
         let mut byte_counts = vec![0; usage.origins.len()];
         for round in rounds.clone() {
-            usage.advance_to(Round(round), batch_bytes);
+            usage.advance_to(Round(round));
             let to_header = |origin: &u16| ForwardHeader {
                 origin: ServerIndex(*origin),
                 forward_id: round,
@@ -163,31 +150,31 @@ mod tests {
         byte_counts.into_iter().map(|byte_count| byte_count / round_count).collect()
     }
 
-    /// Returns the usage after `origins` have used an unsaturated relay up to round 18,000.
+    /// Returns the usage after `origins` have filled the relay up to round 18,000.
     fn establish_origins(origins: &[u16]) -> RelayUsage {
         let mut usage = RelayUsage::new(Committee::new(13).unwrap());
-        run_rounds(&mut usage, origins, 0..18_000, 2 * CAPACITY);
+        run_rounds(&mut usage, origins, 0..18_000);
         usage
     }
 
     #[test]
     fn origins_that_start_together_get_equal_shares() {
         let mut usage = RelayUsage::new(Committee::new(13).unwrap());
-        let byte_counts = run_rounds(&mut usage, &[0, 1, 2, 3, 4], 0..1000, CAPACITY);
+        let byte_counts = run_rounds(&mut usage, &[0, 1, 2, 3, 4], 0..1000);
         assert!(byte_counts[..5].iter().all(|it| it * 5 > CAPACITY * 95 / 100), "{byte_counts:?}");
     }
 
     #[test]
-    fn an_established_origin_keeps_its_part_for_hours_against_new_origins() {
+    fn an_established_origin_keeps_its_part_against_new_origins() {
         let byte_counts =
-            run_rounds(&mut establish_origins(&[0]), &[0, 1, 2, 3, 4], 18_000..90_000, CAPACITY);
+            run_rounds(&mut establish_origins(&[0]), &[0, 1, 2, 3, 4], 18_000..21_000);
         assert!(byte_counts[0] >= CAPACITY * 7 / 10, "{byte_counts:?}");
     }
 
     #[test]
     fn a_new_origin_gets_its_equal_share_against_established_origins() {
         let mut usage = establish_origins(&[1, 2, 3, 4]);
-        let byte_counts = run_rounds(&mut usage, &[0, 1, 2, 3, 4], 18_000..19_000, CAPACITY);
+        let byte_counts = run_rounds(&mut usage, &[0, 1, 2, 3, 4], 18_000..19_000);
         assert!(byte_counts[0] * 5 > CAPACITY * 95 / 100, "{byte_counts:?}");
     }
 }
