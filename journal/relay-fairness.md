@@ -13,7 +13,7 @@ liars that propose and forward new valid events exactly as a hot honest server d
 
 A fresh liar and a hot server are indistinguishable, so no relay policy gives the hot server more than a 134th of the spare
 capacity against 133 of them. It must refuse most of its load. What can hold is the latency of admitted events, and every
-server's capacity for its own clients. Priority for incumbent origins was not built, because liars can start first.
+server's capacity for its own clients. Priority for incumbent origins was first rejected, because liars can start first; the last section adds it.
 
 ## Changes
 
@@ -111,3 +111,40 @@ changes of b28b73c.
 - Liars with fresh events keep their whole budgets, 10.6 MB/s at 400 servers. P4 then needs the CPU for that load.
 - A restart forgets the waste scores. The server then acknowledges restricted authors until their waste restricts them again,
   and if it is restricted itself, its large batches wait for B4.
+
+## Priority for established origins
+
+**The bound.** Let each of `f` liars behave exactly like an honest hot server with its own clients. Relays then see `f + 1` origins that they
+cannot tell apart, so one gets at most an `f + 1`-th of the spare capacity, and the adversary arranges for that to be the honest one. Spreading over
+more relays cannot help, because the liars spread too. At 61 servers and the peak load, max-min fairness gives the hot server 466 of its 1,125 events/s,
+its own batches included. It got 429 before and gets 450 now, with liars from the start.
+
+The argument needs equal histories. Rejecting incumbency because liars can start first was a mistake: they then gain a constant factor, whereas
+a server that was hot first keeps its load. So origins within twice their long-term usage go first in three quarters of each batch, and the
+rest is max-min fair. A new origin keeps at least a quarter of the bound against established liars.
+
+Single modelled runs of *Fresh* with bursts, with the patch that `hot-servers.md` marks †:
+
+| Servers; start and length of the attack | Variant | Refused by the hot server | p99 |
+|---|---|---|---|
+| 61; 20 s, 10 s | Max-min fairness (before) | 72% | 2.7 s |
+| | Weights: long-term usage plus an `n`-th of a batch | 59% | 2.6 s |
+| | Two parts, and a forward size for each relay | 11% | 2.5 s |
+| | And shorter pauses between forwards (kept) | 0 in two seeds | 2.1, 2.3 s |
+| 400; 10 s, 6 s | The same | 0, with a queue of 0.9 s at the end, and refusals from second 7 | 2.4 s |
+| 61; 50 s, 70 s; corrected pacing | The same | 2.6%, and none in the last 19 s | 2.1 s |
+| | Long-term usage frozen in a saturated relay (078e98c, removed by 40522b9) | 14% | 2.3 s |
+| 61; 120 s, 60 s; the model's own pacing | As kept | 20% | 2.7 s |
+
+The weights failed because every idle liar starts with credit, which together is many rounds of a relay. The freeze was meant to keep liars from
+becoming established. It probably lost because the hot server could no longer establish itself at further relays.
+
+**Corrected pacing.** The model applies the bulk rate to wire bytes, and a server to payload bytes. Full batches therefore exceed the modelled rate by 2%. After about
+20 s of saturation honest relays time out, and duplicates rise from 3,000 to 40,000. That was first mistaken for liars becoming established. The
+correction is not in the model yet, because one seeded test of withheld vertices then had 41 indirect decisions in place of 0, which was not traced.
+
+**Limits.** Long-term usage averages the relay's uptime, up to an hour at 200 ms a round. Liars always get the last quarter, and so become established
+too. By calculation a hot server's share then falls toward the bound with a time constant of about four hours; no run was that long. A restart of a relay forgets its usage.
+
+A review found that tiny forwards made the selection cubic in their number, and that each repaid two refusals of full size. Entries are now limited for each origin,
+and repayment follows the size.
