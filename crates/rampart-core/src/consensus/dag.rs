@@ -103,10 +103,15 @@ impl Node {
         NodeSet { first_versions, twins: twins.iter().copied().collect() }
     }
 
-    /// Iterates over [`Self::get_parents`] without an allocation.
-    pub fn iter_parents(&self, group: &EdgeGroup) -> impl Iterator<Item = NodeKey> {
+    /// Iterates over those of [`Self::get_parents`] that are by `authors`, without an allocation.
+    pub fn iter_parents(
+        &self,
+        group: &EdgeGroup,
+        authors: ServerSet,
+    ) -> impl Iterator<Item = NodeKey> {
         let (first_versions, twins) = self.split_parents(group);
-        first_versions.iter().map(NodeKey::for_first_version).chain(twins.iter().copied())
+        let twins = twins.iter().copied().filter(move |key| authors.contains(key.author));
+        (first_versions & authors).iter().map(NodeKey::for_first_version).chain(twins)
     }
 
     /// Returns whether `group` references members of `nodes` by at least `min_author_count` authors.

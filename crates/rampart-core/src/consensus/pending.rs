@@ -14,6 +14,9 @@ use std::{ops::Range, sync::Arc};
 
 /// The number of unanswered ancestry requests after which a vertex needs a digest list.
 const MAX_ANCESTRY_ATTEMPT_COUNT: u32 = 2;
+/// The limit on the unrequested hints that cause an examination of one vertex, and on the sources
+/// whose hints an examination searches (P7).
+const MAX_HINT_COUNT: usize = 8;
 
 /// What a pending vertex waits for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +47,7 @@ pub struct PendingVertex {
     ancestry_source: Option<ServerIndex>,
     /// Whether that peer has not answered yet.
     awaits_hint: bool,
+    unrequested_hint_count: usize,
     /// The number of leading edge groups whose authors all have an accepted version.
     pub complete_group_count: usize,
     matched_group_count: usize,
@@ -175,6 +179,7 @@ impl PendingSet {
             retry: Retry::new(now),
             ancestry_source: None,
             awaits_hint: false,
+            unrequested_hint_count: 0,
             complete_group_count: 0,
             matched_group_count: 0,
             twin_parents: Vec::new(),
@@ -228,13 +233,15 @@ impl PendingSet {
     /// due at `list_due_at`, in case that the hint does not resolve the vertex.
     pub fn apply_hint(&mut self, sender: ServerIndex, hint: ParentHint, list_due_at: Timestamp) {
         if let Some(pending) = self.vertices.get_mut(&hint.vertex) {
-            if pending.ancestry_source == Some(sender)
-                && std::mem::take(&mut pending.awaits_hint)
-                && !matches!(pending.blocker, Blocker::MissingTwins(_))
-            {
+            let is_requested =
+                pending.ancestry_source == Some(sender) && std::mem::take(&mut pending.awaits_hint);
+            if is_requested && !matches!(pending.blocker, Blocker::MissingTwins(_)) {
                 pending.retry = Retry::new(list_due_at);
             }
-            self.triggered_ids.insert(hint.vertex);
+            pending.unrequested_hint_count += usize::from(!is_requested);
+            if is_requested || pending.unrequested_hint_count <= MAX_HINT_COUNT {
+                self.triggered_ids.insert(hint.vertex);
+            }
         }
         self.hints.insert(sender, hint);
     }
@@ -291,6 +298,7 @@ impl PendingSet {
         self.changed_ids = self.changed_ids.split_off(&lowest_id);
         self.incomplete_ids = self.incomplete_ids.split_off(&lowest_id);
         self.guesses.raise_floor(floor);
+        self.hints.raise_floor(floor);
         let retained = self.waiting_ids.split_off(&((floor + 1, None), lowest_id));
         let released = std::mem::replace(&mut self.waiting_ids, retained);
         self.triggered_ids.extend(released.into_iter().map(|(_, id)| id));
@@ -334,10 +342,11 @@ impl PendingVertex {
         (self.ancestry_source, self.awaits_hint) = (Some(peer), true);
     }
 
-    /// Returns the hint of the peer that was asked for one, or else that of any source.
+    /// Returns the hint of the peer that was asked for one, or else that of a source.
     fn find_hint<'a>(&self, hints: &'a TwinHints) -> Option<&'a ParentHint> {
         let id = self.vertex.get_id();
-        let mut peers = self.ancestry_source.into_iter().chain(self.sources.iter());
+        let mut peers =
+            self.ancestry_source.into_iter().chain(self.sources.iter().take(MAX_HINT_COUNT));
         peers.find_map(|peer| hints.find(peer, &id))
     }
 

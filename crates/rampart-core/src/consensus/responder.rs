@@ -131,7 +131,7 @@ impl Responder {
             return 0;
         }
         let mut spent_bytes = NOMINAL_MESSAGE_BYTES;
-        for reply in self.build_replies(environment, batches, certifier, peer, request) {
+        for reply in self.build_replies(environment, batches, certifier, peer, request, balance) {
             if balance > 0
                 || !matches!(
                     reply,
@@ -185,6 +185,7 @@ impl Responder {
         certifier: &Certifier,
         peer: ServerIndex,
         request: &ConsensusMessage,
+        balance: usize,
     ) -> Vec<ConsensusMessage> {
         let dag = &environment.dag;
         let to_reply = |vertex: &Arc<Vertex>| {
@@ -227,7 +228,7 @@ impl Responder {
                 )
             }
             ConsensusMessage::AncestryRequest(request) => {
-                request.build_replies(dag, environment.get_committee(), to_reply)
+                request.build_replies(dag, environment.get_committee(), balance, to_reply)
             }
             ConsensusMessage::ProofsRequest { excluded } => list_proofs(environment, excluded),
             ConsensusMessage::BatchRequest(digest) => batches
@@ -258,7 +259,8 @@ fn compute_max_burst_bytes(environment: &Environment) -> usize {
         + 2 * federation.get_max_batch_bytes()
 }
 
-fn estimate_size(reply: &ConsensusMessage) -> usize {
+/// Returns the bytes that a budget is charged for `reply`.
+pub fn estimate_size(reply: &ConsensusMessage) -> usize {
     match reply {
         ConsensusMessage::Batch(payload) => payload.0.len(),
         ConsensusMessage::Parents { digests, .. } => digests.as_flattened().len(),

@@ -6,10 +6,10 @@
 use super::dag::{Dag, Node, NodeSet};
 use super::twin_budget::compute_base_allowance;
 use super::twin_hints::{ParentHint, compute_fingerprint};
-use super::{ConsensusMessage, environment::Environment};
+use super::{ConsensusMessage, environment::Environment, responder::estimate_size};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{Committee, Round, ServerSet, Vertex, VertexId};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, iter, sync::Arc};
 
 /// The number of rounds below a vertex that one request covers.
 const ROUND_COUNT: usize = 14;
@@ -59,11 +59,13 @@ impl AncestryRequest {
     }
 
     /// Returns the hint for the vertex, if it is accepted, and then the hint and the result of
-    /// `to_reply` for each requested ancestor, from the highest round down.
+    /// `to_reply` for each requested ancestor, from the highest round down. It stops once the replies
+    /// reach `max_bytes`, because a peer's budget pays only for the replies that are sent (P7).
     pub(super) fn build_replies(
         &self,
         dag: &Dag,
         committee: Committee,
+        max_bytes: usize,
         to_reply: impl Fn(&Arc<Vertex>) -> Option<ConsensusMessage>,
     ) -> Vec<ConsensusMessage> {
         let Some((_, root)) = dag.find_node(&self.vertex) else { return Vec::new() };
@@ -77,14 +79,21 @@ impl AncestryRequest {
         let mut spare_count =
             usize::from(self.max_vertex_count).min(compute_base_allowance(committee));
         let (mut frontier, mut replies) = (BTreeMap::new(), vec![build_hint(root, root_authors)]);
+        let mut byte_count = estimate_size(&replies[0]);
         self.extend_frontier(dag, root, &mut frontier);
         while let Some((round, keys)) = frontier.pop_last() {
             let vertices = dag.get_referenced_round(round);
             let nodes = keys.iter().map(|key| vertices.get_node(key));
             for node in nodes.filter(|node| !self.is_known(node)).take(spare_count) {
+                if byte_count >= max_bytes {
+                    return replies;
+                }
                 self.extend_frontier(dag, node, &mut frontier);
-                replies.push(build_hint(node, all_authors));
-                replies.extend(to_reply(&node.vertex));
+                for reply in iter::once(build_hint(node, all_authors)).chain(to_reply(&node.vertex))
+                {
+                    byte_count += estimate_size(&reply);
+                    replies.push(reply);
+                }
                 spare_count -= 1;
             }
         }
@@ -101,7 +110,7 @@ impl AncestryRequest {
         for (round, group) in dag.get_live_groups(&node.vertex) {
             let index = (self.vertex.round.0 - round.0 - 1) as usize;
             let Some(authors) = self.authors_by_depth.get(index) else { return };
-            for key in node.iter_parents(group).filter(|key| authors.contains(key.author)) {
+            for key in node.iter_parents(group, *authors) {
                 frontier.entry(round).or_default().insert(key);
             }
         }

@@ -33,7 +33,7 @@ impl ParentHint {
         let (vertex, mut fingerprints) = (node.vertex.get_id(), Vec::new());
         for (round, group) in dag.get_live_groups(&node.vertex) {
             let vertices = dag.get_referenced_round(round);
-            let keys = node.iter_parents(group).filter(|key| authors.contains(key.author));
+            let keys = node.iter_parents(group, authors);
             let digests = keys.map(|key| vertices.get_node(key).vertex.get_digest());
             fingerprints.extend(digests.map(|digest| compute_fingerprint(&vertex, digest)));
         }
@@ -96,6 +96,15 @@ impl TwinHints {
         hints.push_back(hint);
         while let Some(oldest) = hints.pop_front_if(|_| *cost > self.max_cost) {
             *cost -= oldest.get_cost();
+        }
+    }
+
+    /// Drops each peer's leading hints for vertices at or below `floor`.
+    pub fn raise_floor(&mut self, floor: Round) {
+        for (hints, cost) in self.hints.iter_mut().zip(&mut self.costs) {
+            while let Some(oldest) = hints.pop_front_if(|hint| hint.vertex.round <= floor) {
+                *cost -= oldest.get_cost();
+            }
         }
     }
 

@@ -155,8 +155,8 @@ impl WithholdingBudget {
         }
     }
 
-    /// Obeys the limit that `f + 1` peers have set, which liars cannot lower. With fewer, `f + 1`
-    /// honest servers acknowledge at once, and the others follow them.
+    /// Obeys the limit that `f + 1` peers have set, which is at least the lowest honest one. With
+    /// fewer, `f + 1` honest servers acknowledge at once, and the others follow them.
     fn update_own_limit(&mut self, environment: &Environment, round_count: usize) {
         let federation = &environment.context.federation;
         let (round, budget_bytes) = (self.updated_in, federation.get_author_bytes_per_round());

@@ -1,7 +1,9 @@
 //! The round trips, timeouts and memory that the onset of equivocation costs.
 
 use super::*;
-use crate::consensus::{ParentHint, fork_timeout::compute_fork_timeout, twin_hints::TwinHints};
+use crate::consensus::{
+    AncestryRequest, ParentHint, fork_timeout::compute_fork_timeout, twin_hints::TwinHints,
+};
 
 const ZERO: Timestamp = Timestamp::ZERO;
 
@@ -213,4 +215,51 @@ fn spreads_the_requests_for_digest_lists_over_the_authors_of_a_relayed_round() {
         requests.iter().filter(|(_, it)| matches!(it, ConsensusMessage::ParentsRequest { .. }));
     let peers: Vec<_> = peers.map(|(peer, _)| *peer).collect();
     assert_eq!((peers.len(), peers.iter().filter(|peer| **peer == 1).count()), (8, 2));
+}
+
+#[test]
+fn builds_no_ancestry_reply_beyond_the_balance() {
+    let fixture = Fixture::with_size(7);
+    let forks = sign_forks(&fixture);
+    let (requester, holder) = start_requester_and_holder(&fixture, &forks);
+    let request = AncestryRequest::new(&requester.environment, forks.child.get_id(), usize::MAX);
+    let count_replies = |max_bytes| {
+        let to_reply = |vertex: &Arc<Vertex>| Some(ConsensusMessage::Vertex(vertex.clone()));
+        let committee = holder.environment.get_committee();
+        request.build_replies(holder.get_dag(), committee, max_bytes, to_reply).len()
+    };
+    assert_eq!([1, 100, usize::MAX].map(count_replies), [1, 3, 21]);
+}
+
+#[test]
+fn only_the_first_unrequested_hints_cause_an_examination() {
+    let fixture = Fixture::with_size(7);
+    let forks = sign_forks(&fixture);
+    let (mut requester, _) = start_requester_and_holder(&fixture, &forks);
+    requester.poll_outputs(ZERO);
+    let Consensus { intake, environment, .. } = &mut requester;
+    let (vertex, excluded) = (forks.child.get_id(), environment.get_excluded());
+    let is_examined = |_: &u32| {
+        let hint = ParentHint { vertex, authors: ServerSet::EMPTY, fingerprints: Vec::new() };
+        intake.pending.apply_hint(ServerIndex(3), hint, ZERO);
+        intake.pending.accept_ready(&mut environment.dag, &excluded, |_, _| {});
+        !intake.pending.take_incomplete().is_empty()
+    };
+    assert_eq!((0..100).filter(is_examined).count(), 8);
+}
+
+#[test]
+fn drops_the_hints_at_or_below_the_floor() {
+    let (mut hints, sender) = (TwinHints::new(Committee::new(4).unwrap()), ServerIndex(1));
+    let ids = [1, 2].map(|round| VertexId {
+        round: Round(round),
+        author: sender,
+        digest: Digest::default(),
+    });
+    for vertex in ids {
+        hints
+            .insert(sender, ParentHint { vertex, authors: ServerSet::EMPTY, fingerprints: vec![] });
+    }
+    hints.raise_floor(Round(1));
+    assert_eq!(ids.map(|id| hints.find(sender, &id).is_some()), [false, true]);
 }
