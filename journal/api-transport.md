@@ -94,4 +94,4 @@ and a backlog of 500 ms counts as overload.
 | Machine A, 7 servers (`871e55b`, `d8a1da1`) | 58 / 882; 375 / 1,328; 18 / 357 | 58 / 852; 545 / 1,445; 327 / 930 |
 
 On machine A the change gains nothing, so the wait there has another cause, which is not traced. The suspect is the one API thread,
-which also accepts the probe's connection.
+which also accepts the probe's connection. [refusal-time.md](refusal-time.md) traces it.

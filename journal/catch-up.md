@@ -102,6 +102,23 @@ penalty was rejected on paper, because one slow fsync would remove an honest sou
 Other tenants took CPU time from machine A in these runs, most in the slowest of each side, so the ranges overlap. The run of 30
 million entries was not repeated with this change, and a median of 1 million/s is not shown.
 
+### The third pass
+
+The ledger's thread appended 32 chunks and then waited for their fsync. In a profile, 42% of its samples were in the kernel, where
+it also started the write-back and evicted the page cache. It now appends the next 32 chunks during the fsync, whose thread does that work.
+Live certificates are appended during an fsync too, which removed the waiting certificate. A full segment is synced before the next one is created.
+
+Machine A, 30 to 37 million entries, alternating. The second commit also prefetches events in three passes, and has unrelated work.
+
+| Commit | Entries/s | Ledger thread busy, µs an entry | 300 proofs verified, s |
+|---|---|---|---|
+| `250a603` | 912,000 (busy host); 1,509,000; 1,435,000 | 0.86; 0.49; 0.51 | 46; 35; 39 |
+| `89b03af` | 1,436,000; 1,542,000; 1,531,000 | 0.49; 0.44; 0.47 | 39; 34; 38 |
+
+The expected gain was 30%. Against the two undisturbed runs it is about 4%, and the ranges overlap. The goal had been met
+already, most likely by the short timeout of overtaken requests, which had not been measured at this size. The download and the
+proofs now keep about 7 of the 8 cores busy.
+
 ## Saturated uplinks
 
 The [promise check](promise-check.md) found a restarted server that never became current while the load exceeded uplinks of
