@@ -14,7 +14,7 @@ and 10 s of load. The baseline has the opaque mode but not `write_payload_once`,
 |---|---|---|---|---|---|---|
 | T8 | `4d06810` | 30,000/s | 1.4, 4.4, 2.8 | 26 to 27 | 0.7 to 0.8 | 74, 96, 95% |
 | T8 | Baseline | 30,000/s | Over 30: 10,100/s saved, 10% refused, 8% without an outcome | 27 | 0.8 | 61% |
-| T9 | `4d06810` | 70,000/s | 3.2, 4.0, 3.5 | 19 to 20 | 1.9 | 98 to 99% |
+| T9 | `4d06810` | 70,000/s | 3.2, 4.0, 3.5 | 19 to 20 | 1.9 | 96 to 99% |
 | T9 | `4d06810` | 80,000/s | 3.3, 6.8, 4.4 | 19 to 21 | 1.9 to 2.2 | 97 to 100% |
 | T9 | `4d06810` | 96,000/s | 8.8, and 1.2% refused | 20 | 2.0 | 100% |
 | T9 | Baseline | 30,000/s | 3.2, 3.9, 3.6 | 17 to 19 | 1.4 to 1.5 | 80 to 91% |
@@ -25,7 +25,7 @@ and had a p99 of 8.6 and 8.2 s with 39 and 12% refused. In T9 the baseline had 7
 
 ## Causes
 
-**T9 is limited by the disk.** From 70,000/s on it always has requests outstanding, and writes 1.9 to 2.2 GB/s whatever is offered.
+**T9 is limited by the disk.** From 70,000/s on it almost always has requests outstanding, and writes 1.9 to 2.2 GB/s whatever is offered.
 96,000/s need 2.5 GB/s for the payloads alone. A group commit takes 200 to 320 ms of a round of 340 to 450 ms, and 460 of 540 ms at
 96,000/s. The servers leave 5 to 7 of the 26 cores unused.
 
@@ -52,6 +52,6 @@ of its 0.6 core is rounds, links and admission at 400 servers; [cpu-roofline.md]
 
 | Idea | Result |
 |---|---|
-| Overlapping the cache misses of splitting a batch, selecting registrations and refilling the replay set (`63b3b7d`) | No gain shown. With the overlapped fsync, `opaque.py 100 50000 --seconds 8` on an idle Zen 3 machine took 0.180, 0.183 and 0.190 core a server, against 0.186 and 0.181 at `250a603`, whose first run stalled on a busy host. The passes were 2.4% of the samples, which is below that noise |
+| Overlapping the cache misses of splitting a batch, selecting registrations and refilling the replay set (`63b3b7d`) | No gain shown. With the overlapped fsync, `opaque.py 100 50000 --seconds 8` on an idle Zen 3 machine took 0.180, 0.183 and 0.190 core a server, against 0.186 and 0.181 at `250a603`, whose first run stalled for an unknown reason. The passes were 2.4% of the samples, which is below that noise |
 | A purge delay of 4 or 10 s in mimalloc | Three clusters of 5 servers at once, 40,000/s: 2,250, 1,660 and 1,320 faults a second, 0.163, 0.159 and 0.158 core, and 214, 246 and 248 MiB for 1, 4 and 10 s. Not adopted |
 | Hashing Merkle nodes once; checksumming while copying; fewer copies of a received batch | Not built. Each is about 1% by the profile, and none lifts the disk's limit |
