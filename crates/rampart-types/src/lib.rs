@@ -4,6 +4,7 @@
 //! encodings write keys, hashes and signatures as hex.
 
 pub mod api;
+mod author_rate;
 mod batch;
 mod certificate;
 mod committee;
@@ -17,6 +18,7 @@ pub mod merkle;
 mod server_set;
 mod vertex;
 
+pub use author_rate::AuthorRate;
 pub use batch::*;
 pub use certificate::*;
 pub use committee::*;
