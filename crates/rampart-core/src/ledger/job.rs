@@ -11,8 +11,8 @@ use rampart_types::day_proof::DayProver;
 pub enum JobKind {
     /// Sequential steps of the current day's chain, for a low-priority thread.
     Chain,
-    /// Segments of a past day's proof, for low-priority threads on all cores. One job takes
-    /// about 0.1 s, or 1/32 of the whole proof if that is longer.
+    /// Verification or recomputation of a past day's proof, for low-priority threads on all cores.
+    /// One job takes about 0.1 s, or 1/32 of the whole proof if that is longer.
     ProofVerification,
     /// Decoding, hashing and certificate checks for catch-up, for worker threads on all cores.
     Download,
@@ -23,6 +23,7 @@ pub enum JobKind {
 #[derive(Debug)]
 pub(super) enum Work {
     Chain { prover: DayProver, step_count: u64 },
+    Recomputation { prover: DayProver, step_count: u64 },
     Segments(SegmentsJob),
     Chunk(ChunkJob),
     Sync(PendingSync),
@@ -31,6 +32,7 @@ pub(super) enum Work {
 #[derive(Debug)]
 pub(super) enum WorkResult {
     Chain(DayProver),
+    Recomputation(DayProver),
     Segments(SegmentsResult),
     Chunk(ChunkResult),
     Sync(Result<(), StoreError>),
@@ -49,7 +51,7 @@ impl LedgerJob {
     pub fn get_kind(&self) -> JobKind {
         match self.0 {
             Work::Chain { .. } => JobKind::Chain,
-            Work::Segments(_) => JobKind::ProofVerification,
+            Work::Recomputation { .. } | Work::Segments(_) => JobKind::ProofVerification,
             Work::Chunk(_) => JobKind::Download,
             Work::Sync(_) => JobKind::Sync,
         }
@@ -58,7 +60,7 @@ impl LedgerJob {
     /// Returns the number of chain steps that the job computes, if any.
     pub fn get_iteration_count(&self) -> u64 {
         match &self.0 {
-            Work::Chain { step_count, .. } => *step_count,
+            Work::Chain { step_count, .. } | Work::Recomputation { step_count, .. } => *step_count,
             Work::Segments(job) => job.get_iteration_count(),
             Work::Chunk(_) | Work::Sync(_) => 0,
         }
@@ -70,6 +72,10 @@ impl LedgerJob {
             Work::Chain { mut prover, step_count } => {
                 prover.advance(step_count);
                 WorkResult::Chain(prover)
+            }
+            Work::Recomputation { mut prover, step_count } => {
+                prover.advance(step_count);
+                WorkResult::Recomputation(prover)
             }
             Work::Segments(job) => WorkResult::Segments(job.run()),
             Work::Chunk(job) => WorkResult::Chunk(job.run(context)),

@@ -1,6 +1,6 @@
 //! Routes the ledger's inputs to its components, and polls them in order of urgency.
 
-use super::day::{CurrentDay, DayShares, PastDays, ProgressRecorder};
+use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder};
 use super::effects::Effects;
 use super::job::WorkResult;
 use super::log::Log;
@@ -25,6 +25,7 @@ pub struct Ledger {
     log: Log,
     current_day: CurrentDay,
     day_shares: DayShares,
+    missing_proofs: MissingProofs,
     past_days: PastDays,
     progress_recorder: ProgressRecorder,
     sources: Sources,
@@ -62,12 +63,14 @@ impl Ledger {
             now,
         )?;
         let verified_day = progress_recorder.get_stored_verified_day().min(day);
+        let day_iterations = federation.get_parameters().day_iterations;
         let max_job_count = config.max_verification_job_count;
         Ok(Self {
             log,
             current_day,
             day_shares: DayShares::new(context.clone(), config.request_timeout, day),
-            past_days: PastDays::new(federation.clone(), max_job_count, verified_day),
+            missing_proofs: MissingProofs::new(federation.clone(), &config),
+            past_days: PastDays::new(day_iterations, max_job_count, verified_day),
             progress_recorder,
             sources: Sources::new(&context, config.request_timeout, source_seed),
             repair: Repair::default(),
@@ -103,6 +106,9 @@ impl Ledger {
             }
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
+                WorkResult::Recomputation(prover) => {
+                    self.missing_proofs.handle_job_result(prover, effects)?
+                }
                 WorkResult::Segments(result) => self.past_days.handle_job_result(result)?,
                 WorkResult::Sync(result) => {
                     result?;
@@ -143,7 +149,7 @@ impl Ledger {
             }
             LedgerMessage::DayProof { day, proof } => {
                 sources.end_attempt(DataRequest::DayProof(day), sender);
-                self.past_days.handle_proof(sender, day, &proof.0, sources, effects)?;
+                self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
             LedgerMessage::Unavailable(request) => {
                 if sources.end_attempt(request, sender) {
@@ -158,6 +164,7 @@ impl Ledger {
         let Self { log, sources, effects, .. } = self;
         // A day's clock starts only once its first position is durable.
         if log.get_served_day() > self.current_day.get_day() {
+            self.past_days.record_computed_proof(&self.current_day);
             self.current_day.start_day(log.get_served_day(), effects.now);
             self.day_shares.start_day(log.get_served_day(), effects);
         }
@@ -169,12 +176,13 @@ impl Ledger {
         self.repair.poll(&mut *log.store, sources, effects)?;
         log.rebuild_replay_set(effects)?;
         log.execute_commits(effects)?;
+        self.missing_proofs.poll(log, sources, effects)?;
+        self.past_days.poll(&*log.store, &self.missing_proofs, effects)?;
         if log.get_served_day() == self.current_day.get_day() {
             self.poll_current_day()?;
         } else {
             effects.schedule_poll(effects.now);
         }
-        self.past_days.poll(&mut self.log, &mut self.sources, &mut self.effects)?;
         // The download takes every free request, so it asks after repair and past days.
         self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
         self.serving.poll(&self.log, &mut self.effects)?;

@@ -100,6 +100,9 @@ pub trait LedgerStore: Send {
     /// Returns a day record, or `None` if it is absent or corrupt.
     fn read_day_record(&self, key: DayRecordKey) -> Result<Option<Vec<u8>>, StoreError>;
 
+    /// Returns the day of the last proof that any reader found absent or corrupt since the last call.
+    fn take_unreadable_proof_day(&mut self) -> Option<Day>;
+
     /// Replaces a day record atomically and durably.
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError>;
 

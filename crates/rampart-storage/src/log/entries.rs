@@ -189,7 +189,11 @@ impl Log {
     }
 
     pub(super) fn read_day_record(&self, key: DayRecordKey) -> LogResult<Option<Vec<u8>>> {
-        Ok(read_sealed_file(&*self.disk, &format_day_record_name(key))?)
+        let record = read_sealed_file(&*self.disk, &format_day_record_name(key))?;
+        if let (None, DayRecordKey::Proof(day)) = (&record, key) {
+            *self.unreadable_proof_day.lock() = Some(day);
+        }
+        Ok(record)
     }
 }
 

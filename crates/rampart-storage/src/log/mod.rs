@@ -30,7 +30,7 @@ use frame::FrameHeader;
 use key_index::{AccountIndex, IdIndex};
 use parking_lot::{Condvar, Mutex, RwLock};
 use rampart_core::ledger::StoreError;
-use rampart_types::{FederationId, Position};
+use rampart_types::{Day, FederationId, Position};
 use record_file::RecordFile;
 use snapshot::LogTip;
 use std::{
@@ -61,6 +61,8 @@ struct Log {
     served_tip: RwLock<Arc<LogTip>>,
     /// The frames that failed their checksum, by first position.
     corrupt_frames: Mutex<BTreeMap<Position, FrameHeader>>,
+    /// The day of the last proof that a reader found absent or corrupt.
+    unreadable_proof_day: Mutex<Option<Day>>,
     /// The tips that await a snapshot. Each has one frozen table in each key index.
     pending_tips: Mutex<VecDeque<Arc<LogTip>>>,
     maintenance_signal: Condvar,

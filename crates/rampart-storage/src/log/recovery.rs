@@ -167,6 +167,7 @@ fn open_log(
         day_end_positions: snapshot.day_end_positions.into(),
         served_tip: tip.into(),
         corrupt_frames: Default::default(),
+        unreadable_proof_day: Default::default(),
         pending_tips: Default::default(),
         maintenance_signal: Default::default(),
         maintenance_state: maintenance_state.into(),

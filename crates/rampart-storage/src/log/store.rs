@@ -327,6 +327,10 @@ impl LedgerStore for LogStore {
         Ok(self.log.read_day_record(key)?)
     }
 
+    fn take_unreadable_proof_day(&mut self) -> Option<Day> {
+        self.log.unreadable_proof_day.lock().take()
+    }
+
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError> {
         let name = format_day_record_name(key);
         self.log.guard_write(|| Ok(write_sealed_file(&*self.log.disk, &name, &value)?))

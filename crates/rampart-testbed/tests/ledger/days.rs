@@ -112,6 +112,8 @@ fn downtime_does_not_count_toward_the_day() {
 fn slow_server_verifies_only_the_certified_proof() {
     let mut federation = TestFederation::start(4, 4);
     federation.network.servers[3].chain_step_duration *= 10;
+    // Its recomputation of a proof is as slow as its chain.
+    federation.network.verification_duration = Duration::from_millis(1600);
     federation.network.link_model = Box::new(|sender, _, message| match message {
         LedgerMessage::DayProof { proof, .. } => {
             let mut bytes = proof.0.to_vec();

@@ -74,6 +74,8 @@ pub struct Network {
     pub bottleneck: Option<Bottleneck>,
     /// The time that the log's fsync takes. Zero completes it within the poll's step.
     pub sync_duration: Duration,
+    /// The time that one job of proof verification or recomputation takes.
+    pub verification_duration: Duration,
     /// By arrival time and sequence number.
     inputs: BTreeMap<(Timestamp, u64), (usize, LedgerInput)>,
     sequence_number: u64,
@@ -88,6 +90,7 @@ impl Network {
             link_model: Box::new(|_, _, _| Some(Duration::from_millis(10))),
             bottleneck: None,
             sync_duration: Duration::ZERO,
+            verification_duration: Duration::from_millis(1),
             inputs: BTreeMap::new(),
             sequence_number: 0,
         }
@@ -254,7 +257,8 @@ impl Network {
             LedgerOutput::Job(job) => {
                 let duration = match job.get_kind() {
                     JobKind::Chain => server.chain_step_duration * job.get_iteration_count() as u32,
-                    JobKind::ProofVerification | JobKind::Download => Duration::from_millis(1),
+                    JobKind::ProofVerification => self.verification_duration,
+                    JobKind::Download => Duration::from_millis(1),
                     JobKind::Sync => self.sync_duration,
                 };
                 let input = LedgerInput::JobCompleted(job.run(&server.context));

@@ -1,11 +1,13 @@
-//! Days: proving and signing the current one (D1 to D4), and verifying past ones (R3).
+//! Days: proves and signs the current one (D1 to D4), and obtains and verifies past proofs (R3).
 
 mod current_day;
+mod missing_proofs;
 mod past_days;
 mod progress;
 mod shares;
 
 pub(super) use current_day::CurrentDay;
+pub(super) use missing_proofs::MissingProofs;
 pub(super) use past_days::{PastDays, SegmentsJob, SegmentsResult};
 pub(super) use progress::ProgressRecorder;
 pub(super) use shares::DayShares;
@@ -28,7 +30,7 @@ fn read_seed(
     Ok(day_end.map(|day_end| compute_next_seed(federation_id, &day_end)))
 }
 
-/// Returns a stored proof. Only proofs that this server has computed or verified are stored.
+/// Returns a stored proof. This server has computed it, or it has the certified digest.
 fn read_proof(store: &dyn LedgerStore, day: Day) -> Result<Option<DayProof>, StoreError> {
     let record = store.read_day_record(DayRecordKey::Proof(day))?;
     Ok(record.and_then(|record| borsh::from_slice(&record).ok()))

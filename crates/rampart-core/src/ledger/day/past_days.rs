@@ -1,16 +1,15 @@
-//! Fetches and verifies the proofs of ended days that this server has not computed (R3).
+//! Verifies the stored proofs of ended days that this server has not computed (R3).
 
-use super::{read_proof, read_seed, write_proof};
+use super::{CurrentDay, MissingProofs, read_proof};
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
-use crate::ledger::log::{Log, ignore_corruption};
-use crate::ledger::sync::{Fetch, Sources};
-use crate::ledger::{DataRequest, HaltReason, LedgerStore, StoreError};
-use rampart_types::day_proof::{DayProof, SEGMENT_GROUP_SIZE, get_segment_count};
-use rampart_types::{Day, Digest, Federation, ServerIndex};
-use std::{collections::VecDeque, sync::Arc};
+use crate::ledger::{HaltReason, LedgerStore, StoreError};
+use rampart_types::day_proof::{DayProof, DayProver, SEGMENT_GROUP_SIZE, get_segment_count};
+use rampart_types::{Day, Digest};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-/// The limit on the days from `verified_day` on that are fetched or verified at once.
+/// The limit on the days from `verified_day` on that are verified at once.
 const MAX_OPEN_DAY_COUNT: usize = 32;
 
 /// Verifies one group of a proof's segments.
@@ -39,29 +38,32 @@ impl SegmentsJob {
     }
 }
 
-enum OpenDay {
-    Fetching { seed: Digest, proof_digest: Digest, fetch: Fetch },
-    Verifying { proof: Arc<DayProof>, started_job_count: usize, completed_job_count: usize },
-    Stored,
+struct OpenDay {
+    proof: Arc<DayProof>,
+    unstarted_job_count: usize,
+    incomplete_job_count: usize,
 }
 
 pub(in crate::ledger) struct PastDays {
-    federation: Arc<Federation>,
+    day_iterations: u64,
     max_job_count: usize,
     outstanding_job_count: usize,
     verified_day: Day,
     /// The days from `verified_day` on.
     open_days: VecDeque<OpenDay>,
+    /// The digests of the proofs after `open_days` that this process has computed.
+    computed_digests: BTreeMap<Day, Digest>,
 }
 
 impl PastDays {
-    pub fn new(federation: Arc<Federation>, max_job_count: usize, verified_day: Day) -> Self {
+    pub fn new(day_iterations: u64, max_job_count: usize, verified_day: Day) -> Self {
         Self {
-            federation,
+            day_iterations,
             max_job_count: max_job_count.max(1),
             outstanding_job_count: 0,
             verified_day,
             open_days: VecDeque::new(),
+            computed_digests: BTreeMap::new(),
         }
     }
 
@@ -70,30 +72,11 @@ impl PastDays {
         self.verified_day
     }
 
-    /// Starts verifying a solicited proof if it has the certified digest.
-    pub fn handle_proof(
-        &mut self,
-        sender: ServerIndex,
-        day: Day,
-        encoded_proof: &[u8],
-        sources: &mut Sources,
-        effects: &mut Effects,
-    ) -> Result<(), HaltReason> {
-        let Some(open_day) = self.get_open_day(day) else { return Ok(()) };
-        let OpenDay::Fetching { seed, proof_digest, fetch } = open_day else { return Ok(()) };
-        let Some(latency) = fetch.accept_reply(sender, effects.now) else { return Ok(()) };
-        let proof = borsh::from_slice::<DayProof>(encoded_proof).ok();
-        match proof.filter(|proof| proof.compute_digest() == *proof_digest) {
-            Some(proof) if (proof.day, proof.seed) == (day, *seed) => {
-                let proof = Arc::new(proof);
-                *open_day =
-                    OpenDay::Verifying { proof, started_job_count: 0, completed_job_count: 0 };
-                sources.record_source_latency(sender, latency);
-            }
-            Some(_) => return Err(HaltReason::InvalidDayProof(day)),
-            None => sources.exclude_peer(sender, &"day proof lacks the certified digest", effects),
+    /// Exempts the proof of `ended_day` from verification if this server has completed its chain.
+    pub fn record_computed_proof(&mut self, ended_day: &CurrentDay) {
+        if let Some(proof) = ended_day.get_prover().and_then(DayProver::get_proof) {
+            self.computed_digests.insert(proof.day, proof.compute_digest());
         }
-        Ok(())
     }
 
     pub fn handle_job_result(&mut self, result: SegmentsResult) -> Result<(), HaltReason> {
@@ -101,93 +84,50 @@ impl PastDays {
         if !result.is_valid {
             return Err(HaltReason::InvalidDayProof(result.day));
         }
-        if let Some(OpenDay::Verifying { completed_job_count, .. }) = self.get_open_day(result.day)
-        {
-            *completed_job_count += 1;
-        }
+        self.open_days[(result.day.0 - self.verified_day.0) as usize].incomplete_job_count -= 1;
         Ok(())
     }
 
-    /// Stores verified proofs, and starts the requests and jobs for further ones.
+    /// Starts the jobs for further stored proofs, and advances `verified_day`.
     pub fn poll(
         &mut self,
-        log: &mut Log,
-        sources: &mut Sources,
+        store: &dyn LedgerStore,
+        missing_proofs: &MissingProofs,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
         while self.open_days.len() < MAX_OPEN_DAY_COUNT
             && let day = self.verified_day + self.open_days.len() as u32
-            && day < log.get_served_day()
-            && let Some(open_day) = self.load_day(&*log.store, day)?
+            && missing_proofs.is_stored(day)
+            && let Some(proof) = read_proof(store, day)?
         {
-            self.open_days.push_back(open_day);
+            let is_computed = self.computed_digests.remove(&day) == Some(proof.compute_digest());
+            let job_count = if is_computed { 0 } else { get_group_count(self.day_iterations) };
+            self.open_days.push_back(OpenDay {
+                proof: Arc::new(proof),
+                unstarted_job_count: job_count,
+                incomplete_job_count: job_count,
+            });
         }
-        self.store_verified_proof(&mut *log.store, effects)?;
         self.start_jobs(effects);
-        for (offset, open_day) in self.open_days.iter_mut().enumerate() {
-            if let OpenDay::Fetching { fetch, .. } = open_day {
-                let request = DataRequest::DayProof(self.verified_day + offset as u32);
-                sources.send_request(request, fetch, effects);
-            }
-        }
-        while self.open_days.pop_front_if(|day| matches!(day, OpenDay::Stored)).is_some() {
+        while self.open_days.pop_front_if(|day| day.incomplete_job_count == 0).is_some() {
             self.verified_day = self.verified_day + 1;
             effects.schedule_poll(effects.now);
         }
         Ok(())
     }
 
-    /// Returns `None` until a corrupt `day_end` entry is repaired.
-    fn load_day(&self, store: &dyn LedgerStore, day: Day) -> Result<Option<OpenDay>, StoreError> {
-        let day_end = ignore_corruption(store.read_day_end(day))?.flatten();
-        let Some(proof_digest) = day_end.map(|end| end.certificate.proof_digest) else {
-            return Ok(None);
-        };
-        if read_proof(store, day)?.is_some_and(|proof| proof.compute_digest() == proof_digest) {
-            return Ok(Some(OpenDay::Stored));
-        }
-        let seed = read_seed(store, &self.federation.id, day)?;
-        Ok(seed.map(|seed| OpenDay::Fetching { seed, proof_digest, fetch: Fetch::default() }))
-    }
-
-    /// Stores one proof at most, because each costs an fsync.
-    fn store_verified_proof(
-        &mut self,
-        store: &mut dyn LedgerStore,
-        effects: &mut Effects,
-    ) -> Result<(), StoreError> {
-        let group_count = get_group_count(self.federation.get_parameters().day_iterations);
-        for open_day in &mut self.open_days {
-            if let OpenDay::Verifying { proof, completed_job_count, .. } = open_day
-                && *completed_job_count == group_count
-            {
-                write_proof(store, proof)?;
-                *open_day = OpenDay::Stored;
-                effects.schedule_poll(effects.now);
-                break;
-            }
-        }
-        Ok(())
-    }
-
     fn start_jobs(&mut self, effects: &mut Effects) {
-        let day_iterations = self.federation.get_parameters().day_iterations;
-        for open_day in &mut self.open_days {
-            let OpenDay::Verifying { proof, started_job_count, .. } = open_day else { continue };
-            while *started_job_count < get_group_count(day_iterations)
-                && self.outstanding_job_count < self.max_job_count
-            {
-                let first_segment = *started_job_count * SEGMENT_GROUP_SIZE;
-                let job = SegmentsJob { proof: proof.clone(), day_iterations, first_segment };
-                effects.start_job(Work::Segments(job));
-                *started_job_count += 1;
+        for day in &mut self.open_days {
+            while day.unstarted_job_count > 0 && self.outstanding_job_count < self.max_job_count {
+                day.unstarted_job_count -= 1;
                 self.outstanding_job_count += 1;
+                effects.start_job(Work::Segments(SegmentsJob {
+                    proof: day.proof.clone(),
+                    day_iterations: self.day_iterations,
+                    first_segment: day.unstarted_job_count * SEGMENT_GROUP_SIZE,
+                }));
             }
         }
-    }
-
-    fn get_open_day(&mut self, day: Day) -> Option<&mut OpenDay> {
-        self.open_days.get_mut(day.0.checked_sub(self.verified_day.0)? as usize)
     }
 }
 

@@ -68,7 +68,7 @@ impl ProgressRecorder {
         self.stored_progress.verified_day
     }
 
-    /// Writes the progress if a write is due and anything has changed.
+    /// Writes the progress if it has changed: `verified_day` at once, the rest when a write is due.
     pub fn poll(
         &mut self,
         store: &mut dyn LedgerStore,
@@ -76,7 +76,8 @@ impl ProgressRecorder {
         verified_day: Day,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
-        if !effects.check_deadline(self.next_write_at) {
+        let is_verified_day_stored = verified_day == self.stored_progress.verified_day;
+        if is_verified_day_stored && !effects.check_deadline(self.next_write_at) {
             return Ok(());
         }
         let uptime = effects.now.saturating_sub(self.started_at);

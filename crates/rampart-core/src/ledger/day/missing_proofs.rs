@@ -1,0 +1,195 @@
+//! Obtains the proof of every ended day that the store lacks, from a peer or by recomputing it.
+
+use super::{read_proof, read_seed, write_proof};
+use crate::Timestamp;
+use crate::ledger::effects::Effects;
+use crate::ledger::job::Work;
+use crate::ledger::log::{Log, ignore_corruption};
+use crate::ledger::sync::{Fetch, Sources};
+use crate::ledger::{DataRequest, HaltReason, LedgerConfig, LedgerStore, StoreError};
+use rampart_types::day_proof::{DayProof, DayProver};
+use rampart_types::{Day, Digest, Federation, ServerIndex};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+/// The limit on the proofs that are requested at once.
+const MAX_REQUESTED_PROOF_COUNT: usize = 32;
+/// The time after which a requested proof is also recomputed, in request timeouts.
+const FETCH_TIMEOUT_COUNT: u32 = 10;
+
+struct MissingProof {
+    day: Day,
+    seed: Digest,
+    certified_digest: Digest,
+    fetch: Fetch,
+    /// Set while the proof is among those that are requested.
+    fetch_deadline: Option<Timestamp>,
+    /// A proof with `certified_digest` that is not stored yet.
+    obtained_proof: Option<DayProof>,
+}
+
+/// A proof with the certified digest is stored before its verification, which can take hours.
+pub(in crate::ledger) struct MissingProofs {
+    federation: Arc<Federation>,
+    job_iterations: u64,
+    fetch_timeout: Duration,
+    /// Each earlier day has a stored proof or is in `queue`.
+    first_unchecked_day: Day,
+    /// The first proofs are requested. One that no peer supplies in time moves to the end.
+    queue: VecDeque<MissingProof>,
+    is_recomputing: bool,
+}
+
+impl MissingProofs {
+    pub fn new(federation: Arc<Federation>, config: &LedgerConfig) -> Self {
+        Self {
+            federation,
+            job_iterations: config.chain_job_iterations.max(1),
+            fetch_timeout: config.request_timeout * FETCH_TIMEOUT_COUNT,
+            first_unchecked_day: Day(0),
+            queue: VecDeque::new(),
+            is_recomputing: false,
+        }
+    }
+
+    /// Returns whether `day` has ended and its certified proof is known to be stored.
+    pub fn is_stored(&self, day: Day) -> bool {
+        day < self.first_unchecked_day && self.queue.iter().all(|missing| missing.day != day)
+    }
+
+    /// Accepts a solicited proof if it has the certified digest.
+    pub fn handle_proof(
+        &mut self,
+        sender: ServerIndex,
+        day: Day,
+        encoded_proof: &[u8],
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        let Some(missing) = self.find_missing(day) else { return };
+        let Some(latency) = missing.fetch.accept_reply(sender, effects.now) else { return };
+        match borsh::from_slice::<DayProof>(encoded_proof) {
+            Ok(proof) if proof.compute_digest() == missing.certified_digest => {
+                missing.obtained_proof = Some(proof);
+                sources.record_source_latency(sender, latency);
+            }
+            _ => sources.exclude_peer(sender, &"day proof lacks the certified digest", effects),
+        }
+    }
+
+    /// Continues the recomputation, unless it is complete or a peer has supplied the proof.
+    pub fn handle_job_result(
+        &mut self,
+        prover: DayProver,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        self.is_recomputing = false;
+        let Some(missing) = self.find_missing(prover.get_day()) else { return Ok(()) };
+        match prover.get_proof() {
+            None => self.start_job(prover, effects),
+            Some(proof) if proof.compute_digest() == missing.certified_digest => {
+                tracing::info!(day = %proof.day, "recomputed a day proof that no peer supplied");
+                missing.obtained_proof = Some(proof.clone());
+            }
+            Some(proof) => return Err(HaltReason::InvalidDayProof(proof.day)),
+        }
+        Ok(())
+    }
+
+    /// Finds missing proofs, stores an obtained one, and requests the others.
+    pub fn poll(
+        &mut self,
+        log: &mut Log,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        if let Some(day) = log.store.take_unreadable_proof_day().filter(|day| self.is_stored(*day))
+        {
+            self.check_day(&*log.store, day)?;
+        }
+        if self.first_unchecked_day < log.get_served_day()
+            && self.check_day(&*log.store, self.first_unchecked_day)?
+        {
+            self.first_unchecked_day = self.first_unchecked_day + 1;
+            effects.schedule_poll(effects.now);
+        }
+        self.store_obtained_proof(&mut *log.store, effects)?;
+        self.expire_fetch(effects);
+        for missing in self.queue.iter_mut().take(MAX_REQUESTED_PROOF_COUNT) {
+            missing.fetch_deadline.get_or_insert(effects.now + self.fetch_timeout);
+            if missing.obtained_proof.is_none() {
+                let request = DataRequest::DayProof(missing.day);
+                sources.send_request(request, &mut missing.fetch, effects);
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues `day` unless its certified proof is stored. Returns `false` until a corrupt `day_end`
+    /// entry is repaired.
+    fn check_day(&mut self, store: &dyn LedgerStore, day: Day) -> Result<bool, StoreError> {
+        let day_end = ignore_corruption(store.read_day_end(day))?.flatten();
+        let Some(certified_digest) = day_end.map(|end| end.certificate.proof_digest) else {
+            return Ok(false);
+        };
+        if read_proof(store, day)?.is_none_or(|proof| proof.compute_digest() != certified_digest) {
+            let Some(seed) = read_seed(store, &self.federation.id, day)? else { return Ok(false) };
+            self.queue.push_back(MissingProof {
+                day,
+                seed,
+                certified_digest,
+                fetch: Fetch::default(),
+                fetch_deadline: None,
+                obtained_proof: None,
+            });
+        }
+        Ok(true)
+    }
+
+    /// Stores one proof at most, because each costs an fsync.
+    fn store_obtained_proof(
+        &mut self,
+        store: &mut dyn LedgerStore,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        let index = self.queue.iter().position(|missing| missing.obtained_proof.is_some());
+        if let Some(missing) = index.and_then(|index| self.queue.remove(index))
+            && let Some(proof) = missing.obtained_proof
+        {
+            if (proof.day, proof.seed) != (missing.day, missing.seed) {
+                return Err(HaltReason::InvalidDayProof(missing.day));
+            }
+            write_proof(store, &proof)?;
+            effects.schedule_poll(effects.now);
+        }
+        Ok(())
+    }
+
+    /// Moves the first proof to the end of the queue once its fetch has timed out, and recomputes
+    /// it. During another recomputation it moves only if others wait to be requested.
+    fn expire_fetch(&mut self, effects: &mut Effects) {
+        if self.is_recomputing && self.queue.len() <= MAX_REQUESTED_PROOF_COUNT {
+            return;
+        }
+        let is_expired = |missing: &mut MissingProof| {
+            missing.fetch_deadline.is_some_and(|deadline| effects.check_deadline(deadline))
+        };
+        let Some(missing) = self.queue.pop_front_if(is_expired) else { return };
+        if !self.is_recomputing {
+            let day_iterations = self.federation.get_parameters().day_iterations;
+            self.start_job(DayProver::new(missing.day, missing.seed, day_iterations), effects);
+        }
+        self.queue.push_back(MissingProof { fetch_deadline: None, ..missing });
+        effects.schedule_poll(effects.now);
+    }
+
+    fn start_job(&mut self, prover: DayProver, effects: &mut Effects) {
+        let day_iterations = self.federation.get_parameters().day_iterations;
+        let step_count = self.job_iterations.min(day_iterations - prover.get_completed_steps());
+        effects.start_job(Work::Recomputation { prover, step_count });
+        self.is_recomputing = true;
+    }
+
+    fn find_missing(&mut self, day: Day) -> Option<&mut MissingProof> {
+        self.queue.iter_mut().find(|missing| missing.day == day)
+    }
+}
