@@ -38,22 +38,22 @@ plant_bug quorum-one-too-small rampart-types/src/committee.rs \
   'self.size - self.get_max_faulty()' 'self.size - self.get_max_faulty() - 1'
 plant_bug quorum-of-2f-plus-1 rampart-types/src/committee.rs \
   'self.size - self.get_max_faulty()' '2 * self.get_max_faulty() + 1'
-plant_bug send-before-fsync $consensus/outbox.rs \
+plant_bug send-before-fsync $consensus/common/effects.rs \
   'self.push(ConsensusOutput::Write(PendingWrite::new(write, envelopes)));' \
   'self.outputs.extend(Vec::into_iter(envelopes).map(ConsensusOutput::Send));
    self.push(ConsensusOutput::Write(PendingWrite::new(write, Vec::new())));'
 plant_bug wal-without-fsync rampart-storage/src/wal/mod.rs 'file.sync()?;' ''
 plant_bug log-without-fsync rampart-storage/src/log/store.rs \
   'Ok(log.segments.locate(end_offset)?.0.sync()?)' 'Ok(())'
-plant_bug lost-disk-ignored $consensus/recovery.rs 'self.phase = Phase::Recovering;' \
+plant_bug lost-disk-ignored $consensus/recovery/signing_guard.rs 'self.phase = Phase::Recovering;' \
   'self.phase = Phase::Signing;'
 plant_bug skip-on-too-few-abstentions $consensus/committer/decision.rs \
   'self.abstainers.len() >= quorum' 'self.abstainers.len() >= self.committee.get_max_faulty()'
 plant_bug anchor-always-skips $consensus/committer/decision.rs \
   'certified.map_or(Decision::Skip, Decision::Commit)' 'certified.map_or(Decision::Skip, |_| Decision::Skip)'
-plant_bug acknowledge-without-batch $consensus/edge_selector.rs \
+plant_bug acknowledge-without-batch $consensus/proposer/edge_selector.rs \
   '(parents & vertices.batch_authors) - available' 'ServerSet::EMPTY'
-plant_bug batch-never-proposed-again $consensus/mempool.rs 'self.expired.push_back(' 'drop('
+plant_bug batch-never-proposed-again $consensus/mempool/own_batches.rs 'self.expired.push_back(' 'drop('
 plant_bug tips-never-announced $consensus/machine/poll.rs 'tips.truncate(MAX_TIP_COUNT);' 'tips.clear();'
 plant_bug duplicates-take-positions rampart-core/src/ledger/executor.rs \
   'if !self.replay_set.insert(event)' 'if !self.replay_set.insert(event) && false'

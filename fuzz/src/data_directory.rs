@@ -4,7 +4,7 @@
 use crate::fixtures::{create_disk, list_files, open_disk};
 use crate::log_model::LogModel;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_core::consensus::{Payload, WalRecord, WalWrite};
+use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Round, encode};

@@ -1,7 +1,7 @@
 //! One message of a peer, with the validity rules of a vertex and the decoder of a log chunk.
 
 use crate::{decode_and_reencode, peer_session::record_messages, vectors::VERIFIER};
-use rampart_core::{Message, consensus::ConsensusMessage, ledger::LedgerMessage};
+use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message};
 use rampart_types::{Entry, encode};
 
 pub fn check_input(input: &[u8]) -> bool {

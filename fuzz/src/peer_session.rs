@@ -3,7 +3,7 @@
 //! the simulator's checkers must find no violation.
 
 use borsh::BorshDeserialize;
-use rampart_core::{Envelope, Message, consensus::ConsensusMessage};
+use rampart_core::protocol::{ConsensusMessage, Envelope, Message};
 use rampart_testbed::simulator::{CrashKind, ROUND_INTERVAL, Scenario, Simulation};
 use rampart_types::{Committee, ServerIndex, Vertex, VertexBody, encode};
 use std::{collections::BTreeSet, sync::Arc};

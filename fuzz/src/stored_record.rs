@@ -3,9 +3,7 @@
 
 use crate::{decode_and_reencode, peer_session::record_messages, prefix_selector};
 use bytes::Bytes;
-use rampart_core::Message;
-use rampart_core::consensus::{ConsensusMessage, WalRecord};
-use rampart_core::ledger::LedgerMessage;
+use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message, WalRecord};
 use rampart_storage::{AccountFile, encode_account_file};
 use rampart_types::day_proof::{DayProof, DayProver};
 use rampart_types::{AccountKey, CertifiedState, Day, Digest, ImportedAccounts, Round, encode};

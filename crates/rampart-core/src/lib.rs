@@ -7,14 +7,12 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), deny(clippy::unwrap_used))]
 
-mod broadcast_plan;
 pub mod consensus;
 pub mod ledger;
+pub mod link;
 mod machine;
-mod message;
+pub mod protocol;
 mod share_collector;
 
-pub use broadcast_plan::*;
 pub use machine::*;
-pub use message::*;
 pub use share_collector::ShareCollector;

@@ -7,10 +7,9 @@ use crate::pool::{Priority, WorkerPool};
 use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
 use anyhow::{Context as _, Result};
 use prometheus_client::metrics::histogram::Histogram;
-use rampart_core::consensus::{
-    ConsensusInput, ConsensusOutput, PendingWrite, VerificationJob, WalRecord,
-};
+use rampart_core::consensus::{ConsensusInput, ConsensusOutput, VerificationJob};
 use rampart_core::ledger::{JobKind, LedgerInput, LedgerJob, LedgerOutput};
+use rampart_core::protocol::{PendingWrite, WalRecord};
 use rampart_core::{Machine, Timestamp};
 use rampart_storage::{LogMaintenance, Wal};
 use rampart_types::ServerSet;

@@ -6,7 +6,8 @@ use crate::{
     log::{LogOptions, recover_log},
     payload_store::PayloadStore,
 };
-use rampart_core::{consensus::WalContents, ledger::StoreError};
+use rampart_core::ledger::StoreError;
+use rampart_core::protocol::WalContents;
 use rampart_types::{Federation, FederationId};
 use std::{io, sync::Arc};
 

@@ -5,10 +5,10 @@
 use anyhow::{Result, bail};
 use clap::Parser;
 use rampart_core::ledger::{
-    AccountRules, Commit, JobKind, Ledger, LedgerConfig, LedgerInput, LedgerOutput, LedgerReport,
-    LedgerRequest,
+    AccountRules, JobKind, Ledger, LedgerConfig, LedgerInput, LedgerOutput,
 };
-use rampart_core::{Context, LinkEvent, Machine, Message};
+use rampart_core::protocol::{Commit, LedgerReport, LedgerRequest, Message};
+use rampart_core::{Context, LinkEvent, Machine};
 use rampart_storage::{
     AccountFile, FileDisk, StorageConfig, encode_account_file, initialize_data_directory,
     open_storage,

@@ -1,6 +1,6 @@
 //! The commands that run honest and lying servers.
 
-use crate::{liar::Behaviour, server_list::ServerList};
+use crate::{byzantine::Behaviour, server_list::ServerList};
 use anyhow::{Result, anyhow};
 use clap::ValueEnum;
 use rampart::cluster::ServerProcess;

@@ -2,7 +2,8 @@
 
 use clap::{Parser, Subcommand};
 use rampart_server::{Extensions, Home, run_server};
-use rampart_testbed::{bench, hosts, liar, opaque, scenario, simulator};
+use rampart_testbed::cluster::{bench, hosts, scenario};
+use rampart_testbed::{byzantine, opaque, simulator};
 use std::{path::PathBuf, process::ExitCode};
 
 #[global_allocator]
@@ -30,7 +31,7 @@ enum Command {
     /// Simulates a federation on five continents, and prints its latency.
     SimulateWideArea(simulator::WideAreaArguments),
     /// Runs one server that lies, in place of `rampart run`.
-    Liar(liar::LiarArguments),
+    Liar(byzantine::LiarArguments),
     /// Runs one honest server, as `rampart run` does.
     #[command(hide = true)]
     Run {
@@ -59,7 +60,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Hosts(command) => hosts::run_hosts(command),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
         Command::SimulateWideArea(arguments) => simulator::run_wide_area(arguments),
-        Command::Liar(arguments) => liar::run_liar(arguments),
+        Command::Liar(arguments) => byzantine::run_liar(arguments),
         Command::Run { home, opaque: true } => opaque::run_opaque_server(&Home::new(home)),
         Command::Run { home, opaque: false } => run_server(&Home::new(home), Extensions::default()),
     }

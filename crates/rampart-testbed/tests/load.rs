@@ -2,11 +2,9 @@
 
 mod support;
 
-use rampart_testbed::{
-    history::{Record, read_history},
-    load::Clock,
-    report::INFINITE_LATENCY_MS,
-};
+use rampart_testbed::cluster::history::{Record, read_history};
+use rampart_testbed::cluster::load::Clock;
+use rampart_testbed::cluster::report::INFINITE_LATENCY_MS;
 use serde_json::Value;
 use std::{
     process::{Child, Stdio},

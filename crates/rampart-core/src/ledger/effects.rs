@@ -1,8 +1,9 @@
 //! Collects the outputs of the ledger's components.
 
 use super::job::Work;
-use super::{LedgerCounters, LedgerJob, LedgerMessage, LedgerOutput, LedgerReport};
-use crate::{Envelope, Message, Timestamp};
+use super::{LedgerCounters, LedgerJob, LedgerOutput};
+use crate::Timestamp;
+use crate::protocol::{Envelope, LedgerMessage, LedgerReport, Message};
 use rampart_types::{ServerIndex, ServerSet};
 
 /// The current time, and what the next poll returns.

@@ -1,10 +1,8 @@
 //! The configuration, inputs and outputs of the ledger machine.
 
-use super::{
-    CertifiedBlock, LedgerJob, LedgerJobResult, LedgerMessage, LedgerReport, LedgerRequest,
-    StoreError,
-};
-use crate::{Envelope, LinkEvent, Timestamp};
+use super::{CertifiedBlock, LedgerJob, LedgerJobResult, StoreError};
+use crate::protocol::{Envelope, LedgerMessage, LedgerReport, LedgerRequest};
+use crate::{LinkEvent, Timestamp};
 use rampart_types::{CommitIndex, Day, Position, ServerIndex};
 use std::{sync::Arc, time::Duration};
 

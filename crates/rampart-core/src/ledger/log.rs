@@ -5,9 +5,10 @@ use super::executor::PREFETCHED_EVENT_COUNT;
 use super::job::Work;
 use super::waste::WasteMeter;
 use super::{
-    Application, CertifiedBlock, Commit, EventOutcome, Executor, HaltReason, LedgerOutput,
-    LedgerReport, LedgerStore, MAX_CHUNK_BYTES, PositionRange, ServedBlock, StoreError,
+    Application, CertifiedBlock, EventOutcome, Executor, HaltReason, LedgerOutput, LedgerStore,
+    ServedBlock, StoreError,
 };
+use crate::protocol::{Commit, LedgerReport, MAX_CHUNK_BYTES, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{

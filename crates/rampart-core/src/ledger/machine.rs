@@ -6,9 +6,10 @@ use super::job::WorkResult;
 use super::log::Log;
 use super::sync::{CatchUp, Repair, Serving, Sources};
 use super::{
-    Application, DataRequest, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerMessage,
-    LedgerOutput, LedgerRequest, LedgerStatus, LedgerStore, StoreError,
+    Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
+    LedgerStore, StoreError,
 };
+use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::{Day, ServerIndex};
 use std::time::Duration;

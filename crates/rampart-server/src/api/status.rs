@@ -5,7 +5,8 @@ use super::{Api, ApiState, snapshot::Snapshot};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use rampart_core::consensus::{Admission, Equivocation};
+use rampart_core::consensus::Admission;
+use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
     DEFAULT_SUBMIT_WAIT_MS, DayProgress, Diagnostics, EquivocationProof, ErrorCode, ErrorReply,
     Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES,

@@ -3,7 +3,8 @@
 //! A burst of batches would wait in a router's queue, where no vertex can overtake it. Rounds would
 //! then lengthen with the load, and longer rounds have larger bursts (`journal/wide-area.md`).
 
-use rampart_core::{BULK_BURST_DURATION, BULK_SHARE_OF_UPLINK, Timestamp, consensus::TokenBucket};
+use rampart_core::Timestamp;
+use rampart_core::link::{BULK_BURST_DURATION, BULK_SHARE_OF_UPLINK, TokenBucket};
 use rampart_types::{ServerIndex, ServerSet};
 use rand::seq::SliceRandom;
 use std::{collections::VecDeque, time::Duration};

@@ -4,7 +4,7 @@ use super::handshake::{Connection, HandshakeError, Identity};
 use super::{Command, LinkSettings, Network, NetworkCounters, NetworkSetup, PeerTable};
 use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
-use rampart_core::consensus::TokenBucket;
+use rampart_core::link::TokenBucket;
 use rampart_types::ServerIndex;
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};

@@ -3,7 +3,7 @@
 //! A bulk message is split into fragments, so that other messages can overtake it midway. No
 //! length field exceeds 64 KiB, and the receiver stores only bytes that have arrived.
 
-use rampart_core::Message;
+use rampart_core::protocol::Message;
 
 const HEADER_BYTES: usize = 3;
 /// The size limit of a frame's payload.

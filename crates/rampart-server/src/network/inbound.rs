@@ -6,9 +6,11 @@
 
 use super::LinkSettings;
 use crate::mailbox::Mailbox;
-use rampart_core::consensus::{ConsensusInput, TokenBucket};
+use rampart_core::consensus::ConsensusInput;
 use rampart_core::ledger::LedgerInput;
-use rampart_core::{LinkEvent, Message, Timestamp};
+use rampart_core::link::TokenBucket;
+use rampart_core::protocol::Message;
+use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -28,7 +28,7 @@ use anyhow::{Context as _, Result};
 use event_loop::EventLoop;
 use handshake::{Connection, Identity};
 use prometheus_client::metrics::counter::Counter;
-use rampart_core::Envelope;
+use rampart_core::protocol::Envelope;
 use rampart_types::{Federation, ServerIndex, ServerSet};
 use send_queue::EncodedMessage;
 use std::sync::Arc;

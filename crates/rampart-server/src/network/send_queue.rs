@@ -2,7 +2,8 @@
 
 use super::frame::{FrameKind, MAX_PAYLOAD_BYTES, write_frame};
 use bytes::{Buf, Bytes};
-use rampart_core::{Message, Timestamp};
+use rampart_core::Timestamp;
+use rampart_core::protocol::Message;
 use rampart_types::encode;
 use std::{collections::VecDeque, time::Duration};
 
@@ -181,8 +182,8 @@ impl SendQueue {
 mod tests {
     use super::super::frame::{Frame, FrameDecoder};
     use super::*;
-    use rampart_core::consensus::{ConsensusMessage, Payload};
-    use rampart_core::ledger::LedgerMessage;
+    use rampart_core::protocol::LedgerMessage;
+    use rampart_core::protocol::{ConsensusMessage, Payload};
 
     fn encode_batch(length: usize) -> EncodedMessage {
         let payload = Payload(vec![7; length].into());

@@ -4,8 +4,9 @@ use super::frame::{FrameKind, MAX_PAYLOAD_BYTES, write_frame};
 use super::handshake::HandshakeError;
 use super::*;
 use crate::read_clock;
-use rampart_core::consensus::{ConsensusConfig, ConsensusInput, ConsensusMessage, Payload};
-use rampart_core::{LinkEvent, Message};
+use rampart_core::LinkEvent;
+use rampart_core::consensus::{ConsensusConfig, ConsensusInput};
+use rampart_core::protocol::{ConsensusMessage, Message, Payload};
 use rampart_types::crypto::{ServerSecrets, deal_federation};
 use rampart_types::{Parameters, encode};
 use rand::SeedableRng;
@@ -398,7 +399,7 @@ async fn a_flooding_peer_is_throttled_while_an_honest_one_is_read() {
     })
     .await;
 
-    let ledger_message = Message::Ledger(rampart_core::ledger::LedgerMessage::DayShare {
+    let ledger_message = Message::Ledger(rampart_core::protocol::LedgerMessage::DayShare {
         day: Default::default(),
         share: Default::default(),
         is_reply_requested: false,

@@ -6,7 +6,7 @@ use crate::{
     checksum::{SEAL_BYTES, compute_checksum, seal_value, unseal_value},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_core::consensus::WalRecord;
+use rampart_core::protocol::WalRecord;
 use std::io;
 
 /// Groups start and end at page boundaries, so a write never touches a page of an earlier group

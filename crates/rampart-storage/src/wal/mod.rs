@@ -10,10 +10,8 @@ mod shared_batches;
 
 use crate::{Disk, DiskFile, payload_store::PayloadStore};
 use group::{GroupHeader, encode_group, encode_marker};
-use rampart_core::{
-    consensus::{WalRecord, WalWrite},
-    ledger::StoreError,
-};
+use rampart_core::ledger::StoreError;
+use rampart_core::protocol::{WalRecord, WalWrite};
 use rampart_types::Round;
 use shared_batches::SharedBatches;
 use std::{borrow::Cow, collections::VecDeque, io, sync::Arc};

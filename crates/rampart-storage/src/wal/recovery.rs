@@ -5,7 +5,7 @@ use super::{
     group::{GroupHeader, HEADER_BYTES, StoredGroup, scan_groups},
 };
 use crate::{Disk, payload_store::PayloadStore};
-use rampart_core::consensus::WalContents;
+use rampart_core::protocol::WalContents;
 use std::{
     collections::{BTreeMap, VecDeque},
     io,

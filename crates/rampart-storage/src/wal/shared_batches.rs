@@ -4,7 +4,7 @@ use crate::checksum::{compute_checksum, compute_checksum_of_parts};
 use crate::payload_store::PayloadStore;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rampart_core::consensus::{Payload, WalRecord};
+use rampart_core::protocol::{Payload, WalRecord};
 use std::io;
 
 /// The location of a group's batches, which are adjacent in the payload store.

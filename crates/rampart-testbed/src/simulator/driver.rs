@@ -5,12 +5,13 @@ use super::network::{draw_exponential, draw_uniform};
 use super::server::{Clock, MachineKind, MachineThread, Process, ProcessView};
 use super::simulation::{Action, Task};
 use super::{CrashKind, PlantedBug, Simulation};
-use crate::liar::{LiarPlan, LyingConsensus, LyingLedger};
-use rampart_core::consensus::{Consensus, ConsensusInput, ConsensusOutput, PendingWrite};
+use crate::byzantine::{LiarPlan, LyingConsensus, LyingLedger};
+use rampart_core::consensus::{Consensus, ConsensusInput, ConsensusOutput};
 use rampart_core::ledger::{
-    AccountRules, HaltReason, JobKind, Ledger, LedgerInput, LedgerJob, LedgerOutput, LedgerReport,
-    LedgerRequest, LedgerStore, ServedBlock,
+    AccountRules, HaltReason, JobKind, Ledger, LedgerInput, LedgerJob, LedgerOutput, LedgerStore,
+    ServedBlock,
 };
+use rampart_core::protocol::{LedgerReport, LedgerRequest, PendingWrite};
 use rampart_storage::{AccountFile, OpenError, Storage, StorageConfig, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
 use rand::RngExt;

@@ -3,7 +3,7 @@
 use super::network::draw_uniform;
 use super::scenario::{choose, create_random};
 use super::{LinkEffect, ROUND_INTERVAL, Scenario};
-use rampart_core::{Message, consensus::ConsensusMessage, ledger::LedgerMessage};
+use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message};
 use rampart_types::{ServerIndex, ServerSet};
 use rand::RngExt;
 use rand::seq::IteratorRandom;

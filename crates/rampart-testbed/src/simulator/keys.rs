@@ -3,7 +3,7 @@
 use super::model_crypto::ModelKeys;
 use super::scenario::create_random;
 use super::{PlantedBug, Scenario};
-use crate::liar::{EventSigner, LIAR_ACCOUNT_INDEX};
+use crate::byzantine::{EventSigner, LIAR_ACCOUNT_INDEX};
 use parking_lot::Mutex;
 use rampart_core::Context;
 use rampart_types::crypto::{

@@ -9,7 +9,7 @@ use super::workload::Obligation;
 use super::{
     Hardware, LinkEffect, Load, NetworkModel, Scenario, Simulation, SlowDownlink, Violation,
 };
-use crate::liar::Behaviour;
+use crate::byzantine::Behaviour;
 use anyhow::ensure;
 use rampart_core::consensus::{ConsensusConfig, ConsensusCounters};
 use rampart_core::ledger::LedgerConfig;

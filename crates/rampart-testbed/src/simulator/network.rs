@@ -1,7 +1,7 @@
 //! Decides whether and when each message arrives.
 
 use super::wide_area::WideAreaLinks;
-use rampart_core::Message;
+use rampart_core::protocol::Message;
 use rampart_types::{ServerIndex, ServerSet};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;

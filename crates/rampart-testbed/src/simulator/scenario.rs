@@ -1,7 +1,7 @@
 //! Everything that defines a run, and how a seed draws it.
 
 use super::{Fault, NetworkModel, fault::draw_faults};
-use crate::liar::Behaviour;
+use crate::byzantine::Behaviour;
 use rampart_core::{consensus::ConsensusConfig, ledger::LedgerConfig};
 use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
 use rand::seq::{IndexedRandom, SliceRandom};

@@ -5,8 +5,9 @@
 //! in flight that reaches a leader, so that the remaining voters and certifiers miss the leaders.
 
 use super::network::Transmission;
-use rampart_core::consensus::{ConsensusMessage, FALLBACK_WAVE_LENGTH, Wave, permute_authors};
-use rampart_core::{Context, Message};
+use rampart_core::Context;
+use rampart_core::consensus::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_types::crypto::{Signer, derive_coin};
 use rampart_types::{Round, ServerIndex, ServerSet, Vertex};
 use rand::{RngExt, seq::IteratorRandom};

@@ -1,7 +1,7 @@
 //! Splits the latency of events into stages, from the messages that honest servers have sent.
 
 use super::Simulation;
-use rampart_core::{Message, consensus::ConsensusMessage};
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_types::{Batch, BatchHeader, EventId, Position, Round, ServerSet, Statement};
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Counts what honest servers send, by kind of message.
 
-use rampart_core::Message;
+use rampart_core::protocol::Message;
 use std::collections::BTreeMap;
 
 /// The totals of one kind of message, over all recipients.

@@ -1,7 +1,8 @@
 //! The timing of links between five sites.
 
 use super::network::{SlowDownlink, Transmission};
-use rampart_core::{BULK_BURST_DURATION, BULK_SHARE_OF_UPLINK, BroadcastPlan, Message};
+use rampart_core::link::{BULK_BURST_DURATION, BULK_SHARE_OF_UPLINK, BroadcastPlan};
+use rampart_core::protocol::Message;
 use rampart_types::{ServerIndex, ServerSet};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;

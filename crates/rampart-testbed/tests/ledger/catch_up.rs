@@ -1,7 +1,8 @@
 //! Catch-up from honest, slow and lying sources.
 
 use crate::federation::{IMPORTED_ACCOUNT, REPLAY_WINDOW, TestFederation, get_stored_index};
-use rampart_core::ledger::{HaltReason, LedgerMessage, LedgerRequest, LogChunk, MAX_CHUNK_BYTES};
+use rampart_core::ledger::HaltReason;
+use rampart_core::protocol::{LedgerMessage, LedgerRequest, LogChunk, MAX_CHUNK_BYTES};
 use rampart_types::{CertifiedState, CommitIndex, Day, Entry, EventKind, Position, Round};
 use std::time::Duration;
 

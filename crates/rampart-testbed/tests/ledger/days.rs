@@ -1,7 +1,8 @@
 //! The length of days under fast hardware, racing clocks, lost messages and restarts.
 
 use crate::federation::{DAY_DURATION, TestFederation};
-use rampart_core::ledger::{DayRecordKey, LedgerMessage};
+use rampart_core::ledger::DayRecordKey;
+use rampart_core::protocol::LedgerMessage;
 use rampart_types::{Day, SignatureShare};
 use std::{cell::Cell, rc::Rc, time::Duration};
 

@@ -1,7 +1,8 @@
 //! Exactly-once, verdicts, certification and halting.
 
 use crate::federation::{IMPORTED_ACCOUNT, REPLAY_WINDOW, TestFederation};
-use rampart_core::ledger::{HaltReason, LedgerRequest};
+use rampart_core::ledger::HaltReason;
+use rampart_core::protocol::LedgerRequest;
 use rampart_types::EventKind::{Moderation, Post, Registration, Vote};
 use rampart_types::Verdict::{Accepted, AccountTooYoung, AlreadyRegistered, UnknownAccount};
 use rampart_types::{

@@ -2,7 +2,8 @@
 
 use crate::network::{Network, Server};
 use rampart_core::Context;
-use rampart_core::ledger::{Commit, LedgerConfig, LedgerInput, LedgerRequest};
+use rampart_core::ledger::{LedgerConfig, LedgerInput};
+use rampart_core::protocol::{Commit, LedgerRequest};
 use rampart_storage::{AccountFile, encode_account_file, initialize_data_directory};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::crypto::{AccountSigner, FederationVerifier, ServerSigner, deal_federation};

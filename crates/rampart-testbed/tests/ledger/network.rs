@@ -1,10 +1,11 @@
 //! Drives ledger machines on a simulated clock and network.
 
 use rampart_core::ledger::{
-    AccountRules, HaltReason, JobKind, Ledger, LedgerConfig, LedgerInput, LedgerMessage,
-    LedgerOutput, LedgerReport, LedgerStatus, ServedBlock,
+    AccountRules, HaltReason, JobKind, Ledger, LedgerConfig, LedgerInput, LedgerOutput,
+    LedgerStatus, ServedBlock,
 };
-use rampart_core::{Context, LinkEvent, Machine, Message, Timestamp};
+use rampart_core::protocol::{LedgerMessage, LedgerReport, Message};
+use rampart_core::{Context, LinkEvent, Machine, Timestamp};
 use rampart_storage::{AccountFile, LogMaintenance, LogReader, StorageConfig, open_storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Checkpoint, DayCertificate, ServerIndex};

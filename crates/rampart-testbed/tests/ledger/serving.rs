@@ -1,9 +1,9 @@
 //! Serving peers, and repairing corrupt entries from them.
 
 use crate::federation::TestFederation;
-use rampart_core::ledger::{
-    DataRequest, LedgerConfig, LedgerInput, LedgerMessage, LedgerRequest, PositionRange,
-    ServingLimits, StoreError,
+use rampart_core::ledger::{LedgerConfig, LedgerInput, StoreError};
+use rampart_core::protocol::{
+    DataRequest, LedgerMessage, LedgerRequest, PositionRange, ServingLimits,
 };
 use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;

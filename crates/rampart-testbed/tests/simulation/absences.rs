@@ -1,8 +1,8 @@
 //! Servers that are frozen or absent, and their return. All times are simulated.
 
 use crate::support::*;
-use rampart_core::consensus::ConsensusMessage;
-use rampart_testbed::liar::{Behaviour, build_envelope};
+use rampart_core::protocol::ConsensusMessage;
+use rampart_testbed::byzantine::{Behaviour, build_envelope};
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, ROUND_INTERVAL, Simulation};
 use rampart_types::{CommitIndex, EntryContent, Position, ServerIndex};
 use std::{collections::BTreeSet, time::Duration};

@@ -1,8 +1,8 @@
 //! The path of checkpoint shares through aggregators.
 
 use crate::support::*;
-use rampart_core::{Envelope, Message, consensus::ConsensusMessage};
-use rampart_testbed::liar::Behaviour;
+use rampart_core::protocol::{ConsensusMessage, Envelope, Message};
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL, Simulation};
 use rampart_types::{BlsSignature, QuorumSignature, ServerIndex};
 use std::time::Duration;

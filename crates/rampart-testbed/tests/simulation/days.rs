@@ -1,8 +1,8 @@
 //! The length of days under fast hardware, racing clocks and restarts.
 
 use crate::support::*;
-use rampart_core::{Message, ledger::LedgerMessage};
-use rampart_testbed::liar::Behaviour;
+use rampart_core::protocol::{LedgerMessage, Message};
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{CrashKind, ROUND_INTERVAL, Scenario, Simulation};
 use rampart_types::{Day, ServerIndex};
 use std::time::Duration;

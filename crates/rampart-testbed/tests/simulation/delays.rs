@@ -1,8 +1,8 @@
 //! Slow, paused and late honest servers.
 
 use crate::support::*;
-use rampart_core::{Message, consensus::ConsensusMessage};
-use rampart_testbed::liar::Behaviour;
+use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL, Scenario};
 use rampart_types::{Round, ServerIndex};
 

@@ -2,9 +2,9 @@
 
 use crate::puppet::{ScriptedLiars, collect_ids};
 use crate::support::*;
-use rampart_core::{Message, consensus::ConsensusMessage};
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_storage::Disk;
-use rampart_testbed::liar::{Behaviour, build_envelope};
+use rampart_testbed::byzantine::{Behaviour, build_envelope};
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
 use rampart_types::{Digest, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::sync::Arc;

@@ -2,8 +2,8 @@
 
 use crate::support::*;
 use blst::{MultiPoint, min_sig};
-use rampart_core::{Message, consensus::ConsensusMessage};
-use rampart_testbed::liar::Behaviour;
+use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
     CrashKind, LinkEffect, LinkRule, NetworkModel, ROUND_INTERVAL, Scenario, run_scenario,
 };

@@ -1,8 +1,8 @@
 //! Liars that send their batches to a part of the honest servers, or complain of honest authors (B6).
 
 use crate::{bandwidth::run_model, support::*};
-use rampart_core::{Message, consensus::ConsensusMessage};
-use rampart_testbed::liar::Behaviour;
+use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL};
 use std::time::Duration;
 

@@ -1,8 +1,8 @@
 //! Liars whose every vertex a script chooses.
 
 use crate::support::TestResult;
-use rampart_core::{Message, consensus::ConsensusMessage};
-use rampart_testbed::liar::build_envelope;
+use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_testbed::byzantine::build_envelope;
 use rampart_testbed::simulator::{ROUND_INTERVAL, Simulation};
 use rampart_types::{
     Digest, EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexBody, VertexId, hash_parents,

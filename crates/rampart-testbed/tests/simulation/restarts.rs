@@ -1,9 +1,9 @@
 //! Power loss, joining at a certificate, and recovery of a lost disk.
 
 use crate::support::*;
-use rampart_core::{Message, consensus::ConsensusMessage};
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_storage::Disk;
-use rampart_testbed::liar::Behaviour;
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, ROUND_INTERVAL, Simulation};
 use rampart_types::{Round, ServerIndex};
 

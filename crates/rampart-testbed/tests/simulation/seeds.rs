@@ -1,7 +1,7 @@
 //! The fixed subset of seeds, and proof that the checkers detect defects.
 
 use crate::support::*;
-use rampart_testbed::liar::Behaviour;
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
     CrashKind, Fault, FaultKind, NetworkModel, PlantedBug, ROUND_INTERVAL, Scenario, Violation,
     measure_latency, run_scenario,

@@ -1,8 +1,8 @@
 //! Shorthands for scripts.
 
-use rampart_core::Message;
-use rampart_core::consensus::{Admission, ConsensusMessage, Wave, permute_authors};
-use rampart_testbed::liar::Behaviour;
+use rampart_core::consensus::{Admission, Wave, permute_authors};
+use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{ProcessView, SentMessage, Simulation, Violation};
 use rampart_testbed::simulator::{ROUND_INTERVAL, Scenario};
 use rampart_types::{Committee, EventId, Round, ServerIndex, ServerSet, Vertex};

@@ -2,7 +2,7 @@
 
 use crate::puppet::{ScriptedLiars, collect_ids};
 use crate::support::*;
-use rampart_core::{Message, consensus::ConsensusMessage};
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
 use rampart_types::{Round, ServerIndex, ServerSet, Vertex};
 use std::sync::Arc;

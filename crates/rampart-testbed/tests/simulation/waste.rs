@@ -1,8 +1,8 @@
 //! Which authors are restricted for events that take no position.
 
 use crate::support::*;
-use rampart_core::consensus::ConsensusMessage;
-use rampart_testbed::liar::Behaviour;
+use rampart_core::protocol::ConsensusMessage;
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::Simulation;
 use rampart_types::{ServerIndex, ServerSet};
 

@@ -9,8 +9,8 @@ use crate::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rampart_core::consensus::{Payload, WalRecord, WalWrite};
 use rampart_core::ledger::LedgerStore;
+use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_storage::{AccountFile, Disk, DiskFile, Storage, StorageConfig, open_storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::Round;

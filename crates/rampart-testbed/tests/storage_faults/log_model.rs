@@ -1,8 +1,8 @@
 //! Generates a log, and compares a store with it.
 
 use crate::fixtures::{REPLAY_WINDOW, build_federation};
-use rampart_core::consensus::WalWrite;
 use rampart_core::ledger::{CertifiedBlock, LedgerStore, StoreError};
+use rampart_core::protocol::WalWrite;
 use rampart_storage::{LogReader, Storage};
 use rampart_types::{
     AccountKey, CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayCertificate,

@@ -9,8 +9,8 @@ use crate::{
     log_model::{LogModel, count_blocks},
 };
 use bytes::Bytes;
-use rampart_core::consensus::{Payload, WalContents, WalRecord, WalWrite};
 use rampart_core::ledger::LedgerStore;
+use rampart_core::protocol::{Payload, WalContents, WalRecord, WalWrite};
 use rampart_storage::{AccountFile, Disk, OpenError, open_log_read_only};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Entry, EntryContent, Event, Round, encode};

@@ -1,7 +1,7 @@
 //! The write-ahead log keeps every completed group commit, or reports that it has not.
 
 use crate::fixtures::{build_federation, create_disk, list_files, open_disk, recover_with_crashes};
-use rampart_core::consensus::{Payload, WalContents, WalRecord, WalWrite};
+use rampart_core::protocol::{Payload, WalContents, WalRecord, WalWrite};
 use rampart_storage::{
     AccountFile, Disk, OpenError, Wal, initialize_data_directory, open_log_read_only,
 };

@@ -3,8 +3,7 @@
 //! Everything here is a function of the committed leaders, the commit's round and the GC round.
 //! A server that joins at a checkpoint therefore rebuilds it from the resume state.
 
-use crate::consensus::dag::{Dag, NodeKey, NodeSet};
-use crate::consensus::server_matrix::ServerMatrix;
+use crate::consensus::dag::{Dag, NodeKey, NodeSet, ServerMatrix};
 use rampart_types::{BatchHeader, Federation, Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 

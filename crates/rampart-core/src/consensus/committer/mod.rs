@@ -1,6 +1,7 @@
 //! The commit rule (C1 to C6): from the DAG to a sequence of commits.
 
 mod coin;
+mod coin_exchange;
 mod decision;
 mod history;
 #[cfg(test)]
@@ -19,11 +20,12 @@ mod text_dag;
 mod wave;
 
 pub use coin::permute_authors;
+pub use coin_exchange::CoinExchange;
 pub use history::OrderedBatch;
 pub use wave::{FALLBACK_WAVE_LENGTH, Wave};
 
-use super::ConsensusCounters;
-use super::dag::{Dag, Node};
+use crate::consensus::common::ConsensusCounters;
+use crate::consensus::dag::{Dag, Node};
 use history::History;
 use rampart_types::{
     Checkpoint, Coin, CommitIndex, Day, DayCertificate, Federation, ResumeState, Round,

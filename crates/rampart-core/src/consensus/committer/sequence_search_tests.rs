@@ -6,7 +6,8 @@
 use super::reference_rule::{NodeIndex, Outcome, ReferenceDag, Slot, scale_seed_count};
 use super::text_dag::{Observer, TextDag, build_checkpoint, create_federation};
 use super::{Committer, OrderedCommit, permute_authors};
-use crate::consensus::{ConsensusCounters, dag::Dag};
+use crate::consensus::common::ConsensusCounters;
+use crate::consensus::dag::Dag;
 use rampart_types::*;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};

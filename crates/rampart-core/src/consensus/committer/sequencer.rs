@@ -3,7 +3,7 @@
 use super::coin::permute_authors;
 use super::decision::{Ballot, Decision};
 use super::wave::Wave;
-use crate::consensus::ConsensusCounters;
+use crate::consensus::common::ConsensusCounters;
 use crate::consensus::dag::{Dag, DagRound, NodeKey};
 use rampart_types::{Coin, Federation, Round, ServerIndex};
 use std::collections::BTreeMap;

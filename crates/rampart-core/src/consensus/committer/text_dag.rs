@@ -6,7 +6,9 @@
 //! not acknowledged, and `/2:AB` after the parents adds weak edges to round 2.
 
 use super::{Committer, OrderedCommit, Wave, permute_authors};
-use crate::consensus::{ConsensusCounters, dag::Dag, pending::PendingSet};
+use crate::consensus::common::ConsensusCounters;
+use crate::consensus::dag::Dag;
+use crate::consensus::synchronizer::PendingSet;
 use rampart_types::crypto::deal_federation;
 use rampart_types::*;
 use rand::SeedableRng;
@@ -210,7 +212,7 @@ impl<'a> Observer<'a> {
 
     /// Accepts what is ready, and returns whether it then supplied a requested digest list.
     fn accept_vertices(&mut self) -> bool {
-        use crate::consensus::pending::Blocker;
+        use crate::consensus::synchronizer::Blocker;
         self.pending.accept_ready(&mut self.dag, &ServerSet::EMPTY, |_, _| {});
         let request = self.pending.iter().find_map(|pending| match pending.blocker {
             Blocker::Mismatch { depth, .. } => Some((pending.vertex.clone(), depth)),

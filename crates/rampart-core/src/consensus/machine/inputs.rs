@@ -2,11 +2,10 @@
 
 use super::Consensus;
 use crate::LinkEvent;
-use crate::consensus::budget::{is_oversized_forward, is_single_event};
-use crate::consensus::interface::PayloadPurpose;
-use crate::consensus::relay_queue::ForwardHeader;
-use crate::consensus::{Admission, ConsensusInput, ConsensusMessage, Payload, VerificationResult};
-use crate::ledger::LedgerReport;
+use crate::consensus::availability::{is_oversized_forward, is_single_event};
+use crate::consensus::common::{Admission, ConsensusInput, PayloadPurpose, VerificationResult};
+use crate::consensus::relay::ForwardHeader;
+use crate::protocol::{ConsensusMessage, LedgerReport, Payload};
 use rampart_types::{CertifiedState, Round, ServerIndex, Vertex};
 use std::sync::Arc;
 
@@ -14,7 +13,7 @@ impl Consensus {
     pub(super) fn route_input(&mut self, input: ConsensusInput) {
         match input {
             ConsensusInput::Message { sender, message } => {
-                if !self.environment.peers.is_banned(sender) {
+                if !self.environment.view.peers.is_banned(sender) {
                     self.route_message(sender, message);
                 }
             }
@@ -25,7 +24,7 @@ impl Consensus {
                 self.mempool.submit(&self.environment, events)
             }
             ConsensusInput::WriteCompleted => {
-                self.environment.outbox.complete_write();
+                self.environment.effects.complete_write();
                 self.responder.durable_own_round = self.writing_own_round;
                 self.certifier.complete_write(&mut self.environment);
             }
@@ -56,7 +55,7 @@ impl Consensus {
                     self.batch_pauses.set_paused(sender, false);
                     self.proposer.observe_direct_vertex(environment, &vertex);
                 } else {
-                    self.batch_fetcher.sources.observe_vertex_reply(sender, environment.now);
+                    self.batch_fetcher.sources.observe_vertex_reply(sender, environment.view.now);
                 }
                 self.intake.receive_vertex(environment, sender, vertex);
             }
@@ -92,11 +91,11 @@ impl Consensus {
             }
             ConsensusMessage::Parents { vertex, depth, digests } => {
                 self.intake.pending.apply_parent_digests(
-                    &environment.dag,
+                    &environment.view.dag,
                     &vertex,
                     depth,
                     &digests,
-                    environment.now,
+                    environment.view.now,
                 );
             }
             ConsensusMessage::ParentHint(hint) => {
@@ -164,34 +163,42 @@ impl Consensus {
 
     /// Repeats on a new connection what the peer may have missed.
     fn handle_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
-        self.environment.peers.handle_link_event(peer, event);
-        let round_trip = self.environment.peers.find_longest_round_trip();
-        let gc_depth = self.environment.context.federation.get_parameters().gc_depth;
-        self.environment.timing.set_longest_round_trip(round_trip, gc_depth);
+        self.environment.view.peers.handle_link_event(peer, event);
+        let round_trip = self.environment.view.peers.find_longest_round_trip();
+        let gc_depth = self.environment.view.context.federation.get_parameters().gc_depth;
+        self.environment.view.timing.set_longest_round_trip(round_trip, gc_depth);
         if event == LinkEvent::Disconnected {
             self.forwarder.handle_disconnect(&self.environment, &mut self.mempool, peer);
         }
         if event == LinkEvent::Connected {
             self.batch_pauses.set_paused(peer, false);
             self.mempool.waste_budget.handle_connection(peer);
-            self.recovery.send_requests([peer].into_iter().collect(), &mut self.environment.outbox);
+            self.recovery
+                .send_requests([peer].into_iter().collect(), &mut self.environment.effects);
             for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
             {
-                self.environment.outbox.send(peer, message);
+                self.environment.effects.send(peer, message);
             }
         }
     }
 
     /// Returns the announcement of this server's latest vertex.
     pub(super) fn build_own_tip(&self) -> Option<ConsensusMessage> {
-        let vertex =
-            self.environment.authors.get_latest_vertex(self.environment.context.own_index)?;
+        let vertex = self
+            .environment
+            .view
+            .authors
+            .get_latest_vertex(self.environment.view.context.own_index)?;
         Some(ConsensusMessage::Tips(vec![vertex.get_id()]))
     }
 
     fn handle_forward(&mut self, sender: ServerIndex, forward_id: u64, events: Payload) {
-        if is_oversized_forward(&self.environment.context.federation, &events.0) {
-            return self.environment.peers.ban(sender, &"oversized forward", self.environment.now);
+        if is_oversized_forward(&self.environment.view.context.federation, &events.0) {
+            return self.environment.view.peers.ban(
+                sender,
+                &"oversized forward",
+                self.environment.view.now,
+            );
         }
         let header = ForwardHeader { origin: sender, forward_id, size: events.0.len() };
         let is_eligible = !self.responder.flood_detector.get_flooding().contains(sender)
@@ -215,22 +222,23 @@ impl Consensus {
         latest_vertex: Option<Arc<Vertex>>,
     ) {
         let environment = &mut self.environment;
-        let known_vertex = environment.authors.get_latest_vertex(environment.context.own_index);
+        let known_vertex =
+            environment.view.authors.get_latest_vertex(environment.view.context.own_index);
         if let Some(vertex) = latest_vertex.filter(|vertex| known_vertex != Some(vertex)) {
-            if vertex.author != environment.context.own_index
-                || !environment.context.verifier.find_invalid_vertices(&[&vertex]).is_empty()
+            if vertex.author != environment.view.context.own_index
+                || !environment.view.context.verifier.find_invalid_vertices(&[&vertex]).is_empty()
             {
-                return environment.peers.ban(
+                return environment.view.peers.ban(
                     sender,
                     &"forged vertex in a recovery reply",
-                    environment.now,
+                    environment.view.now,
                 );
             }
-            environment.authors.observe_vertex(&vertex);
+            environment.view.authors.observe_vertex(&vertex);
             self.recovery.check_own_vertex(
                 vertex.get_id(),
-                &mut environment.outbox,
-                environment.now,
+                &mut environment.effects,
+                environment.view.now,
             );
         }
         self.recovery.add_report(sender, round);
@@ -245,10 +253,10 @@ impl Consensus {
                 }
                 PayloadPurpose::Forward(header) => {
                     if batch.is_none() {
-                        self.environment.peers.ban(
+                        self.environment.view.peers.ban(
                             header.origin,
                             &"invalid forwarded event",
-                            self.environment.now,
+                            self.environment.view.now,
                         );
                     }
                     self.mempool.relayed.complete_verification(
@@ -275,9 +283,9 @@ impl Consensus {
         self.batch_fetcher.skip_to(checkpoint.commit_index);
         self.certifier.advance_to(&state.certificate);
         self.certified_round = state.resume_state.round;
-        self.schedule.certified_at = self.environment.now;
+        self.schedule.certified_at = self.environment.view.now;
         let prune_round = checkpoint.gc_round - self.environment.get_parameters().gc_depth;
-        self.environment.dag.raise_floor(checkpoint.gc_round, prune_round);
+        self.environment.view.dag.raise_floor(checkpoint.gc_round, prune_round);
         self.intake.raise_floor(checkpoint.gc_round);
         self.batches.prune(prune_round);
         self.batches.release_stored(checkpoint.commit_index, |author| {

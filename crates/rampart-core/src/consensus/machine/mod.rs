@@ -8,20 +8,20 @@ mod status;
 #[cfg(test)]
 mod tests;
 
-use super::{
-    Admission, ConsensusInput, ConsensusOutput, batch_fetcher::BatchFetcher,
-    batch_pauses::BatchPauses, batch_store::BatchStore,
-};
-use super::{
-    certifier::Certifier, coin_exchange::CoinExchange, committer::Committer, dag::Dag,
-    delivery::Delivery,
-};
-use super::{
-    environment::Environment, forwarder::Forwarder, intake::Intake, mempool::Mempool,
-    proposer::Proposer,
-};
-use super::{recovery::Recovery, repair::Repair, responder::Responder};
-use crate::{Machine, Timestamp, ledger::ServingLimits};
+use super::committer::Committer;
+use crate::consensus::availability::{BatchFetcher, BatchPauses, BatchStore};
+use crate::consensus::checkpoint::{Certifier, Delivery};
+use crate::consensus::committer::CoinExchange;
+use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Environment};
+use crate::consensus::dag::Dag;
+use crate::consensus::mempool::Mempool;
+use crate::consensus::proposer::Proposer;
+use crate::consensus::recovery::Recovery;
+use crate::consensus::relay::Forwarder;
+use crate::consensus::responder::Responder;
+use crate::consensus::synchronizer::{Intake, Repair};
+use crate::protocol::ServingLimits;
+use crate::{Machine, Timestamp};
 use rampart_types::{Digest, Round};
 
 /// When the periodic work last ran or next runs.
@@ -68,14 +68,14 @@ pub struct Consensus {
     reported_admission: Option<Admission>,
     /// The limits that the ledger has last been given.
     serving_limits: ServingLimits,
-    /// See [`super::ConsensusConfig::write_ahead_bytes`].
+    /// See [`crate::consensus::ConsensusConfig::write_ahead_bytes`].
     write_ahead_bytes: usize,
 }
 
 impl Consensus {
     /// Returns the accepted vertices.
     pub fn get_dag(&self) -> &Dag {
-        &self.environment.dag
+        &self.environment.view.dag
     }
 
     /// Returns whether the batch with `digest` is verified and stored.
@@ -85,7 +85,7 @@ impl Consensus {
 
     /// Returns the size of the largest own batch that peers acknowledge in `round` (B5).
     pub fn compute_batch_allowance(&self, round: Round) -> usize {
-        let own_index = self.environment.context.own_index;
+        let own_index = self.environment.view.context.own_index;
         self.mempool.waste_budget.compute_allowance(&self.environment, round, own_index)
     }
 }
@@ -95,14 +95,14 @@ impl Machine for Consensus {
     type Output = ConsensusOutput;
 
     fn handle_input(&mut self, now: Timestamp, input: ConsensusInput) {
-        self.environment.now = now;
+        self.environment.view.now = now;
         self.route_input(input);
     }
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<ConsensusOutput> {
-        self.environment.now = now;
+        self.environment.view.now = now;
         self.run_components();
-        self.environment.outbox.take_outputs()
+        self.environment.effects.take_outputs()
     }
 
     fn get_deadline(&self) -> Timestamp {

@@ -2,11 +2,11 @@
 
 use super::Consensus;
 use crate::Timestamp;
-use crate::consensus::budget::{compute_allowance, exceeds_budget_repeatedly};
-use crate::consensus::intake::{PENDING_WINDOW_ROUNDS, compute_window_end};
-use crate::consensus::pacer::ProposalWait;
-use crate::consensus::{ConsensusMessage, ConsensusOutput, WalRecord};
-use crate::ledger::{LedgerRequest, ServingLimits};
+use crate::consensus::availability::{compute_allowance, exceeds_budget_repeatedly};
+use crate::consensus::common::ConsensusOutput;
+use crate::consensus::proposer::ProposalWait;
+use crate::consensus::synchronizer::{PENDING_WINDOW_ROUNDS, compute_window_end};
+use crate::protocol::{ConsensusMessage, LedgerRequest, ServingLimits, WalRecord};
 use rampart_types::{BatchHeader, Round, ServerIndex, Vertex, VertexId};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,9 +20,9 @@ const MAX_TIP_COUNT: usize = 32_768;
 
 impl Consensus {
     pub(super) fn run_components(&mut self) {
-        self.environment.peers.decay_penalties(self.environment.now);
+        self.environment.view.peers.decay_penalties(self.environment.view.now);
         self.accept_vertices();
-        if self.batches.pool.is_review_due(self.environment.now) {
+        if self.batches.pool.is_review_due(self.environment.view.now) {
             let budget = &mut self.mempool.withholding_budget;
             budget.update_limits(&mut self.environment, &self.batch_fetcher.complaints);
             let mut proposals = budget.take_released(&self.environment);
@@ -36,21 +36,21 @@ impl Consensus {
         let committee = self.environment.get_committee();
         self.recovery.try_finish(
             committee,
-            &self.environment.dag,
-            &mut self.environment.outbox,
-            self.environment.now,
+            &self.environment.view.dag,
+            &mut self.environment.effects,
+            self.environment.view.now,
         );
         // The vertex that completes a quorum also completes a commit and a certificate. Every peer
         // waits for the proposal, so the driver gets it before that work starts.
         let is_continuation = std::mem::take(&mut self.schedule.is_poll_unfinished);
         if self.sign_and_write() && !is_continuation {
             self.schedule.is_poll_unfinished = true;
-            self.schedule.deadline = self.environment.now;
+            self.schedule.deadline = self.environment.view.now;
             return;
         }
         self.order_commits();
         self.certifier.certify_checkpoints(&mut self.environment);
-        self.environment.outbox.write_ahead(self.write_ahead_bytes);
+        self.environment.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
         let distrusted =
             self.proposer.reputation.get_distrusted() | self.environment.get_excluded();
@@ -85,7 +85,7 @@ impl Consensus {
 
     /// Returns whether this server may sign a vertex on the DAG as it is.
     pub(super) fn may_propose(&self) -> bool {
-        let dag = &self.environment.dag;
+        let dag = &self.environment.view.dag;
         let has_joined = dag.get_quorum_round() > dag.get_floor() || dag.get_floor() == Round(0);
         self.recovery.may_sign()
             && has_joined
@@ -96,22 +96,25 @@ impl Consensus {
     }
 
     fn accept_vertices(&mut self) {
-        let is_full = self.get_uncertified_depth() >= 2 || self.environment.outbox.is_congested();
+        let is_full = self.get_uncertified_depth() >= 2 || self.environment.effects.is_congested();
         let environment = &mut self.environment;
         let max_round =
             if is_full { environment.get_base_round() } else { compute_window_end(environment) };
         self.intake.verify_vertices(environment, max_round);
-        self.network_round = environment.authors.compute_network_round(environment.get_committee());
-        if let Some(vertex) = environment.authors.get_latest_vertex(environment.context.own_index) {
+        self.network_round =
+            environment.view.authors.compute_network_round(environment.get_committee());
+        if let Some(vertex) =
+            environment.view.authors.get_latest_vertex(environment.view.context.own_index)
+        {
             self.recovery.check_own_vertex(
                 vertex.get_id(),
-                &mut environment.outbox,
-                environment.now,
+                &mut environment.effects,
+                environment.view.now,
             );
         }
         let (mut accepted, excluded) = (Vec::new(), environment.get_excluded());
         self.intake.pending.accept_ready(
-            &mut environment.dag,
+            &mut environment.view.dag,
             &excluded,
             |vertex, twin_parents| accepted.push((vertex, twin_parents)),
         );
@@ -122,20 +125,23 @@ impl Consensus {
 
     fn record_vertex(&mut self, vertex: Arc<Vertex>, twin_parents: Vec<VertexId>) {
         self.register_batch(&vertex);
-        self.environment.outbox.append_record(WalRecord::Vertex { vertex, twin_parents });
+        self.environment.effects.append_record(WalRecord::Vertex { vertex, twin_parents });
     }
 
     /// Makes the batch of an accepted first version a candidate for acknowledgement (B2, B5).
     pub(super) fn register_batch(&mut self, vertex: &Vertex) {
         let (environment, round, author) = (&mut self.environment, vertex.round, vertex.author);
         let Some(header) = vertex.batch else { return };
-        let is_first_version =
-            environment.dag.find_node(&vertex.get_id()).is_some_and(|(key, _)| key.version == 0);
+        let is_first_version = environment
+            .view
+            .dag
+            .find_node(&vertex.get_id())
+            .is_some_and(|(key, _)| key.version == 0);
         if !is_first_version {
             return;
         }
         let proposal = (round, author, header);
-        if environment.peers.is_banned(author) {
+        if environment.view.peers.is_banned(author) {
             self.mempool.withholding_budget.ignore_batch(proposal);
         } else if header.size as usize <= compute_allowance(environment, round, author) {
             if !self.mempool.waste_budget.try_ignore(environment, proposal)
@@ -143,10 +149,14 @@ impl Consensus {
             {
                 self.add_proposal(round, author, header);
             }
-        } else if author != environment.context.own_index {
+        } else if author != environment.view.context.own_index {
             self.mempool.withholding_budget.ignore_batch(proposal);
             if exceeds_budget_repeatedly(environment, round, author) {
-                environment.peers.ban(author, &"batches above the author budget", environment.now);
+                environment.view.peers.ban(
+                    author,
+                    &"batches above the author budget",
+                    environment.view.now,
+                );
             }
         }
     }
@@ -168,12 +178,12 @@ impl Consensus {
             return;
         }
         let limits = ServingLimits {
-            banned_peers: environment.peers.get_banned(),
+            banned_peers: environment.view.peers.get_banned(),
             current_peers: detector.get_current(),
         };
         if std::mem::replace(&mut self.serving_limits, limits) != limits {
             let request = LedgerRequest::LimitServing(Box::new(limits));
-            environment.outbox.push(ConsensusOutput::Ledger(request));
+            environment.effects.push(ConsensusOutput::Ledger(request));
         }
     }
 
@@ -181,18 +191,18 @@ impl Consensus {
         let environment = &mut self.environment;
         for (round, author, batch) in self.batches.take_newly_available() {
             self.forwarder.observe_proposal(environment, round, author, &batch);
-            self.batch_fetcher.observe_arrival(round, author, environment.now);
+            self.batch_fetcher.observe_arrival(round, author, environment.view.now);
             self.mempool.backlog_limit.observe_verified(batch.bytes.len());
-            if author != environment.context.own_index {
+            if author != environment.view.context.own_index {
                 self.mempool.link_budget.charge_received_batch(environment, batch.bytes.len());
             }
         }
-        let federation = environment.context.federation.clone();
+        let federation = environment.view.context.federation.clone();
         while let Some(commit) = self.committer.pop_commit(
             &federation,
-            &environment.dag,
-            &mut environment.counters,
-            |round| self.coins.find_coin(&environment.context, &environment.dag, round),
+            &environment.view.dag,
+            &mut environment.effects.counters,
+            |round| self.coins.find_coin(&environment.view.context, &environment.view.dag, round),
         ) {
             for batch in &commit.batches {
                 self.batches.require_batch(environment, batch.round, batch.author, batch.header);
@@ -204,7 +214,7 @@ impl Consensus {
             }
             self.mempool.release_ordered(environment, &commit);
             self.mempool.expire_batches(commit.gc_round);
-            let own_round = self.committer.find_latest_round(environment.context.own_index);
+            let own_round = self.committer.find_latest_round(environment.view.context.own_index);
             self.delivery
                 .push(commit, own_round.and_then(|round| self.proposer.get_creation_time(round)));
         }
@@ -220,12 +230,13 @@ impl Consensus {
     /// Updates the pacing mode and the round estimate.
     fn observe_progress(&mut self) {
         let environment = &mut self.environment;
-        let quorum_round = environment.dag.get_quorum_round();
-        let has_advanced = environment.timing.observe_round(quorum_round, environment.now);
+        let quorum_round = environment.view.dag.get_quorum_round();
+        let has_advanced =
+            environment.view.timing.observe_round(quorum_round, environment.view.now);
         let has_local_work = self.mempool.has_work()
             || self.forwarder.is_busy()
             || self.proposer.day_certificate.is_some();
-        environment.timing.set_active(has_local_work || quorum_round < self.active_until);
+        environment.view.timing.set_active(has_local_work || quorum_round < self.active_until);
         if has_advanced {
             self.intake.twins.lower_allowance();
             self.schedule.has_advanced = true;
@@ -239,8 +250,8 @@ impl Consensus {
         }
         self.observe_progress();
         self.propose_vertex();
-        let write_deadline = self.environment.outbox.get_write_deadline();
-        let is_write_due = write_deadline.is_some_and(|due_at| due_at <= self.environment.now);
+        let write_deadline = self.environment.effects.get_write_deadline();
+        let is_write_due = write_deadline.is_some_and(|due_at| due_at <= self.environment.view.now);
         if is_write_due {
             self.write_records();
         }
@@ -251,8 +262,8 @@ impl Consensus {
         self.proposer.wait = ProposalWait::Input;
         if self.may_propose()
             && self.network_round
-                <= self.environment.dag.get_quorum_round() + MAX_PROPOSAL_LAG_ROUNDS
-            && !self.environment.outbox.is_writing()
+                <= self.environment.view.dag.get_quorum_round() + MAX_PROPOSAL_LAG_ROUNDS
+            && !self.environment.effects.is_writing()
             && let Some(vertex) = self.proposer.try_propose(
                 &mut self.environment,
                 &mut self.mempool,
@@ -260,8 +271,8 @@ impl Consensus {
                 &self.committer,
             )
         {
-            self.environment.authors.observe_vertex(&vertex);
-            self.environment.dag.insert(vertex.clone(), &[]);
+            self.environment.view.authors.observe_vertex(&vertex);
+            self.environment.view.dag.insert(vertex.clone(), &[]);
             self.intake.pending.observe_acceptance(vertex.round, vertex.author);
             self.record_vertex(vertex, Vec::new());
             self.batch_fetcher.complaints.broadcast_complaint(&mut self.environment);
@@ -271,18 +282,18 @@ impl Consensus {
     fn write_records(&mut self) {
         let environment = &mut self.environment;
         let (floor, (segment_floor, segment_started_at)) =
-            (environment.dag.get_floor(), self.schedule.segment_start);
+            (environment.view.dag.get_floor(), self.schedule.segment_start);
         let starts_segment = floor >= segment_floor + environment.get_parameters().gc_depth / 2
-            && environment.now >= segment_started_at + MIN_SEGMENT_DURATION;
+            && environment.view.now >= segment_started_at + MIN_SEGMENT_DURATION;
         if starts_segment {
-            self.schedule.segment_start = (floor, environment.now);
-            for record in environment.authors.to_records().chain([self.recovery.to_record()]) {
-                environment.outbox.append_record(record);
+            self.schedule.segment_start = (floor, environment.view.now);
+            for record in environment.view.authors.to_records().chain([self.recovery.to_record()]) {
+                environment.effects.append_record(record);
             }
         }
         self.writing_own_round = environment.get_own_round();
-        self.certifier.start_write(environment.now);
-        environment.outbox.start_write(
+        self.certifier.start_write(environment.view.now);
+        environment.effects.start_write(
             environment.get_other_servers(),
             self.batch_pauses.get_paused_peers(),
             starts_segment.then_some(floor),
@@ -294,13 +305,14 @@ impl Consensus {
         // Following a chain of withheld vertices one repair interval a link would lengthen the
         // round, and with it that interval, without limit.
         let has_urgent_change = self.intake.pending.take_urgent_change();
-        if environment.now < self.schedule.next_repair_at {
+        if environment.view.now < self.schedule.next_repair_at {
             if has_urgent_change && !self.certifier.is_dag_out_of_reach(environment) {
                 self.repair.request_changed(environment, &mut self.intake);
             }
             return;
         }
-        self.schedule.next_repair_at = environment.now + environment.timing.get_repair_interval();
+        self.schedule.next_repair_at =
+            environment.view.now + environment.view.timing.get_repair_interval();
         let network_round = self.network_round;
         let parameters = environment.get_parameters();
         let is_lagging = network_round > self.certified_round + 3 * parameters.wave_length;
@@ -328,24 +340,25 @@ impl Consensus {
             self.repair.request_missing(environment, &mut self.intake, network_round);
         }
         if let ProposalWait::Quorum { since, avoided, .. } = &self.proposer.wait
-            && !environment.timing.is_stalled(environment.now)
+            && !environment.view.timing.is_stalled(environment.view.now)
         {
             self.repair.request_overdue(environment, &mut self.intake, *since, **avoided);
         }
     }
 
     /// Repeats to all peers what a lost message may have kept from them. Liveness rests on this
-    /// and on [`crate::consensus::peers::Retry`], never on the first transmission.
+    /// and on [`crate::link::Retry`], never on the first transmission.
     fn resolve_stall(&mut self) {
-        let (now, timeout) = (self.environment.now, self.environment.timing.get_stall_timeout());
+        let (now, timeout) =
+            (self.environment.view.now, self.environment.view.timing.get_stall_timeout());
         if now < self.schedule.last_stall_check_at + timeout {
             return;
         }
         self.schedule.last_stall_check_at = now;
-        let reachable = self.environment.peers.get_reachable();
-        self.recovery.send_requests(reachable, &mut self.environment.outbox);
+        let reachable = self.environment.view.peers.get_reachable();
+        self.recovery.send_requests(reachable, &mut self.environment.effects);
         let mut messages = Vec::new();
-        if self.environment.timing.is_stalled(now)
+        if self.environment.view.timing.is_stalled(now)
             && !self.certifier.is_dag_out_of_reach(&self.environment)
         {
             messages.extend(self.build_own_tip());
@@ -357,15 +370,15 @@ impl Consensus {
             messages.extend(self.certifier.build_stall_messages());
             // Peers that have not signed the next checkpoint may lack the vertices that decide it.
             if self.is_paused() {
-                let mut tips = self.environment.dag.find_tips();
+                let mut tips = self.environment.view.dag.find_tips();
                 tips.truncate(MAX_TIP_COUNT);
-                self.environment.outbox.multicast(
+                self.environment.effects.multicast(
                     reachable - self.certifier.get_next_signers(),
                     vec![ConsensusMessage::Tips(tips)],
                 );
             }
         }
-        self.environment.outbox.multicast(reachable, messages);
+        self.environment.effects.multicast(reachable, messages);
     }
 
     /// Returns when the next proposal is due, if it waits for nothing else.
@@ -383,7 +396,7 @@ impl Consensus {
             || self.batch_fetcher.is_busy()
             || self.forwarder.is_busy()
             || (matches!(self.proposer.wait, ProposalWait::Quorum { .. })
-                && !environment.timing.is_stalled(environment.now));
+                && !environment.view.timing.is_stalled(environment.view.now));
         let proposal_due_at = match self.proposer.wait {
             ProposalWait::Timer(due_at) => Some(due_at),
             ProposalWait::Quorum { timeout_at, .. } => timeout_at,
@@ -392,11 +405,11 @@ impl Consensus {
         let deadlines = [
             needs_repair.then_some(self.schedule.next_repair_at),
             proposal_due_at,
-            environment.outbox.get_write_deadline(),
+            environment.effects.get_write_deadline(),
             self.batches.pool.get_deadline(),
         ];
         let stall_check_at =
-            self.schedule.last_stall_check_at + environment.timing.get_stall_timeout();
+            self.schedule.last_stall_check_at + environment.view.timing.get_stall_timeout();
         self.schedule.deadline = deadlines.into_iter().flatten().fold(stall_check_at, Ord::min);
     }
 }

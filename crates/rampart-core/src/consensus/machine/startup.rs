@@ -2,8 +2,10 @@
 
 use super::*;
 use crate::Context;
-use crate::consensus::{ConsensusConfig, ConsensusCounters, WalContents, WalRecord};
-use crate::consensus::{authors::Authors, outbox::Outbox, peers::Peers, timing::Timing};
+use crate::consensus::common::{ConsensusConfig, Effects, Timing, View};
+use crate::consensus::dag::Authors;
+use crate::link::PeerTable;
+use crate::protocol::{WalContents, WalRecord};
 use rampart_types::{Batch, CertifiedState, Committee, Vertex, VertexId};
 use std::sync::Arc;
 
@@ -21,7 +23,7 @@ impl Consensus {
         let (authors, signing_floor, was_recovering) = restore_authors(committee, &wal.records);
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
         let own_round = authors.get_latest_round(context.own_index);
-        let mut peers = Peers::new(committee, seed);
+        let mut peers = PeerTable::new(committee, seed);
         let responder = Responder::new(&config, committee, own_round);
         let mut consensus = Self {
             recovery: Recovery::new(signing_floor, own_vertex, peers.draw_nonce()),
@@ -51,18 +53,19 @@ impl Consensus {
             serving_limits: Default::default(),
             write_ahead_bytes: config.write_ahead_bytes,
             environment: Environment {
-                context,
-                now,
-                dag: Dag::new(committee),
-                authors,
-                peers,
-                timing: Timing::new(config, now),
-                outbox: Outbox::default(),
-                counters: ConsensusCounters::default(),
+                view: View {
+                    context,
+                    now,
+                    dag: Dag::new(committee),
+                    authors,
+                    peers,
+                    timing: Timing::new(config, now),
+                },
+                effects: Effects::default(),
             },
         };
         if wal.is_incomplete || was_recovering {
-            consensus.recovery.start_recovering(&mut consensus.environment.outbox, now);
+            consensus.recovery.start_recovering(&mut consensus.environment.effects, now);
         }
         if let Some(head) = head {
             consensus.advance_to_stored(&head);
@@ -72,13 +75,13 @@ impl Consensus {
     }
 
     fn replay_records(&mut self, records: Vec<WalRecord>) {
-        let floor = self.environment.dag.get_floor();
+        let floor = self.environment.view.dag.get_floor();
         let mut vertices = Vec::new();
         for record in records.into_iter().filter(|record| record.get_round() > floor) {
             match record {
                 WalRecord::Batch { round, payload } => {
                     if let Ok(batch) =
-                        Batch::decode(&self.environment.context.federation.id, payload.0)
+                        Batch::decode(&self.environment.view.context.federation.id, payload.0)
                     {
                         self.batches.restore_batch(Arc::new(batch), round);
                     }
@@ -90,14 +93,14 @@ impl Consensus {
         for (vertex, twin_parents) in vertices {
             // After damage to the disk a parent may be lost. Peers then supply its descendants again.
             if self.is_replayable(&vertex, &twin_parents) {
-                self.environment.dag.insert(vertex.clone(), &twin_parents);
+                self.environment.view.dag.insert(vertex.clone(), &twin_parents);
                 self.register_batch(&vertex);
             }
         }
     }
 
     fn is_replayable(&self, vertex: &Vertex, twin_parents: &[VertexId]) -> bool {
-        let dag = &self.environment.dag;
+        let dag = &self.environment.view.dag;
         dag.find_node(&vertex.get_id()).is_none()
             && dag.get_live_groups(vertex).all(|(round, group)| {
                 let twins: Vec<_> =

@@ -1,7 +1,7 @@
 //! Reports the machine's state to the driver.
 
 use super::Consensus;
-use crate::consensus::{Admission, ConsensusOutput, ConsensusStatus, RoundSummary};
+use crate::consensus::common::{Admission, ConsensusOutput, ConsensusStatus, RoundSummary};
 use rampart_types::Round;
 
 /// The number of rounds in `ConsensusStatus::recent_rounds`.
@@ -10,8 +10,9 @@ const RECENT_ROUND_COUNT: u64 = 14;
 impl Consensus {
     pub(super) fn get_admission(&self) -> Admission {
         // No peer references the batches of a server whose key has signed twins.
-        let excluded = self.environment.authors.get_excluded(self.environment.get_base_round());
-        if !self.may_propose() || excluded.contains(self.environment.context.own_index) {
+        let excluded =
+            self.environment.view.authors.get_excluded(self.environment.get_base_round());
+        if !self.may_propose() || excluded.contains(self.environment.view.context.own_index) {
             Admission::Unavailable
         } else if self.mempool.is_overloaded(&self.environment) {
             Admission::Overloaded
@@ -25,10 +26,13 @@ impl Consensus {
         let admission = self.get_admission();
         let environment = &mut self.environment;
         let has_changed = self.reported_admission.replace(admission) != Some(admission);
-        if !has_advanced && !has_changed && self.schedule.last_stall_check_at != environment.now {
+        if !has_advanced
+            && !has_changed
+            && self.schedule.last_stall_check_at != environment.view.now
+        {
             return;
         }
-        let (dag, leaders) = (&environment.dag, &self.committer.get_resume_state().leaders);
+        let (dag, leaders) = (&environment.view.dag, &self.committer.get_resume_state().leaders);
         let highest_round = dag.get_highest_round();
         let summarize = |round| RoundSummary {
             round,
@@ -43,23 +47,23 @@ impl Consensus {
             admission,
             is_recovering: self.recovery.is_recovering(),
             round: dag.get_quorum_round(),
-            round_advanced_at: environment.timing.get_round_advanced_at(),
+            round_advanced_at: environment.view.timing.get_round_advanced_at(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
             pending_vertex_count: self.intake.pending.get_count(),
             latest_rounds: environment
                 .get_committee()
                 .iter()
-                .map(|author| environment.authors.get_latest_round(author))
+                .map(|author| environment.view.authors.get_latest_round(author))
                 .collect(),
             recent_rounds: ((highest_round - RECENT_ROUND_COUNT).0 + 1..=highest_round.0)
                 .map(Round)
                 .map(summarize)
                 .collect(),
-            equivocations: environment.authors.iter_equivocations().cloned().collect(),
-            banned_peers: environment.peers.get_banned(),
-            counters: environment.counters,
+            equivocations: environment.view.authors.iter_equivocations().cloned().collect(),
+            banned_peers: environment.view.peers.get_banned(),
+            counters: environment.effects.counters,
         };
-        environment.outbox.push(ConsensusOutput::Status(Box::new(status)));
+        environment.effects.push(ConsensusOutput::Status(Box::new(status)));
     }
 }

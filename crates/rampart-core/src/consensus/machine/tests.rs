@@ -1,10 +1,9 @@
 //! One server's reaction to damaged records and to faulty peers.
 
 use super::Consensus;
-use crate::consensus::{
-    ConsensusConfig, ConsensusInput, ConsensusMessage, ConsensusOutput, WalContents, WalRecord,
-};
-use crate::{Context, LinkEvent, Machine, Message, Timestamp};
+use crate::consensus::common::{ConsensusConfig, ConsensusInput, ConsensusOutput};
+use crate::protocol::{ConsensusMessage, Message, WalContents, WalRecord};
+use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::crypto::{
     AccountSigner, FederationVerifier, ServerSigner, deal_federation, verify_events,
 };
@@ -194,7 +193,7 @@ fn stores_an_own_batch_for_the_highest_round_that_proposes_it() {
     let vertices = first_round.iter().chain(&second_round).chain([&copying_vertex]);
     let mut server = fixture.start_server(build_records(vertices));
     let Consensus { environment, batches, .. } = &mut server;
-    let batch = Batch::decode(&environment.context.federation.id, event.as_bytes().clone());
+    let batch = Batch::decode(&environment.view.context.federation.id, event.as_bytes().clone());
 
     batches.store_batch(environment, Arc::new(batch.unwrap()));
     batches.add_proposal(environment, Round(2), ServerIndex(0), header);
@@ -202,9 +201,9 @@ fn stores_an_own_batch_for_the_highest_round_that_proposes_it() {
 
     assert!(batches.get_available(Round(3)).contains(ServerIndex(3)));
     assert!(batches.get_batch(&header).is_some());
-    environment.outbox.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
+    environment.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
     let mut stored_rounds = Vec::new();
-    for output in environment.outbox.take_outputs() {
+    for output in environment.effects.take_outputs() {
         if let ConsensusOutput::Write(write) = output {
             let result = write.complete(|write| {
                 stored_rounds.extend(write.records.iter().map(WalRecord::get_round));

@@ -1,7 +1,7 @@
 //! Exchanges the shares of the current day's certificate (D4).
 
 use crate::ledger::effects::Effects;
-use crate::ledger::{LedgerMessage, LedgerReport};
+use crate::protocol::{LedgerMessage, LedgerReport};
 use crate::{Context, ShareCollector, Timestamp};
 use rampart_types::{
     Day, DayCertificate, Digest, ServerIndex, ServerSet, SignatureShare, Statement,

@@ -1,7 +1,7 @@
 //! Checks downloaded chunks and states against their certificates.
 
 use crate::Context;
-use crate::ledger::{LogChunk, MAX_CHUNK_BYTES, PositionRange};
+use crate::protocol::{LogChunk, MAX_CHUNK_BYTES, PositionRange};
 use rampart_types::crypto::QuorumError;
 use rampart_types::merkle::{self, MerkleFrontier};
 use rampart_types::{

@@ -4,9 +4,8 @@ use super::chunk::DecodedChunk;
 use super::{ChunkJob, ChunkResult, Fetch, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
-use crate::ledger::{
-    CertifiedBlock, DataRequest, LedgerConfig, LogChunk, MAX_CHUNK_BYTES, PositionRange,
-};
+use crate::ledger::{CertifiedBlock, LedgerConfig};
+use crate::protocol::{DataRequest, LogChunk, MAX_CHUNK_BYTES, PositionRange};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, MAX_EVENT_BYTES, Position, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};

@@ -3,7 +3,8 @@
 use super::chunk::decode_entries;
 use super::{Fetch, Sources};
 use crate::ledger::effects::Effects;
-use crate::ledger::{DataRequest, LedgerStore, LogChunk, PositionRange, StoreError};
+use crate::ledger::{LedgerStore, StoreError};
+use crate::protocol::{DataRequest, LogChunk, PositionRange};
 use rampart_types::{Entry, FederationId, ServerIndex, ServerSet};
 
 /// The download of one corrupt range. The store verifies only the whole range.

@@ -1,12 +1,12 @@
 //! Answers peers' requests for stored data within rate budgets.
 
 use crate::Timestamp;
-use crate::consensus::Payload;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, ignore_corruption};
-use crate::ledger::{
-    DataRequest, DayRecordKey, LedgerConfig, LedgerMessage, LedgerReport, LogChunk,
-    MAX_CHUNK_BYTES, PositionRange, ServingLimits, StoreError,
+use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
+use crate::protocol::{
+    DataRequest, LedgerMessage, LedgerReport, LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange,
+    ServingLimits,
 };
 use rampart_types::{Committee, Position, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};

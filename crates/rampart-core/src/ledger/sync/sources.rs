@@ -2,7 +2,7 @@
 
 use super::serving::MAX_REQUESTS_PER_PEER;
 use crate::ledger::effects::Effects;
-use crate::ledger::{DataRequest, LedgerMessage};
+use crate::protocol::{DataRequest, LedgerMessage};
 use crate::{Context, LinkEvent, Timestamp};
 use foldhash::quality::FixedState;
 use rampart_types::{ServerIndex, ServerSet};

@@ -3,7 +3,8 @@
 use super::Violation;
 use crate::simulator::server::Process;
 use rampart_core::consensus::{MAX_QUEUED_BYTES, MAX_UNEXECUTED_COMMITS, PENDING_WINDOW_ROUNDS};
-use rampart_core::ledger::{LedgerInput, LedgerRequest};
+use rampart_core::ledger::LedgerInput;
+use rampart_core::protocol::LedgerRequest;
 use rampart_types::{Federation, ServerIndex};
 
 /// The twins that may be pending for each peer, with room for an allowance that a stall raises.

@@ -1,6 +1,6 @@
 //! Checks every served entry against an independent replay of the ledger's rules (L1 to L4, D4).
 
-use crate::{liar::LIAR_ACCOUNT_INDEX, simulator::model_crypto::ModelKeys};
+use crate::{byzantine::LIAR_ACCOUNT_INDEX, simulator::model_crypto::ModelKeys};
 use rampart_types::crypto::{AccountSigner, Verifier};
 use rampart_types::day_proof::{DayProver, compute_first_seed, compute_next_seed};
 use rampart_types::merkle::MerkleFrontier;

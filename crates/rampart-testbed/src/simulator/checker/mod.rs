@@ -13,9 +13,8 @@ use super::{Scenario, keys::RecordingSigner, server::Process};
 use agreement::AgreementChecker;
 use day::DayChecker;
 use log::LogChecker;
-use rampart_core::Message;
-use rampart_core::consensus::ConsensusMessage;
-use rampart_core::ledger::{CertifiedBlock, LedgerMessage, StoreError};
+use rampart_core::ledger::{CertifiedBlock, StoreError};
+use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message};
 use rampart_storage::LogReader;
 use rampart_types::crypto::Verifier;
 use rampart_types::{

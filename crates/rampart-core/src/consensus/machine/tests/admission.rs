@@ -1,7 +1,7 @@
 //! Admission and forwarding under a backlog.
 
 use super::*;
-use crate::consensus::event_queue::{EventQueue, QueuedEvent};
+use crate::consensus::mempool::{EventQueue, QueuedEvent};
 
 #[test]
 fn failed_events_beyond_one_own_batch_can_be_forwarded_again() {
@@ -33,12 +33,12 @@ fn a_ledger_backlog_limits_batches_but_not_overdue_events() {
     server.mempool.submit(&server.environment, vec![event.clone(); 100]);
     server.mempool.backlog_limit.observe_ordered(CommitIndex(1), 10 << 20);
     let take_event_count = |server: &mut Consensus, round: u32, is_fetching| {
-        server.environment.now = period * round;
+        server.environment.view.now = period * round;
         server.mempool.adjust_limits(&server.environment, 0, is_fetching);
         let proposed = server.mempool.take_batch(&mut server.environment, Round(round.into()));
         proposed.map_or(0, |proposed| proposed.batch.events.len())
     };
-    server.environment.now = period;
+    server.environment.view.now = period;
     server.mempool.adjust_limits(&server.environment, 0, false);
     assert_eq!([2, 3, 4].map(|round| take_event_count(&mut server, round, false)), [1, 1, 98]);
 

@@ -34,8 +34,8 @@ fn insert_and_find_coin(
     vertices: &[Arc<Vertex>],
 ) -> Option<Coin> {
     let Consensus { environment, coins, .. } = server;
-    vertices.iter().for_each(|vertex| _ = environment.dag.insert(vertex.clone(), &[]));
-    coins.find_coin(&environment.context, &environment.dag, round)
+    vertices.iter().for_each(|vertex| _ = environment.view.dag.insert(vertex.clone(), &[]));
+    coins.find_coin(&environment.view.context, &environment.view.dag, round)
 }
 
 #[test]

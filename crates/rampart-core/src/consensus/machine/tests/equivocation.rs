@@ -1,9 +1,9 @@
 //! The round trips, timeouts and memory that the onset of equivocation costs.
 
 use super::*;
-use crate::consensus::{
-    AncestryRequest, ParentHint, fork_timeout::compute_fork_timeout, twin_hints::TwinHints,
-};
+use crate::consensus::proposer::compute_fork_timeout;
+use crate::consensus::synchronizer::TwinHints;
+use crate::protocol::{AncestryRequest, ParentHint};
 
 const ZERO: Timestamp = Timestamp::ZERO;
 
@@ -52,7 +52,7 @@ fn start_requester_and_holder(fixture: &Fixture, forks: &Forks) -> (Consensus, C
     }
     requester.poll_outputs(ZERO);
     receive_message(&mut requester, ZERO, 1, ConsensusMessage::Vertex(forks.child.clone()));
-    let dag = &mut holder.environment.dag;
+    let dag = &mut holder.environment.view.dag;
     for vertex in forks.forked.iter().chain([&forks.child]) {
         let parents = forks.forked.iter().filter(|parent| parent.round + 1 == vertex.round);
         let twins: Vec<_> = parents.skip(1).step_by(2).map(|parent| parent.get_id()).collect();
@@ -173,14 +173,14 @@ fn waits_for_a_quorum_without_equivocators_only_while_one_is_possible() {
     second_round.push(fixture.sign_vertex(5, &first_round, |_| {}));
     server.poll_outputs(ZERO);
     let environment = &mut server.environment;
-    second_round.iter().for_each(|vertex| _ = environment.dag.insert(vertex.clone(), &[]));
-    let stall_timeout = environment.timing.get_stall_timeout();
+    second_round.iter().for_each(|vertex| _ = environment.view.dag.insert(vertex.clone(), &[]));
+    let stall_timeout = environment.view.timing.get_stall_timeout();
 
     // Server 4 is absent, then one round behind, and then skips round 2.
     assert_eq!(compute_fork_timeout(environment, Round(2)), stall_timeout);
-    environment.authors.observe_vertex(&forks.honest[4]);
+    environment.view.authors.observe_vertex(&forks.honest[4]);
     assert!(compute_fork_timeout(environment, Round(2)) >= stall_timeout * 4);
-    environment.dag.insert(fixture.sign_vertex(4, &second_round, |_| {}), &[]);
+    environment.view.dag.insert(fixture.sign_vertex(4, &second_round, |_| {}), &[]);
     assert_eq!(compute_fork_timeout(environment, Round(2)), Duration::ZERO);
 }
 
@@ -190,7 +190,7 @@ fn raises_an_exhausted_allowance_before_the_stall_timeout() {
     let forks = sign_forks(&fixture);
     let (mut requester, mut holder) = start_requester_and_holder(&fixture, &forks);
     while requester.intake.twins.try_charge(ServerIndex(1), &forks.child) {}
-    let stall_timeout = requester.environment.timing.get_stall_timeout();
+    let stall_timeout = requester.environment.view.timing.get_stall_timeout();
     for now in (0..45).map(|step| stall_timeout * step / 50) {
         for reply in collect_replies(&mut requester, &mut holder, now) {
             receive_message(&mut requester, now, 1, reply);
@@ -242,7 +242,7 @@ fn only_the_first_unrequested_hints_cause_an_examination() {
     let is_examined = |_: &u32| {
         let hint = ParentHint { vertex, authors: ServerSet::EMPTY, fingerprints: Vec::new() };
         intake.pending.apply_hint(ServerIndex(3), hint, ZERO);
-        intake.pending.accept_ready(&mut environment.dag, &excluded, |_, _| {});
+        intake.pending.accept_ready(&mut environment.view.dag, &excluded, |_, _| {});
         !intake.pending.take_incomplete().is_empty()
     };
     assert_eq!((0..100).filter(is_examined).count(), 8);

@@ -1,10 +1,11 @@
 //! Bans and limits for flooding peers.
 
 use super::*;
+use crate::consensus::availability::compute_max_forward_bytes;
 use crate::consensus::committer::OrderedBatch;
-use crate::consensus::relay_queue::ForwardHeader;
-use crate::consensus::{Payload, compute_max_forward_bytes, responder::Responder};
-use crate::ledger::{LedgerReport, LedgerRequest, ServingLimits};
+use crate::consensus::relay::ForwardHeader;
+use crate::consensus::responder::Responder;
+use crate::protocol::{LedgerReport, LedgerRequest, Payload, ServingLimits};
 
 const ROUND_DURATION: Duration = Duration::from_millis(800);
 
@@ -79,7 +80,7 @@ fn bans_an_author_only_for_two_windows_above_its_budget() {
         receive_round(&mut server, Timestamp::ZERO, &vertices);
         server.poll_outputs(Timestamp::ZERO);
     }
-    assert_eq!(server.environment.peers.get_banned(), ServerSet::from_iter([ServerIndex(3)]));
+    assert_eq!(server.environment.view.peers.get_banned(), ServerSet::from_iter([ServerIndex(3)]));
 }
 
 #[test]
@@ -126,7 +127,7 @@ fn limits_flooding_peers_only_while_they_are_current_and_at_most_f() {
 
 /// Charges `authors` for a whole author budget in each of `rounds`.
 fn add_waste(server: &mut Consensus, authors: &[u16], rounds: std::ops::Range<u64>) {
-    let size = server.environment.context.federation.get_author_bytes_per_round();
+    let size = server.environment.view.context.federation.get_author_bytes_per_round();
     for round in rounds.map(Round) {
         let sizes = authors.iter().map(|author| (ServerIndex(*author), size));
         server.mempool.waste_budget.add_waste(&server.environment, round, sizes);
@@ -161,7 +162,7 @@ fn ignores_the_large_batches_of_a_wasteful_author_until_an_honest_server_acknowl
 #[test]
 fn an_author_lowers_its_budget_before_its_waste_restricts_it() {
     let mut server = Fixture::new().start_server(Vec::new());
-    let full_bytes = server.environment.context.federation.get_author_bytes_per_round();
+    let full_bytes = server.environment.view.context.federation.get_author_bytes_per_round();
     let get_limits = |server: &Consensus| {
         let (budget, environment) = (&server.mempool.waste_budget, &server.environment);
         (budget.allows_relaying(environment), budget.get_own_budget(environment))
@@ -222,7 +223,7 @@ fn a_restarted_author_learns_its_restriction_from_f_plus_one_peers() {
     assert_eq!(recipient, 1);
 
     let mut author = fixture.start_server(Vec::new());
-    let full_bytes = author.environment.context.federation.get_author_bytes_per_round();
+    let full_bytes = author.environment.view.context.federation.get_author_bytes_per_round();
     let get_budget =
         |author: &Consensus| author.mempool.waste_budget.get_own_budget(&author.environment);
     let inflated_notice = ConsensusMessage::Restricted { until: Round(u64::MAX) };
@@ -239,7 +240,7 @@ fn a_restarted_author_learns_its_restriction_from_f_plus_one_peers() {
 #[test]
 fn a_restriction_lasts_until_128_rounds_after_the_last_waste() {
     let mut server = Fixture::new().start_server(Vec::new());
-    let full_bytes = server.environment.context.federation.get_author_bytes_per_round();
+    let full_bytes = server.environment.view.context.federation.get_author_bytes_per_round();
     add_waste(&mut server, &[0], 1..14);
     add_waste(&mut server, &[0], 100..101);
     for (round, expected_bytes) in [(227, full_bytes / 4), (228, full_bytes)] {
@@ -272,7 +273,7 @@ fn bans_a_restricted_author_only_for_large_batches_that_no_honest_server_acknowl
         receive_round(&mut server, now, &vertices);
         server.poll_outputs(now);
     }
-    assert_eq!(server.environment.peers.get_banned(), ServerSet::from_iter([ServerIndex(3)]));
+    assert_eq!(server.environment.view.peers.get_banned(), ServerSet::from_iter([ServerIndex(3)]));
 }
 
 #[test]
@@ -294,7 +295,7 @@ fn bans_an_origin_that_keeps_sending_discarded_forwards() {
             }
         }
     }
-    assert_eq!(server.environment.peers.get_banned(), ServerSet::from_iter([ServerIndex(2)]));
+    assert_eq!(server.environment.view.peers.get_banned(), ServerSet::from_iter([ServerIndex(2)]));
 }
 
 /// Runs 20 rounds in which peers 1 to 4 exhaust their reply budgets with requests for all vertices.
@@ -341,7 +342,7 @@ fn requests_of_flooders_do_not_make_an_author_selective() {
 #[test]
 fn flooders_keep_their_limits_through_a_short_stall_only() {
     let mut server = run_request_flood(&Fixture::with_size(13));
-    let stalled_at = ROUND_DURATION * 20 + server.environment.timing.get_stall_timeout();
+    let stalled_at = ROUND_DURATION * 20 + server.environment.view.timing.get_stall_timeout();
     server.poll_outputs(stalled_at);
     assert_eq!(server.serving_limits.current_peers, (1..=4).map(ServerIndex).collect());
     (1..=7).for_each(|period| _ = server.poll_outputs(stalled_at + ROUND_DURATION * 2 * period));
@@ -393,10 +394,10 @@ fn a_complaint_does_not_raise_the_reply_budget_of_a_flooder() {
     let flooder = ServerIndex(1);
     let mut count_refilled_items = |factor| {
         let (responder, environment) = (&mut server.responder, &mut server.environment);
-        environment.now += Duration::from_secs(3600);
+        environment.view.now += Duration::from_secs(3600);
         responder.set_refill_factor(environment, flooder, factor);
         while responder.try_charge(environment, flooder, 1) {}
-        environment.now += Duration::from_secs(10);
+        environment.view.now += Duration::from_secs(10);
         (0..).take_while(|_| responder.try_charge(environment, flooder, 1)).count()
     };
     let item_count = count_refilled_items(1.0);

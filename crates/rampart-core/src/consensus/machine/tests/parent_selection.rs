@@ -1,9 +1,7 @@
 //! The vertices whose weak edges wait for an announcement (V7).
 
 use super::*;
-use crate::consensus::{
-    announcer::Announcer, fork_exposure::ForkExposure, own_history::OwnHistory,
-};
+use crate::consensus::proposer::{Announcer, ForkExposure, OwnHistory};
 
 const STRAGGLER: ServerIndex = ServerIndex(6);
 
@@ -94,7 +92,7 @@ fn holds_no_vertex_that_the_own_history_reaches() {
 fn holds_a_timely_vertex_with_a_held_parent() {
     let mut holder = Holder::new();
     let child = holder.fixture.sign_vertex(STRAGGLER.0, &holder.first_round, |_| {});
-    holder.server.environment.dag.insert(child, &[]);
+    holder.server.environment.view.dag.insert(child, &[]);
     holder.receive_announcements(&[1, 2, 3]);
     assert_eq!(holder.find_release(2, 4, ServerSet::EMPTY), Some(6));
 }
@@ -103,7 +101,7 @@ fn holds_a_timely_vertex_with_a_held_parent() {
 fn a_copy_that_arrives_two_rounds_late_is_not_direct() {
     let Holder { fixture, mut server, first_round, .. } = Holder::new();
     let second_round = fixture.sign_round(&first_round);
-    server.environment.authors.observe_vertex(&fixture.sign_vertex(0, &second_round, |_| {}));
+    server.environment.view.authors.observe_vertex(&fixture.sign_vertex(0, &second_round, |_| {}));
     for (vertices, is_direct) in [(first_round, false), (second_round, true)] {
         let reputation = &mut server.proposer.reputation;
         assert_eq!(
@@ -130,7 +128,7 @@ fn avoids_a_late_author_whose_vertex_references_an_unreached_equivocator() {
     assert!(find_suspects(environment).minor.is_empty());
 
     let twin = fixture.sign_vertex(STRAGGLER.0, &[], |body| body.coin_share.0[0] = 1);
-    environment.authors.report_equivocation(&first_round[6], &twin, Round(1));
+    environment.view.authors.report_equivocation(&first_round[6], &twin, Round(1));
 
     let suspects = find_suspects(environment);
     assert_eq!(suspects.minor, [ServerIndex(5), STRAGGLER].into_iter().collect());
@@ -152,16 +150,16 @@ fn refuses_a_trusted_author_that_references_a_long_chain_of_twins() {
         let environment = &mut server.environment;
         let mut twin_parents = Vec::new();
         for (_, twin) in &vertices {
-            environment.dag.insert(twin.clone(), &twin_parents);
+            environment.view.dag.insert(twin.clone(), &twin_parents);
             twin_parents = vec![twin.get_id()];
         }
-        environment.dag.insert(fixture.sign_vertex(5, &forked_parents, |_| {}), &twin_parents);
+        environment.view.dag.insert(fixture.sign_vertex(5, &forked_parents, |_| {}), &twin_parents);
         for author in 0..5 {
-            environment.dag.insert(fixture.sign_vertex(author, &parents, |_| {}), &[]);
+            environment.view.dag.insert(fixture.sign_vertex(author, &parents, |_| {}), &[]);
         }
-        environment.authors.report_equivocation(&vertices[0].0[5], &vertices[0].1, Round(1));
+        environment.view.authors.report_equivocation(&vertices[0].0[5], &vertices[0].1, Round(1));
         let (round, mut history) = (Round(link_count + 1), OwnHistory::default());
-        history.add_vertices(&environment.dag, round, (0..5).map(ServerIndex).collect());
+        history.add_vertices(&environment.view.dag, round, (0..5).map(ServerIndex).collect());
 
         // Every first version is reached, so only the twins count as links.
         let mut announcer = Announcer::default();

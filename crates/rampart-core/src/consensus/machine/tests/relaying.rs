@@ -1,7 +1,7 @@
 //! A relay's choice between origins.
 
 use super::*;
-use crate::consensus::relay_queue::{ForwardHeader, RefusalDebt};
+use crate::consensus::relay::{ForwardHeader, RefusalDebt};
 
 const FORWARD_BYTES: usize = 1000;
 
@@ -84,7 +84,7 @@ fn an_origin_queues_a_bounded_number_of_small_forwards() {
 fn only_a_large_proposed_forward_repays_a_refusal() {
     let server = Fixture::new().start_server(Vec::new());
     let max_bytes =
-        crate::consensus::compute_max_forward_bytes(&server.environment.context.federation);
+        crate::consensus::compute_max_forward_bytes(&server.environment.view.context.federation);
     let mut debt = RefusalDebt::default();
     (0..4).for_each(|_| debt.add_refusal(Round(0)));
     debt.add_proposal(&server.environment, max_bytes / 100);

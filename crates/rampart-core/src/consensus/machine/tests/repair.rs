@@ -1,7 +1,8 @@
 //! The requests, replies and memory that faulty or slow peers can cause.
 
 use super::*;
-use crate::consensus::{committer::OrderedBatch, twin_budget::TwinBudget};
+use crate::consensus::committer::OrderedBatch;
+use crate::consensus::synchronizer::TwinBudget;
 
 const STEP: Duration = Duration::from_millis(5);
 
@@ -145,7 +146,7 @@ fn lengthens_the_repair_interval_while_idle_rounds_are_slow() {
             receive_from_authors(&mut server, now, &parents);
             server.poll_outputs(now);
         }
-        server.environment.timing.get_repair_interval().as_millis()
+        server.environment.view.timing.get_repair_interval().as_millis()
     };
     assert_eq!(measure_interval(200), 10);
     assert!(measure_interval(1800) > 250);
@@ -207,10 +208,10 @@ fn bans_the_sender_of_a_false_proof_and_ignores_a_replayed_one() {
         let mut server = fixture.start_server(Vec::new());
         let proof = ConsensusMessage::Equivocation([vertices[2].clone(), second.clone()]);
         receive_message(&mut server, Timestamp::ZERO, 1, proof);
-        assert!(server.environment.peers.is_banned(ServerIndex(1)));
+        assert!(server.environment.view.peers.is_banned(ServerIndex(1)));
         assert!(server.environment.get_excluded().is_empty());
     }
-    let mut authors = fixture.start_server(Vec::new()).environment.authors;
+    let mut authors = fixture.start_server(Vec::new()).environment.view.authors;
     assert!(authors.is_new_offence(&twin, Round(2)));
     authors.report_equivocation(&vertices[2], &twin, Round(2));
     assert!(authors.get_excluded(Round(5000)).is_empty());
@@ -246,10 +247,10 @@ fn backs_off_while_the_vertices_of_a_round_stay_overdue() {
     let mut server = fixture.start_server(build_records(first_round.iter().chain(&second_round)));
     let Consensus { environment, intake, repair, .. } = &mut server;
     for pass in 0..100 {
-        environment.now = environment.timing.get_repair_interval() * pass;
+        environment.view.now = environment.view.timing.get_repair_interval() * pass;
         repair.request_overdue(environment, intake, Timestamp::ZERO, ServerSet::EMPTY);
     }
-    let request_count = environment.counters.repair_request_count;
+    let request_count = environment.effects.counters.repair_request_count;
     assert!((10..25).contains(&request_count), "{request_count} requests");
 }
 
@@ -332,7 +333,7 @@ fn requests_the_forked_slots_below_a_missing_twin_with_it() {
     (0..2).for_each(|index| rounds.push(fixture.sign_round(&rounds[index])));
     let mut server = fixture.start_server(build_records(rounds.iter().flatten()));
     let sign_twin = |parents| fixture.sign_vertex(6, parents, |body| body.coin_share.0[0] = 1);
-    server.environment.authors.report_equivocation(&rounds[0][5], &sign_twin(&[]), Round(3));
+    server.environment.view.authors.report_equivocation(&rounds[0][5], &sign_twin(&[]), Round(3));
     let mut parents = rounds[2].clone();
     parents[5] = sign_twin(&rounds[1]);
     let child = fixture.sign_vertex(1, &parents, |_| {});

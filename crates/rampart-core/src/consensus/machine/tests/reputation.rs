@@ -1,7 +1,7 @@
 //! The score for vertices that an author omits from its link (V7).
 
 use super::*;
-use crate::consensus::reputation::Reputation;
+use crate::consensus::proposer::Reputation;
 
 const AUTHOR: ServerIndex = ServerIndex(6);
 
@@ -19,7 +19,7 @@ fn find_withholding(omitters: ServerSet) -> ServerSet {
             if !(10..=11).contains(&round.0) || !omitters.contains(vertex.author) {
                 reputation.observe_direct_vertex(&server.environment, vertex);
             }
-            server.environment.dag.insert(vertex.clone(), &[]);
+            server.environment.view.dag.insert(vertex.clone(), &[]);
         }
     }
     reputation.get_withholding()
@@ -45,7 +45,7 @@ fn a_gap_during_an_own_outage_marks_nobody() {
             if is_connected {
                 reputation.observe_direct_vertex(&server.environment, vertex);
             }
-            server.environment.dag.insert(vertex.clone(), &[]);
+            server.environment.view.dag.insert(vertex.clone(), &[]);
         }
         if is_connected {
             reputation.evaluate_round(&server.environment, round + 1);

@@ -1,7 +1,8 @@
 //! Which batches a server verifies, and for how long it keeps them.
 
 use super::*;
-use crate::consensus::{VerificationJob, batch_store::BatchStore};
+use crate::consensus::availability::BatchStore;
+use crate::consensus::common::VerificationJob;
 use bytes::Bytes;
 
 /// A server with three rounds in its DAG.
@@ -42,11 +43,11 @@ impl Harness {
     /// Advances the time, and returns the number of payloads whose verification starts.
     fn start_jobs(&mut self, delay_ms: u64) -> usize {
         let Consensus { environment, batches, .. } = &mut self.server;
-        environment.now += Duration::from_millis(delay_ms);
+        environment.view.now += Duration::from_millis(delay_ms);
         batches.store_acknowledged(environment);
         batches.start_jobs(environment);
         let mut payload_count = 0;
-        for output in environment.outbox.take_outputs() {
+        for output in environment.effects.take_outputs() {
             if let ConsensusOutput::Verify(job) = output {
                 payload_count += job.payloads.len();
                 self.jobs.push(job);
@@ -95,7 +96,7 @@ fn stores_a_deferred_batch_on_a_weak_quorum_of_acknowledgements_without_another_
     parents[0] = fixture.sign_vertex(1, &harness.last_round, |body| body.batch = Some(header));
     let acknowledging_vertices = fixture.sign_round(&parents);
     let is_stored_after = |vertex: &Arc<Vertex>| {
-        let now = harness.server.environment.now;
+        let now = harness.server.environment.view.now;
         let message = ConsensusMessage::Vertex(vertex.clone());
         receive_message(&mut harness.server, now, vertex.author.0, message);
         harness.server.poll_outputs(now);

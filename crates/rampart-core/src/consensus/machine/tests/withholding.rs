@@ -182,8 +182,8 @@ fn the_batch_of_a_banned_author_is_fetched_on_f_plus_1_acknowledgements() {
         let vertex = harness.fixture.sign_vertex(AUTHOR.0, &[], |body| {
             body.batch = Some(build_header(0, 100));
         });
-        harness.server.environment.peers.ban(AUTHOR, &"test", Timestamp::ZERO);
-        harness.server.environment.dag.insert(vertex.clone(), &[]);
+        harness.server.environment.view.peers.ban(AUTHOR, &"test", Timestamp::ZERO);
+        harness.server.environment.view.dag.insert(vertex.clone(), &[]);
         harness.server.register_batch(&vertex);
         harness.run_round(vertex.batch, 0);
         harness.run_round(None, acknowledger_count);
@@ -221,7 +221,7 @@ fn a_peer_that_has_not_answered_is_not_asked_while_another_answers() {
         while harness.is_awaited(&header) {
             let peers = list_asked_peers(&harness.run_empty_rounds(1));
             if peers.contains(&holder) {
-                let payload = crate::consensus::Payload(vec![byte; 100].into());
+                let payload = crate::protocol::Payload(vec![byte; 100].into());
                 harness.receive(holder, ConsensusMessage::Batch(payload));
             }
             asked_peers.extend(peers);

@@ -1,7 +1,7 @@
 //! What a proposal waits for.
 
 use super::*;
-use crate::consensus::Payload;
+use crate::protocol::Payload;
 
 /// Returns a server that has made its first proposal durable.
 fn start_proposing_server(fixture: &Fixture) -> Consensus {
@@ -41,7 +41,7 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
     let half_payload = Payload(vec![0; server.write_ahead_bytes / 2].into());
     let append_and_poll = |server: &mut Consensus| {
         let record = WalRecord::Batch { round: Round(1), payload: half_payload.clone() };
-        server.environment.outbox.append_record(record);
+        server.environment.effects.append_record(record);
         server.poll_outputs(Timestamp::ZERO).into_iter().find_map(|output| match output {
             ConsensusOutput::WriteAhead(records) => Some(records.len()),
             _ => None,
@@ -49,7 +49,7 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
     };
     assert_eq!([(); 4].map(|_| append_and_poll(&mut server)), [None, Some(2), None, Some(2)]);
 
-    server.environment.outbox.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
+    server.environment.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
     assert_eq!([(); 2].map(|_| append_and_poll(&mut server)), [None, None]);
     server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
     assert_eq!(append_and_poll(&mut server), Some(3));

@@ -1,0 +1,47 @@
+//! Keeps live batches off the link of a server that is too far behind to use them (B1).
+
+use crate::Timestamp;
+use crate::consensus::common::Environment;
+use crate::protocol::ConsensusMessage;
+use rampart_types::{ServerIndex, ServerSet};
+
+/// This server's request for a pause, and those of its peers.
+///
+/// A pause affects only the server that asks for it, and that server can still fetch any batch.
+#[derive(Default)]
+pub struct BatchPauses {
+    paused_peers: ServerSet,
+    /// When this server last asked for a pause, while it needs one.
+    requested_at: Option<Timestamp>,
+}
+
+impl BatchPauses {
+    /// Returns the peers that get vertices without their batches.
+    pub fn get_paused_peers(&self) -> ServerSet {
+        self.paused_peers
+    }
+
+    /// Starts or ends the pause of `peer`. Its own vertex or a new link also ends it, because the
+    /// request to resume may be lost.
+    pub fn set_paused(&mut self, peer: ServerIndex, is_paused: bool) {
+        match is_paused {
+            true => _ = self.paused_peers.insert(peer),
+            false => self.paused_peers.remove(peer),
+        }
+    }
+
+    /// Asks all peers for a pause once in each stall timeout while `is_dag_out_of_reach`, and
+    /// ends the pause afterwards.
+    pub fn send_requests(&mut self, environment: &mut Environment, is_dag_out_of_reach: bool) {
+        let (now, timeout) = (environment.view.now, environment.view.timing.get_stall_timeout());
+        let is_due = match self.requested_at {
+            Some(requested_at) => !is_dag_out_of_reach || now >= requested_at + timeout,
+            None => is_dag_out_of_reach,
+        };
+        if is_due {
+            self.requested_at = is_dag_out_of_reach.then_some(now);
+            let message = ConsensusMessage::PauseBatches { is_paused: is_dag_out_of_reach };
+            environment.effects.multicast(environment.view.peers.get_reachable(), vec![message]);
+        }
+    }
+}

@@ -1,0 +1,386 @@
+//! Signs checkpoints and gathers commit certificates (L5), and starts catch-up when a certificate
+//! is out of reach (R4).
+//!
+//! A share goes to a few aggregators, which broadcast the aggregate. That takes two link delays,
+//! but waits for no vertex, and a share that one link loses delays only one aggregator.
+
+use crate::consensus::committer::permute_authors;
+use crate::consensus::common::{ConsensusOutput, Environment};
+use crate::protocol::{ConsensusMessage, LedgerRequest};
+use crate::{Context, ShareCollector, Timestamp};
+use rampart_types::{
+    Checkpoint, Coin, CommitCertificate, CommitIndex, Committee, Digest, QuorumSignature,
+    ServerIndex, ServerSet, SignatureShare, Statement,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+/// The number of commits above the last certified one for which shares are kept, in GC depths.
+const SHARE_WINDOW_GC_DEPTHS: u64 = 2;
+/// Each aggregator costs every server two packets a commit; see `journal/share-aggregators.md`.
+const MAX_AGGREGATOR_COUNT: usize = 12;
+
+/// This server's signature of a checkpoint, on its way to disk and to peers.
+#[derive(Clone, Copy)]
+enum OwnShare {
+    Unsigned,
+    /// The records that produced the checkpoint wait for the next group commit.
+    Buffered(SignatureShare),
+    Writing(SignatureShare),
+    Durable(SignatureShare),
+}
+
+struct ExecutedCommit {
+    checkpoint: Checkpoint,
+    executed_at: Timestamp,
+    own_share: OwnShare,
+    aggregators: ServerSet,
+}
+
+/// Returns the servers that collect the shares of the checkpoint at `index`.
+fn select_aggregators(committee: Committee, index: CommitIndex) -> ServerSet {
+    let seed = Coin(Digest::compute_blake3(&index.0.to_le_bytes()).0);
+    let count = (committee.get_size().isqrt() + 2).min(MAX_AGGREGATOR_COUNT);
+    permute_authors(&seed, committee).into_iter().take(count).collect()
+}
+
+/// The checkpoints that await a certificate.
+#[derive(Default)]
+pub struct Certifier {
+    /// The highest index that the ledger has stored or has been told to store.
+    certified_index: CommitIndex,
+    executed_index: CommitIndex,
+    executed: BTreeMap<CommitIndex, ExecutedCommit>,
+    collectors: BTreeMap<CommitIndex, ShareCollector>,
+    /// The first aggregate of each peer, which is verified once its commit is executed.
+    aggregates: BTreeMap<CommitIndex, BTreeMap<ServerIndex, QuorumSignature>>,
+    /// The senders of an invalid share or aggregate.
+    invalid_signers: ServerSet,
+    /// The highest verified certificate.
+    highest: Option<CommitCertificate>,
+    /// Since when `highest` has been above `executed_index`.
+    behind_since: Option<Timestamp>,
+    catch_up_index: CommitIndex,
+    next_request_at: Timestamp,
+    write_started_at: Timestamp,
+    /// The moving average of the duration of a group commit.
+    write_duration: Duration,
+}
+
+impl Certifier {
+    /// Returns the highest verified certificate.
+    pub fn get_highest(&self) -> Option<&CommitCertificate> {
+        self.highest.as_ref()
+    }
+
+    /// Returns the index of the ledger's last checkpoint.
+    pub fn get_executed_index(&self) -> CommitIndex {
+        self.executed_index
+    }
+
+    /// Returns when the oldest uncertified checkpoint was executed.
+    pub fn get_oldest_execution(&self) -> Option<Timestamp> {
+        self.executed.values().next().map(|commit| commit.executed_at)
+    }
+
+    /// Returns the servers that have sent a share of the oldest uncertified checkpoint.
+    pub fn get_next_signers(&self) -> ServerSet {
+        self.collectors
+            .get(&(self.certified_index + 1))
+            .map_or(ServerSet::EMPTY, ShareCollector::get_senders)
+    }
+
+    /// Returns the messages that resolve a stall of certification: a request, and a certificate
+    /// that this server cannot reach. No peer may have stored it, but its signers can once they see it.
+    pub fn build_stall_messages(&self) -> Vec<ConsensusMessage> {
+        let unreached = self
+            .highest
+            .iter()
+            .filter(|highest| highest.checkpoint.commit_index > self.executed_index);
+        unreached
+            .map(|highest| ConsensusMessage::Certificate(Box::new(highest.clone())))
+            .chain([self.build_request()])
+            .collect()
+    }
+
+    /// Returns the request for whatever is above this server's certificate.
+    pub fn build_request(&self) -> ConsensusMessage {
+        ConsensusMessage::CertificateRequest { certified_index: self.certified_index }
+    }
+
+    /// Returns the certificate and the durable own shares above a peer's `certified_index`.
+    pub fn build_reply(&self, certified_index: CommitIndex) -> Vec<ConsensusMessage> {
+        let certificate =
+            self.highest.iter().filter(|highest| highest.checkpoint.commit_index > certified_index);
+        let shares = self.executed.range(certified_index + 1..).filter_map(|(index, commit)| {
+            match commit.own_share {
+                OwnShare::Durable(share) => {
+                    Some(ConsensusMessage::CheckpointShare { commit_index: *index, share })
+                }
+                _ => None,
+            }
+        });
+        certificate
+            .map(|certificate| ConsensusMessage::Certificate(Box::new(certificate.clone())))
+            .chain(shares)
+            .collect()
+    }
+
+    /// Takes the ledger's checkpoint of the next commit.
+    pub fn add_checkpoint(&mut self, environment: &Environment, checkpoint: Checkpoint) {
+        self.executed_index = self.executed_index.max(checkpoint.commit_index);
+        let commit = ExecutedCommit {
+            checkpoint,
+            executed_at: environment.view.now,
+            own_share: OwnShare::Unsigned,
+            aggregators: select_aggregators(environment.get_committee(), checkpoint.commit_index),
+        };
+        self.executed.insert(checkpoint.commit_index, commit);
+    }
+
+    /// Takes a peer's share.
+    pub fn add_share(
+        &mut self,
+        environment: &Environment,
+        sender: ServerIndex,
+        index: CommitIndex,
+        share: SignatureShare,
+    ) {
+        if self.is_in_window(environment, index) {
+            self.collectors.entry(index).or_default().insert(sender, share);
+        }
+    }
+
+    /// Takes a peer's aggregate. Unlike a certificate it starts no catch-up, so a server that
+    /// executes a few commits late still certifies each of them.
+    pub fn add_aggregate(
+        &mut self,
+        environment: &Environment,
+        sender: ServerIndex,
+        index: CommitIndex,
+        quorum: QuorumSignature,
+    ) {
+        if self.is_in_window(environment, index)
+            && quorum.decode_signers(environment.get_committee()).is_ok()
+        {
+            self.aggregates.entry(index).or_default().entry(sender).or_insert(quorum);
+        }
+    }
+
+    /// Verifies a peer's certificate if it is above every known one.
+    pub fn receive_certificate(
+        &mut self,
+        environment: &mut Environment,
+        sender: ServerIndex,
+        certificate: CommitCertificate,
+    ) {
+        if certificate.checkpoint.commit_index > self.get_highest_index() {
+            match environment
+                .view
+                .context
+                .verifier
+                .verify_quorum(&certificate.to_statement(), &certificate.quorum)
+            {
+                Ok(()) => self.highest = Some(certificate),
+                Err(error) => environment.view.peers.ban(sender, &error, environment.view.now),
+            }
+        }
+    }
+
+    /// Forgets everything up to a certificate that the ledger has stored or has been told to store.
+    pub fn advance_to(&mut self, certificate: &CommitCertificate) {
+        let index = certificate.checkpoint.commit_index;
+        self.certified_index = self.certified_index.max(index);
+        self.executed_index = self.executed_index.max(index);
+        self.executed = self.executed.split_off(&(index + 1));
+        self.collectors = self.collectors.split_off(&(index + 1));
+        self.aggregates = self.aggregates.split_off(&(index + 1));
+        if index > self.get_highest_index() {
+            self.highest = Some(certificate.clone());
+        }
+    }
+
+    /// Signs the new checkpoints. A share leaves after the group commit that makes the commit's
+    /// vertices and batches durable, so that a restart recomputes the same entries.
+    ///
+    /// That group commit starts at once, unless two of them would not fit a round. The share then
+    /// waits for that of the next vertex.
+    pub fn sign_checkpoints(&mut self, environment: &mut Environment) {
+        let round_duration = environment.view.timing.get_round_duration();
+        let is_disk_slow = self.write_duration * 2 > round_duration;
+        let write_delay = if is_disk_slow { round_duration * 2 } else { Duration::ZERO };
+        for commit in self
+            .executed
+            .values_mut()
+            .filter(|commit| matches!(commit.own_share, OwnShare::Unsigned))
+        {
+            let share = environment
+                .view
+                .context
+                .signer
+                .sign_statement(&Statement::Checkpoint(commit.checkpoint));
+            commit.own_share = OwnShare::Buffered(share);
+            environment.effects.schedule_write(environment.view.now + write_delay);
+        }
+    }
+
+    /// Notes that a group commit has taken the buffered shares.
+    pub fn start_write(&mut self, now: Timestamp) {
+        self.write_started_at = now;
+        for commit in self.executed.values_mut() {
+            if let OwnShare::Buffered(share) = commit.own_share {
+                commit.own_share = OwnShare::Writing(share);
+            }
+        }
+    }
+
+    /// Sends and counts the own shares that the completed group commit has made durable.
+    pub fn complete_write(&mut self, environment: &mut Environment) {
+        let sample = environment.view.now.saturating_sub(self.write_started_at);
+        self.write_duration = (self.write_duration * 7 + sample) / 8;
+        for (index, commit) in &mut self.executed {
+            if let OwnShare::Writing(share) = commit.own_share {
+                commit.own_share = OwnShare::Durable(share);
+                self.collectors
+                    .entry(*index)
+                    .or_default()
+                    .insert(environment.view.context.own_index, share);
+                environment.effects.multicast(
+                    commit.aggregators & environment.get_other_servers(),
+                    vec![ConsensusMessage::CheckpointShare { commit_index: *index, share }],
+                );
+            }
+        }
+    }
+
+    /// Gives the ledger the highest certificate that it can store, or a target for catch-up.
+    pub fn certify_checkpoints(&mut self, environment: &mut Environment) {
+        let aggregated = self.executed.iter().rev().find_map(|(index, commit)| {
+            let (context, statement) =
+                (&environment.view.context, Statement::Checkpoint(commit.checkpoint));
+            let aggregates = self.aggregates.remove(index).unwrap_or_default();
+            let quorum =
+                find_valid_aggregate(context, &statement, aggregates, &mut self.invalid_signers)
+                    .or_else(|| {
+                        self.collectors.get(index)?.try_aggregate(
+                            context,
+                            &statement,
+                            &mut self.invalid_signers,
+                        )
+                    })?;
+            Some(CommitCertificate { checkpoint: commit.checkpoint, quorum })
+        });
+        let reached = self
+            .highest
+            .as_ref()
+            .filter(|highest| self.executed.contains_key(&highest.checkpoint.commit_index));
+        let certificates = aggregated.into_iter().chain(reached.cloned());
+        if let Some(certificate) =
+            certificates.max_by_key(|certificate| certificate.checkpoint.commit_index)
+        {
+            self.send_aggregate(environment, &certificate);
+            self.advance_to(&certificate);
+            environment
+                .effects
+                .push(ConsensusOutput::Ledger(LedgerRequest::Certify(Box::new(certificate))));
+        }
+        self.start_catch_up(environment);
+    }
+
+    /// Asks a nearby peer for its certificate while this server's own is overdue, or while it
+    /// `is_lagging` behind the other servers' rounds.
+    pub fn request_overdue(&mut self, environment: &mut Environment, is_lagging: bool) {
+        let round_duration = environment.view.timing.get_round_duration();
+        let is_overdue = self.get_oldest_execution().is_some_and(|executed_at| {
+            executed_at + round_duration * 5 / 2 <= environment.view.now
+        });
+        if (is_overdue || is_lagging) && environment.view.now >= self.next_request_at {
+            self.next_request_at = environment.view.now + round_duration / 2;
+            if let Some(peer) =
+                environment.view.peers.draw_nearby(environment.get_other_servers(), round_duration)
+            {
+                environment.effects.send(peer, self.build_request());
+            }
+        }
+    }
+
+    /// Returns whether peers have pruned the vertices that this server would need next.
+    pub fn is_dag_out_of_reach(&self, environment: &Environment) -> bool {
+        let reachable_gc_round =
+            environment.get_base_round() + environment.get_parameters().gc_depth;
+        self.highest
+            .as_ref()
+            .is_some_and(|highest| highest.checkpoint.gc_round > reachable_gc_round)
+    }
+
+    /// Broadcasts `certificate` if it covers a checkpoint that this server aggregates, and sends it
+    /// to the aggregators that will get no share from this server. A faulty aggregator can
+    /// therefore not keep a certificate from some servers by sending it to others first.
+    fn send_aggregate(&self, environment: &mut Environment, certificate: &CommitCertificate) {
+        let (commit_index, others) =
+            (certificate.checkpoint.commit_index, environment.get_other_servers());
+        let mut recipients = ServerSet::EMPTY;
+        for (_, commit) in self.executed.range(..=commit_index) {
+            if commit.aggregators.contains(environment.view.context.own_index) {
+                recipients = others;
+            } else if !matches!(commit.own_share, OwnShare::Durable(_)) {
+                recipients |= commit.aggregators;
+            }
+        }
+        let quorum = Box::new(certificate.quorum.clone());
+        let message = ConsensusMessage::CheckpointAggregate { commit_index, quorum };
+        environment.effects.multicast(recipients, vec![message]);
+    }
+
+    fn is_in_window(&self, environment: &Environment, index: CommitIndex) -> bool {
+        let window = SHARE_WINDOW_GC_DEPTHS * environment.get_parameters().gc_depth;
+        index > self.certified_index && index <= self.certified_index + window
+    }
+
+    fn get_highest_index(&self) -> CommitIndex {
+        self.highest.as_ref().map_or(CommitIndex(0), |highest| highest.checkpoint.commit_index)
+    }
+
+    fn start_catch_up(&mut self, environment: &mut Environment) {
+        let Some(highest) = self
+            .highest
+            .as_ref()
+            .filter(|highest| highest.checkpoint.commit_index > self.executed_index)
+        else {
+            self.behind_since = None;
+            return;
+        };
+        let is_overdue = *self.behind_since.get_or_insert(environment.view.now)
+            + environment.view.timing.get_stall_timeout()
+            <= environment.view.now;
+        let is_far_ahead = highest.checkpoint.gc_round > environment.get_base_round();
+        if (is_overdue || is_far_ahead) && highest.checkpoint.commit_index > self.catch_up_index {
+            self.catch_up_index = highest.checkpoint.commit_index;
+            environment
+                .effects
+                .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));
+        }
+    }
+}
+
+/// Returns the first of `aggregates` that signs `statement`. The senders of the others are added to
+/// `invalid_signers`, so each faulty server causes at most one failed verification.
+fn find_valid_aggregate(
+    context: &Context,
+    statement: &Statement,
+    aggregates: BTreeMap<ServerIndex, QuorumSignature>,
+    invalid_signers: &mut ServerSet,
+) -> Option<QuorumSignature> {
+    for (sender, quorum) in aggregates {
+        if invalid_signers.contains(sender) {
+            continue;
+        }
+        match context.verifier.verify_quorum(statement, &quorum) {
+            Ok(()) => return Some(quorum),
+            Err(error) => {
+                tracing::warn!(%sender, %error, "ignoring further shares and aggregates of this server");
+                invalid_signers.insert(sender);
+            }
+        }
+    }
+    None
+}

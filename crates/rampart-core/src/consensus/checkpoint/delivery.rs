@@ -1,0 +1,91 @@
+//! Hands commits to the ledger in order, once their batches have arrived.
+
+use crate::Timestamp;
+use crate::consensus::availability::BatchStore;
+use crate::consensus::committer::OrderedCommit;
+use crate::consensus::common::{ConsensusOutput, Environment};
+use crate::consensus::relay::Forwarder;
+use crate::protocol::{Commit, LedgerRequest};
+use rampart_types::{Checkpoint, CommitIndex, Round};
+use std::collections::VecDeque;
+
+/// The number of commits that the ledger may have queued.
+pub const MAX_UNEXECUTED_COMMITS: u64 = 16;
+
+/// The ordered commits that the ledger has not been given.
+#[derive(Default)]
+pub struct Delivery {
+    /// Each commit with the creation time of the latest own vertex in its history.
+    commits: VecDeque<(OrderedCommit, Option<Timestamp>)>,
+    gc_round: Round,
+    /// The batch index at which the last check of a commit failed. The next one starts there.
+    missing_index: usize,
+}
+
+impl Delivery {
+    /// Queues the next commit.
+    pub fn push(&mut self, commit: OrderedCommit, own_vertex_created_at: Option<Timestamp>) {
+        self.commits.push_back((commit, own_vertex_created_at));
+    }
+
+    /// Returns the GC round of the last commit that was delivered or that catch-up has passed.
+    pub fn get_gc_round(&self) -> Round {
+        self.gc_round
+    }
+
+    /// Drops the commits up to a checkpoint that the ledger has stored.
+    pub fn skip_to(&mut self, checkpoint: &Checkpoint) {
+        self.commits.retain(|(commit, _)| commit.index > checkpoint.commit_index);
+        self.gc_round = self.gc_round.max(checkpoint.gc_round);
+    }
+
+    /// Delivers the leading commits whose batches are all stored.
+    pub fn deliver_commits(
+        &mut self,
+        environment: &mut Environment,
+        store: &BatchStore,
+        forwarder: &mut Forwarder,
+        executed_index: CommitIndex,
+    ) {
+        let mut is_ready = |(commit, _): &mut (OrderedCommit, _)| {
+            let batch_count = commit.batches.len();
+            let mut indexes =
+                (0..batch_count).map(|offset| (self.missing_index + offset) % batch_count);
+            commit.index <= executed_index + MAX_UNEXECUTED_COMMITS
+                && indexes
+                    .find(|index| store.get_batch(&commit.batches[*index].header).is_none())
+                    .inspect(|index| self.missing_index = *index)
+                    .is_none()
+        };
+        while let Some((commit, own_vertex_created_at)) = self.commits.pop_front_if(&mut is_ready) {
+            let OrderedCommit {
+                index,
+                gc_round,
+                coin,
+                batches: ordered,
+                day_certificates,
+                resume_state,
+            } = commit;
+            let batches: Vec<_> = ordered
+                .iter()
+                .filter_map(|ordered| store.get_batch(&ordered.header).cloned())
+                .collect();
+            for (ordered, batch) in ordered.iter().zip(&batches) {
+                forwarder.observe_delivery(ordered.author, batch);
+            }
+            self.gc_round = gc_round;
+            let commit = Commit {
+                index,
+                gc_round,
+                coin,
+                batches,
+                day_certificates,
+                resume_state,
+                own_vertex_created_at,
+            };
+            environment
+                .effects
+                .push(ConsensusOutput::Ledger(LedgerRequest::Execute(Box::new(commit))));
+        }
+    }
+}

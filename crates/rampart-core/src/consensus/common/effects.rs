@@ -1,0 +1,139 @@
+//! Collects the outputs of one poll, and holds signed messages until their records are durable (V5).
+
+use super::interface::{ConsensusCounters, ConsensusOutput};
+use crate::Timestamp;
+use crate::protocol::{ConsensusMessage, Envelope, Message, PendingWrite, WalRecord, WalWrite};
+use rampart_types::{Round, ServerIndex, ServerSet};
+use std::collections::BTreeMap;
+
+/// The size of buffered records at which a group commit starts without a proposal.
+const WRITE_THRESHOLD_BYTES: usize = 8 << 20;
+/// The size of buffered records at which the server stops accepting vertices.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// The size assumed for a record other than a batch.
+const RECORD_BYTES: usize = 1024;
+
+/// The messages and records that have not been handed to the driver yet.
+#[derive(Default)]
+pub struct Effects {
+    pub counters: ConsensusCounters,
+    outputs: Vec<ConsensusOutput>,
+    unicasts: BTreeMap<ServerIndex, Vec<Message>>,
+    records: Vec<WalRecord>,
+    /// The size of the records since the last group commit, including those written ahead.
+    buffered_bytes: usize,
+    /// The size of the batches in `records`.
+    batch_bytes: usize,
+    /// The broadcasts that wait for the next group commit.
+    held_messages: Vec<Message>,
+    write_due_at: Option<Timestamp>,
+    is_writing: bool,
+}
+
+impl Effects {
+    /// Queues an output.
+    pub fn push(&mut self, output: ConsensusOutput) {
+        self.outputs.push(output);
+    }
+
+    /// Queues a message that depends on no write.
+    pub fn send(&mut self, peer: ServerIndex, message: ConsensusMessage) {
+        self.unicasts.entry(peer).or_default().push(Message::Consensus(message));
+    }
+
+    /// Queues messages for several peers that depend on no write.
+    pub fn multicast(&mut self, recipients: ServerSet, messages: Vec<ConsensusMessage>) {
+        if !recipients.is_empty() && !messages.is_empty() {
+            let messages = messages.into_iter().map(Message::Consensus).collect();
+            self.push(ConsensusOutput::Send(Envelope { recipients, messages }));
+        }
+    }
+
+    /// Adds `record` to the next group commit.
+    pub fn append_record(&mut self, record: WalRecord) {
+        self.buffered_bytes += match &record {
+            WalRecord::Batch { payload, .. } => {
+                self.batch_bytes += payload.0.len();
+                payload.0.len()
+            }
+            _ => RECORD_BYTES,
+        };
+        self.records.push(record);
+    }
+
+    /// Broadcasts `message` once every record appended so far is durable.
+    pub fn broadcast_after_write(&mut self, message: ConsensusMessage) {
+        self.held_messages.push(Message::Consensus(message));
+    }
+
+    /// Makes the next group commit start at `due_at` or earlier.
+    pub fn schedule_write(&mut self, due_at: Timestamp) {
+        self.write_due_at = Some(self.write_due_at.map_or(due_at, |earlier| earlier.min(due_at)));
+    }
+
+    /// Returns when the next group commit starts, unless one is outstanding or none is scheduled.
+    pub fn get_write_deadline(&self) -> Option<Timestamp> {
+        let is_full = self.buffered_bytes >= WRITE_THRESHOLD_BYTES;
+        is_full.then_some(Timestamp::ZERO).or(self.write_due_at).filter(|_| !self.is_writing)
+    }
+
+    /// Returns whether a group commit is outstanding.
+    pub fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+
+    /// Returns whether the disk is so far behind that no more vertices should be accepted.
+    pub fn is_congested(&self) -> bool {
+        self.buffered_bytes >= MAX_BUFFERED_BYTES
+    }
+
+    /// Hands the buffered records to the driver if they hold `min_batch_bytes` of batches, so that
+    /// the next vertex waits only for the fsync of the remainder.
+    pub fn write_ahead(&mut self, min_batch_bytes: usize) {
+        if self.batch_bytes >= min_batch_bytes && !self.is_writing {
+            self.batch_bytes = 0;
+            self.outputs.push(ConsensusOutput::WriteAhead(std::mem::take(&mut self.records)));
+        }
+    }
+
+    /// Starts a group commit of the buffered records. Its messages go to `recipients`, of
+    /// which `paused_peers` get no batch.
+    pub fn start_write(
+        &mut self,
+        recipients: ServerSet,
+        paused_peers: ServerSet,
+        prune_round: Option<Round>,
+    ) {
+        let write = WalWrite { records: std::mem::take(&mut self.records), prune_round };
+        let mut messages = std::mem::take(&mut self.held_messages);
+        messages.sort_by_key(Message::is_bulk);
+        let without_batches = Envelope {
+            recipients: recipients & paused_peers,
+            messages: messages.iter().filter(|message| !message.is_bulk()).cloned().collect(),
+        };
+        let envelopes =
+            [Envelope { recipients: recipients - paused_peers, messages }, without_batches]
+                .into_iter()
+                .filter(|envelope| !envelope.recipients.is_empty() && !envelope.messages.is_empty())
+                .collect();
+        self.push(ConsensusOutput::Write(PendingWrite::new(write, envelopes)));
+        (self.buffered_bytes, self.write_due_at, self.is_writing) = (0, None, true);
+        self.batch_bytes = 0;
+    }
+
+    /// Records that the outstanding group commit is durable.
+    pub fn complete_write(&mut self) {
+        self.is_writing = false;
+    }
+
+    /// Removes all queued outputs.
+    pub fn take_outputs(&mut self) -> Vec<ConsensusOutput> {
+        for (peer, messages) in std::mem::take(&mut self.unicasts) {
+            self.push(ConsensusOutput::Send(Envelope {
+                recipients: [peer].into_iter().collect(),
+                messages,
+            }));
+        }
+        std::mem::take(&mut self.outputs)
+    }
+}

@@ -1,0 +1,163 @@
+//! The configuration, inputs and outputs of the consensus machine.
+
+use super::verification_job::{VerificationJob, VerificationResult};
+use crate::consensus::relay::ForwardHeader;
+use crate::protocol::{
+    ConsensusMessage, Envelope, Equivocation, LedgerReport, LedgerRequest, PendingWrite, WalRecord,
+};
+use crate::{LinkEvent, Timestamp};
+use rampart_types::{
+    BatchHeader, CommitIndex, Committee, Round, ServerIndex, ServerSet, VerifiedEvent,
+};
+use std::time::Duration;
+
+/// Local settings. They affect speed and never agreement.
+#[derive(Clone, Debug)]
+pub struct ConsensusConfig {
+    /// The shortest time between two proposals while events are in flight. All other timeouts
+    /// scale with it.
+    pub round_interval: Duration,
+    /// The shortest time between two proposals while the federation is idle.
+    pub idle_round_interval: Duration,
+    /// The time up to which a round is lengthened while this server's verification is more than
+    /// a round behind, so that a saturated federation spends its CPU time on events instead of
+    /// rounds. It is zero (off) by default, because one slow server can then lengthen the rounds of
+    /// a bare quorum. Set it where servers share a machine; see `journal/event-cost.md`.
+    pub max_round_interval: Duration,
+    /// The capacity of this server's uplink. Events that do not fit it are forwarded to peers.
+    pub upload_bytes_per_second: u64,
+    /// The number of verification jobs that the driver runs in parallel.
+    pub verification_job_count: usize,
+    /// The mean number of running verification jobs, in percent, above which the server leaves
+    /// some batches to other verifiers.
+    pub verification_load_percent: u32,
+    /// The bytes of batches that stay in memory for slow peers after the log has stored them.
+    pub retained_batch_bytes: usize,
+    /// The size of buffered batches at which records go to the disk ahead of their group commit.
+    pub write_ahead_bytes: usize,
+}
+
+impl ConsensusConfig {
+    /// Returns the defaults for a server with one core and a 200 Mbit/s link.
+    pub fn for_committee(committee: Committee) -> Self {
+        let round_interval =
+            Duration::from_micros(500 * committee.get_size() as u64).max(Duration::from_millis(5));
+        Self {
+            round_interval,
+            idle_round_interval: round_interval.max(Duration::from_millis(200)),
+            max_round_interval: Duration::ZERO,
+            upload_bytes_per_second: 25_000_000,
+            verification_job_count: 1,
+            verification_load_percent: 50,
+            retained_batch_bytes: 16 << 20,
+            write_ahead_bytes: 512 << 10,
+        }
+    }
+}
+
+/// An input of the consensus machine.
+#[derive(Debug)]
+pub enum ConsensusInput {
+    /// A message from an authenticated peer.
+    Message {
+        sender: ServerIndex,
+        message: ConsensusMessage,
+    },
+    Link {
+        peer: ServerIndex,
+        event: LinkEvent,
+    },
+    /// Events from clients. The driver admits them only while `ConsensusStatus::admission` is
+    /// `Open`. Consensus proposes or forwards them until they are ordered.
+    Submit(Vec<VerifiedEvent>),
+    /// The oldest outstanding [`PendingWrite`] is durable.
+    WriteCompleted,
+    /// The result of [`VerificationJob::run`].
+    Verified(VerificationResult),
+    Ledger(LedgerReport),
+}
+
+/// An output of the consensus machine.
+#[derive(Debug)]
+pub enum ConsensusOutput {
+    /// Messages that depend on no write.
+    Send(Envelope),
+    /// A group commit. At most one is outstanding. After a failed write the driver stops polling.
+    Write(PendingWrite),
+    /// The leading records of the next group commit, which the driver may make durable earlier.
+    /// No group commit is outstanding, and no input reports the completion.
+    WriteAhead(Vec<WalRecord>),
+    /// Signature checks for a worker thread.
+    Verify(VerificationJob),
+    /// An input for the ledger. Order matters, and none may be dropped; consensus bounds their number.
+    Ledger(LedgerRequest),
+    /// The current state for the API and metrics, about once a round and when `admission` changes.
+    Status(Box<ConsensusStatus>),
+}
+
+/// Why a payload is verified.
+#[derive(Clone, Copy, Debug)]
+pub enum PayloadPurpose {
+    Batch(BatchHeader),
+    Forward(ForwardHeader),
+}
+
+/// Whether the server takes submissions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Admission {
+    Open,
+    /// Queued events wait too long, or fill the queue.
+    Overloaded,
+    /// The server does not propose: it is starting, recovering its disk or far behind.
+    #[default]
+    Unavailable,
+}
+
+/// One round of the DAG, for display.
+#[derive(Clone, Debug)]
+pub struct RoundSummary {
+    pub round: Round,
+    pub authors: ServerSet,
+    pub committed_leaders: Vec<ServerIndex>,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ConsensusCounters {
+    pub proposed_vertex_count: u64,
+    pub proposed_vertex_bytes: u64,
+    pub direct_commit_count: u64,
+    pub direct_skip_count: u64,
+    pub indirect_decision_count: u64,
+    pub repair_request_count: u64,
+    pub forwarded_event_count: u64,
+    pub forward_retry_count: u64,
+    pub reproposed_batch_count: u64,
+    /// Batches that were stored on `f + 1` acknowledgements, without a check of their signatures.
+    pub unverified_batch_count: u64,
+    /// Coins that a peer supplied, so that this server did not combine their shares.
+    pub supplied_coin_count: u64,
+}
+
+/// A snapshot of the consensus machine.
+#[derive(Clone, Debug, Default)]
+pub struct ConsensusStatus {
+    pub admission: Admission,
+    /// Whether the server is rebuilding a lost or stale disk, and therefore signs nothing.
+    pub is_recovering: bool,
+    /// The highest round with a quorum of accepted vertices.
+    pub round: Round,
+    /// When `round` last increased.
+    pub round_advanced_at: Timestamp,
+    /// The last commit that consensus has ordered.
+    pub commit_index: CommitIndex,
+    pub queued_event_bytes: usize,
+    pub pending_vertex_count: usize,
+    /// The round of each server's latest accepted vertex.
+    pub latest_rounds: Vec<Round>,
+    pub recent_rounds: Vec<RoundSummary>,
+    pub equivocations: Vec<Equivocation>,
+    /// The peers whose links the driver should close and refuse.
+    pub banned_peers: ServerSet,
+    pub counters: ConsensusCounters,
+}

@@ -1,0 +1,99 @@
+//! The messages between consensus machines.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rampart_types::{
+    BlsSignature, CommitCertificate, CommitIndex, Digest, QuorumSignature, Round, ServerSet,
+    SignatureShare, Vertex, VertexId,
+};
+use std::sync::Arc;
+
+/// Concatenated events. Its `Debug` output omits them, because they contain bodies.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payload(pub Bytes);
+
+impl std::fmt::Debug for Payload {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Payload({} bytes)", self.0.len())
+    }
+}
+
+/// A message between consensus machines.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ConsensusMessage {
+    /// The sender's own vertex, or a requested one that the sender has accepted.
+    Vertex(Arc<Vertex>),
+    /// The sender's own batch, or a requested one.
+    Batch(Payload),
+    /// The sender's signature of its checkpoint at `commit_index`.
+    CheckpointShare { commit_index: CommitIndex, share: SignatureShare },
+    /// A quorum's signature of the checkpoint at `commit_index`, from one of its aggregators.
+    CheckpointAggregate { commit_index: CommitIndex, quorum: Box<QuorumSignature> },
+    /// A commit certificate. It also answers a request for data that the sender has deleted.
+    Certificate(Box<CommitCertificate>),
+    /// Asks for a certificate and for checkpoint shares above `certified_index`.
+    CertificateRequest { certified_index: CommitIndex },
+    /// Asks for the first accepted version of each (round, author).
+    VerticesRequest { round: Round, authors: Box<ServerSet> },
+    /// Asks for one specific version.
+    VersionRequest(VertexId),
+    /// Asks for the digests behind the edge group of `vertex` at `depth`.
+    ParentsRequest { vertex: VertexId, depth: u16 },
+    /// The digests behind an edge group, in author order.
+    Parents { vertex: VertexId, depth: u16, digests: Vec<[u8; 32]> },
+    /// Asks for a `ParentHint` and for the equivocators' vertices in the history of a vertex.
+    AncestryRequest(Box<AncestryRequest>),
+    /// The versions that a vertex references.
+    ParentHint(Box<ParentHint>),
+    /// Asks for the batch with this digest.
+    BatchRequest(Digest),
+    /// Vertices that the sender has accepted and not referenced, sent while it cannot propose.
+    Tips(Vec<VertexId>),
+    /// Vertices that the sender will reference after a hold (V7) and that the recipient may lack.
+    Held { round: Round, authors: Box<ServerSet> },
+    /// Asks the recipient to put `events` in its next batch.
+    Forward { forward_id: u64, events: Payload },
+    /// The sender has no spare budget for the forwarded events.
+    ForwardRefused { forward_id: u64 },
+    /// Asks, after a start, what the recipient knows of the sender's earlier vertices.
+    RecoveryRequest { nonce: u64 },
+    /// The round of the sender's last proposal, and the requester's latest vertex known to it.
+    RecoveryReply { nonce: u64, round: Round, latest_vertex: Option<Arc<Vertex>> },
+    /// Two signed versions of one (round, author).
+    Equivocation([Arc<Vertex>; 2]),
+    /// Asks for the proofs against equivocators other than `excluded`.
+    ProofsRequest { excluded: Box<ServerSet> },
+    /// Whether the sender is too far behind to use the batches of new vertices.
+    PauseBatches { is_paused: bool },
+    /// The threshold signature that the coin shares of `round` form.
+    Coin { round: Round, signature: BlsSignature },
+    /// The sender ignores the recipient's batches above the restricted budget, at most up to `until`.
+    Restricted { until: Round },
+    /// The authors whose batches the sender has lately had to fetch. It replaces the last complaint.
+    /// The sender requests up to `reply_bytes_per_second` of each peer.
+    Complaint { authors: Box<ServerSet>, reply_bytes_per_second: u32 },
+    /// The bytes a round at which the sender acknowledges the recipient's batches.
+    BatchLimit(u32),
+}
+
+/// The number of rounds below a vertex that one request covers.
+pub const ANCESTRY_ROUND_COUNT: usize = 14;
+
+/// Asks for a hint on the parents of `vertex`, and for the ancestors that the sender has dropped.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AncestryRequest {
+    pub vertex: VertexId,
+    /// Element `i` holds the authors whose ancestors `i + 1` rounds below `vertex` are requested.
+    pub authors_by_depth: [ServerSet; ANCESTRY_ROUND_COUNT],
+    /// The fingerprints of the versions of those slots that the sender has accepted, in ascending order.
+    pub known_fingerprints: Vec<u32>,
+    pub max_vertex_count: u16,
+}
+
+/// The fingerprints of the parents of `vertex` that are by `authors`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ParentHint {
+    pub vertex: VertexId,
+    pub authors: ServerSet,
+    pub fingerprints: Vec<u32>,
+}

@@ -1,0 +1,67 @@
+//! The messages between ledger machines.
+
+use super::consensus_message::Payload;
+use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::{CertifiedState, Day, Digest, Position, SignatureShare};
+
+/// A [`LogChunk`] ends with the entry that reaches this size.
+pub const MAX_CHUNK_BYTES: usize = 1 << 20;
+
+/// The positions from `first` to `last`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct PositionRange {
+    pub first: Position,
+    pub last: Position,
+}
+
+impl PositionRange {
+    /// Returns the number of positions in the range.
+    pub fn get_entry_count(self) -> u64 {
+        (self.last + 1).0.saturating_sub(self.first.0)
+    }
+}
+
+/// Stored data that one server asks of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum DataRequest {
+    /// The state at the end of the recipient's log.
+    Head,
+    Entries(PositionRange),
+    DayProof(Day),
+}
+
+/// A non-empty prefix of a requested range, with the proof that it is certified.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LogChunk {
+    /// Entries in the encoding of [`rampart_types::Entry::encode_into`].
+    pub entries: Payload,
+    /// The sender's first stored state that includes the last of `entries`.
+    pub state: CertifiedState,
+    /// The consistency proof from the log that ends with `entries` to the log of `state`.
+    pub consistency_proof: Vec<Digest>,
+}
+
+/// A message between ledger machines.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum LedgerMessage {
+    /// The sender's signature of the end of `day`. With `is_reply_requested`, the sender lacks
+    /// the recipient's share.
+    DayShare { day: Day, share: SignatureShare, is_reply_requested: bool },
+    /// Asks for stored data.
+    Request(DataRequest),
+    /// Answers [`DataRequest::Head`].
+    Head(Box<CertifiedState>),
+    /// Answers [`DataRequest::Entries`].
+    Entries { range: PositionRange, chunk: Box<LogChunk> },
+    /// Answers [`DataRequest::DayProof`] with the proof's Borsh encoding.
+    DayProof { day: Day, proof: Payload },
+    /// The sender does not have the requested data.
+    Unavailable(DataRequest),
+}
+
+impl LedgerMessage {
+    /// Returns whether the message is payload, which other messages may overtake on a slow link.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Entries { .. } | Self::DayProof { .. })
+    }
+}

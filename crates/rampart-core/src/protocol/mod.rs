@@ -1,0 +1,13 @@
+//! Stateless definitions: peer messages, log records, and the messages between the two machines.
+
+mod consensus_message;
+mod handoff;
+mod ledger_message;
+mod message;
+mod wal_record;
+
+pub use consensus_message::*;
+pub use handoff::*;
+pub use ledger_message::*;
+pub use message::*;
+pub use wal_record::*;

@@ -1,0 +1,92 @@
+//! What consensus stores in the write-ahead log.
+
+use super::consensus_message::Payload;
+use super::message::Envelope;
+use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::{Round, Vertex, VertexId};
+use std::sync::Arc;
+
+/// Two signed versions of one (round, author).
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Equivocation {
+    pub first: Arc<Vertex>,
+    pub second: Arc<Vertex>,
+    /// The number of exclusion periods that the author has incurred, this one included.
+    pub offence_count: u32,
+    /// The round until which the author gets no edges.
+    pub excluded_until: Round,
+}
+
+/// One record of the write-ahead log.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum WalRecord {
+    /// An accepted vertex. `twin_parents` are its parents that are not the first version of
+    /// their (round, author).
+    Vertex { vertex: Arc<Vertex>, twin_parents: Vec<VertexId> },
+    /// A verified batch that a vertex of `round` proposes.
+    Batch { round: Round, payload: Payload },
+    /// An author's latest vertex, repeated in every segment so that it outlives pruning.
+    LatestVertex(Arc<Vertex>),
+    /// Proof of misbehaviour, repeated in every segment.
+    Equivocation(Equivocation),
+    /// This server signs no vertex at or below `floor`, and none at all while `is_recovering`.
+    /// Repeated in every segment; the last record holds.
+    SigningState { floor: Round, is_recovering: bool },
+}
+
+impl WalRecord {
+    /// Returns the highest prune round at which the record is not needed any more.
+    pub fn get_round(&self) -> Round {
+        match self {
+            Self::Vertex { vertex, .. } => vertex.round,
+            Self::Batch { round, .. } => *round,
+            Self::LatestVertex(_) | Self::Equivocation(_) | Self::SigningState { .. } => Round(0),
+        }
+    }
+}
+
+/// The records of one group commit.
+#[derive(Clone, Debug, Default)]
+pub struct WalWrite {
+    pub records: Vec<WalRecord>,
+    /// If set, `records` start a new segment. Once they are durable, every older segment whose
+    /// records are all at or below this round is deleted.
+    pub prune_round: Option<Round>,
+}
+
+/// A group commit and the messages that wait for it.
+///
+/// Signed messages leave consensus only inside this type, which makes persist-before-send
+/// structural. The driver completes writes in order.
+#[derive(Debug)]
+pub struct PendingWrite {
+    write: WalWrite,
+    envelopes: Vec<Envelope>,
+}
+
+impl PendingWrite {
+    /// Holds `envelopes` back until `write` is durable.
+    pub fn new(write: WalWrite, envelopes: Vec<Envelope>) -> Self {
+        Self { write, envelopes }
+    }
+
+    /// Calls `write_durably`, which must fsync, and releases the messages only if it succeeds.
+    /// The driver then sends them and passes `ConsensusInput::WriteCompleted`.
+    pub fn complete<E>(
+        self,
+        write_durably: impl FnOnce(&WalWrite) -> Result<(), E>,
+    ) -> Result<Vec<Envelope>, E> {
+        write_durably(&self.write)?;
+        Ok(self.envelopes)
+    }
+}
+
+/// What the write-ahead log holds at start.
+#[derive(Debug, Default)]
+pub struct WalContents {
+    /// All intact records, in the order of writing.
+    pub records: Vec<WalRecord>,
+    /// Whether durable records may be missing: the data directory was lost, or a record other
+    /// than the torn tail is corrupt. False for a new server.
+    pub is_incomplete: bool,
+}

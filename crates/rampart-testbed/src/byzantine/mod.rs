@@ -1,0 +1,33 @@
+//! Colluding Byzantine servers. The simulator and real processes run the same code.
+//!
+//! A liar wraps the honest machines and signer, so the product needs no fault hooks.
+
+mod archive;
+mod behaviour;
+mod command;
+mod consensus;
+mod delay_queue;
+mod forgery;
+mod ledger;
+mod partial_batches;
+mod plan;
+mod proposer;
+mod signer;
+
+pub use behaviour::Behaviour;
+pub use command::{LiarArguments, run_liar};
+pub use consensus::LyingConsensus;
+pub use ledger::LyingLedger;
+pub use partial_batches::{EventSigner, LIAR_ACCOUNT_INDEX, create_event_signer};
+pub use plan::LiarPlan;
+
+use rampart_core::protocol::{ConsensusMessage, Envelope, Message};
+use rampart_types::ServerSet;
+
+/// Returns an envelope of consensus messages.
+pub fn build_envelope(
+    recipients: ServerSet,
+    messages: impl IntoIterator<Item = ConsensusMessage>,
+) -> Envelope {
+    Envelope { recipients, messages: messages.into_iter().map(Message::Consensus).collect() }
+}

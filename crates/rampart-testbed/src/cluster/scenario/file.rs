@@ -1,0 +1,307 @@
+//! The scenario file. `docs/testbed.md` describes it.
+
+use crate::cluster::checker::PromiseLimits;
+use crate::cluster::load::{ClientOptions, RateOptions};
+use crate::launch::validate_behaviours;
+use crate::server_list::ServerList;
+use crate::workload::Shape;
+use anyhow::{Context, Result, ensure};
+use rampart_types::{MAX_SERVER_COUNT, api::ServerState};
+use serde::Deserialize;
+use std::path::Path;
+
+/// The limit on the number of servers with network faults, whose proxy has a port for each ordered pair.
+const MAX_PROXIED_SERVER_COUNT: usize = 64;
+/// The limit on each time in a scenario: one hour.
+pub(super) const MAX_DURATION_MS: u64 = 3_600_000;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Scenario {
+    #[serde(default)]
+    pub steps: Vec<Step>,
+    pub cluster: ClusterSection,
+    pub load: LoadSection,
+    #[serde(default)]
+    pub liars: Vec<LiarSection>,
+    #[serde(default)]
+    pub limits: PromiseLimits,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ClusterSection {
+    pub server_count: usize,
+    pub day_ms: u64,
+    #[serde(default)]
+    pub account_count: u64,
+    #[serde(default)]
+    pub parameters: toml::Table,
+    #[serde(default)]
+    pub config: toml::Table,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LoadSection {
+    pub rate: f64,
+    /// The shortest duration. The load continues until the last step has finished.
+    pub seconds: f64,
+    /// By default, all servers that are not faulty.
+    pub origins: Option<ServerList>,
+    #[serde(default)]
+    pub shape: Shape,
+    #[serde(default)]
+    pub clients: ClientOptions,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LiarSection {
+    pub servers: ServerList,
+    pub behaviour: String,
+}
+
+/// One step. Steps run in order, and each starts when the previous one has finished.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub(super) enum Step {
+    Sleep {
+        duration_ms: u64,
+    },
+    Repeat {
+        count: u32,
+        steps: Vec<Step>,
+    },
+
+    Kill {
+        servers: ServerList,
+    },
+    Terminate {
+        servers: ServerList,
+    },
+    Start {
+        servers: ServerList,
+    },
+    /// Kills and starts.
+    Restart {
+        servers: ServerList,
+    },
+    Pause {
+        servers: ServerList,
+    },
+    Resume {
+        servers: ServerList,
+    },
+    /// Starts a second process with the same key, on a copy of the data.
+    StartTwin {
+        servers: ServerList,
+    },
+
+    WipeDisk {
+        servers: ServerList,
+    },
+    SaveDisk {
+        servers: ServerList,
+    },
+    RestoreDisk {
+        servers: ServerList,
+    },
+    CorruptDisk {
+        servers: ServerList,
+        file_prefix: String,
+    },
+    TearTail {
+        servers: ServerList,
+        tail: TailKind,
+    },
+    FillDisk {
+        servers: ServerList,
+    },
+    FreeDisk {
+        servers: ServerList,
+    },
+
+    Partition {
+        sides: Vec<ServerList>,
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// Degrades all links to and from `servers`.
+    DegradeLinks {
+        servers: ServerList,
+        #[serde(default)]
+        delay_ms: u64,
+        #[serde(default)]
+        loss_fraction: f64,
+        bytes_per_second: Option<u64>,
+    },
+    /// Restores all links.
+    Heal {},
+
+    /// Waits until an event scheduled from now on is saved, and `servers` serve it.
+    ExpectCommits {
+        servers: ServerList,
+    },
+    /// Checks that no event scheduled from now on is saved within `duration_ms`.
+    ExpectNoCommits {
+        duration_ms: u64,
+    },
+    ExpectState {
+        servers: ServerList,
+        states: Vec<ServerState>,
+    },
+    /// Waits until the position of each of `servers` rises.
+    ExpectAdvance {
+        servers: ServerList,
+    },
+    ExpectDay {
+        servers: ServerList,
+        day: u32,
+    },
+    ExpectHaltReason {
+        servers: ServerList,
+        text: String,
+    },
+    /// Waits until one of `servers` names all `equivocators`.
+    ExpectEquivocators {
+        servers: ServerList,
+        equivocators: ServerList,
+    },
+    ExpectNoEquivocators {
+        servers: ServerList,
+    },
+}
+
+/// What a crash leaves after the last complete write.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum TailKind {
+    /// The first part of a write.
+    Truncated,
+    /// Blocks that were allocated but never written.
+    Zeroed,
+    /// A write whose first block is missing.
+    Holed,
+}
+
+impl Scenario {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = rampart_server::files::read_text(path)?;
+        let parse = || {
+            let scenario: Self = toml::from_str(&text)?;
+            scenario.validate()?;
+            anyhow::Ok(scenario)
+        };
+        parse().with_context(|| format!("{} is not a valid scenario", path.display()))
+    }
+
+    pub fn list_liars(&self) -> ServerList {
+        self.liars.iter().flat_map(|section| section.servers.iter()).collect()
+    }
+
+    pub fn list_twins(&self) -> ServerList {
+        let twins = flatten_steps(&self.steps).into_iter().filter_map(|step| match step {
+            Step::StartTwin { servers } => Some(servers.iter()),
+            _ => None,
+        });
+        twins.flatten().collect()
+    }
+
+    pub fn has_network_faults(&self) -> bool {
+        flatten_steps(&self.steps)
+            .iter()
+            .any(|step| matches!(step, Step::Partition { .. } | Step::DegradeLinks { .. }))
+    }
+
+    fn validate(&self) -> Result<()> {
+        let (server_count, load) = (self.cluster.server_count, &self.load);
+        let max_server_count =
+            if self.has_network_faults() { MAX_PROXIED_SERVER_COUNT } else { MAX_SERVER_COUNT };
+        ensure!(
+            (1..=max_server_count).contains(&server_count),
+            "server_count is {server_count}; expected 1 to {max_server_count}"
+        );
+        let duration =
+            RateOptions { rate: load.rate, seconds: load.seconds }.validate(&load.shape)?;
+        validate_duration(duration.as_millis() as u64)?;
+        load.clients.validate()?;
+        load.origins.iter().try_for_each(|origins| origins.validate(server_count))?;
+        for section in &self.liars {
+            section.servers.validate(server_count)?;
+            validate_behaviours(&section.behaviour)?;
+        }
+        for step in flatten_steps(&self.steps) {
+            step.validate(server_count).with_context(|| format!("invalid step {step:?}"))?;
+        }
+        Ok(())
+    }
+}
+
+fn flatten_steps(steps: &[Step]) -> Vec<&Step> {
+    let nested_steps = steps.iter().map(|step| match step {
+        Step::Repeat { steps, .. } => flatten_steps(steps),
+        step => vec![step],
+    });
+    nested_steps.flatten().collect()
+}
+
+fn validate_duration(duration_ms: u64) -> Result<()> {
+    ensure!(
+        duration_ms <= MAX_DURATION_MS,
+        "a time of {duration_ms} ms exceeds {MAX_DURATION_MS} ms"
+    );
+    Ok(())
+}
+
+impl Step {
+    fn validate(&self, server_count: usize) -> Result<()> {
+        use Step::*;
+        match self {
+            Sleep { duration_ms } | ExpectNoCommits { duration_ms } => {
+                validate_duration(*duration_ms)
+            }
+            Repeat { .. } | Heal {} => Ok(()),
+            Partition { sides, .. } => {
+                let members: ServerList = sides.iter().flat_map(ServerList::iter).collect();
+                let listed_count: usize = sides.iter().map(|side| side.0.len()).sum();
+                ensure!(
+                    sides.len() >= 2 && members.0.len() == listed_count,
+                    "expected two or more disjoint sides"
+                );
+                members.validate(server_count)
+            }
+            DegradeLinks { servers, delay_ms, loss_fraction, bytes_per_second } => {
+                ensure!(
+                    (0.0..1.0).contains(loss_fraction),
+                    "loss_fraction must be at least 0 and below 1"
+                );
+                ensure!(*bytes_per_second != Some(0), "bytes_per_second must be positive");
+                validate_duration(*delay_ms).and(servers.validate(server_count))
+            }
+            ExpectEquivocators { servers, equivocators } => {
+                servers.validate(server_count).and(equivocators.validate(server_count))
+            }
+            Kill { servers }
+            | Terminate { servers }
+            | Start { servers }
+            | Restart { servers }
+            | Pause { servers }
+            | Resume { servers }
+            | StartTwin { servers }
+            | WipeDisk { servers }
+            | SaveDisk { servers }
+            | RestoreDisk { servers }
+            | CorruptDisk { servers, .. }
+            | TearTail { servers, .. }
+            | FillDisk { servers }
+            | FreeDisk { servers }
+            | ExpectCommits { servers }
+            | ExpectState { servers, .. }
+            | ExpectNoEquivocators { servers }
+            | ExpectAdvance { servers }
+            | ExpectDay { servers, .. }
+            | ExpectHaltReason { servers, .. } => servers.validate(server_count),
+        }
+    }
+}
