@@ -1,7 +1,8 @@
 //! Checkpoints, and the quorum certificates for commits and days.
 
 use crate::{
-    BlsSignature, CommitIndex, Day, Digest, EPOCH, FederationId, Position, Round, VertexId, encode,
+    BlsSignature, CommitIndex, Day, Digest, Epoch, FederationId, Position, ResumeState, Round,
+    encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -24,22 +25,6 @@ pub struct Checkpoint {
     pub committee_digest: Digest,
     /// The result of [`ResumeState::compute_digest`].
     pub resume_digest: Digest,
-}
-
-/// What consensus needs, beside the DAG, to compute the commit after a checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ResumeState {
-    /// The round of the checkpoint's commit.
-    pub round: Round,
-    /// The committed leaders of the last wave. Their histories hold all earlier committed leaders.
-    pub leaders: Vec<VertexId>,
-}
-
-impl ResumeState {
-    /// Returns the digest that the checkpoint carries.
-    pub fn compute_digest(&self) -> Digest {
-        Digest::compute_sha256(&[b"rampart/resume/v1", &encode(self)])
-    }
 }
 
 /// The aggregate of a quorum's BLS signatures on one [`Statement`].
@@ -112,12 +97,22 @@ impl DayCertificate {
     }
 }
 
-/// Returns `len(tag) || tag || federation_id || epoch || content`, the form of every message that
-/// a server signs.
+/// Returns the message that a server signs for `content` that is valid in every epoch.
 pub fn build_server_message(
     tag: &[u8],
     federation_id: &FederationId,
     content: &impl BorshSerialize,
 ) -> Vec<u8> {
-    [&[tag.len() as u8], tag, &federation_id.0, &EPOCH.to_le_bytes(), &encode(content)].concat()
+    build_epoch_message(tag, federation_id, Epoch(0), content)
+}
+
+/// Returns `len(tag) || tag || federation_id || epoch || content`, the form of every message that
+/// a server signs.
+pub(crate) fn build_epoch_message(
+    tag: &[u8],
+    federation_id: &FederationId,
+    epoch: Epoch,
+    content: &impl BorshSerialize,
+) -> Vec<u8> {
+    [&[tag.len() as u8], tag, &encode(&(federation_id, epoch, content))].concat()
 }

@@ -1,8 +1,8 @@
 //! The genesis file: a federation's keys and parameters.
 
 use crate::{
-    BlsPublicKey, BlsSignature, Committee, Digest, FederationId, IdentityKey, MAX_EVENT_BYTES,
-    MAX_SERVER_COUNT, ServerSet, encode,
+    BlsPublicKey, BlsSignature, Committee, Digest, Epoch, FederationId, IdentityKey,
+    MAX_EVENT_BYTES, MAX_SERVER_COUNT, ServerSet, encode,
 };
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -10,8 +10,6 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 /// The format version of the genesis file.
 pub const GENESIS_VERSION: u32 = 1;
-/// The membership epoch that every server signature covers. Membership is fixed at present.
-pub const EPOCH: u64 = 0;
 /// The largest supported `gc_depth`.
 pub const MAX_GC_DEPTH: u64 = 1000;
 
@@ -124,6 +122,8 @@ pub struct Federation {
     pub committee: Committee,
     /// The set of all servers.
     pub members: ServerSet,
+    /// The epoch of vertex and coin signatures. It is 0 unless a server's home names another.
+    pub epoch: Epoch,
 }
 
 impl Federation {
@@ -143,7 +143,13 @@ impl Federation {
         }
         genesis.parameters.validate()?;
         let id = Digest::compute_sha256(&[b"rampart/federation/v1", &encode(&genesis)]);
-        Ok(Self { genesis, id: FederationId(id.0), committee, members: committee.to_set() })
+        Ok(Self {
+            genesis,
+            id: FederationId(id.0),
+            committee,
+            members: committee.to_set(),
+            epoch: Epoch(0),
+        })
     }
 
     /// Parses and validates the text of a genesis file. A saved reply of `GET /v1/genesis` is

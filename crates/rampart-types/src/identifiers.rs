@@ -57,8 +57,12 @@ define_counter!(
     Day, u32
 );
 define_counter!(
-    /// A commit's sequence number, from 1.
+    /// A commit's sequence number, from 1 above its epoch's start index.
     CommitIndex, u64
+);
+define_counter!(
+    /// Identifies one DAG of a federation. It is 0 at the founding, and each resume raises it.
+    Epoch, u64
 );
 
 impl ServerIndex {

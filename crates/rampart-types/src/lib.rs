@@ -11,10 +11,12 @@ mod committee;
 pub mod crypto;
 pub mod day_proof;
 mod entry;
+mod epoch;
 mod event;
 mod genesis;
 mod identifiers;
 pub mod merkle;
+mod resume_state;
 mod server_set;
 mod vertex;
 
@@ -26,6 +28,7 @@ pub use entry::*;
 pub use event::*;
 pub use genesis::*;
 pub use identifiers::*;
+pub use resume_state::*;
 pub use server_set::*;
 pub use vertex::*;
 

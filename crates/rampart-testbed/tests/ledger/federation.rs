@@ -137,7 +137,7 @@ impl TestFederation {
             coin: Coin([index as u8; 32]),
             batches: vec![Arc::new(Batch::decode(&self.federation.id, bytes.into()).unwrap())],
             day_certificates: day_certificates.to_vec(),
-            resume_state: ResumeState { round: Round(index), leaders: Vec::new() },
+            resume_state: ResumeState { round: Round(index), ..ResumeState::default() },
             own_vertex_created_at: Some(self.network.now),
         };
         self.send_request(server, LedgerRequest::Execute(Box::new(commit)));

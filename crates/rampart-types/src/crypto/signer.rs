@@ -7,8 +7,8 @@ use super::{
     secrets::BlsSecretKey,
 };
 use crate::{
-    Digest, Federation, FederationId, IdentityKey, Round, ServerIndex, Signature, SignatureShare,
-    Statement,
+    Digest, Epoch, Federation, FederationId, IdentityKey, Round, ServerIndex, Signature,
+    SignatureShare, Statement,
 };
 
 /// The reason that secret keys do not belong to a federation.
@@ -25,6 +25,7 @@ pub enum MembershipError {
 /// Signs with one member's secret keys.
 pub struct ServerSigner {
     federation_id: FederationId,
+    epoch: Epoch,
     server_index: ServerIndex,
     identity_key: SigningKey,
     certificate_key: BlsSecretKey,
@@ -48,8 +49,8 @@ impl ServerSigner {
         if coin_share.derive_public_key() != member.coin_key {
             return Err(MembershipError::CoinShareMismatch(server_index));
         }
-        let federation_id = federation.id;
-        Ok(Self { federation_id, server_index, identity_key, certificate_key, coin_share })
+        let (federation_id, epoch) = (federation.id, federation.epoch);
+        Ok(Self { federation_id, epoch, server_index, identity_key, certificate_key, coin_share })
     }
 
     /// Returns the member's index in genesis.
@@ -60,12 +61,14 @@ impl ServerSigner {
 
 impl Signer for ServerSigner {
     fn sign_vertex(&self, digest: &Digest) -> Signature {
-        self.identity_key
-            .sign(VERTEX_TAG, &build_digest_message(VERTEX_TAG, &self.federation_id, digest))
+        self.identity_key.sign(
+            VERTEX_TAG,
+            &build_digest_message(VERTEX_TAG, &self.federation_id, self.epoch, digest),
+        )
     }
 
     fn sign_coin_share(&self, certifying_round: Round) -> SignatureShare {
-        let message = build_coin_message(&self.federation_id, certifying_round);
+        let message = build_coin_message(&self.federation_id, self.epoch, certifying_round);
         bls::sign_share(&self.coin_share.0, &message)
     }
 

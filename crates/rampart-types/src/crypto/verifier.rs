@@ -76,8 +76,12 @@ impl Verifier for FederationVerifier {
     fn find_invalid_vertices(&self, vertices: &[&Vertex]) -> Vec<usize> {
         let items = vertices.iter().map(|vertex| {
             let author = &self.federation.genesis.servers[vertex.author.as_usize()];
-            let message =
-                build_digest_message(VERTEX_TAG, &self.federation.id, vertex.get_digest());
+            let message = build_digest_message(
+                VERTEX_TAG,
+                &self.federation.id,
+                self.federation.epoch,
+                vertex.get_digest(),
+            );
             SignedMessage::new(author.identity_key.0, *vertex.get_signature(), message)
         });
         find_invalid_signatures(VERTEX_TAG, &items.collect::<Vec<_>>())
@@ -110,7 +114,8 @@ impl Verifier for FederationVerifier {
             self.collect_senders(shares, self.federation.committee.get_weak_quorum());
         let signatures = bls::decode_shares(shares)?;
         let signature = interpolate_signature(&senders, &signatures);
-        let message = build_coin_message(&self.federation.id, certifying_round);
+        let message =
+            build_coin_message(&self.federation.id, self.federation.epoch, certifying_round);
         if bls::verify_signature(&signature, &message, &self.coin_public_key) {
             return Ok(BlsSignature(signature.compress()));
         }
@@ -121,7 +126,8 @@ impl Verifier for FederationVerifier {
     }
 
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
-        let message = build_coin_message(&self.federation.id, certifying_round);
+        let message =
+            build_coin_message(&self.federation.id, self.federation.epoch, certifying_round);
         // The coin is a hash of the encoding, so only the canonical one is valid.
         Signature::uncompress(&signature.0).is_ok_and(|point| {
             point.compress() == signature.0

@@ -2,7 +2,7 @@
 
 use super::CEREMONY_VERSION;
 use crate::crypto::{OperatorSecrets, ed25519::SignedMessage, messages::build_digest_message};
-use crate::{Digest, FederationId, IdentityKey, Signature, encode};
+use crate::{Digest, Epoch, FederationId, IdentityKey, Signature, encode};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub(super) struct SignedDigest {
 impl<T: Message> Signed<T> {
     /// Signs `content` for one plan, whose ID stands in for the future federation's.
     pub fn new(content: T, plan_id: &FederationId, secrets: &OperatorSecrets) -> Self {
-        let message = build_digest_message(T::TAG, plan_id, &compute_digest(&content));
+        let message = build_digest_message(T::TAG, plan_id, Epoch(0), &compute_digest(&content));
         let signature = secrets.derive_signing_key().sign(T::TAG, &message);
         Self { version: CEREMONY_VERSION, content, signature }
     }
@@ -53,7 +53,7 @@ impl<T: Message> Signed<T> {
 
 impl SignedDigest {
     pub fn is_valid<T: Message>(&self, plan_id: &FederationId, author: IdentityKey) -> bool {
-        let message = build_digest_message(T::TAG, plan_id, &self.digest);
+        let message = build_digest_message(T::TAG, plan_id, Epoch(0), &self.digest);
         SignedMessage::new(author.0, self.signature, message).is_valid(T::TAG)
     }
 }

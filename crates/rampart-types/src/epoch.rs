@@ -1,0 +1,34 @@
+//! Epochs: each has its own DAG, and all extend one log (R6).
+//!
+//! Vertex and coin signatures cover the epoch number. A checkpoint carries it in its commit index,
+//! so that clients verify the certificates of all epochs alike.
+
+use crate::{CertifiedState, CommitIndex, CommitRules, Epoch, MAX_JSON_INTEGER};
+
+/// The range of commit indexes of one epoch. It lasts 158 years with rounds of 5 ms.
+const COMMITS_PER_EPOCH: u64 = 1_000_000_000_000;
+
+impl Epoch {
+    /// The last epoch whose commit indexes JSON represents exactly.
+    pub const MAX: Self = Self(MAX_JSON_INTEGER / COMMITS_PER_EPOCH - 1);
+
+    /// Returns the index of the checkpoint that precedes this epoch's first commit.
+    pub fn get_start_index(self) -> CommitIndex {
+        CommitIndex(self.0.saturating_mul(COMMITS_PER_EPOCH))
+    }
+}
+
+impl CommitIndex {
+    /// Returns the epoch that this index belongs to.
+    pub fn get_epoch(self) -> Epoch {
+        Epoch(self.0 / COMMITS_PER_EPOCH)
+    }
+}
+
+impl CertifiedState {
+    /// Returns whether consensus in `epoch` can continue from this state.
+    pub fn is_live_in(&self, epoch: Epoch) -> bool {
+        self.certificate.checkpoint.commit_index.get_epoch() == epoch
+            && self.resume_state.rules == CommitRules::Current
+    }
+}

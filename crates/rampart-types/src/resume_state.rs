@@ -1,0 +1,68 @@
+//! The part of a checkpoint that consensus continues from, in both of its stored encodings.
+
+use crate::{Digest, Round, VertexId, encode};
+use borsh::{BorshDeserialize, BorshSerialize, io};
+
+/// Precedes the current encoding. The legacy one starts with its round, which is never this high.
+const CURRENT_RULES_MARKER: u64 = u64::MAX;
+
+/// The version of the rules by which a commit selects its leaders and orders batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CommitRules {
+    /// The rules of `data/` version 2. Only the replay of a resume applies them (R6).
+    Legacy,
+    #[default]
+    Current,
+}
+
+/// What consensus needs, beside the DAG, to compute the commit after a checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ResumeState {
+    pub rules: CommitRules,
+    /// The round of the checkpoint's commit.
+    pub round: Round,
+    /// The committed leaders of the last wave. Their histories hold all earlier committed leaders.
+    pub leaders: Vec<VertexId>,
+    /// Neither encoded nor used under [`CommitRules::Legacy`].
+    pub tables: ResumeTables,
+}
+
+/// The fields of a [`ResumeState`] that only the current rules have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ResumeTables {}
+
+impl ResumeState {
+    /// Returns the digest that the checkpoint carries.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::compute_sha256(&[b"rampart/resume/v1", &encode(self)])
+    }
+}
+
+impl BorshSerialize for ResumeState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { rules, round, leaders, tables } = self;
+        match rules {
+            CommitRules::Legacy => (round, leaders).serialize(writer),
+            CommitRules::Current => {
+                (CURRENT_RULES_MARKER, round, leaders, tables).serialize(writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for ResumeState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match u64::deserialize_reader(reader)? {
+            CURRENT_RULES_MARKER => {
+                let (round, leaders, tables) = BorshDeserialize::deserialize_reader(reader)?;
+                Self { rules: CommitRules::Current, round, leaders, tables }
+            }
+            round => Self {
+                rules: CommitRules::Legacy,
+                round: Round(round),
+                leaders: Vec::deserialize_reader(reader)?,
+                tables: ResumeTables::default(),
+            },
+        })
+    }
+}
