@@ -52,7 +52,7 @@ def measure_onset(directory: pathlib.Path, arguments: argparse.Namespace) -> Non
     start_command = (TESTBED, "hosts", "start", "--dir", directory)
     run_command(
         *(*start_command, "--liars", liars, "--behaviour", arguments.behaviour),
-        *("--first-twin-round", FIRST_TWIN_ROUND, "--skip", late_servers),
+        *("--onset-round", FIRST_TWIN_ROUND, "--skip", late_servers),
     )
     cluster, history_path = Cluster(directory), directory / "history"
     wait_for_round(cluster, FIRST_TWIN_ROUND - LEADING_ROUND_COUNT - round(2 / interval))

@@ -27,11 +27,11 @@ pub fn build_liar_command(
     home: &Path,
     behaviours: &str,
     liars: &ServerList,
-    first_twin_round: Option<u64>,
+    onset_round: Option<u64>,
 ) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("liar").arg("--home").arg(home);
     command.args(["--behaviour", behaviours, "--accomplices", &liars.to_string()]);
-    command.args(first_twin_round.map(|round| format!("--first-twin-round={round}")));
+    command.args(onset_round.map(|round| format!("--onset-round={round}")));
     Ok(command)
 }

@@ -84,6 +84,22 @@ pub enum Behaviour {
     FalseComplaints,
     /// Like `equivocate`, but each liar draws its own halves, and none passes on a proof.
     EquivocateRandomly,
+    /// Like `equivocate`, with a separate version for each honest server.
+    EquivocatePerServer,
+    /// Reveals each vertex only to one honest server, the same for all colluding peers.
+    RevealToOne,
+    /// Reports every honest author as withholding, and announces vertices that it does not supply.
+    FalseReports,
+    /// Signs vertices with the most edges and edge groups that are valid.
+    WideVertices,
+    /// Delays each vertex to a changing half of the honest servers by up to three rounds.
+    RandomDelays,
+    /// Makes each peer measure a round trip between zero and an hour. Only the simulator has it.
+    FalseRoundTrips,
+    /// Limits the `reveal` and `withhold` behaviours for vertices to 4 of every 48 rounds.
+    Intermittent,
+    /// Like `intermittent`, but each server has its own phase.
+    Staggered,
     /// Takes one of the other behaviours, by the liar's rank among its accomplices.
     Mix,
 }
@@ -97,8 +113,12 @@ impl Behaviour {
     /// Returns the behaviours of [`Behaviour::Mix`]: those that deviate without another one.
     pub fn list_mixed() -> Vec<Self> {
         use Behaviour::*;
-        let is_modifier =
-            |it: &Self| matches!(it, RotateTargets | ExceedLimits | DelayAcks | DelayBatches);
+        let is_modifier = |it: &Self| {
+            matches!(
+                it,
+                RotateTargets | ExceedLimits | DelayAcks | DelayBatches | Intermittent | Staggered
+            )
+        };
         Self::list_concrete().iter().copied().filter(|it| !is_modifier(it)).collect()
     }
 
@@ -110,6 +130,9 @@ impl Behaviour {
             Equivocate
                 | EquivocateInTurn
                 | EquivocateRandomly
+                | EquivocatePerServer
+                | FalseReports
+                | WideVertices
                 | ForkBomb
                 | WithholdBatches
                 | ForgeBatches

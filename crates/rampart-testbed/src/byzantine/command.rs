@@ -23,14 +23,15 @@ pub struct LiarArguments {
     /// Seeds the choices that accomplices share. All of them need the same value.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The round from which the liar signs twins [default: one below 24, by the seed].
-    #[arg(long, value_name = "ROUND")]
-    first_twin_round: Option<u64>,
+    /// The round from which twins are signed and vertices withheld [default: twins from a round
+    /// below 24, by the seed, and the rest at once].
+    #[arg(long, alias = "first-twin-round", value_name = "ROUND")]
+    onset_round: Option<u64>,
 }
 
 /// Runs a lying server until SIGTERM or SIGINT.
 pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
-    let LiarArguments { home, behaviour, accomplices, seed, first_twin_round } = arguments;
+    let LiarArguments { home, behaviour, accomplices, seed, onset_round } = arguments;
     let home = Home::new(home);
     let server_count = home.read_federation()?.committee.get_size();
     for index in &accomplices {
@@ -45,7 +46,7 @@ pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
     let get_plan = move |context: &Context| {
         let create_plan = || {
             LiarPlan::new(&behaviour, accomplices, context, seed)
-                .with_first_twin_round(first_twin_round.map(Round))
+                .with_onset_round(onset_round.map(Round))
         };
         plan.get_or_init(create_plan).clone()
     };

@@ -159,7 +159,8 @@ impl LyingConsensus {
         envelope: Envelope,
         envelopes: &mut Vec<Envelope>,
     ) {
-        let recipients = envelope.recipients - self.plan.get_cut_off_servers() - self.drawn_servers;
+        let recipients =
+            envelope.recipients - self.plan.get_cut_off_servers(self.round) - self.drawn_servers;
         let mut messages = Vec::with_capacity(envelope.messages.len());
         let first_index = envelopes.len();
         for message in envelope.messages {
@@ -208,8 +209,8 @@ impl LyingConsensus {
         let messages = build_round_messages(&self.plan, &self.archive, vertex);
         let forgery = forge_certificate(&self.archive);
         Some([
-            build_envelope(self.plan.honest - self.plan.get_cut_off_servers(), messages),
-            build_envelope(self.plan.get_provoked_servers(), forgery),
+            build_envelope(self.plan.honest - self.plan.get_cut_off_servers(self.round), messages),
+            build_envelope(self.plan.get_provoked_servers(self.round), forgery),
             build_false_complaint(&self.plan, vertex.round),
         ])
     }
@@ -219,11 +220,20 @@ impl LyingConsensus {
         &mut self,
         now: Timestamp,
         vertex: &Arc<Vertex>,
-        recipients: ServerSet,
+        mut recipients: ServerSet,
     ) -> ServerSet {
-        let is_selective = self.plan.has_behaviour(Behaviour::RevealSelectively);
-        let is_late =
-            self.plan.has_behaviour(Behaviour::RevealLate) && vertex.round + 3 > self.round;
+        let is_active = |behaviour| self.plan.is_withholding(behaviour, vertex.round);
+        let is_selective =
+            is_active(Behaviour::RevealSelectively) || is_active(Behaviour::RevealToOne);
+        if is_active(Behaviour::RandomDelays) && vertex.round == self.round {
+            let number = self.plan.derive_number(now.as_nanos() as u64);
+            let delayed_recipients = recipients & self.plan.split_honest(number % 2, 2);
+            let messages = [ConsensusMessage::Vertex(vertex.clone())];
+            let delay = self.round_duration * (1 + number as u32 / 2 % 12) / 4;
+            self.delayed.push(now + delay, build_envelope(delayed_recipients, messages));
+            recipients -= delayed_recipients;
+        }
+        let is_late = is_active(Behaviour::RevealLate) && vertex.round + 3 > self.round;
         if !is_selective && !is_late {
             return recipients;
         }

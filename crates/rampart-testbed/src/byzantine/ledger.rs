@@ -55,7 +55,8 @@ impl LyingLedger {
 
     /// Returns the part of `envelope` that leaves now.
     fn tamper_with_envelope(&mut self, now: Timestamp, mut envelope: Envelope) -> Option<Envelope> {
-        envelope.recipients -= self.plan.get_cut_off_servers();
+        envelope.recipients -=
+            self.plan.get_cut_off_servers(self.plan.onset_round.unwrap_or_default());
         let honest_recipient = (envelope.recipients & self.plan.honest).iter().next();
         let mut is_history = false;
         envelope.messages.retain_mut(|message| match (message, honest_recipient) {

@@ -12,8 +12,12 @@ const TURN_ROUND_COUNT: u64 = 8;
 const MAX_FIRST_TWIN_ROUND: u64 = 24;
 /// The versions of each round under [`Behaviour::ForkBomb`].
 const FORK_COUNT: usize = 8;
-/// Three quarters of the honest servers are half of all servers, which the lateness score detects.
+/// Three quarters of the honest servers are half of all servers, the most whose reports have no effect.
 const MAX_CUT_OFF_EIGHTHS: usize = 6;
+/// The period of [`Behaviour::Intermittent`] and [`Behaviour::Staggered`], in rounds.
+const PERIOD_ROUND_COUNT: u64 = 48;
+/// The rounds of each period in which they withhold vertices.
+const ACTIVE_ROUND_COUNT: u64 = 4;
 
 /// One liar's behaviours and its knowledge of the others.
 #[derive(Clone)]
@@ -27,7 +31,7 @@ pub struct LiarPlan {
     /// The number of liars with a lower index.
     rank: usize,
     seed: u64,
-    first_twin_round: Option<Round>,
+    pub(super) onset_round: Option<Round>,
 }
 
 impl LiarPlan {
@@ -53,13 +57,14 @@ impl LiarPlan {
             context: context.clone(),
             rank,
             seed,
-            first_twin_round: None,
+            onset_round: None,
         }
     }
 
-    /// Sets the round from which the liar signs twins. With `None` the seed selects an early one.
-    pub fn with_first_twin_round(self, first_twin_round: Option<Round>) -> Self {
-        Self { first_twin_round, ..self }
+    /// Sets the round from which the server signs twins and withholds vertices. With `None` the seed
+    /// selects an early round for twins, and withholding starts at once.
+    pub fn with_onset_round(self, onset_round: Option<Round>) -> Self {
+        Self { onset_round, ..self }
     }
 
     /// Returns the behaviours, with [`Behaviour::Mix`] resolved.
@@ -78,6 +83,17 @@ impl LiarPlan {
 
     pub(super) fn has_behaviour(&self, behaviour: Behaviour) -> bool {
         self.behaviours.contains(&behaviour)
+    }
+
+    /// Returns whether the server has `behaviour`, which withholds vertices, and uses it in `round`.
+    pub(super) fn is_withholding(&self, behaviour: Behaviour, round: Round) -> bool {
+        let is_staggered = self.has_behaviour(Behaviour::Staggered);
+        let is_periodic = is_staggered || self.has_behaviour(Behaviour::Intermittent);
+        let phase = if is_staggered { self.rank as u64 } else { 0 };
+        let elapsed_count = round.0.checked_sub(self.onset_round.unwrap_or_default().0);
+        let is_active = |count| (count + phase) % PERIOD_ROUND_COUNT < ACTIVE_ROUND_COUNT;
+        self.has_behaviour(behaviour)
+            && elapsed_count.is_some_and(|count: u64| !is_periodic || is_active(count))
     }
 
     /// Returns whether the liar has one of the flooding behaviours.
@@ -102,9 +118,9 @@ impl LiarPlan {
         self.honest.iter().take(usize::from(self.has_behaviour(Behaviour::Censor))).collect()
     }
 
-    /// Returns the servers to which the liar sends nothing.
-    pub(super) fn get_cut_off_servers(&self) -> ServerSet {
-        let eighth_count = match self.has_behaviour(Behaviour::WithholdFromSome) {
+    /// Returns the servers to which the liar sends nothing during `round`.
+    pub(super) fn get_cut_off_servers(&self, round: Round) -> ServerSet {
+        let eighth_count = match self.is_withholding(Behaviour::WithholdFromSome, round) {
             true => self.get_cut_off_eighths(),
             false => 0,
         };
@@ -114,7 +130,7 @@ impl LiarPlan {
 
     /// Returns the further servers to which the liar sends no consensus message during `round`.
     pub(super) fn draw_cut_off_servers(&self, round: Round) -> ServerSet {
-        if !self.has_behaviour(Behaviour::WithholdInTurn) {
+        if !self.is_withholding(Behaviour::WithholdInTurn, round) {
             return ServerSet::EMPTY;
         }
         let turn = round.0 >> (self.seed / MAX_CUT_OFF_EIGHTHS as u64 % 4);
@@ -130,9 +146,9 @@ impl LiarPlan {
     }
 
     /// Returns the servers by which the liar gets itself banned, which depend on the seed.
-    pub(super) fn get_provoked_servers(&self) -> ServerSet {
+    pub(super) fn get_provoked_servers(&self, round: Round) -> ServerSet {
         match self.seed as usize / MAX_CUT_OFF_EIGHTHS % 2 {
-            1 => self.get_cut_off_servers() - self.get_victims(),
+            1 => self.get_cut_off_servers(round) - self.get_victims(),
             _ => ServerSet::EMPTY,
         }
     }
@@ -142,10 +158,12 @@ impl LiarPlan {
         let has_turn = (round.0 / TURN_ROUND_COUNT) as usize % self.liars.len() == self.rank;
         // Twins matter most once commits have started, and before the liar is excluded.
         let draw_round = || Round(self.derive_number(0) as u64 % MAX_FIRST_TWIN_ROUND);
-        if round < self.first_twin_round.unwrap_or_else(draw_round) {
+        if round < self.onset_round.unwrap_or_else(draw_round) {
             1
         } else if self.has_behaviour(Behaviour::ForkBomb) {
             FORK_COUNT
+        } else if self.has_behaviour(Behaviour::EquivocatePerServer) {
+            self.honest.len().max(1)
         } else if self.has_behaviour(Behaviour::Equivocate)
             || self.has_behaviour(Behaviour::EquivocateRandomly)
             || self.has_behaviour(Behaviour::EquivocateInTurn) && has_turn
@@ -164,6 +182,10 @@ impl LiarPlan {
 
     /// Returns 1 to `f + 1` honest servers, the same for all accomplices.
     pub(super) fn choose_audience(&self, round: Round) -> ServerSet {
+        if self.has_behaviour(Behaviour::RevealToOne) {
+            let index = self.seed as usize % self.honest.len().max(1);
+            return self.honest.iter().skip(index).take(1).collect();
+        }
         let number = self.derive_number(round.0);
         let count = 1 + (number >> 16) % self.context.federation.committee.get_weak_quorum();
         let rotated = self.honest.iter().chain(self.honest.iter());

@@ -3,12 +3,12 @@
 use super::partial_batches::{EventSigner, PartialBatches, choose_holders, delay_acknowledgements};
 use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
 use bytes::Bytes;
-use rampart_core::consensus::{Consensus, DagRound};
+use rampart_core::consensus::{Consensus, Dag, DagRound};
 use rampart_core::protocol::{ConsensusMessage, Envelope, Payload};
 use rampart_core::{Context, Timestamp};
 use rampart_types::{
-    BatchHeader, Digest, EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexBody, VertexId,
-    hash_parents,
+    BatchHeader, Digest, EdgeGroup, Federation, MAX_EDGES_PER_SERVER, Round, ServerIndex,
+    ServerSet, Vertex, VertexBody, VertexId, hash_parents,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -148,7 +148,10 @@ impl Proposer {
             round,
             author: self.context.own_index,
             edges: Vec::new(),
-            deferred: ServerSet::EMPTY,
+            deferred: match self.plan.has_behaviour(Behaviour::FalseReports) {
+                true => self.plan.honest,
+                false => ServerSet::EMPTY,
+            },
             batch: None,
             coin_share: self.context.signer.sign_coin_share(round),
             day_certificate: None,
@@ -173,6 +176,9 @@ impl Proposer {
                     parents_digest: hash_parents(digests),
                 }));
                 delay_acknowledgements(&self.plan, dag, &mut body);
+                if self.plan.has_behaviour(Behaviour::WideVertices) {
+                    add_weak_edges(dag, &federation, &mut body);
+                }
                 self.sign_version(body, digests, version, archive)
             })
             .collect();
@@ -264,7 +270,9 @@ impl Proposer {
         let batch = self.choose_batch(version, archive);
         body.batch = batch.as_ref().map(|batch| BatchHeader::compute(&batch.bytes));
         // The bits of the version number make the bodies differ.
-        body.deferred = (0..3).filter(|bit| version >> bit & 1 == 1).map(ServerIndex).collect();
+        if version > 0 {
+            body.deferred = ServerSet::from_words([version as u64].into_iter());
+        }
         let vertex = Arc::new(Vertex::new(body, |digest| self.context.signer.sign_vertex(digest)));
         self.store_version(&vertex);
         let record = self.records.entry(self.round).or_default();
@@ -292,7 +300,30 @@ impl Proposer {
         let count = if self.plan.has_behaviour(Behaviour::ForkBomb) { versions.len() } else { 1 };
         (0..versions.len())
             .map(|index| build(self.plan.choose_recipients(index, versions.len()), index, count))
-            .chain([build(self.plan.get_accomplices(), 0, versions.len())])
+            .chain([build(self.plan.get_accomplices(), 0, versions.len().min(MAX_VERSION_COUNT))])
             .collect()
+    }
+}
+
+/// Spreads the edges that `body` may still have over all deeper rounds above the floor of `dag`.
+fn add_weak_edges(dag: &Dag, federation: &Federation, body: &mut VertexBody) {
+    let gc_depth = federation.get_parameters().gc_depth as u16;
+    let edge_count: usize = body.edges.iter().map(|group| group.parents.len()).sum();
+    let mut spare_count =
+        (MAX_EDGES_PER_SERVER * federation.committee.get_size()).saturating_sub(edge_count);
+    let group_size = spare_count.div_ceil(gc_depth.into());
+    for depth in body.edges.last().map_or(1, |group| group.depth) + 1..=gc_depth {
+        let round = body.round - depth.into();
+        let Some(vertices) = dag.get_round(round).filter(|_| round > dag.get_floor()) else {
+            return;
+        };
+        let parents: ServerSet =
+            vertices.authors.iter().take(group_size.min(spare_count)).collect();
+        if parents.is_empty() {
+            return;
+        }
+        spare_count -= parents.len();
+        let parents_digest = hash_parents(&vertices.collect_digests(&parents, &[]));
+        body.edges.push(EdgeGroup { depth, parents, unacknowledged: parents, parents_digest });
     }
 }

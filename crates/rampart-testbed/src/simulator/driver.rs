@@ -73,7 +73,7 @@ impl Simulation {
         }
         let plan = scenario.liars.get(&server).map(|behaviours| {
             LiarPlan::new(behaviours, scenario.get_liar_set(), &state.context, scenario.seed)
-                .with_first_twin_round(scenario.first_twin_round)
+                .with_onset_round(scenario.onset_round)
         });
         let mut context = state.context.clone();
         if let Some(plan) = &plan {

@@ -62,9 +62,10 @@ pub struct WideAreaArguments {
     /// Makes a third of the servers lie.
     #[arg(long, value_delimiter = ',')]
     behaviour: Vec<Behaviour>,
-    /// The round from which the liars sign twins [default: one below 24, by the seed].
-    #[arg(long, value_name = "ROUND", requires = "behaviour")]
-    first_twin_round: Option<u64>,
+    /// The round from which twins are signed and vertices withheld [default: twins from a round
+    /// below 24, by the seed, and the rest at once].
+    #[arg(long, alias = "first-twin-round", value_name = "ROUND", requires = "behaviour")]
+    onset_round: Option<u64>,
     /// Starts 40% of the honest servers up to this much later than the others.
     #[arg(long, default_value_t = 0)]
     late_start_ms: u64,
@@ -213,7 +214,7 @@ impl WideAreaArguments {
             let liars = committee.iter().sample(random, max_faulty).into_iter();
             scenario.liars = liars.map(|liar| (liar, self.behaviour.clone())).collect();
         }
-        scenario.first_twin_round = self.first_twin_round.map(Round);
+        scenario.onset_round = self.onset_round.map(Round);
         scenario.faults = draw_late_starts(&scenario, Duration::from_millis(self.late_start_ms));
         let crashed_count =
             (committee.get_size() * self.crashed_percent.min(100) / 100).min(max_faulty);

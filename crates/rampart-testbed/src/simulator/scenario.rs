@@ -94,8 +94,8 @@ pub struct Scenario {
     pub has_adversarial_scheduler: bool,
     pub hardware: Vec<Hardware>,
     pub liars: BTreeMap<ServerIndex, Vec<Behaviour>>,
-    /// The round from which liars sign twins. With `None` the seed selects an early one.
-    pub first_twin_round: Option<Round>,
+    /// See [`crate::byzantine::LiarPlan::with_onset_round`].
+    pub onset_round: Option<Round>,
     pub load: Load,
     pub faults: Vec<Fault>,
     /// The time at which all faults end. Liars and the adversarial scheduler continue.
@@ -159,7 +159,7 @@ impl Scenario {
             has_adversarial_scheduler: false,
             hardware: vec![hardware; committee.get_size()],
             liars: BTreeMap::new(),
-            first_twin_round: None,
+            onset_round: None,
             load: Load {
                 events_per_second: 40.0,
                 busiest_server_share: 0.25,

@@ -71,7 +71,7 @@ fn a_backlog_on_the_links_causes_few_requests() {
 fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_catch_up() {
     let report = run_model(
         "--servers 49 --uplink-mbit 8 --rate 20 --warm-up-seconds 2 --seconds 2 --poll-delay-ms 50 \
-         --behaviour equivocate --first-twin-round 12 --late-start-ms 3500 --seed 8",
+         --behaviour equivocate --onset-round 12 --late-start-ms 3500 --seed 8",
     );
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }

@@ -37,9 +37,10 @@ pub struct StartArguments {
     /// What the liars do; see `liar --help`.
     #[arg(long, value_name = "NAME", requires = "liars", value_parser = validate_behaviours)]
     behaviour: Option<String>,
-    /// The round from which the liars sign twins; see `liar --help`.
-    #[arg(long, value_name = "ROUND", requires = "liars")]
-    first_twin_round: Option<u64>,
+    /// The round from which twins are signed and vertices withheld [default: twins from a round
+    /// below 24, by the seed, and the rest at once].
+    #[arg(long, alias = "first-twin-round", value_name = "ROUND", requires = "liars")]
+    onset_round: Option<u64>,
     /// The seed of the liars' choices.
     #[arg(long, value_name = "SEED", default_value_t = 0, requires = "liars")]
     liar_seed: u64,
@@ -103,12 +104,8 @@ pub(super) fn start_servers(arguments: StartArguments) -> Result<()> {
         if ServerProcess::find(&record.home)?.is_none() {
             let mut command = match &arguments.behaviour {
                 Some(behaviour) if liars.contains(server) => {
-                    let mut command = build_liar_command(
-                        &record.home,
-                        behaviour,
-                        &liars,
-                        arguments.first_twin_round,
-                    )?;
+                    let mut command =
+                        build_liar_command(&record.home, behaviour, &liars, arguments.onset_round)?;
                     command.arg(format!("--seed={}", arguments.liar_seed));
                     command
                 }
