@@ -1,11 +1,12 @@
 //! The loops that carry inputs and outputs between the two machines, the disk and the network.
 
 use crate::clock::read_thread_cpu_time;
+use crate::health::StallDetector;
 use crate::mailbox::Mailbox;
 use crate::network::{Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
 use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, anyhow};
 use prometheus_client::metrics::histogram::Histogram;
 use rampart_core::consensus::{ConsensusInput, ConsensusOutput, VerificationJob};
 use rampart_core::ledger::{JobKind, LedgerInput, LedgerJob, LedgerOutput};
@@ -67,8 +68,8 @@ impl Drivers {
         let drivers = self.clone();
         let run = move || match catch_unwind(AssertUnwindSafe(|| body(&drivers))) {
             Ok(Ok(())) => {}
-            Ok(Err(error)) => drivers.halt(format!("{error:#}")),
-            Err(_) => drivers.halt(format!("the {name} thread panicked")),
+            Ok(Err(error)) => drivers.halt(&error),
+            Err(_) => drivers.halt(&anyhow!("the {name} thread panicked")),
         };
         let thread = std::thread::Builder::new().name(name.into()).spawn(run);
         thread.with_context(|| format!("cannot start the {name} thread"))
@@ -83,15 +84,9 @@ impl Drivers {
         self.handle.0.inboxes.ledger.close();
     }
 
-    fn halt(&self, reason: String) {
+    fn halt(&self, error: &anyhow::Error) {
         self.stop();
-        if self.handle.0.halt_reason.set(reason.clone()).is_ok() {
-            tracing::error!(
-                reason,
-                "halted: this server signs nothing more and serves only its stored log; \
-                 remove the cause and restart it"
-            );
-        }
+        self.handle.0.health.record_halt(error);
     }
 
     /// Drives consensus until the server stops.
@@ -99,8 +94,9 @@ impl Drivers {
         let shared = &self.handle.0;
         let (inbox, poll_seconds) =
             (&shared.inboxes.consensus, &shared.metrics.consensus_poll_seconds);
+        let detector = &shared.health.consensus_step;
         let (mut deadline, mut banned_peers) = (Timestamp::ZERO, ServerSet::EMPTY);
-        while let Some(outputs) = run_step(&mut *machine, inbox, deadline, poll_seconds) {
+        while let Some(outputs) = run_step(&mut *machine, inbox, deadline, poll_seconds, detector) {
             let (mut envelopes, mut requests) = (Vec::new(), Vec::new());
             for output in outputs {
                 match output {
@@ -152,7 +148,9 @@ impl Drivers {
             }
             let started_at = read_clock();
             if started_at >= paused_until {
-                wal.write_appended_records().context("cannot write the write-ahead log")?;
+                let detector = &self.handle.0.health.wal_write;
+                let result = detector.watch_operation(|| wal.write_appended_records());
+                result.context("cannot write the write-ahead log")?;
                 let now = read_clock();
                 paused_until = now + (now - started_at) * WRITE_AHEAD_PAUSE_FACTOR;
             }
@@ -169,7 +167,8 @@ impl Drivers {
         started_at: Timestamp,
     ) -> Result<()> {
         let shared = &self.handle.0;
-        let result = write.complete(|write| wal.write(write));
+        let result =
+            shared.health.wal_write.watch_operation(|| write.complete(|write| wal.write(write)));
         self.network.send(result.context("cannot write the write-ahead log")?);
         shared.inboxes.consensus.push(ConsensusInput::WriteCompleted.into());
         shared.metrics.wal_write_seconds.observe((read_clock() - started_at).as_secs_f64());
@@ -180,8 +179,9 @@ impl Drivers {
     pub fn run_ledger(&self, mut machine: LedgerMachine) -> Result<()> {
         let shared = &self.handle.0;
         let (inbox, poll_seconds) = (&shared.inboxes.ledger, &shared.metrics.ledger_poll_seconds);
+        let detector = &shared.health.ledger_step;
         let mut deadline = Timestamp::ZERO;
-        while let Some(outputs) = run_step(&mut *machine, inbox, deadline, poll_seconds) {
+        while let Some(outputs) = run_step(&mut *machine, inbox, deadline, poll_seconds, detector) {
             let (mut envelopes, mut reports) = (Vec::new(), Vec::new());
             for output in outputs {
                 match output {
@@ -212,7 +212,12 @@ impl Drivers {
         };
         pool.spawn_job(move || {
             let initial_cpu_time = read_thread_cpu_time();
-            let result = job.run(&shared.context);
+            let result = match kind {
+                JobKind::Sync => {
+                    shared.health.log_sync.watch_operation(|| job.run(&shared.context))
+                }
+                _ => job.run(&shared.context),
+            };
             if matches!(kind, JobKind::Chain | JobKind::ProofVerification) {
                 let cpu_time = read_thread_cpu_time() - initial_cpu_time;
                 shared.metrics.prover_cpu_seconds.inc_by(cpu_time.as_secs_f64());
@@ -239,13 +244,16 @@ fn run_step<M: Machine + ?Sized>(
     inbox: &Mailbox<QueuedInput<M::Input>>,
     deadline: Timestamp,
     duration_seconds: &Histogram,
+    detector: &StallDetector,
 ) -> Option<Vec<M::Output>> {
     let inputs = inbox.take_all(deadline)?;
     let started_at = read_clock();
-    for input in inputs {
-        machine.handle_input(started_at, input.into_input());
-    }
-    let outputs = machine.poll_outputs(read_clock());
+    let outputs = detector.watch_operation(|| {
+        for input in inputs {
+            machine.handle_input(started_at, input.into_input());
+        }
+        machine.poll_outputs(read_clock())
+    });
     duration_seconds.observe((read_clock() - started_at).as_secs_f64());
     Some(outputs)
 }

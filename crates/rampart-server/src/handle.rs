@@ -1,5 +1,6 @@
 //! What the API sees of a running server.
 
+use crate::health::Health;
 use crate::metrics::Metrics;
 use crate::network::{Inboxes, PeerStatus, PeerTable};
 use crate::pool::{Priority, WorkerPool};
@@ -12,7 +13,7 @@ use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
 use rampart_types::api::{Label, ServerState};
 use rampart_types::{CommitCertificate, Federation, VerifiedEvent};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{broadcast, watch};
 
@@ -28,6 +29,8 @@ pub struct ServedHead {
     pub certificate: Option<Arc<CommitCertificate>>,
     /// When this process created its latest vertex in the served history (R5).
     pub own_vertex_created_at: Option<Timestamp>,
+    /// When this process last served a commit.
+    pub served_at: Option<Timestamp>,
 }
 
 /// A label with the values that it was derived from, all read at one instant.
@@ -53,7 +56,7 @@ pub(crate) struct SharedState {
     pub workers: Arc<WorkerPool>,
     pub consensus_status: Mutex<Arc<ConsensusStatus>>,
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
-    pub halt_reason: OnceLock<String>,
+    pub health: Health,
     head: watch::Sender<ServedHead>,
     blocks: broadcast::Sender<Arc<CertifiedBlock>>,
     registry: Mutex<Registry>,
@@ -64,7 +67,12 @@ pub(crate) struct SharedState {
 pub struct ServerHandle(pub(crate) Arc<SharedState>);
 
 impl ServerHandle {
-    pub(crate) fn new(context: Context, config: Config, log_reader: LogReader) -> Self {
+    pub(crate) fn new(
+        context: Context,
+        config: Config,
+        log_reader: LogReader,
+        health: Health,
+    ) -> Self {
         let certificate = log_reader.get_head().map(|state| Arc::new(state.certificate.clone()));
         Self(Arc::new_cyclic(|shared| {
             let mut registry = Registry::with_prefix("rampart");
@@ -79,8 +87,8 @@ impl ServerHandle {
                 ),
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
-                halt_reason: OnceLock::new(),
-                head: watch::Sender::new(ServedHead { certificate, own_vertex_created_at: None }),
+                health,
+                head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
                 blocks: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
                 registry: Mutex::new(registry),
                 context,
@@ -117,15 +125,15 @@ impl ServerHandle {
 
     /// Returns the current label with its certificate and staleness.
     pub fn get_view(&self) -> ServerView {
-        let ServedHead { certificate, own_vertex_created_at } = self.0.head.borrow().clone();
+        let ServedHead { certificate, own_vertex_created_at, .. } = self.0.head.borrow().clone();
         let staleness = own_vertex_created_at.map(|time| read_clock().saturating_sub(time));
         let quorum = self.get_federation().committee.get_quorum();
         let state = if self.get_halt_reason().is_some() {
             ServerState::Halted
-        } else if staleness.is_some_and(|age| age <= self.0.config.get_freshness_bound()) {
-            ServerState::Current
         } else if self.0.peers.get_responsive_count() + 1 < quorum {
             ServerState::NoQuorum
+        } else if staleness.is_some_and(|age| age <= self.0.config.get_freshness_bound()) {
+            ServerState::Current
         } else {
             ServerState::CatchingUp
         };
@@ -138,12 +146,13 @@ impl ServerHandle {
 
     /// Returns why the server is halted, if it is.
     pub fn get_halt_reason(&self) -> Option<&str> {
-        self.0.halt_reason.get().map(String::as_str)
+        self.0.health.get_halt_reason()
     }
 
     /// Returns whether the server takes submissions.
     pub fn get_admission(&self) -> Admission {
-        if self.get_halt_reason().is_some() {
+        let is_stalled = self.0.health.get_stall_duration() >= self.0.config.get_freshness_bound();
+        if is_stalled || self.get_halt_reason().is_some() {
             Admission::Unavailable
         } else if self.0.inboxes.consensus.get_length() >= MAX_CONSENSUS_INPUT_COUNT {
             Admission::Overloaded
@@ -202,6 +211,7 @@ impl ServerHandle {
         self.0.metrics.count_served_entries(&served.block.entries);
         self.0.head.send_modify(|head| {
             head.certificate = Some(Arc::new(served.block.state.certificate.clone()));
+            head.served_at = Some(read_clock());
             head.own_vertex_created_at =
                 head.own_vertex_created_at.max(served.own_vertex_created_at);
         });

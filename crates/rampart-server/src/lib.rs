@@ -10,6 +10,7 @@ mod drivers;
 mod extensions;
 pub mod files;
 mod handle;
+mod health;
 mod home;
 mod logging;
 mod mailbox;
@@ -17,14 +18,17 @@ mod metrics;
 mod network;
 mod pool;
 mod server;
+mod supervision;
+mod version;
 
 pub use clock::read_clock;
 pub use config::*;
 pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};
 pub use home::Home;
-pub use network::PeerStatus;
+pub use network::{PeerMismatch, PeerStatus};
 pub use server::run_server;
+pub use version::{PEER_PROTOCOL_VERSION, get_version};
 
 /// Returns a secret seed from the operating system.
 pub fn generate_seed() -> anyhow::Result<[u8; 32]> {

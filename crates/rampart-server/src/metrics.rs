@@ -1,9 +1,9 @@
 //! Prometheus metrics of the runtime and the two state machines.
 
-use crate::ServerHandle;
 use crate::clock::read_process_cpu_time;
 use crate::handle::SharedState;
 use crate::network::NetworkCounters;
+use crate::{ServerHandle, get_version};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{
     DescriptorEncoder, EncodeCounterValue, EncodeGaugeValue, NoLabelSet,
@@ -13,9 +13,13 @@ use prometheus_client::metrics::{MetricType, counter::Counter};
 use prometheus_client::registry::Registry;
 use rampart_core::consensus::ConsensusStatus;
 use rampart_core::ledger::LedgerStatus;
-use rampart_types::{Entry, EntryContent, api::ServerState};
+use rampart_types::api::{CauseCode, ServerState};
+use rampart_types::{Entry, EntryContent};
 use std::fmt;
 use std::sync::{Weak, atomic::AtomicU64};
+
+/// The disk space of an entry beside its event: framing, Merkle nodes and index records.
+const STORED_ENTRY_OVERHEAD_BYTES: u64 = 28;
 
 /// The metrics that threads update as they work. The others are computed at each scrape.
 pub(crate) struct Metrics {
@@ -64,6 +68,11 @@ impl Metrics {
         }
     }
 
+    /// Returns about how much disk space the events that this process has served take.
+    pub fn estimate_stored_bytes(&self) -> u64 {
+        self.served_event_bytes.get() + self.served_events.get() * STORED_ENTRY_OVERHEAD_BYTES
+    }
+
     /// Counts the events among `entries`.
     pub fn count_served_entries(&self, entries: &[Entry]) {
         let (mut event_count, mut byte_count) = (0, 0);
@@ -86,6 +95,7 @@ impl Collector for StatusCollector {
         let Some(handle) = self.0.upgrade().map(ServerHandle) else { return Ok(()) };
         let mut writer = MetricWriter(encoder);
         writer.write_server(&handle)?;
+        writer.write_health(&handle)?;
         writer.write_consensus(&handle.get_consensus_status())?;
         writer.write_ledger(&handle.get_ledger_status())?;
         writer.write_process()
@@ -114,6 +124,18 @@ impl MetricWriter<'_> {
             ("worker", shared.workers.get_queue_length()),
         ];
         self.write_gauge_family("queue_depth", "Items that wait for a thread", "queue", &depths)
+    }
+
+    fn write_health(&mut self, handle: &ServerHandle) -> fmt::Result {
+        self.write_gauge_family("build_info", "Always 1", "version", &[(get_version(), 1)])?;
+        let causes = handle.list_causes(handle.get_label().state);
+        let count_causes = |code| causes.iter().filter(|cause| cause.code == code).count();
+        let counts: Vec<_> =
+            CauseCode::ALL.iter().map(|code| (code.as_str(), count_causes(*code))).collect();
+        self.write_gauge_family("cause", "1 for each cause in the status", "code", &counts)?;
+        let Some(disk) = handle.0.health.get_disk_space() else { return Ok(()) };
+        self.write_gauge("disk_free_bytes", "Available space for data/", disk.free_bytes)?;
+        self.write_gauge("disk_total_bytes", "Size of the file system of data/", disk.total_bytes)
     }
 
     fn write_consensus(&mut self, status: &ConsensusStatus) -> fmt::Result {

@@ -1,22 +1,25 @@
 //! Starts and stops one server.
 
 use crate::drivers::Drivers;
+use crate::health::{Health, monitor_disk_space, monitor_health};
+use crate::logging::LogOutput;
 use crate::network::{LinkSettings, Network, NetworkSetup};
 use crate::{
     Config, ConsensusMachine, Extensions, Home, LedgerMachine, ServerHandle, generate_seed,
-    logging, read_clock,
+    get_version, read_clock, supervision,
 };
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, anyhow};
+use futures::future::join3;
 use rampart_core::Context;
 use rampart_core::consensus::{Consensus, ConsensusConfig};
 use rampart_core::ledger::{AccountRules, Ledger, LedgerConfig, LedgerStore};
 use rampart_storage::{FileDisk, Storage, StorageConfig, open_storage};
 use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner};
 use rampart_types::{Digest, Federation};
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use std::{net::SocketAddr, sync::Arc, thread::JoinHandle};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::{net::SocketAddr, pin::pin, sync::Arc, thread::JoinHandle, time::Duration};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{task::spawn_blocking, time::timeout};
 
 /// All peers may connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -27,13 +30,16 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 /// Beside many busy workers, one thread gets too little CPU time to answer requests at once.
 const WORKERS_PER_API_THREAD: usize = 4;
 const MAX_API_THREAD_COUNT: usize = 4;
+/// The wait for threads at a stop. Exiting without them is as safe as a crash.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs the server of `home` on the calling thread until SIGTERM or SIGINT.
 ///
-/// A storage error after the start does not end the call: the API goes on serving as `halted`.
+/// A storage error after the start does not end the call: the API goes on serving as `halted`,
+/// and the liveness check fails.
 pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
     let config = home.read_config()?;
-    logging::install_subscriber(&config);
+    let log_output = LogOutput::start(&config).context("cannot start the log-output thread")?;
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let api_thread_count = config.get_worker_thread_count() / WORKERS_PER_API_THREAD;
     if api_thread_count > 1 {
@@ -46,17 +52,77 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
         .enable_all()
         .build()
         .context("cannot start the asynchronous runtime")?;
-    let result = runtime.block_on(serve_until_signal(home, config, extensions));
+    let result = runtime.block_on(serve_until_signal(home, config, extensions, &log_output));
     runtime.shutdown_background();
+    if result.is_ok() {
+        tracing::info!("stopped");
+    }
+    log_output.flush_queue();
     result
 }
 
-async fn serve_until_signal(home: &Home, config: Config, mut extensions: Extensions) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    // With a handler, a file size limit fails the write like a full disk instead of killing.
-    let _file_size_limit = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+/// What a server reads from its home before it listens.
+struct OpenedHome {
+    context: Context,
+    secrets: ServerSecrets,
+    storage: Storage,
+}
 
+async fn serve_until_signal(
+    home: &Home,
+    config: Config,
+    mut extensions: Extensions,
+    log_output: &LogOutput,
+) -> Result<()> {
+    let mut stop_signal = pin!(supervision::handle_signals(log_output)?);
+    let opening = spawn_blocking({
+        let (home, config) = (home.clone(), config.clone());
+        move || open_home(&home, &config)
+    });
+    let OpenedHome { mut context, secrets, storage } = tokio::select! {
+        result = opening => result??,
+        () = &mut stop_signal => return Ok(()),
+    };
+    if let Some(wrap_context) = extensions.wrap_context.take() {
+        context = wrap_context(context);
+    }
+    let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
+    let api_listener = bind_listener("api_listen_address", config.api_listen_address)?;
+    tracing::info!(
+        version = get_version(),
+        server_index = context.own_index.0,
+        server_count = context.federation.committee.get_size(),
+        federation_id = %context.federation.id,
+        position = storage.log_reader.get_log_size().0,
+        peer_address = %config.peer_listen_address,
+        api_address = %config.api_listen_address,
+        "started"
+    );
+
+    let health = Health::new(log_output.stall_detector.clone());
+    let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health);
+    let (drivers, threads) = start_threads(&handle, &secrets, storage, peer_listener, extensions)?;
+    let result = tokio::select! {
+        result = crate::api::serve(api_listener, handle.clone()) => {
+            result.context("the API has failed")
+        }
+        _ = join3(
+            monitor_health(handle.clone()),
+            monitor_disk_space(handle.clone(), home.get_data_directory()),
+            supervision::notify_systemd(handle),
+        ) => unreachable!("the monitors never return"),
+        () = stop_signal => Ok(()),
+    };
+    drivers.stop();
+    // A panic has aborted the process or, with unwinding, was caught by `spawn_thread`.
+    let joining = spawn_blocking(|| threads.into_iter().for_each(|thread| drop(thread.join())));
+    if timeout(STOP_TIMEOUT, joining).await.is_err() {
+        tracing::warn!("a thread is still blocked after {STOP_TIMEOUT:?}; stopping without it");
+    }
+    result
+}
+
+fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     anyhow::ensure!(
         home.get_genesis_path().exists(),
         "{} is missing; `rampart genesis finish` installs it",
@@ -68,38 +134,9 @@ async fn serve_until_signal(home: &Home, config: Config, mut extensions: Extensi
         .with_context(|| format!("{} is invalid", home.get_config_path().display()))?;
     raise_descriptor_limit(&federation);
     let secrets = home.read_secrets()?;
-    let mut context = build_context(federation.clone(), &secrets)?;
-    if let Some(wrap_context) = extensions.wrap_context.take() {
-        context = wrap_context(context);
-    }
+    let context = build_context(federation.clone(), &secrets)?;
     let storage = open_data_directory(home, &federation, &secrets, config.build_storage_config())?;
-    let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
-    let api_listener = bind_listener("api_listen_address", config.api_listen_address)?;
-    tracing::info!(
-        server_index = context.own_index.0,
-        server_count = federation.committee.get_size(),
-        federation_id = %federation.id,
-        position = storage.log_reader.get_log_size().0,
-        peer_address = %config.peer_listen_address,
-        api_address = %config.api_listen_address,
-        "started"
-    );
-
-    let handle = ServerHandle::new(context, config, storage.log_reader.clone());
-    let (drivers, threads) = start_threads(&handle, &secrets, storage, peer_listener, extensions)?;
-    tokio::spawn(logging::log_state_changes(handle.clone()));
-    let result = tokio::select! {
-        result = crate::api::serve(api_listener, handle) => result.context("the API has failed"),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
-    };
-    drivers.stop();
-    for thread in threads {
-        // A panic has aborted the process or, with unwinding, was caught by `spawn_thread`.
-        let _ = thread.join();
-    }
-    tracing::info!("stopped");
-    result
+    Ok(OpenedHome { context, secrets, storage })
 }
 
 fn build_context(federation: Arc<Federation>, secrets: &ServerSecrets) -> Result<Context> {
@@ -209,7 +246,9 @@ fn start_threads(
     // Maintenance is not joined: a step may be long, and the log tolerates its interruption.
     drivers.spawn_thread("maintenance", move |drivers| drivers.run_maintenance(&maintenance))?;
     let threads = vec![
-        drivers.spawn_thread("network", |_| run_network().context("cannot poll peer links"))?,
+        drivers.spawn_thread("network", |_| {
+            run_network().map_err(|error| anyhow!("cannot poll peer links: {error}"))
+        })?,
         drivers.spawn_thread("wal", |drivers| drivers.run_wal(wal))?,
         drivers.spawn_thread("ledger", run_ledger)?,
         drivers.spawn_thread("consensus", run_consensus)?,

@@ -11,7 +11,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Load generator, fault scenarios, history checker, simulator and lying servers for Rampart.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = rampart_server::get_version())]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

@@ -10,7 +10,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 /// Asynchronous, leaderless, Byzantine fault-tolerant ordering of signed events.
 #[derive(Parser)]
-#[command(name = "rampart", version)]
+#[command(name = "rampart", version = rampart_server::get_version())]
 struct Arguments {
     /// Print one JSON object on stdout
     #[arg(long, global = true)]

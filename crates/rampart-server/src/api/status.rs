@@ -2,6 +2,7 @@
 
 use super::reply::{self, ApiResult, JSON_MEDIA_TYPE};
 use super::{Api, ApiState, snapshot::Snapshot};
+use crate::{PEER_PROTOCOL_VERSION, PeerMismatch, get_version};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -9,12 +10,13 @@ use rampart_core::consensus::Admission;
 use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
     DEFAULT_SUBMIT_WAIT_MS, DayProgress, Diagnostics, EquivocationProof, ErrorCode, ErrorReply,
-    Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES,
+    Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES,
     MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, PeerCounts, RoundDiagnostics, ServerDiagnostics,
     ServerState, Status,
 };
 use rampart_types::{MAX_BODY_BYTES, ServerSet, encode};
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 /// The limit on the proofs in one reply. `equivocators` in the status names all authors.
 const MAX_EQUIVOCATION_PROOF_COUNT: usize = 64;
@@ -31,9 +33,13 @@ pub(super) async fn get_status(State(api): ApiState) -> Response {
     let progress = Some(ledger.day_progress)
         .filter(|progress| progress.day == snapshot.day)
         .unwrap_or_default();
+    let label = snapshot.get_label();
+    let causes = handle.list_causes(label.state);
     let pending = api.pending.lock();
-    snapshot.build_json(Status {
-        version: env!("CARGO_PKG_VERSION").to_owned(),
+    let status = Status {
+        version: get_version().to_owned(),
+        peer_protocol_version: PEER_PROTOCOL_VERSION,
+        causes,
         federation_id: federation.id,
         server_index: handle.get_context().own_index,
         server_count: committee.get_size(),
@@ -61,8 +67,10 @@ pub(super) async fn get_status(State(api): ApiState) -> Response {
             day_min_duration_ms: parameters.day_min_duration_ms,
         },
         submit_latency_ms: api.metrics.get_latency_quantiles(),
+        disk: handle.0.health.get_disk_space(),
         limits: get_limits(&api),
-    })
+    };
+    reply::build_json(label, StatusCode::OK, status)
 }
 
 fn get_limits(api: &Api) -> Limits {
@@ -83,14 +91,16 @@ fn get_limits(api: &Api) -> Limits {
 
 pub(super) async fn get_diagnostics(State(api): ApiState) -> ApiResult {
     let (federation, consensus) = (api.handle.get_federation(), api.handle.get_consensus_status());
-    let peers = api.handle.list_peers().into_iter();
-    let mut connected_servers: ServerSet =
-        peers.filter(|peer| peer.is_connected).map(|peer| peer.index).collect();
-    connected_servers.insert(api.handle.get_context().own_index);
+    let peers: BTreeMap<_, _> =
+        api.handle.list_peers().into_iter().map(|peer| (peer.index, peer)).collect();
     let servers = federation.committee.iter().map(|index| ServerDiagnostics {
         index,
         name: federation.genesis.servers[index.as_usize()].name.clone(),
-        is_connected: connected_servers.contains(index),
+        is_connected: peers.get(&index).is_none_or(|peer| peer.is_connected),
+        mismatched_protocol_version: match peers.get(&index).and_then(|peer| peer.mismatch) {
+            Some(PeerMismatch::Protocol(version)) => Some(version),
+            _ => None,
+        },
         latest_round: consensus.latest_rounds.get(index.as_usize()).copied().unwrap_or_default(),
     });
     let recent_rounds = consensus.recent_rounds.iter().map(|summary| RoundDiagnostics {
@@ -127,16 +137,22 @@ fn build_large_json(api: &Api, body: impl Serialize) -> ApiResult {
 }
 
 pub(super) async fn get_liveness(State(api): ApiState) -> Response {
-    reply::build_json(api.handle.get_label(), StatusCode::OK, ())
+    let is_live = !api.handle.needs_restart();
+    build_health_reply(&api, api.handle.get_label(), is_live)
 }
 
 pub(super) async fn get_readiness(State(api): ApiState) -> Response {
     let label = api.handle.get_label();
-    match label.state {
-        ServerState::Current => reply::build_json(label, StatusCode::OK, ()),
-        state => {
-            let error = ErrorReply::new(ErrorCode::Unavailable, format!("this server is {state}"));
-            reply::build_error(label, error)
-        }
+    build_health_reply(&api, label, label.state == ServerState::Current)
+}
+
+fn build_health_reply(api: &Api, label: Label, is_healthy: bool) -> Response {
+    if is_healthy {
+        return reply::build_json(label, StatusCode::OK, ());
     }
+    let mut message = format!("this server is {}", label.state);
+    if let Some(cause) = api.handle.list_causes(label.state).first() {
+        message += &format!("; {cause}");
+    }
+    reply::build_error(label, ErrorReply::new(ErrorCode::Unavailable, message))
 }

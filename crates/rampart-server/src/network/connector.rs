@@ -103,7 +103,10 @@ impl Connector {
         let mut is_error_logged = false;
         loop {
             if !self.peers.is_banned(peer) && self.wait_for_dial_slot(peer).await {
-                match Box::pin(self.dial(peer, &address)).await {
+                let result = Box::pin(self.dial(peer, &address)).await;
+                let mismatch = result.as_ref().err().and_then(HandshakeError::get_mismatch);
+                self.peers.set_mismatch(peer, mismatch);
+                match result {
                     Ok(()) => is_error_logged = false,
                     Err(HandshakeError::Io(error)) => {
                         tracing::debug!(%peer, %address, %error, "cannot connect to a peer");

@@ -1,6 +1,7 @@
 //! Turns a TCP connection into an authenticated one: TLS, and then one hello in each direction.
 
-use super::{NetworkSetup, tls};
+use super::{NetworkSetup, PeerMismatch, tls};
+use crate::PEER_PROTOCOL_VERSION;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{Federation, FederationId, ServerIndex, encode};
 use rustls::pki_types::ServerName;
@@ -10,8 +11,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-/// The version of the hello, the frames and the messages.
-pub(super) const PROTOCOL_VERSION: u32 = 3;
 const HELLO_BYTES: usize = 52;
 /// The kernel takes no more data while this much is unsent, so a slow link's backlog stays in the
 /// send queue, where other messages can overtake payload.
@@ -38,10 +37,22 @@ pub(super) enum HandshakeError {
     UnknownKey,
     #[error("the peer has the key of server {0}")]
     UnexpectedPeer(ServerIndex),
-    #[error("server {peer} has protocol version {version}; expected {PROTOCOL_VERSION}")]
+    #[error("server {peer} has protocol version {version}; expected {PEER_PROTOCOL_VERSION}")]
     Version { peer: ServerIndex, version: u32 },
     #[error("server {peer} has federation ID {federation_id}; its genesis.json differs")]
     Federation { peer: ServerIndex, federation_id: FederationId },
+}
+
+impl HandshakeError {
+    /// Returns the incompatibility that the error proves, if any.
+    pub fn get_mismatch(&self) -> Option<PeerMismatch> {
+        match self {
+            Self::Io(_) => None,
+            Self::UnknownKey | Self::UnexpectedPeer(_) => Some(PeerMismatch::Key),
+            Self::Version { version, .. } => Some(PeerMismatch::Protocol(*version)),
+            Self::Federation { .. } => Some(PeerMismatch::Federation),
+        }
+    }
 }
 
 impl From<io::Error> for HandshakeError {
@@ -162,10 +173,10 @@ impl Identity {
             sequence_number: self.hello_count.fetch_add(1, Relaxed),
             keepalive_interval_ms: self.keepalive_interval.as_millis() as u32,
         };
-        stream.write_all(&encode(&(PROTOCOL_VERSION, &own_hello))).await?;
+        stream.write_all(&encode(&(PEER_PROTOCOL_VERSION, &own_hello))).await?;
         stream.flush().await?;
         let version = stream.read_u32_le().await?;
-        if version != PROTOCOL_VERSION {
+        if version != PEER_PROTOCOL_VERSION {
             return Err(HandshakeError::Version { peer, version });
         }
         let mut bytes = [0; HELLO_BYTES];

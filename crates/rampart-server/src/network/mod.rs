@@ -19,8 +19,8 @@ mod tests;
 mod tls;
 
 pub(crate) use inbound::{Inboxes, QueuedInput};
-pub use peer_table::PeerStatus;
 pub(crate) use peer_table::PeerTable;
+pub use peer_table::{PeerMismatch, PeerStatus};
 pub(crate) use settings::LinkSettings;
 
 use crate::{PeerAddress, generate_seed, mailbox::Mailbox};

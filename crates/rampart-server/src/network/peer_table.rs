@@ -13,6 +13,17 @@ pub struct PeerStatus {
     pub is_connected: bool,
     /// The smallest recent round-trip time.
     pub round_trip: Option<Duration>,
+    /// Why the last dial reached a process and formed no link.
+    pub mismatch: Option<PeerMismatch>,
+}
+
+/// What a process at a peer's address does not share with this server's expectation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerMismatch {
+    /// It has this version of the peer protocol.
+    Protocol(u32),
+    Federation,
+    Key,
 }
 
 #[derive(Default)]
@@ -22,10 +33,11 @@ struct PeerState {
     is_banned: AtomicBool,
     /// 0 until the first sample.
     round_trip_us: AtomicU32,
+    mismatch: parking_lot::Mutex<Option<PeerMismatch>>,
     link_closed: Notify,
 }
 
-/// Written by the network thread only.
+/// Written by the network thread, and for mismatches by the connector.
 pub(crate) struct PeerTable {
     committee: Committee,
     peers: Vec<PeerState>,
@@ -47,6 +59,7 @@ impl PeerTable {
                 0 => None,
                 microseconds => Some(Duration::from_micros(microseconds.into())),
             },
+            mismatch: *peer.mismatch.lock(),
         })
     }
 
@@ -80,10 +93,15 @@ impl PeerTable {
         let state = &self.peers[peer.as_usize()];
         state.has_link.store(has_link, Relaxed);
         self.set_responsive(peer, has_link);
+        self.set_mismatch(peer, None);
         if !has_link {
             state.round_trip_us.store(0, Relaxed);
             state.link_closed.notify_one();
         }
+    }
+
+    pub(super) fn set_mismatch(&self, peer: ServerIndex, mismatch: Option<PeerMismatch>) {
+        *self.peers[peer.as_usize()].mismatch.lock() = mismatch;
     }
 
     pub(super) fn set_responsive(&self, peer: ServerIndex, is_responsive: bool) {

@@ -3,6 +3,7 @@
 //! `docs/api.md` specifies every format in this module.
 
 mod bulk;
+mod cause;
 mod entry;
 mod error;
 mod label;
@@ -13,6 +14,7 @@ mod reply;
 mod status;
 
 pub use bulk::*;
+pub use cause::*;
 pub use entry::*;
 pub use error::*;
 pub use label::*;

@@ -1,13 +1,20 @@
 //! The bodies of `GET /v1/status` and `GET /v1/diagnostics`.
 
+use super::Cause;
 use crate::{CommitIndex, Day, Digest, FederationId, Position, Round, ServerIndex};
 use serde::{Deserialize, Serialize};
 
 /// One server's view of itself. Its size does not depend on the number of servers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// The release of the server.
+    /// The release, build and peer protocol, as `rampart --version` prints them.
     pub version: String,
+    /// 0 in the status of release 0.1.0, which does not report it.
+    #[serde(default)]
+    pub peer_protocol_version: u32,
+    /// Why the server does not do its job, or soon will not. The most fundamental cause is first.
+    #[serde(default)]
+    pub causes: Vec<Cause>,
     pub federation_id: FederationId,
     pub server_index: ServerIndex,
     pub server_count: usize,
@@ -39,7 +46,18 @@ pub struct Status {
     pub equivocators: Vec<ServerIndex>,
     pub day_progress: DayProgress,
     pub submit_latency_ms: LatencyQuantiles,
+    /// `None` while the file system does not report it.
+    pub disk: Option<DiskSpace>,
     pub limits: Limits,
+}
+
+/// The file system of the data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+    /// The log's estimated growth over the last hour. 0 in the first minute of being `current`.
+    pub growth_bytes_per_day: u64,
 }
 
 /// The links of a server.
@@ -102,6 +120,8 @@ pub struct ServerDiagnostics {
     pub index: ServerIndex,
     pub name: String,
     pub is_connected: bool,
+    /// Its peer protocol, if that differs from the replying server's.
+    pub mismatched_protocol_version: Option<u32>,
     /// The round of its latest accepted vertex.
     pub latest_round: Round,
 }

@@ -4,7 +4,7 @@ use crate::output::{Output, create_progress_bar};
 use anyhow::{Result, bail};
 use clap::Args;
 use rampart_client::ServerClient;
-use rampart_types::api::{Labelled, ServerState, Status};
+use rampart_types::api::{Cause, Labelled, ServerState, Status};
 use std::time::Duration;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,10 +43,15 @@ async fn watch_catch_up(server: &ServerClient) -> Result<Labelled<Status>> {
         let position = label.committed_position;
         progress_bar.set_length(body.catch_up_target.unwrap_or_default().max(position).0);
         progress_bar.set_position(position.0);
-        let (state, verified_day, day) = (label.state, body.verified_day, label.day);
+        let state = body.causes.first().map_or(label.state.as_str(), |cause| cause.code.as_str());
+        let (verified_day, day) = (body.verified_day, label.day);
         progress_bar.set_message(format!("{state}, {verified_day}/{day} days verified"));
         tokio::time::sleep(WATCH_INTERVAL).await;
     }
+}
+
+fn describe_cause(cause: &Cause) -> String {
+    cause.to_string().escape_debug().to_string().replace("\\'", "'")
 }
 
 /// The server's strings are escaped, so that it cannot send control sequences to the terminal.
@@ -62,8 +67,6 @@ fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> Strin
         ("version", Some(status.version.escape_debug().to_string())),
         ("federation", Some(status.federation_id.to_string())),
         ("state", Some(label.state.to_string())),
-        ("halt reason", status.halt_reason.as_ref().map(|text| text.escape_debug().to_string())),
-        ("disk", status.is_recovering.then(|| "recovering from peers".into())),
         ("position", Some(label.committed_position.to_string())),
         ("catch-up target", status.catch_up_target.map(|target| target.to_string())),
         (
@@ -77,6 +80,7 @@ fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> Strin
             "peers",
             Some(format!("{connected_count} of {total_count} ({} required)", peers.required_count)),
         ),
+        ("free disk", status.disk.map(|disk| format!("{:.1} GB", disk.free_bytes as f64 / 1e9))),
         ("pending events", Some(status.pending_event_count.to_string())),
         (
             "latency",
@@ -85,6 +89,10 @@ fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> Strin
         ),
         ("equivocators", (!equivocators.is_empty()).then(|| equivocators.join(", "))),
     ];
-    let lines = rows.into_iter().filter_map(|(name, value)| Some(format!("{name:<16}{}", value?)));
+    let causes = status.causes.iter().map(|cause| ("cause", Some(describe_cause(cause))));
+    let lines = rows
+        .into_iter()
+        .chain(causes)
+        .filter_map(|(name, value)| Some(format!("{name:<16}{}", value?)));
     lines.collect::<Vec<_>>().join("\n")
 }

@@ -1,0 +1,205 @@
+//! Derives the present causes from what the server's threads have published.
+
+use super::disk_space;
+use crate::network::PeerMismatch;
+use crate::{PEER_PROTOCOL_VERSION, ServerHandle};
+use rampart_core::{Timestamp, consensus::Admission};
+use rampart_types::api::{CauseCode, ServerState};
+use std::{collections::BTreeMap, time::Duration};
+
+/// The limit on the servers that one message names.
+const MAX_LISTED_SERVER_COUNT: usize = 8;
+
+/// Returns the message of each present cause.
+pub(super) fn diagnose_server(
+    handle: &ServerHandle,
+    state: ServerState,
+    now: Timestamp,
+) -> BTreeMap<CauseCode, String> {
+    let mut diagnosis = Diagnosis { handle, now, messages: BTreeMap::new() };
+    diagnosis.check_stalls();
+    diagnosis.check_disk_space();
+    if let Some((code, reason)) = handle.0.health.halt.get() {
+        let effect = "this server has halted: it signs nothing and serves only its stored log";
+        diagnosis.add_cause(*code, format!("{reason}; {effect}"));
+    } else {
+        diagnosis.check_consensus();
+        diagnosis.check_peers();
+        diagnosis.check_day();
+        diagnosis.explain_state(state);
+    }
+    diagnosis.messages
+}
+
+/// Returns the time for which the condition of `code` is normal, and is not reported.
+pub(super) fn get_grace_period(handle: &ServerHandle, code: CauseCode) -> Duration {
+    match code {
+        CauseCode::DayOverdue => {
+            get_day_duration(handle) / 10 + handle.get_config().get_freshness_bound() * 2
+        }
+        _ => Duration::ZERO,
+    }
+}
+
+fn get_day_duration(handle: &ServerHandle) -> Duration {
+    Duration::from_millis(handle.get_federation().get_parameters().day_min_duration_ms)
+}
+
+struct Diagnosis<'a> {
+    handle: &'a ServerHandle,
+    now: Timestamp,
+    messages: BTreeMap<CauseCode, String>,
+}
+
+impl Diagnosis<'_> {
+    fn add_cause(&mut self, code: CauseCode, message: impl Into<String>) {
+        self.messages.entry(code).or_insert(message.into());
+    }
+
+    fn check_stalls(&mut self) {
+        for (detector, code, operation) in self.handle.0.health.list_detectors() {
+            let duration = detector.get_duration();
+            if duration >= self.handle.get_config().get_freshness_bound() {
+                let seconds = duration.as_secs();
+                self.add_cause(code, format!("{operation} has not returned for {seconds} s"));
+            }
+        }
+    }
+
+    fn check_disk_space(&mut self) {
+        let Some(disk) = self.handle.0.health.get_disk_space().filter(disk_space::is_low) else {
+            return;
+        };
+        let [free, total, growth] = [disk.free_bytes, disk.total_bytes, disk.growth_bytes_per_day]
+            .map(|bytes| bytes as f64 / 1e9);
+        let mut message = format!("the file system of data/ has {free:.2} of {total:.2} GB free");
+        if growth > 0.0 {
+            let hours = 24.0 * free / growth;
+            message += &format!(", which lasts {hours:.1} h at {growth:.2} GB a day");
+        }
+        self.add_cause(CauseCode::LowDiskSpace, message);
+    }
+
+    fn check_consensus(&mut self) {
+        let status = self.handle.get_consensus_status();
+        let own_index = self.handle.get_context().own_index;
+        if let Some(proof) = status.equivocations.iter().find(|it| it.first.author == own_index)
+            && proof.excluded_until > status.round
+        {
+            let message = format!(
+                "this server's key signed two vertices of round {}, so a second process has used \
+                 it; this server is excluded and refuses submissions until round {}",
+                proof.first.round, proof.excluded_until
+            );
+            self.add_cause(CauseCode::Excluded, message);
+        }
+        if status.is_recovering {
+            let message = "data/ was missing, stale or damaged; this server signs nothing until \
+                           a quorum of peers has reported what it may have signed";
+            self.add_cause(CauseCode::RecoveringDisk, message);
+        }
+        if self.handle.get_admission() == Admission::Overloaded {
+            let queued_bytes = status.queued_event_bytes;
+            let message = format!("submissions are refused while {queued_bytes} bytes are queued");
+            self.add_cause(CauseCode::Overloaded, message);
+        }
+    }
+
+    fn check_peers(&mut self) {
+        let (mut protocols, mut identities) = (Vec::new(), Vec::new());
+        for peer in self.handle.list_peers() {
+            let index = peer.index;
+            let address = &self.handle.get_config().peers[index.as_usize()];
+            match peer.mismatch {
+                Some(PeerMismatch::Protocol(version)) => {
+                    protocols.push(format!("server {index} has {version}"));
+                }
+                Some(PeerMismatch::Federation) => {
+                    identities.push(format!("server {index} has another genesis.json"));
+                }
+                Some(PeerMismatch::Key) => {
+                    identities.push(format!("{address} lacks the key of server {index}"));
+                }
+                None => {}
+            }
+        }
+        if !protocols.is_empty() {
+            let peers = format_list(&protocols);
+            let message = format!("this server has peer protocol {PEER_PROTOCOL_VERSION}; {peers}");
+            self.add_cause(CauseCode::PeerProtocolMismatch, message);
+        }
+        if !identities.is_empty() {
+            self.add_cause(CauseCode::PeerIdentityMismatch, format_list(&identities));
+        }
+    }
+
+    fn check_day(&mut self) {
+        let progress = self.handle.get_ledger_status().day_progress;
+        if progress.is_signed {
+            let message = format!(
+                "this server has signed the end of day {}, and has {} of the {} required signatures",
+                progress.day,
+                progress.share_count,
+                self.handle.get_federation().committee.get_quorum()
+            );
+            self.add_cause(CauseCode::DayOverdue, message);
+        }
+    }
+
+    /// Adds the immediate cause of `state`, unless that is `Current`.
+    fn explain_state(&mut self, state: ServerState) {
+        let (handle, started_at) = (self.handle, self.handle.0.health.started_at);
+        let (view, bound) = (handle.get_view(), handle.get_config().get_freshness_bound());
+        let served_at = handle.watch_head().borrow().served_at;
+        let commit_age = self.now.saturating_sub(served_at.unwrap_or(started_at));
+        let (code, message) = match (state, handle.get_ledger_status().catch_up_target) {
+            (ServerState::Current, _) => return,
+            _ if view.staleness.is_none() && self.now < started_at + bound => {
+                (CauseCode::Starting, "this server connects to its peers and joins them".into())
+            }
+            (ServerState::NoQuorum, _) => (CauseCode::TooFewPeers, self.describe_reachability()),
+            (_, Some(target)) => {
+                let position = view.label.committed_position;
+                (
+                    CauseCode::DownloadingLog,
+                    format!("the log is at position {position} of {target}"),
+                )
+            }
+            // Freshness lapses a commit latency before the last commit is as old as the bound.
+            _ if commit_age > bound / 2 => {
+                let seconds = commit_age.as_secs();
+                let message = format!("a quorum is reachable, but no commit came for {seconds} s");
+                (CauseCode::NoCommits, message)
+            }
+            _ => {
+                let message = format!(
+                    "commits arrive, but none holds a vertex that this server created within \
+                     freshness_bound_ms ({})",
+                    bound.as_millis()
+                );
+                (CauseCode::Lagging, message)
+            }
+        };
+        self.add_cause(code, message);
+    }
+
+    fn describe_reachability(&self) -> String {
+        let peers = self.handle.list_peers();
+        let unreachable = peers.iter().filter(|peer| !peer.is_connected);
+        let unreachable: Vec<_> = unreachable.map(|peer| peer.index.to_string()).collect();
+        format!(
+            "this server reaches {} of {} peers, and a quorum needs {}; unreachable servers: {}",
+            peers.len() - unreachable.len(),
+            peers.len(),
+            self.handle.get_federation().committee.get_quorum() - 1,
+            format_list(&unreachable)
+        )
+    }
+}
+
+fn format_list(items: &[String]) -> String {
+    match items.split_at(items.len().min(MAX_LISTED_SERVER_COUNT)) {
+        (listed, []) => listed.join(", "),
+        (listed, omitted) => format!("{} and {} more", listed.join(", "), omitted.len()),
+    }
+}

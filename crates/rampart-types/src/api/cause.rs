@@ -1,0 +1,132 @@
+//! The reasons that a server does not do its job, or soon will not.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// What a cause asks of the operator. It is also the level of the cause's log line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// The server does not do its job until an operator acts.
+    Error,
+    /// An operator should investigate.
+    Warning,
+    /// The cause normally ends without an operator.
+    Info,
+}
+
+macro_rules! define_cause_codes {
+    ($($(#[$meaning:meta])* $variant:ident = $name:literal, $severity:ident;)*) => {
+        /// The stable name of a cause. `docs/operations.md` has a procedure for each, and a test
+        /// checks that. A code precedes those that it can explain.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum CauseCode {
+            $($(#[$meaning])* #[serde(rename = $name)] $variant,)*
+            /// A code of a later release.
+            #[serde(other, rename = "unrecognized")]
+            Unrecognized,
+        }
+
+        impl CauseCode {
+            /// All codes that this release reports.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// Returns the name that JSON, logs and metrics use.
+            pub fn as_str(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* Self::Unrecognized => "unrecognized" }
+            }
+
+            /// Returns the severity of every cause with this code.
+            pub fn get_severity(self) -> Severity {
+                match self {
+                    $(Self::$variant => Severity::$severity,)*
+                    Self::Unrecognized => Severity::Warning,
+                }
+            }
+        }
+    };
+}
+
+define_cause_codes! {
+    /// The server has halted after a failed disk operation.
+    StorageError = "storage_error", Error;
+    /// The server has halted after another failure of one of its threads.
+    InternalError = "internal_error", Error;
+    /// The server has halted because its own result differs from a certified one.
+    CheckpointMismatch = "checkpoint_mismatch", Error;
+    /// A write or an fsync does not return.
+    DiskStalled = "disk_stalled", Error;
+    /// A step of a state machine does not return.
+    ThreadStalled = "thread_stalled", Error;
+    /// This server's key has signed two vertices of one round, and its peers exclude it.
+    Excluded = "excluded", Error;
+    /// Some peers run another version of the peer protocol.
+    PeerProtocolMismatch = "peer_protocol_mismatch", Warning;
+    /// Some peer addresses answer with another key or another genesis file.
+    PeerIdentityMismatch = "peer_identity_mismatch", Warning;
+    /// The reachable peers and this server are fewer than a quorum.
+    TooFewPeers = "too_few_peers", Warning;
+    /// The server rebuilds a lost or stale data directory, and signs nothing meanwhile.
+    RecoveringDisk = "recovering_disk", Info;
+    /// The server downloads entries that it has missed.
+    DownloadingLog = "downloading_log", Info;
+    /// The process has just started.
+    Starting = "starting", Info;
+    /// A quorum is reachable, but this server has served no commit within the freshness bound.
+    NoCommits = "no_commits", Warning;
+    /// The server serves commits, but none with a recent vertex of its own.
+    Lagging = "lagging", Warning;
+    /// The server refuses submissions because its queue of events is full.
+    Overloaded = "overloaded", Info;
+    /// The file system of the data directory will soon be full.
+    LowDiskSpace = "low_disk_space", Warning;
+    /// The day's hash chain takes this server longer than `day_min_duration_ms`.
+    SlowProver = "slow_prover", Warning;
+    /// This server signed the end of the day long ago, and a quorum has not.
+    DayOverdue = "day_overdue", Warning;
+    /// A write to standard error does not return.
+    LogOutputBlocked = "log_output_blocked", Warning;
+}
+
+impl fmt::Display for CauseCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+/// One reason that a server does not do its job, or soon will not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cause {
+    pub code: CauseCode,
+    pub severity: Severity,
+    /// The details, for people. The wording may change.
+    pub message: String,
+    /// The time for which this process has observed the cause without interruption.
+    pub age_ms: u64,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} for {} s: {}", self.code, self.age_ms / 1000, self.message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_cause_has_a_procedure() {
+        let manual = include_str!("../../../../docs/operations.md");
+        for code in CauseCode::ALL {
+            let row_start = format!("\n| `{code}` |");
+            assert!(manual.contains(&row_start), "docs/operations.md has no row for {code}");
+        }
+    }
+
+    #[test]
+    fn a_code_of_a_later_release_is_decoded_as_unrecognized() {
+        let codes: Vec<CauseCode> = serde_json::from_str(r#"["excluded", "new_code"]"#).unwrap();
+        assert_eq!(codes, [CauseCode::Excluded, CauseCode::Unrecognized]);
+    }
+}
