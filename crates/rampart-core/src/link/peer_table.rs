@@ -4,6 +4,7 @@ use crate::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex, ServerSet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -31,6 +32,9 @@ struct Peer {
 pub struct PeerTable {
     peers: Vec<Peer>,
     connected: ServerSet,
+    max_faulty_count: usize,
+    /// The result of [`Self::get_round_trip_bound`] since the last link event.
+    round_trip_bound: OnceCell<Duration>,
     banned_until: BTreeMap<ServerIndex, Timestamp>,
     /// The keys of `banned_until`.
     banned: ServerSet,
@@ -51,6 +55,8 @@ impl PeerTable {
         Self {
             peers: vec![peer; committee.get_size()],
             connected: ServerSet::EMPTY,
+            max_faulty_count: committee.get_max_faulty(),
+            round_trip_bound: OnceCell::new(),
             banned_until: BTreeMap::new(),
             banned: ServerSet::EMPTY,
             withholding: ServerSet::EMPTY,
@@ -61,6 +67,7 @@ impl PeerTable {
 
     /// Records a change in the link to `peer`.
     pub fn handle_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
+        self.round_trip_bound.take();
         match event {
             LinkEvent::Connected => _ = self.connected.insert(peer),
             LinkEvent::Disconnected => self.connected.remove(peer),
@@ -78,9 +85,25 @@ impl PeerTable {
         self.banned
     }
 
-    /// Returns the latest measured round trip to `peer`.
+    /// Returns the latest measured round trip to `peer`. The peer controls it, so no wait may
+    /// depend on it.
     pub fn get_round_trip(&self, peer: ServerIndex) -> Duration {
         self.peers[peer.as_usize()].round_trip
+    }
+
+    /// Returns the round trip to `peer` for use in a timeout: at most that to some honest peer (S2).
+    pub fn get_bounded_round_trip(&self, peer: ServerIndex) -> Duration {
+        self.get_round_trip(peer).min(self.get_round_trip_bound())
+    }
+
+    /// Returns the longest round trip that `f + 1` connected peers reach.
+    pub fn get_round_trip_bound(&self) -> Duration {
+        *self.round_trip_bound.get_or_init(|| {
+            let mut round_trips: Vec<_> =
+                self.connected.iter().map(|peer| self.get_round_trip(peer)).collect();
+            let index = round_trips.len().checked_sub(self.max_faulty_count + 1);
+            index.map_or(Duration::ZERO, |index| *round_trips.select_nth_unstable(index).1)
+        })
     }
 
     /// Returns the longest round trip to a reachable peer.

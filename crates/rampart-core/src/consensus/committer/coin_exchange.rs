@@ -6,7 +6,7 @@
 //! quorum usually comes first combines early too, which keeps that work from delaying its commits.
 
 use crate::Context;
-use crate::consensus::common::Environment;
+use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::Dag;
 use crate::protocol::ConsensusMessage;
 use rampart_types::crypto::derive_coin;
@@ -43,12 +43,12 @@ impl CoinExchange {
     /// Takes a peer's claim of the signature of `round`.
     pub fn receive_signature(
         &mut self,
-        environment: &Environment,
+        view: &View,
         sender: ServerIndex,
         round: Round,
         signature: BlsSignature,
     ) {
-        let quorum_round = environment.view.dag.get_quorum_round();
+        let quorum_round = view.dag.get_quorum_round();
         self.received.retain(|round, _| *round > quorum_round);
         if (quorum_round + 1..=quorum_round + LOOKAHEAD_ROUNDS).contains(&round)
             && !self.invalid_signers.contains(sender)
@@ -85,19 +85,16 @@ impl CoinExchange {
     }
 
     /// Sends the signatures that this server has combined for its peers.
-    pub fn send_combined(&mut self, environment: &mut Environment) {
-        environment.effects.counters.supplied_coin_count +=
-            std::mem::take(&mut self.supplied_count);
+    pub fn send_combined(&mut self, view: &View, effects: &mut Effects) {
+        effects.counters.supplied_coin_count += std::mem::take(&mut self.supplied_count);
         for (round, signature) in self.combined.drain(..) {
-            let peers = &mut environment.view.peers;
+            let peers = &view.peers;
             let mut recipients: Vec<_> = peers.get_reachable().iter().collect();
             recipients.sort_by_cached_key(|peer| {
-                peers.get_round_trip(*peer) + peers.draw_duration(RECIPIENT_SPREAD)
+                peers.get_round_trip(*peer) + effects.draw_duration(RECIPIENT_SPREAD)
             });
             let recipients = recipients.into_iter().take(RECIPIENT_COUNT).collect();
-            environment
-                .effects
-                .multicast(recipients, vec![ConsensusMessage::Coin { round, signature }]);
+            effects.multicast(recipients, vec![ConsensusMessage::Coin { round, signature }]);
         }
     }
 

@@ -4,7 +4,10 @@ use super::interface::{ConsensusCounters, ConsensusOutput};
 use crate::Timestamp;
 use crate::protocol::{ConsensusMessage, Envelope, Message, PendingWrite, WalRecord, WalWrite};
 use rampart_types::{Round, ServerIndex, ServerSet};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// The size of buffered records at which a group commit starts without a proposal.
 const WRITE_THRESHOLD_BYTES: usize = 8 << 20;
@@ -14,10 +17,12 @@ const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const RECORD_BYTES: usize = 1024;
 
 /// The messages and records that have not been handed to the driver yet.
-#[derive(Default)]
 pub struct Effects {
+    pub random: ChaCha8Rng,
     pub counters: ConsensusCounters,
     outputs: Vec<ConsensusOutput>,
+    /// The peers that the machine has yet to ban, with the reasons.
+    misbehaviours: Vec<(ServerIndex, String)>,
     unicasts: BTreeMap<ServerIndex, Vec<Message>>,
     records: Vec<WalRecord>,
     /// The size of the records since the last group commit, including those written ahead.
@@ -31,6 +36,38 @@ pub struct Effects {
 }
 
 impl Effects {
+    /// Starts without outputs. `seed` is random.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            counters: ConsensusCounters::default(),
+            outputs: Vec::new(),
+            misbehaviours: Vec::new(),
+            unicasts: BTreeMap::new(),
+            records: Vec::new(),
+            buffered_bytes: 0,
+            batch_bytes: 0,
+            held_messages: Vec::new(),
+            write_due_at: None,
+            is_writing: false,
+        }
+    }
+
+    /// Returns a uniformly random duration below `limit`.
+    pub fn draw_duration(&mut self, limit: Duration) -> Duration {
+        limit.mul_f32(self.random.random())
+    }
+
+    /// Has the machine ban `peer`, which has sent or signed what no honest server does (S3).
+    pub fn report_misbehaviour(&mut self, peer: ServerIndex, reason: impl ToString) {
+        self.misbehaviours.push((peer, reason.to_string()));
+    }
+
+    /// Removes the arguments of [`Self::report_misbehaviour`].
+    pub fn take_misbehaviours(&mut self) -> Vec<(ServerIndex, String)> {
+        std::mem::take(&mut self.misbehaviours)
+    }
+
     /// Queues an output.
     pub fn push(&mut self, output: ConsensusOutput) {
         self.outputs.push(output);

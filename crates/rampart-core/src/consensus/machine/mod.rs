@@ -73,6 +73,13 @@ pub struct Consensus {
 }
 
 impl Consensus {
+    fn ban_reported_peers(&mut self) {
+        let Environment { view, effects } = &mut self.environment;
+        for (peer, reason) in effects.take_misbehaviours() {
+            view.peers.ban(peer, &reason, view.now);
+        }
+    }
+
     /// Returns the accepted vertices.
     pub fn get_dag(&self) -> &Dag {
         &self.environment.view.dag
@@ -97,11 +104,13 @@ impl Machine for Consensus {
     fn handle_input(&mut self, now: Timestamp, input: ConsensusInput) {
         self.environment.view.now = now;
         self.route_input(input);
+        self.ban_reported_peers();
     }
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<ConsensusOutput> {
         self.environment.view.now = now;
         self.run_components();
+        self.ban_reported_peers();
         self.environment.effects.take_outputs()
     }
 

@@ -218,7 +218,7 @@ impl Consensus {
             self.delivery
                 .push(commit, own_round.and_then(|round| self.proposer.get_creation_time(round)));
         }
-        self.coins.send_combined(environment);
+        self.coins.send_combined(&environment.view, &mut environment.effects);
         self.delivery.deliver_commits(
             environment,
             &self.batches,

@@ -24,6 +24,7 @@ impl Consensus {
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
         let own_round = authors.get_latest_round(context.own_index);
         let mut peers = PeerTable::new(committee, seed);
+        let effects = Effects::new(peers.draw_nonce());
         let responder = Responder::new(&config, committee, own_round);
         let mut consensus = Self {
             recovery: Recovery::new(signing_floor, own_vertex, peers.draw_nonce()),
@@ -61,7 +62,7 @@ impl Consensus {
                     peers,
                     timing: Timing::new(config, now),
                 },
-                effects: Effects::default(),
+                effects,
             },
         };
         if wal.is_incomplete || was_recovering {
