@@ -1,6 +1,6 @@
 //! The part of a checkpoint that consensus continues from, in both of its stored encodings.
 
-use crate::{Digest, Round, VertexId, encode};
+use crate::{Digest, Round, ServerSet, VertexId, encode};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
 /// Precedes the current encoding. The legacy one starts with its round, which is never this high.
@@ -29,7 +29,10 @@ pub struct ResumeState {
 
 /// The fields of a [`ResumeState`] that only the current rules have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ResumeTables {}
+pub struct ResumeTables {
+    /// The authors whose slots come last in the short wave of the next commit (C7).
+    pub demoted_authors: ServerSet,
+}
 
 impl ResumeState {
     /// Returns the digest that the checkpoint carries.

@@ -3,8 +3,9 @@
 //! Everything here is a function of the committed leaders, the commit's round and the GC round.
 //! A server that joins at a checkpoint therefore rebuilds it from the resume state.
 
+use super::candidate_set::find_misses;
 use crate::consensus::dag::{Dag, NodeKey, NodeSet, ServerMatrix};
-use rampart_types::{BatchHeader, Federation, Round, ServerIndex, ServerSet};
+use rampart_types::{BatchHeader, Committee, Federation, Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 
 /// A batch that a commit orders.
@@ -59,14 +60,23 @@ impl History {
             .map(|(round, _)| *round)
     }
 
-    /// Adds the causal history of a committed leader and counts its acknowledgements.
-    pub fn add_leader(&mut self, dag: &Dag, server_count: usize, round: Round, leader: NodeKey) {
+    /// Adds the causal history of a committed leader and counts its acknowledgements. Returns the
+    /// authors whose misses it proves (C7).
+    pub fn add_leader(
+        &mut self,
+        dag: &Dag,
+        committee: Committee,
+        round: Round,
+        leader: NodeKey,
+    ) -> ServerSet {
+        let (server_count, mut misses) = (committee.get_size(), ServerSet::EMPTY);
         let mut frontier = BTreeMap::<Round, NodeSet>::new();
         frontier.entry(round).or_default().insert(leader);
         while let Some((round, reached)) = frontier.pop_last() {
             let members = &mut self.rounds.entry(round).or_default().members;
             let added = reached.subtract(members);
             members.extend(&added);
+            misses |= find_misses(dag, committee, (self.gc_round, round), &added, members);
             let vertices = dag.get_referenced_round(round);
             for node in added.iter().map(|key| vertices.get_node(key)) {
                 let gc_round = self.gc_round;
@@ -92,6 +102,7 @@ impl History {
                 }
             }
         }
+        misses
     }
 
     /// Marks and returns, in ascending round, the batches that have enough acknowledgements at a

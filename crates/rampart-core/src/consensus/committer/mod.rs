@@ -1,5 +1,6 @@
 //! The commit rule (C1 to C6): from the DAG to a sequence of commits.
 
+mod candidate_set;
 mod coin;
 mod coin_exchange;
 mod decision;
@@ -28,8 +29,8 @@ use crate::consensus::common::ConsensusCounters;
 use crate::consensus::dag::{Dag, Node};
 use history::History;
 use rampart_types::{
-    Checkpoint, Coin, CommitIndex, Day, DayCertificate, Federation, ResumeState, Round,
-    ServerIndex, ServerSet,
+    Checkpoint, Coin, CommitIndex, CommitRules, Day, DayCertificate, Federation, ResumeState,
+    Round, ServerIndex, ServerSet,
 };
 use sequencer::{CommittedRound, DecisionContext, Sequencer};
 use std::collections::BTreeMap;
@@ -121,23 +122,32 @@ impl Committer {
             return None;
         }
         self.sequencer.collect_coins(federation, dag, get_coin);
-        let CommittedRound { round, coin, author_order, leaders } = self
-            .sequencer
-            .pop_committed_round(&mut DecisionContext { federation, dag, counters })?;
+        let demoted_authors = self.resume_state.tables.demoted_authors;
+        let CommittedRound { round, coin, author_order, leaders } =
+            self.sequencer.pop_committed_round(&mut DecisionContext {
+                federation,
+                dag,
+                counters,
+                demoted_authors,
+            })?;
         let parameters = federation.get_parameters();
         // A leader one wave older is in the history of every vertex of `round`, since a quorum
         // voted for it.
         self.resume_state.leaders.retain(|leader| leader.round + parameters.wave_length > round);
         self.resume_state.round = round;
-        let mut day_certificates = Vec::new();
+        let (mut day_certificates, mut misses) = (Vec::new(), ServerSet::EMPTY);
         for leader in leaders {
-            self.history.add_leader(dag, author_order.len(), round, leader);
+            misses |= self.history.add_leader(dag, federation.committee, round, leader);
             let node = dag.get_referenced_round(round).get_node(leader);
             self.resume_state.leaders.push(node.vertex.get_id());
             day_certificates.extend(node.vertex.day_certificate.as_deref().cloned());
             if Wave::for_commit(parameters, round).is_short() {
                 day_certificates.extend(collect_parent_certificates(federation, dag, node));
             }
+        }
+        if self.resume_state.rules == CommitRules::Current {
+            self.resume_state.tables.demoted_authors =
+                candidate_set::add_misses(federation.committee, demoted_authors, misses);
         }
         let mut ranks = vec![0; author_order.len()];
         for (rank, author) in author_order.iter().enumerate() {
@@ -169,7 +179,7 @@ impl Committer {
                 self.resume_state.leaders.iter().map(|id| Some((id.round, dag.find_node(id)?.0)));
             let Some(leaders) = leaders.collect::<Option<Vec<_>>>() else { return false };
             for (round, leader) in leaders {
-                self.history.add_leader(dag, federation.committee.get_size(), round, leader);
+                self.history.add_leader(dag, federation.committee, round, leader);
             }
             self.history.order_batches(federation, dag, self.resume_state.round);
             self.is_restored = true;

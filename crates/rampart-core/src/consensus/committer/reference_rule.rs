@@ -205,6 +205,36 @@ impl ReferenceDag<'_> {
             .or_else(|| find_version(slot.get_voting_round(), Self::find_early_version))
     }
 
+    /// C7: adds what `leaders` reach above `gc_round` to `history`, and returns the authors whose
+    /// misses the added vertices prove.
+    pub fn extend_history(
+        &self,
+        history: &mut BTreeSet<NodeIndex>,
+        leaders: &[NodeIndex],
+        gc_round: u64,
+    ) -> ServerSet {
+        let (mut stack, mut misses) = (leaders.to_vec(), ServerSet::EMPTY);
+        while let Some(node) = stack.pop() {
+            let (round, author) = (self.get_round(node), self.nodes[node].vertex.author);
+            if round <= gc_round || history.contains(&node) {
+                continue;
+            }
+            if history
+                .iter()
+                .any(|it| self.get_round(*it) == round && self.nodes[*it].vertex.author == author)
+            {
+                misses.insert(author);
+            }
+            let is_unvoted = |author: &ServerIndex| {
+                round > gc_round + 2 && self.nodes[node].votes[2][author.as_usize()].is_none()
+            };
+            misses |= self.federation.committee.iter().filter(is_unvoted).collect();
+            history.insert(node);
+            stack.extend(self.iter_parents(node));
+        }
+        misses
+    }
+
     /// Returns the vertices of `round` that `node` reaches over strong edges.
     pub fn collect_strong_history(&self, node: NodeIndex, round: u64) -> BTreeSet<NodeIndex> {
         let mut reached = BTreeSet::from([node]);

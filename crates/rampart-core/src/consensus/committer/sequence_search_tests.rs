@@ -3,6 +3,7 @@
 //! The adversary chooses every edge. It knows a short wave's first slot before the supporters are
 //! chosen, which is a round earlier than a real adversary can.
 
+use super::candidate_set::add_misses;
 use super::reference_rule::{NodeIndex, Outcome, ReferenceDag, Slot, scale_seed_count};
 use super::text_dag::{Observer, TextDag, build_checkpoint, create_federation};
 use super::{Committer, OrderedCommit, permute_authors};
@@ -12,6 +13,7 @@ use rampart_types::*;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeSet;
 
 const ROUND_COUNT: u64 = 110;
 /// The number of parent sets among which the adversary chooses for one vertex.
@@ -32,6 +34,8 @@ struct SequenceSearch<'a> {
     is_faulty: Vec<bool>,
     /// Indexed by the round of the shares.
     coins: Vec<Coin>,
+    /// The demoted authors after the last commit of the reference rule.
+    demoted_authors: ServerSet,
     coverage: &'a mut Coverage,
 }
 
@@ -109,7 +113,11 @@ impl SequenceSearch<'_> {
             return None;
         }
         let mut leaders = Vec::new();
-        for slot in self.list_slots(round, length) {
+        let mut slots = self.list_slots(round, length);
+        slots.sort_by_key(|slot| {
+            depth == 0 && self.demoted_authors.contains(ServerIndex(slot.author as u16))
+        });
+        for slot in slots {
             if leaders.len() < leader_count as usize {
                 leaders.extend(self.decide_slot(slot, depth)?);
             }
@@ -131,9 +139,14 @@ impl SequenceSearch<'_> {
 
     /// Returns the commits of a server that starts at `start`, with a random arrival order and a
     /// floor that follows its commits after a random delay.
-    fn run_server(&mut self, start: Option<&OrderedCommit>) -> Vec<OrderedCommit> {
+    fn run_server(
+        &mut self,
+        rules: CommitRules,
+        start: Option<&OrderedCommit>,
+    ) -> Vec<OrderedCommit> {
         let federation = self.dag.federation;
         let (mut dag, mut committer) = (Dag::new(federation.committee), Committer::new());
+        committer.resume_state.rules = rules;
         if let Some(commit) = start {
             committer.resume(&build_checkpoint(commit), &commit.resume_state);
             dag.raise_floor(commit.gc_round, commit.gc_round);
@@ -163,11 +176,21 @@ impl SequenceSearch<'_> {
         commits
     }
 
-    fn check_commits(&mut self, seed: u64) {
-        let leader_count = self.dag.federation.get_parameters().leader_slot_count;
-        let expected_leaders: Vec<_> =
-            (1..).map_while(|round| self.decide_wave(round, 0, leader_count)).collect();
-        let commits = self.run_server(None);
+    fn check_commits(&mut self, seed: u64, rules: CommitRules) {
+        let (committee, parameters) =
+            (self.dag.federation.committee, self.dag.federation.get_parameters());
+        let mut history = BTreeSet::new();
+        let commit_round = |round: u64| {
+            let leaders = self.decide_wave(round, 0, parameters.leader_slot_count)?;
+            let gc_round = round.saturating_sub(1 + parameters.gc_depth);
+            let misses = self.dag.extend_history(&mut history, &leaders, gc_round);
+            if rules == CommitRules::Current {
+                self.demoted_authors = add_misses(committee, self.demoted_authors, misses);
+            }
+            Some(leaders)
+        };
+        let expected_leaders: Vec<_> = (1..).map_while(commit_round).collect();
+        let commits = self.run_server(rules, None);
         assert_eq!(commits.len(), expected_leaders.len(), "seed {seed}");
         for (commit, expected) in commits.iter().zip(expected_leaders) {
             let state = &commit.resume_state;
@@ -178,7 +201,7 @@ impl SequenceSearch<'_> {
         self.coverage.commit_count += commits.len();
         for server in 0..5 {
             let start_count = self.random.random_range(0..=commits.len()) * usize::from(server > 1);
-            let server_commits = self.run_server(commits[..start_count].last());
+            let server_commits = self.run_server(rules, commits[..start_count].last());
             assert!(server_commits == commits[start_count..], "seed {seed}, start {start_count}");
         }
     }
@@ -201,12 +224,14 @@ fn attacked_dags_commit_every_round_identically_on_all_servers() {
             random,
             dag: ReferenceDag { federation: &federation, nodes: Vec::new() },
             is_faulty,
+            demoted_authors: ServerSet::EMPTY,
             coverage: &mut coverage,
         };
         for round in 1..=ROUND_COUNT {
             search.add_round(round, attack_probability);
         }
-        search.check_commits(seed);
+        search.check_commits(seed, CommitRules::Legacy);
+        search.check_commits(seed, CommitRules::Current);
     }
     println!("{coverage:?}");
     assert!(

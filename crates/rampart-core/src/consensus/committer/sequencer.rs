@@ -5,7 +5,7 @@ use super::decision::{Ballot, Decision};
 use super::wave::Wave;
 use crate::consensus::common::ConsensusCounters;
 use crate::consensus::dag::{Dag, DagRound, NodeKey};
-use rampart_types::{Coin, Federation, Round, ServerIndex};
+use rampart_types::{Coin, Federation, Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 
 /// The committed slots of one round.
@@ -31,6 +31,8 @@ pub struct DecisionContext<'a> {
     pub federation: &'a Federation,
     pub dag: &'a Dag,
     pub counters: &'a mut ConsensusCounters,
+    /// The authors whose slots come last in the short wave of the next commit (C7).
+    pub demoted_authors: ServerSet,
 }
 
 /// The leader slots after the last released round. A slot is decided only when the next commit
@@ -104,7 +106,13 @@ impl Sequencer {
             if progress.leaders.len() >= leader_count || progress.decided_count == slot_count {
                 return Some(progress.leaders.iter().copied().take(leader_count).collect());
             }
-            let author = self.coins.get(&wave.get_coin_round())?.1[progress.decided_count];
+            let authors = self.coins.get(&wave.get_coin_round())?.1.iter().copied();
+            let is_demoted = |author: &ServerIndex| {
+                wave.has_candidate_set() && context.demoted_authors.contains(*author)
+            };
+            let candidates = authors.clone().filter(|author| !is_demoted(author));
+            let author =
+                candidates.chain(authors.filter(is_demoted)).nth(progress.decided_count)?;
             let has_new_nodes =
                 std::mem::replace(&mut progress.evaluated_node_count, node_count) != node_count;
             let decision = self.decide_slot(context, wave, author, has_new_nodes)?;

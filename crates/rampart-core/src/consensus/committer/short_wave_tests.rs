@@ -2,6 +2,7 @@
 //! votes and its coin in round 3, and its certifying vertices in round 4.
 
 use super::text_dag::{Observer, TextDag, create_federation};
+use rampart_types::CommitRules;
 
 /// Returns the committed leaders of four servers and the number of indirect decisions.
 fn commit_text(leaders: &str, text: &str) -> (String, u64) {
@@ -95,9 +96,17 @@ fn a_fallback_anchor_ends_a_chain_of_undecided_short_waves() {
         text.lines().filter(is_included).collect::<Vec<_>>().join("\n")
     };
     // The anchors of round 1 are in rounds 5, 9 and 13, and those of round 5 four rounds later.
-    let commit_counts = [17, 18, 21, 22]
-        .map(|last_round| commit_text("D", &write_chain(last_round)).0.split_whitespace().count());
-    assert_eq!(commit_counts, [0, 4, 4, 8]);
+    let count_commits = |rules| {
+        [17, 18, 21, 22].map(|last_round| {
+            let federation = create_federation(4, 4, 1);
+            let dag = TextDag::parse(&federation, &write_chain(last_round));
+            let observer = Observer::new(&federation, &dag, "D").with_rules(rules);
+            observer.receive_all(&dag.vertices).commits.len()
+        })
+    };
+    assert_eq!(count_commits(CommitRules::Legacy), [0, 4, 4, 8]);
+    // Once D is demoted, no later commit needs an anchor.
+    assert_eq!(count_commits(CommitRules::Current), [0, 16, 19, 20]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! votes in round 5 and its certifying vertices in round 6.
 
 use super::text_dag::{Observer, TextDag, create_federation};
+use rampart_types::CommitRules;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -214,16 +215,22 @@ fn write_random_dag(random: &mut ChaCha8Rng, server_count: usize, round_count: u
 
 #[test]
 fn random_dags_commit_identically_in_any_arrival_order_and_after_any_join() {
-    compare_random_dags(6, 2);
+    assert!(compare_random_dags(6, 2, CommitRules::Current) > 20);
 }
 
 #[test]
 fn random_dags_commit_identically_with_short_waves() {
-    compare_random_dags(4, 1);
-    compare_random_dags(4, 2);
+    for leader_slot_count in [1, 2] {
+        let plain_order_count = compare_random_dags(4, leader_slot_count, CommitRules::Legacy);
+        assert!(plain_order_count > 20);
+        assert!(
+            compare_random_dags(4, leader_slot_count, CommitRules::Current) < plain_order_count / 2
+        );
+    }
 }
 
-fn compare_random_dags(wave_length: u64, leader_slot_count: u64) {
+/// Returns the number of indirect decisions.
+fn compare_random_dags(wave_length: u64, leader_slot_count: u64, rules: CommitRules) -> u64 {
     let (mut indirect_count, mut batch_count) = (0, 0);
     for seed in 0..24 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -232,13 +239,14 @@ fn compare_random_dags(wave_length: u64, leader_slot_count: u64) {
         let dag = TextDag::parse(&federation, &write_random_dag(&mut random, server_count, 50));
         let leaders: String =
             (0..50).map(|_| (b'A' + random.random_range(0..server_count as u8)) as char).collect();
-        let expected = Observer::new(&federation, &dag, &leaders).receive_all(&dag.vertices);
+        let expected =
+            Observer::new(&federation, &dag, &leaders).with_rules(rules).receive_all(&dag.vertices);
         indirect_count += expected.counters.indirect_decision_count;
         batch_count += expected.commits.iter().map(|commit| commit.batches.len()).sum::<usize>();
         for joined_count in [0, 0, 1, expected.commits.len() / 2, expected.commits.len() * 3 / 4] {
             let mut vertices = dag.vertices.clone();
             vertices.sort_by_cached_key(|vertex| vertex.round.0 + random.random_range(0..8));
-            let mut observer = Observer::new(&federation, &dag, &leaders);
+            let mut observer = Observer::new(&federation, &dag, &leaders).with_rules(rules);
             if let Some(commit) = expected.commits[..joined_count].last() {
                 observer.join_after(commit);
             }
@@ -249,8 +257,6 @@ fn compare_random_dags(wave_length: u64, leader_slot_count: u64) {
             );
         }
     }
-    assert!(
-        indirect_count > 20 && batch_count > 1000,
-        "{indirect_count} indirect decisions, {batch_count} batches"
-    );
+    assert!(batch_count > 1000, "{batch_count} batches");
+    indirect_count
 }

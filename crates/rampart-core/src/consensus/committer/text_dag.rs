@@ -169,6 +169,12 @@ impl<'a> Observer<'a> {
         }
     }
 
+    /// Selects the rules. The legacy ones have no candidate set, so more slots need an anchor.
+    pub fn with_rules(mut self, rules: CommitRules) -> Self {
+        self.committer.resume_state.rules = rules;
+        self
+    }
+
     /// Starts as a server that has downloaded the log up to `commit`.
     pub fn join_after(&mut self, commit: &OrderedCommit) {
         self.committer.resume(&build_checkpoint(commit), &commit.resume_state);

@@ -31,6 +31,12 @@ impl Wave {
         self.length == SHORT_WAVE_LENGTH
     }
 
+    /// C7: returns whether demoted authors come last. An anchor is decided before the commits that
+    /// precede its round, so its order cannot depend on them.
+    pub fn has_candidate_set(self) -> bool {
+        self.is_short() && self.anchor_depth == 0
+    }
+
     /// Returns the round of the votes. The certifying round follows it.
     pub fn get_voting_round(self) -> Round {
         self.round + (self.length - 2)
