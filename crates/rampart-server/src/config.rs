@@ -84,6 +84,14 @@ pub struct Config {
     pub api_max_connection_count: Option<u64>,
     /// The limit on open event streams.
     pub api_max_subscriber_count: Option<u64>,
+    /// The quota of all unregistered and young accounts, over all servers.
+    pub api_young_bytes_per_second: Option<u64>,
+    /// The quota of one account, over all servers.
+    pub api_account_bytes_per_second: Option<u64>,
+    /// Events with bodies up to this size count toward no quota, so that a few accounts can send a
+    /// whole benchmark. It is off because it lifts the bound on the log's growth; set it on test
+    /// federations. See `journal/account-quotas.md`.
+    pub api_quota_exempt_body_bytes: Option<u64>,
     /// Whether the log refers to the batches that the write-ahead log stored. That halves the bytes
     /// written under load. It is off because it slows reads of old entries and keeps unordered
     /// batches; set it where write bandwidth is the limit. See `journal/payload-written-once.md`.
@@ -146,6 +154,9 @@ impl Config {
             api_max_pending_event_count: None,
             api_max_connection_count: None,
             api_max_subscriber_count: None,
+            api_young_bytes_per_second: None,
+            api_account_bytes_per_second: None,
+            api_quota_exempt_body_bytes: None,
             write_payload_once: None,
             log_format: None,
             log_level: None,
@@ -171,6 +182,9 @@ impl Config {
             ("api_max_pending_event_count", config.api_max_pending_event_count, 1..=10_000_000),
             ("api_max_connection_count", config.api_max_connection_count, 1..=1_000_000),
             ("api_max_subscriber_count", config.api_max_subscriber_count, 1..=1_000_000),
+            ("api_young_bytes_per_second", config.api_young_bytes_per_second, 1000..=1 << 40),
+            ("api_account_bytes_per_second", config.api_account_bytes_per_second, 100..=1 << 40),
+            ("api_quota_exempt_body_bytes", config.api_quota_exempt_body_bytes, 0..=16_384),
         ];
         for (name, value, range) in limits {
             if let Some(value) = value.filter(|value| !range.contains(value)) {
@@ -261,7 +275,7 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 16] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 19] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     ("api_listen_address", "", "Where clients connect, over plain HTTP."),
@@ -299,6 +313,17 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 16] = [
     ),
     ("api_max_connection_count", "8192", "The limit on client connections."),
     ("api_max_subscriber_count", "2048", "The limit on open event streams."),
+    (
+        "api_young_bytes_per_second",
+        "1000000",
+        "What all unregistered and young accounts may add to the log, through all servers.",
+    ),
+    ("api_account_bytes_per_second", "4000", "What one account may add, through all servers."),
+    (
+        "api_quota_exempt_body_bytes",
+        "4096",
+        "For benchmarks: bodies up to this size count toward neither quota. Default: all count.",
+    ),
     (
         "write_payload_once",
         "false",

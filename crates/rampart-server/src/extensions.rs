@@ -16,6 +16,8 @@ pub type MachineWrapper<T, M = T> = Box<dyn FnOnce(T, &Context, &ConsensusConfig
 pub struct Extensions {
     /// Decides verdicts instead of the account rules. All servers must use the same one.
     pub application: Option<Box<dyn Application>>,
+    /// Changes the contents of `config.toml` after it is read.
+    pub adjust_config: Option<fn(&mut crate::Config)>,
     /// Wraps the signer or the verifier for both machines and the API.
     pub wrap_context: Option<Box<dyn FnOnce(Context) -> Context + Send>>,
     pub wrap_consensus: Option<MachineWrapper<Consensus, ConsensusMachine>>,

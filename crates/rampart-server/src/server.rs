@@ -23,8 +23,10 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 /// All peers may connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
-/// The descriptors that a server needs beside its links, for files and clients.
-const MIN_SPARE_DESCRIPTOR_COUNT: u64 = 768;
+/// The descriptors that clients cannot take: 256 for files, and 384 for handshakes of peers.
+const RESERVED_DESCRIPTOR_COUNT: usize = 640;
+/// For a peer's link, and for a dial that may replace it.
+const DESCRIPTORS_PER_PEER: usize = 2;
 /// The limit on threads for DNS lookups and the API's disk reads.
 const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 /// Beside many busy workers, one thread gets too little CPU time to answer requests at once.
@@ -38,7 +40,10 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A storage error after the start does not end the call: the API goes on serving as `halted`,
 /// and the liveness check fails.
 pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
-    let config = home.read_config()?;
+    let mut config = home.read_config()?;
+    if let Some(adjust_config) = extensions.adjust_config {
+        adjust_config(&mut config);
+    }
     let log_output = LogOutput::start(&config).context("cannot start the log-output thread")?;
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let api_thread_count = config.get_worker_thread_count() / WORKERS_PER_API_THREAD;
@@ -66,6 +71,7 @@ struct OpenedHome {
     context: Context,
     secrets: ServerSecrets,
     storage: Storage,
+    api_descriptor_count: usize,
 }
 
 async fn serve_until_signal(
@@ -79,7 +85,7 @@ async fn serve_until_signal(
         let (home, config) = (home.clone(), config.clone());
         move || open_home(&home, &config)
     });
-    let OpenedHome { mut context, secrets, storage } = tokio::select! {
+    let OpenedHome { mut context, secrets, storage, api_descriptor_count } = tokio::select! {
         result = opening => result??,
         () = &mut stop_signal => return Ok(()),
     };
@@ -103,7 +109,7 @@ async fn serve_until_signal(
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health);
     let (drivers, threads) = start_threads(&handle, &secrets, storage, peer_listener, extensions)?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listener, handle.clone()) => {
+        result = crate::api::serve(api_listener, handle.clone(), api_descriptor_count) => {
             result.context("the API has failed")
         }
         _ = join3(
@@ -132,11 +138,11 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     config
         .validate_peer_count(federation.committee)
         .with_context(|| format!("{} is invalid", home.get_config_path().display()))?;
-    raise_descriptor_limit(&federation);
+    let api_descriptor_count = raise_descriptor_limit(&federation)?;
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
     let storage = open_data_directory(home, &federation, &secrets, config.build_storage_config())?;
-    Ok(OpenedHome { context, secrets, storage })
+    Ok(OpenedHome { context, secrets, storage, api_descriptor_count })
 }
 
 fn build_context(federation: Arc<Federation>, secrets: &ServerSecrets) -> Result<Context> {
@@ -161,14 +167,20 @@ fn open_data_directory(
     open_storage(disk, federation, accounts, &secret.0, config).with_context(context)
 }
 
-fn raise_descriptor_limit(federation: &Federation) {
+/// Returns the number of descriptors that files and peers leave for clients.
+fn raise_descriptor_limit(federation: &Federation) -> Result<usize> {
     let limit = getrlimit(Resource::Nofile);
     // A failure matters only if the limit stays too low, which is checked next.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let required = federation.committee.get_size() as u64 + MIN_SPARE_DESCRIPTOR_COUNT;
-    if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|limit| *limit < required) {
-        tracing::warn!(limit, required, "the limit on open files (ulimit -n) is too low");
-    }
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let reserved_count =
+        RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_PEER * federation.committee.get_size();
+    let required_count = reserved_count + crate::api::MIN_DESCRIPTOR_COUNT;
+    anyhow::ensure!(
+        limit >= required_count,
+        "the limit on open files (ulimit -n) is {limit}; expected at least {required_count}"
+    );
+    Ok(limit - reserved_count)
 }
 
 fn bind_listener(config_key: &str, address: SocketAddr) -> Result<TcpListener> {

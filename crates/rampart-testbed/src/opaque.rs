@@ -21,6 +21,9 @@ pub const OPAQUE_EVENT_BYTES: usize = 256;
 pub fn run_opaque_server(home: &Home) -> anyhow::Result<()> {
     let extensions = Extensions {
         application: Some(Box::new(AcceptAll)),
+        adjust_config: Some(|config| {
+            config.api_quota_exempt_body_bytes = Some(OPAQUE_EVENT_BYTES as u64)
+        }),
         wrap_context: Some(Box::new(|context| {
             tracing::warn!("this server does not check client signatures");
             Context { verifier: Arc::new(OpaqueVerifier(context.verifier.clone())), ..context }

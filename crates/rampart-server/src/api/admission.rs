@@ -5,22 +5,25 @@
 //! event's block comes after the registration; and if it has, the event is looked up again.
 
 use super::pending::{Outcome, SavedFields, Waiter};
-use super::{Api, convert_store_error};
-use crate::{ServerHandle, pool::WorkerPool};
+use super::{Api, convert_store_error, quotas::AccountAge, shares::Lease};
+use crate::{pool::WorkerPool, read_clock};
 use futures::future::join_all;
 use rampart_core::consensus::Admission;
 use rampart_core::ledger::CertifiedBlock;
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, Label, ServerState};
-use rampart_types::{Event, Position, VerifiedEvent, crypto};
+use rampart_types::{Event, Position, VerifiedEvent};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 
 /// The events of a job are divided among the workers in parts of at least this size, at which
 /// batch verification has nearly its full speed.
 const MIN_EVENTS_PER_WORKER: usize = 512;
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest time for which a `current` server holds submissions until it can propose again.
+const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(3);
+const AVAILABILITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The events of one request.
 pub(super) struct Submission {
@@ -28,14 +31,22 @@ pub(super) struct Submission {
     pub outcomes: mpsc::UnboundedSender<(u16, Outcome)>,
     /// Signalled once each event is pending or has its outcome.
     pub is_checked: oneshot::Sender<()>,
-    pub _request_bytes: OwnedSemaphorePermit,
+    pub lease: Arc<Lease>,
 }
 
 /// The result of the checks of one event.
 enum Check {
     Decided(Outcome),
     /// Valid, and not in the log at the job's label.
-    Admissible(VerifiedEvent),
+    Admissible(VerifiedEvent, AccountAge),
+}
+
+/// An event that waits for its checks.
+struct UncheckedEvent {
+    /// The index of its submission in the job.
+    request_index: usize,
+    event: Event,
+    pending_copy: Option<VerifiedEvent>,
 }
 
 /// Returns whether consensus or the table of pending events can take no new event.
@@ -46,27 +57,18 @@ pub(super) fn is_overloaded(api: &Api) -> bool {
 /// Checks and registers the events of `submissions`. With `is_refusing`, new events are refused.
 /// Otherwise consensus gets them even if it has become overloaded since their arrival.
 pub(super) async fn process_submissions(
-    api: &Api,
+    api: &Arc<Api>,
     submissions: Vec<Submission>,
     is_refusing: bool,
 ) {
     let label = api.handle.get_label();
-    let events: Vec<_> = {
-        let pending = api.pending.lock();
-        let events = submissions.iter().flat_map(|submission| &submission.events);
-        let pair_with_pending = |event: &Event| {
-            let copy = pending.get_event(&event.get_id()).filter(|copy| ***copy == *event);
-            (event.clone(), copy.cloned())
-        };
-        events.map(pair_with_pending).collect()
-    };
+    let events = list_unchecked_events(api, &submissions);
     let build_job = |events| {
-        let handle = api.handle.clone();
-        move || check_events(&handle, label, is_refusing, events)
+        let api = api.clone();
+        move || check_events(&api, label, is_refusing, events)
     };
     let (pool, max_part_count) = match is_refusing {
-        // The workers are busy with signatures, and this job is mostly lookups.
-        true => (&api.read_pool, 1),
+        true => (&api.refusal_pool, 1),
         false => (&api.handle.0.workers, api.worker_count),
     };
     let part_count = (events.len() / MIN_EVENTS_PER_WORKER).clamp(1, max_part_count);
@@ -74,8 +76,12 @@ pub(super) async fn process_submissions(
     let jobs: Vec<_> = (0..part_count)
         .map(|_| pool.run_job(build_job(events.by_ref().take(part_length).collect())))
         .collect();
-    let checks = join_all(jobs).await.into_iter().flatten().collect();
-    let registered_events = register_events(api, &submissions, checks);
+    let checks: Vec<_> = join_all(jobs).await.into_iter().flatten().collect();
+    let admission = match checks.iter().any(|check| matches!(check, Check::Admissible(..))) {
+        true => wait_for_admission(api).await,
+        false => api.handle.get_admission(),
+    };
+    let registered_events = register_events(api, &submissions, checks, admission);
     if api.handle.get_label().committed_position != label.committed_position {
         recheck_events(api, pool, registered_events).await;
     }
@@ -84,19 +90,47 @@ pub(super) async fn process_submissions(
     }
 }
 
-/// Checks each event against the log at `label`. An event comes with its pending copy, if any.
+fn list_unchecked_events(api: &Api, submissions: &[Submission]) -> Vec<UncheckedEvent> {
+    let (pending, mut events) = (api.pending.lock(), Vec::new());
+    for (request_index, submission) in submissions.iter().enumerate() {
+        events.extend(submission.events.iter().map(|event| {
+            let copy = pending.get_event(&event.get_id()).filter(|copy| ***copy == *event);
+            UncheckedEvent { request_index, event: event.clone(), pending_copy: copy.cloned() }
+        }));
+    }
+    events
+}
+
+/// Returns the admission, but first waits while a `current` server is unavailable. A server whose
+/// threads were not scheduled for some rounds cannot propose until it has processed them.
+async fn wait_for_admission(api: &Api) -> Admission {
+    let started_at = Instant::now();
+    loop {
+        let admission = api.handle.get_admission();
+        if admission != Admission::Unavailable
+            || api.handle.get_label().state != ServerState::Current
+            || started_at.elapsed() >= AVAILABILITY_TIMEOUT
+        {
+            return admission;
+        }
+        tokio::time::sleep(AVAILABILITY_POLL_INTERVAL).await;
+    }
+}
+
+/// Checks each event against the log at `label`.
 fn check_events(
-    handle: &ServerHandle,
+    api: &Api,
     label: Label,
     is_refusing: bool,
-    events: Vec<(Event, Option<VerifiedEvent>)>,
+    events: Vec<UncheckedEvent>,
 ) -> Vec<Check> {
-    let position = label.committed_position;
+    let (handle, position) = (&api.handle, label.committed_position);
     let max_expiry_position = position + 1 + handle.get_federation().get_parameters().replay_window;
     let decide = |event: VerifiedEvent, logged: Option<Outcome>| match logged {
         Some(outcome) => Check::Decided(outcome),
         None if event.get_header().expiry_position <= max_expiry_position => {
-            Check::Admissible(event)
+            let age = AccountAge::look_up(handle, &event, label.day);
+            Check::Admissible(event, age)
         }
         None if label.state == ServerState::Current => build_refusal(ErrorCode::ExpiryTooFar),
         // The expiry may be right for the federation's log, which this server has not reached.
@@ -104,7 +138,7 @@ fn check_events(
     };
     let mut checks = Vec::with_capacity(events.len());
     let (mut unverified_events, mut unverified_results) = (Vec::new(), Vec::new());
-    for (event, pending_copy) in events {
+    for UncheckedEvent { request_index, event, pending_copy } in events {
         let logged = find_outcome(handle.get_log_reader(), &event, position);
         checks.push(match (logged, pending_copy) {
             (Some(Outcome::Saved(saved)), _) if saved.signature == event.get_signature() => {
@@ -115,17 +149,16 @@ fn check_events(
             (_, Some(copy)) => decide(copy, logged),
             (None, None) if is_refusing => build_refusal(ErrorCode::Overloaded),
             (_, None) => {
-                unverified_events.push(event);
+                unverified_events.push((request_index, event));
                 unverified_results.push((checks.len(), logged));
                 build_refusal(ErrorCode::InvalidSignature)
             }
         });
     }
-    let verified_events = crypto::verify_events(&*handle.get_context().verifier, unverified_events);
-    for (event, (index, logged)) in verified_events.into_iter().zip(unverified_results) {
-        if let Some(event) = event {
-            checks[index] = decide(event, logged);
-        }
+    let verifier = &*handle.get_context().verifier;
+    let results = api.signature_checker.verify_events(verifier, &unverified_events);
+    for (result, (index, logged)) in results.into_iter().zip(unverified_results) {
+        checks[index] = result.map_or_else(build_refusal, |event| decide(event, logged));
     }
     checks
 }
@@ -151,17 +184,22 @@ fn find_outcome(reader: &LogReader, event: &Event, position: Position) -> Option
 
 /// Notifies or registers the waiter of each event, and gives new events to consensus.
 /// Returns the events whose waiters it has registered.
-fn register_events(api: &Api, submissions: &[Submission], checks: Vec<Check>) -> Vec<Event> {
+fn register_events(
+    api: &Api,
+    submissions: &[Submission],
+    checks: Vec<Check>,
+    admission: Admission,
+) -> Vec<Event> {
     let waiters = submissions.iter().flat_map(|submission| {
         (0..submission.events.len() as u16)
             .map(|event_index| Waiter { event_index, sender: submission.outcomes.clone() })
     });
-    let (admission, now) = (api.handle.get_admission(), Instant::now());
+    let (now, timestamp) = (Instant::now(), read_clock());
     let (mut registered_events, mut new_events) = (Vec::new(), Vec::new());
-    let mut pending = api.pending.lock();
+    let (mut pending, mut quotas) = (api.pending.lock(), api.quotas.lock());
     for (waiter, check) in waiters.zip(checks) {
-        let event = match check {
-            Check::Admissible(event) => event,
+        let (event, age) = match check {
+            Check::Admissible(event, age) => (event, age),
             Check::Decided(outcome) => {
                 waiter.notify(outcome);
                 continue;
@@ -172,6 +210,10 @@ fn register_events(api: &Api, submissions: &[Submission], checks: Vec<Check>) ->
             waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
         } else if is_new && pending.is_full() {
             waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
+        } else if is_new
+            && let Err(error) = quotas.admit_event(&event, age, pending.is_half_full(), timestamp)
+        {
+            waiter.notify(Outcome::BeyondQuota(error));
         } else {
             pending.add_waiter(&event, waiter, now);
             registered_events.push(Event::clone(&event));
@@ -220,7 +262,9 @@ pub(super) async fn resolve_pending_events(
             result = blocks.recv() => match result {
                 Ok(block) => {
                     resolve_block(api, &block);
-                    block.state.certificate.checkpoint.log_size
+                    let log_size = block.state.certificate.checkpoint.log_size;
+                    api.live_window.lock().add_block(log_size, Instant::now());
+                    log_size
                 }
                 Err(broadcast::error::RecvError::Lagged(_)) => Position(u64::MAX),
                 Err(broadcast::error::RecvError::Closed) => return,

@@ -1,6 +1,7 @@
 //! Runs of entries encoded as server-sent events, which all subscribers share.
 
 use super::Api;
+use super::shares::{Lease, RequestClass};
 use axum::body::Bytes;
 use parking_lot::Mutex;
 use rampart_types::api::{ErrorReply, JsonEntry};
@@ -10,17 +11,29 @@ use tokio::sync::OnceCell;
 
 /// The size of a chunk's entries in binary. Their JSON is two to five times as long.
 const CHUNK_BYTES: usize = 32 << 10;
+/// The number of typical entries in a chunk.
+const CHUNK_ENTRY_COUNT: usize = 150;
 const MAX_CHUNK_COUNT: usize = 128;
+/// A stream copies whole events up to this size at a time, or one longer event. So a slow reader
+/// keeps no chunk in memory.
+const PIECE_BYTES: usize = 32 << 10;
 
 struct Chunk {
-    text: Bytes,
-    /// The offset in `text` of each entry's event.
+    text: Vec<u8>,
+    /// The offset in `text` of each entry's event, and then the length of `text`.
     offsets: Vec<usize>,
 }
 
 /// The most recently started chunks, by first position, oldest first.
 #[derive(Default)]
-pub(super) struct ChunkCache(Mutex<VecDeque<(Position, Arc<OnceCell<Chunk>>)>>);
+struct ChunkList(Mutex<VecDeque<(Position, Arc<OnceCell<Chunk>>)>>);
+
+/// Live chunks have their own list, so that readers of history cannot evict them.
+#[derive(Default)]
+pub(super) struct ChunkCache {
+    live: ChunkList,
+    history: ChunkList,
+}
 
 impl ChunkCache {
     /// Returns the cache that the open streams use, or else a new one.
@@ -35,24 +48,33 @@ impl ChunkCache {
     pub async fn read_events(
         &self,
         api: &Api,
+        lease: &Lease,
         position: Position,
     ) -> Result<(Bytes, Position), ErrorReply> {
-        let (first_position, cell) = self.find_or_insert(position);
+        let (chunks, class) = match api.live_window.lock().is_live(position) {
+            true => (&self.live, RequestClass::Stream),
+            false => (&self.history, RequestClass::History),
+        };
+        let (first_position, cell) = chunks.find_or_insert(position);
         let load_chunk = || {
             let positions = first_position..=api.handle.get_label().committed_position;
-            api.read_log(&api.read_pool, |log| {
+            api.read_entries(class, lease, CHUNK_ENTRY_COUNT, |log| {
                 Ok(encode_chunk(&log.read_entries(positions, CHUNK_BYTES)?))
             })
         };
         let chunk = cell.get_or_try_init(load_chunk).await?;
-        let offset = chunk.offsets[(position.0 - first_position.0) as usize];
-        Ok((chunk.text.slice(offset..), first_position + chunk.offsets.len() as u64))
+        let offsets = &chunk.offsets[(position.0 - first_position.0) as usize..];
+        let entry_count = offsets[2..].partition_point(|end| end - offsets[0] <= PIECE_BYTES) + 1;
+        let piece = Bytes::copy_from_slice(&chunk.text[offsets[0]..offsets[entry_count]]);
+        Ok((piece, position + entry_count as u64))
     }
+}
 
+impl ChunkList {
     fn find_or_insert(&self, position: Position) -> (Position, Arc<OnceCell<Chunk>>) {
         let mut chunks = self.0.lock();
         let found_chunk = chunks.iter().rev().find(|(first_position, cell)| {
-            let entry_count = cell.get().map_or(1, |chunk| chunk.offsets.len() as u64);
+            let entry_count = cell.get().map_or(1, |chunk| chunk.offsets.len() as u64 - 1);
             (*first_position..*first_position + entry_count).contains(&position)
         });
         found_chunk.cloned().unwrap_or_else(|| {
@@ -67,7 +89,7 @@ impl ChunkCache {
 }
 
 fn encode_chunk(entries: &[Entry]) -> Chunk {
-    let (mut text, mut offsets) = (Vec::new(), Vec::with_capacity(entries.len()));
+    let (mut text, mut offsets) = (Vec::new(), Vec::with_capacity(entries.len() + 1));
     for entry in entries {
         offsets.push(text.len());
         write!(text, "id: {}\ndata: ", entry.position).expect("writing to memory cannot fail");
@@ -75,5 +97,6 @@ fn encode_chunk(entries: &[Entry]) -> Chunk {
             .expect("an entry has a JSON form");
         text.extend(b"\n\n");
     }
-    Chunk { text: text.into(), offsets }
+    offsets.push(text.len());
+    Chunk { text, offsets }
 }

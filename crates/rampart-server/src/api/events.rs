@@ -2,10 +2,10 @@
 
 use super::admission::Submission;
 use super::pending::{Outcome, SavedFields};
-use super::reply::{self, ApiError, ApiResult, DELIVERY_TIMEOUT};
+use super::reply::{self, ApiError, ApiResult};
 use super::request::{self, PathParameter, QueryParameters};
-use super::{Api, ApiState, snapshot::Snapshot};
-use crate::pool::WorkerPool;
+use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot};
+use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -20,9 +20,12 @@ use rampart_types::{
     CommitCertificate, Entry, EntryContent, Event, EventError, EventId, FederationId, Signature,
 };
 use serde::Deserialize;
-use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
+
+/// The memory that an event of a bulk request needs beside its bytes, until its outcome is sent.
+const OUTCOME_BYTES: usize = 160;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +35,7 @@ pub(super) struct SubmitParameters {
 
 pub(super) async fn submit_events(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     headers: HeaderMap,
     body: Body,
@@ -39,17 +43,20 @@ pub(super) async fn submit_events(
     let wait = request::check_wait(parameters.wait_ms.unwrap_or(DEFAULT_SUBMIT_WAIT_MS))?;
     let is_bulk = request::has_media_type(&headers, header::CONTENT_TYPE, BULK_EVENTS_MEDIA_TYPE);
     let max_bytes = if is_bulk { MAX_BULK_REQUEST_BYTES } else { MAX_JSON_REQUEST_BYTES };
-    let (bytes, permit) = request::read_body(&api, body, max_bytes).await?;
+    let bytes = request::read_body(&lease, body, max_bytes).await?;
     let federation_id = &api.handle.get_federation().id;
     let deadline = Instant::now() + wait;
     if is_bulk {
         let events = decode_bulk_events(federation_id, bytes)?;
+        lease.reserve(events.len() * OUTCOME_BYTES).inspect_err(|error| {
+            api.metrics.count_refusals(error.code, events.len());
+        })?;
         let signatures = events.iter().map(Event::get_signature).collect();
-        let outcomes = OutcomeReceiver::submit(&api, events, permit, deadline).await?;
+        let outcomes = OutcomeReceiver::submit(&api, events, lease, deadline).await?;
         reply_in_bulk(api, outcomes, signatures)
     } else {
         let event = decode_json_event(federation_id, bytes)?;
-        let outcomes = OutcomeReceiver::submit(&api, vec![event.clone()], permit, deadline).await?;
+        let outcomes = OutcomeReceiver::submit(&api, vec![event.clone()], lease, deadline).await?;
         Ok(reply_in_json(&api, outcomes, event).await)
     }
 }
@@ -99,7 +106,7 @@ fn get_error_code(error: &FieldError) -> ErrorCode {
 struct OutcomeReceiver {
     receiver: mpsc::UnboundedReceiver<(u16, Outcome)>,
     deadline: Instant,
-    _awaited_events: OwnedSemaphorePermit,
+    lease: Arc<Lease>,
 }
 
 impl OutcomeReceiver {
@@ -107,20 +114,16 @@ impl OutcomeReceiver {
     async fn submit(
         api: &Api,
         events: Vec<Event>,
-        request_bytes: OwnedSemaphorePermit,
+        lease: Arc<Lease>,
         deadline: Instant,
     ) -> Result<Self, ApiError> {
-        let awaited_events =
-            api.budgets.awaited_events.reserve(events.len()).inspect_err(|error| {
-                api.metrics.count_refusals(error.code, events.len());
-            })?;
         let (outcomes, receiver) = mpsc::unbounded_channel();
         let (is_checked, checks_completed) = oneshot::channel();
-        let submission = Submission { events, outcomes, is_checked, _request_bytes: request_bytes };
+        let submission = Submission { events, outcomes, is_checked, lease: lease.clone() };
         api.submissions.send(submission).map_err(|_| ErrorCode::Unavailable)?;
         // A failure leaves the outcomes unknown.
         let _ = checks_completed.await;
-        Ok(Self { receiver, deadline, _awaited_events: awaited_events })
+        Ok(Self { receiver, deadline, lease })
     }
 
     /// Waits for further outcomes. Returns none at the deadline, or once all have been returned.
@@ -141,20 +144,25 @@ async fn reply_in_json(api: &Api, mut outcomes: OutcomeReceiver, event: Event) -
     let id = event.get_id();
     let outcome = outcomes.receive_outcomes().await.pop();
     let snapshot = Snapshot::capture(&api.handle);
+    let build_refusal = |code, message| {
+        api.metrics.count_refusals(code, 1);
+        reply::build_error(snapshot.get_label(), ErrorReply { code, message, id: Some(id) })
+    };
     match outcome {
         Some((_, Outcome::Saved(SavedFields { position, day, verdict, signature }))) => {
             let entry = Entry { position, day, content: EntryContent::Event { event, verdict } };
             let mut entry = JsonEntry::from(&entry);
             entry.event.iter_mut().for_each(|event| event.signature = signature);
             // An error status would claim a refusal of an event that is saved.
-            build_receipt_reply(api, &api.proof_pool, &snapshot, entry)
+            build_receipt_reply(api, &outcomes.lease, &snapshot, entry)
                 .await
                 .unwrap_or_else(|_| build_pending_reply(&snapshot, id))
         }
         Some((_, Outcome::Refused(code))) => {
-            api.metrics.count_refusals(code, 1);
-            let message = describe_refusal(api, &snapshot, &event, code);
-            reply::build_error(snapshot.get_label(), ErrorReply { code, message, id: Some(id) })
+            build_refusal(code, describe_refusal(api, &snapshot, &event, code))
+        }
+        Some((_, Outcome::BeyondQuota(error))) => {
+            build_refusal(ErrorCode::Overloaded, error.to_string())
         }
         None => build_pending_reply(&snapshot, id),
     }
@@ -187,12 +195,12 @@ fn get_certificate(snapshot: &Snapshot) -> CommitCertificate {
 
 async fn build_receipt_reply(
     api: &Api,
-    pool: &Arc<WorkerPool>,
+    lease: &Lease,
     snapshot: &Snapshot,
     entry: JsonEntry,
 ) -> ApiResult {
     let (position, log_size) = (entry.position, snapshot.position);
-    let proof = api.read_log(pool, move |log| log.prove_inclusion(position, log_size)).await?;
+    let proof = api.read_log(lease, move |log| log.prove_inclusion(position, log_size)).await?;
     let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot) };
     Ok(snapshot.build_json(ReceiptReply { receipt }))
 }
@@ -202,59 +210,85 @@ fn reply_in_bulk(
     mut receiver: OutcomeReceiver,
     signatures: Vec<Signature>,
 ) -> ApiResult {
-    let mut outcomes = receiver.take_known_outcomes();
+    let outcomes = receiver.take_known_outcomes();
     if let Some(code) = find_common_refusal(&outcomes, signatures.len()) {
         api.metrics.count_refusals(code, signatures.len());
-        return Err(code.into());
+        return Err(match outcomes[0] {
+            (_, Outcome::BeyondQuota(error)) => ApiError::new(code, error),
+            _ => code.into(),
+        });
     }
-    let label = api.handle.get_label();
-    let timeout = receiver.deadline - Instant::now() + DELIVERY_TIMEOUT;
-    let body = reply::spawn_body(timeout, async move |sender| {
-        let mut is_answered = vec![false; signatures.len()];
-        if outcomes.is_empty() {
-            outcomes = receiver.receive_outcomes().await;
-        }
-        while !outcomes.is_empty() {
-            for frame in build_frames(&api, outcomes, &signatures).await {
-                for event_index in frame.outcomes.list_event_indexes() {
-                    is_answered[usize::from(event_index)] = true;
-                }
-                sender.send(frame.encode()).await?;
-            }
-            outcomes = receiver.receive_outcomes().await;
-        }
-        let event_indexes: Vec<_> = (0..signatures.len() as u16)
-            .filter(|index| !is_answered[usize::from(*index)])
-            .collect();
-        if !event_indexes.is_empty() {
-            let outcomes = BulkOutcomes::Unknown { event_indexes };
-            sender.send(BulkFrame { label: api.handle.get_label(), outcomes }.encode()).await?;
-        }
-        Ok(())
+    let (label, is_answered) = (api.handle.get_label(), vec![false; signatures.len()]);
+    let reply = BulkReply { api, receiver, signatures, is_answered };
+    let frames = futures::stream::unfold((reply, outcomes), async |(mut reply, outcomes)| {
+        let frames = reply.produce_frames(outcomes).await?;
+        Some((Ok::<_, Infallible>(frames), (reply, Vec::new())))
     });
-    Ok(reply::build_reply(label, BULK_OUTCOMES_MEDIA_TYPE, body))
+    Ok(reply::build_reply(label, BULK_OUTCOMES_MEDIA_TYPE, Body::from_stream(frames)))
+}
+
+/// The reply to a bulk request. It builds frames only when its connection can take them.
+struct BulkReply {
+    api: Arc<Api>,
+    receiver: OutcomeReceiver,
+    signatures: Vec<Signature>,
+    is_answered: Vec<bool>,
+}
+
+impl BulkReply {
+    /// Returns the encoded frames of `outcomes`, or of the next outcomes if it is empty. Returns
+    /// `None` once each event is answered.
+    async fn produce_frames(&mut self, mut outcomes: Vec<(u16, Outcome)>) -> Option<Vec<u8>> {
+        if outcomes.is_empty() {
+            outcomes = self.receiver.receive_outcomes().await;
+        }
+        // An outcome that arrives after the frame of unknown events is not sent.
+        outcomes.retain(|(event_index, _)| !self.is_answered[usize::from(*event_index)]);
+        let frames = match outcomes.is_empty() {
+            true => vec![self.build_unknown_frame()?],
+            false => {
+                build_frames(&self.api, &self.receiver.lease, outcomes, &self.signatures).await
+            }
+        };
+        for event_index in frames.iter().flat_map(|frame| frame.outcomes.list_event_indexes()) {
+            self.is_answered[usize::from(event_index)] = true;
+        }
+        Some(frames.iter().map(BulkFrame::encode).collect::<Vec<_>>().concat())
+    }
+
+    /// Returns the frame of the events that are not answered, if there are any.
+    fn build_unknown_frame(&self) -> Option<BulkFrame> {
+        let event_indexes: Vec<_> = (0..self.signatures.len() as u16)
+            .filter(|index| !self.is_answered[usize::from(*index)])
+            .collect();
+        (!event_indexes.is_empty()).then(|| BulkFrame {
+            label: self.api.handle.get_label(),
+            outcomes: BulkOutcomes::Unknown { event_indexes },
+        })
+    }
 }
 
 /// Returns the transient code that refuses all `event_count` events, if there is one. The reply is
 /// then an HTTP error, which proxies understand and which has `Retry-After`.
 fn find_common_refusal(outcomes: &[(u16, Outcome)], event_count: usize) -> Option<ErrorCode> {
-    let (_, Outcome::Refused(code)) = *outcomes.first()? else { return None };
-    let has_code = |(_, outcome): &&(u16, Outcome)| matches!(outcome, Outcome::Refused(other) if *other == code);
+    let code = outcomes.first()?.1.into_result().err()?;
+    let has_code = |(_, outcome): &&(u16, Outcome)| outcome.into_result().err() == Some(code);
     (code.is_transient() && outcomes.iter().filter(has_code).count() == event_count).then_some(code)
 }
 
 /// Groups `outcomes` into frames. Saved events whose proof cannot be read get no frame here.
 async fn build_frames(
     api: &Api,
+    lease: &Lease,
     outcomes: Vec<(u16, Outcome)>,
     signatures: &[Signature],
 ) -> Vec<BulkFrame> {
     let mut refusals = BTreeMap::<_, Vec<_>>::new();
     let mut placements = Vec::new();
     for (event_index, outcome) in outcomes {
-        match outcome {
-            Outcome::Refused(code) => refusals.entry(code).or_default().push(event_index),
-            Outcome::Saved(SavedFields { position, day, verdict, signature }) => {
+        match outcome.into_result() {
+            Err(code) => refusals.entry(code).or_default().push(event_index),
+            Ok(SavedFields { position, day, verdict, signature }) => {
                 let is_different = signature != signatures[usize::from(event_index)];
                 let logged_signature = is_different.then(|| Box::new(signature));
                 placements.push(Placement {
@@ -274,9 +308,7 @@ async fn build_frames(
         let leaf_indexes: Vec<_> =
             placements.iter().map(|placement| placement.position.0 - 1).collect();
         let ranges = list_multiproof_ranges(snapshot.position.0, &leaf_indexes);
-        if let Ok(proof) =
-            api.read_log(&api.proof_pool, move |log| log.read_subtree_hashes(&ranges)).await
-        {
+        if let Ok(proof) = api.read_log(lease, move |log| log.read_subtree_hashes(&ranges)).await {
             let group = SavedGroup { certificate: get_certificate(&snapshot), placements, proof };
             contents.push(BulkOutcomes::Saved(Box::new(group)));
         }
@@ -291,14 +323,15 @@ async fn build_frames(
 
 pub(super) async fn get_event(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     PathParameter(id): PathParameter<EventId>,
 ) -> ApiResult {
     // In this order, an event that leaves the table meanwhile is within the snapshot.
     let is_pending = api.pending.lock().get_event(&id).is_some();
     let snapshot = Snapshot::capture(&api.handle);
-    let entry = api.read_log(&api.read_pool, move |log| log.find_entry(&id)).await?;
+    let entry = api.read_log(&lease, move |log| log.find_entry(&id)).await?;
     match entry.filter(|entry| entry.position <= snapshot.position) {
-        Some(entry) => build_receipt_reply(&api, &api.read_pool, &snapshot, (&entry).into()).await,
+        Some(entry) => build_receipt_reply(&api, &lease, &snapshot, (&entry).into()).await,
         None if is_pending => Ok(build_pending_reply(&snapshot, id)),
         None => {
             Ok(snapshot.build_not_found(format!("event {id} is neither saved nor pending here")))

@@ -1,40 +1,52 @@
 //! Accepts HTTP/1.1 and cleartext HTTP/2 connections, and closes those of stalled clients.
 
-use super::budget::Budget;
-use super::{Api, reply};
+use super::shares::ConnectionId;
+use super::{Api, service};
 use axum::Router;
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto;
-use hyper_util::service::TowerToHyperService;
-use rampart_types::api::ErrorCode;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::{pin::Pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 /// The time that a client gets to send a request's headers, and so the idle timeout of HTTP/1.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A connection is closed after a whole interval without a written byte. It exceeds `MAX_WAIT_MS`.
 const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(90);
-/// Connections beyond the limit that get an error reply. Further ones are closed at once.
-const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
-const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 /// The delay after a failed accept, which usually means that descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The size limit of a request's headers, and of the unsent data of one reply.
-const MAX_BUFFER_BYTES: usize = 64 << 10;
+const MAX_BUFFER_BYTES: usize = 16 << 10;
+/// The limit on a socket's unsent bytes in the kernel, whose TCP memory the peer links need too.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_KERNEL_BYTES: u32 = 128 << 10;
+/// The start of the preface of HTTP/2, and of no method of the API.
+const HTTP2_PREFIX: [u8; 3] = *b"PRI";
+/// An HTTP/2 connection has three times the buffers of an HTTP/1.1 connection.
+const MAX_HTTP2_CONNECTION_COUNT: usize = 4096;
 const MAX_HTTP2_STREAM_COUNT: u32 = 16_384;
 /// Covers a 200 Mbit/s upload with a round trip of 300 ms.
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 
+struct HttpServer {
+    api: Arc<Api>,
+    router: Router,
+    http2_connections: Semaphore,
+}
+
 /// Serves each connection in a task of its own. Client addresses are discarded here.
 pub(super) async fn accept_connections(listener: TcpListener, api: &Arc<Api>, router: Router) {
-    let refused_connections = Budget::new("refused connections", MAX_REFUSED_CONNECTION_COUNT);
-    let refusing_router = build_refusing_router(api);
+    let max_socket_count = api.limits.get_max_socket_count();
+    let sockets = Arc::new(Semaphore::new(max_socket_count));
+    let http2_connections = Semaphore::new(MAX_HTTP2_CONNECTION_COUNT);
+    let server = Arc::new(HttpServer { api: api.clone(), router, http2_connections });
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -44,67 +56,79 @@ pub(super) async fn accept_connections(listener: TcpListener, api: &Arc<Api>, ro
                 continue;
             }
         };
-        if let Ok(permit) = api.budgets.connections.reserve(1) {
-            let connection = serve_connection(stream, router.clone());
-            tokio::spawn(async move { drop((connection.await, permit)) });
-        } else if let Ok(permit) = refused_connections.reserve(1) {
-            let connection = serve_connection(stream, refusing_router.clone());
-            let connection = timeout(REFUSED_CONNECTION_LIFETIME, connection);
-            tokio::spawn(async move { drop((connection.await, permit)) });
+        let (id, close_signal) = api.shares.add_connection(max_socket_count);
+        // At the limit, this waits until the connection that gave way has closed its socket.
+        let permit = sockets.clone().acquire_owned().await;
+        let server = server.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = close_signal => {}
+                // An error concerns that client alone.
+                _ = server.serve_connection(stream, id) => {}
+            }
+            server.api.shares.remove_connection(id);
+            drop(permit);
+        });
+    }
+}
+
+impl HttpServer {
+    async fn serve_connection(&self, stream: TcpStream, id: ConnectionId) -> anyhow::Result<()> {
+        stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
+        let mut prefix = [0; HTTP2_PREFIX.len()];
+        timeout(HEADER_TIMEOUT, stream.peek(&mut prefix)).await??;
+        let has_written = Arc::new(AtomicBool::new(true));
+        let socket = TokioIo::new(MonitoredSocket { stream, has_written: has_written.clone() });
+        let service =
+            service_fn(|request| service::handle_request(&self.api, &self.router, id, request));
+        let serve_requests = async {
+            if prefix == HTTP2_PREFIX {
+                let _permit = self.http2_connections.try_acquire()?;
+                Ok(Box::pin(configure_http2().serve_connection(socket, service)).await?)
+            } else {
+                Ok(configure_http1().serve_connection(socket, service).await?)
+            }
+        };
+        let wait_for_stall = async {
+            while has_written.swap(false, Ordering::Relaxed) {
+                sleep(WRITE_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = serve_requests => result,
+            () = wait_for_stall => Ok(()),
         }
     }
 }
 
-fn build_refusing_router(api: &Arc<Api>) -> Router {
-    let limit = api.budgets.connections.get_limit();
-    let refuse_request = async move || {
-        let message = format!("this server is at its limit of {limit} connections");
-        reply::ApiError::new(ErrorCode::Overloaded, message)
-    };
-    let request_close = async |mut response: axum::response::Response| {
-        let value = axum::http::HeaderValue::from_static("close");
-        response.headers_mut().insert(axum::http::header::CONNECTION, value);
-        response
-    };
-    reply::finish_router(Router::new().fallback(refuse_request), api)
-        .layer(axum::middleware::map_response(request_close))
-}
-
-/// An error concerns that client alone, so callers ignore it.
-async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    timeout(HEADER_TIMEOUT, stream.readable()).await??;
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+fn configure_http1() -> http1::Builder {
+    let mut builder = http1::Builder::new();
     builder
-        .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .title_case_headers(true)
         .max_buf_size(MAX_BUFFER_BYTES);
     builder
-        .http2()
+}
+
+fn configure_http2() -> http2::Builder<TokioExecutor> {
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    builder
         .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT)
         // After a pause of this process, many requests arrive already cancelled. The default
         // of 20 would close the connection, and with it every open submission.
         .max_pending_accept_reset_streams(MAX_HTTP2_STREAM_COUNT as usize)
         .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES)
         .max_send_buf_size(MAX_BUFFER_BYTES);
-    let has_written = Arc::new(AtomicBool::new(true));
-    let socket = TokioIo::new(MonitoredSocket { stream, has_written: has_written.clone() });
-    let wait_for_stall = async {
-        while has_written.swap(false, Ordering::Relaxed) {
-            sleep(WRITE_CHECK_INTERVAL).await;
-        }
-    };
-    tokio::select! {
-        result = builder.serve_connection(socket, TowerToHyperService::new(router)) => {
-            result.map_err(io::Error::other)
-        }
-        () = wait_for_stall => Err(io::ErrorKind::TimedOut.into()),
-    }
+    builder
 }
 
-/// A socket that records whether writes make progress.
+/// A socket that records whether writes make progress. It reads nothing while writes are blocked,
+/// so a client that does not read cannot make replies accumulate.
 struct MonitoredSocket {
     stream: TcpStream,
     has_written: Arc<AtomicBool>,
@@ -116,6 +140,7 @@ impl AsyncRead for MonitoredSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.stream.poll_write_ready(context))?;
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }

@@ -1,6 +1,6 @@
 //! The API's own metrics, and `GET /metrics`.
 
-use super::{ApiState, reply};
+use super::{ApiState, reply, shares::RequestClass};
 use crate::ServerHandle;
 use axum::extract::State;
 use axum::response::Response;
@@ -92,8 +92,8 @@ impl ApiMetrics {
 
 pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     api.metrics.pending_events.set(api.pending.lock().get_event_count() as i64);
-    api.metrics.connections.set(api.budgets.connections.get_used_amount() as i64);
-    api.metrics.subscribers.set(api.budgets.subscribers.get_used_amount() as i64);
+    api.metrics.connections.set(api.shares.get_connection_count() as i64);
+    api.metrics.subscribers.set(api.shares.get_used_amount(RequestClass::Stream) as i64);
     reply::build_reply(
         api.handle.get_label(),
         METRICS_MEDIA_TYPE,

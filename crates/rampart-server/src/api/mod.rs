@@ -3,82 +3,108 @@
 //! Its tasks never verify a signature or read the disk. They share one thread on a small machine.
 
 mod admission;
-mod budget;
 mod chunk_cache;
 mod dashboard;
 mod events;
+mod fair_queue;
+mod limits;
 mod listener;
+mod live_window;
 mod metrics;
 mod pending;
+mod quotas;
+mod read_pool;
 mod reads;
 mod reply;
 mod request;
+mod service;
+mod shares;
+mod signature_check;
 mod snapshot;
 mod status;
 mod stream;
 mod submission_queue;
 
+pub use limits::MIN_DESCRIPTOR_COUNT;
+
 use crate::ServerHandle;
 use crate::pool::{Priority, WorkerPool};
 use axum::Router;
 use axum::routing::{get, post};
-use budget::Budgets;
 use parking_lot::Mutex;
 use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, ErrorReply};
+use shares::{Lease, ShareTable};
 use std::sync::{Arc, Weak};
 use tokio::net::TcpListener;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
-/// The number of threads in each of the API's two pools for disk reads.
-const READ_THREAD_COUNT: usize = 2;
+/// The cost of a lookup or a proof in the queue of a read pool, where an entry of a page costs 1.
+const LOOKUP_COST: usize = 32;
 
 /// What all requests share.
 struct Api {
     handle: ServerHandle,
-    budgets: Budgets,
+    limits: limits::ApiLimits,
+    shares: Arc<ShareTable>,
+    quotas: Arc<Mutex<quotas::Quotas>>,
+    signature_checker: signature_check::SignatureChecker,
     metrics: metrics::ApiMetrics,
     pending: Mutex<pending::PendingTable>,
-    /// Each queued submission holds permits of `budgets`, which bound the queue.
+    /// Each queued submission holds a lease, which bounds the queue.
     submissions: mpsc::UnboundedSender<admission::Submission>,
+    live_window: Mutex<live_window::LiveWindow>,
     /// Lives as long as some stream uses it.
     chunk_cache: Mutex<Weak<chunk_cache::ChunkCache>>,
-    /// Builds the proofs of submissions, so that readers of history cannot delay a receipt.
-    proof_pool: Arc<WorkerPool>,
-    read_pool: Arc<WorkerPool>,
+    read_pools: read_pool::ReadPools,
+    /// Looks up the events of submissions that are refused, while the workers are busy.
+    refusal_pool: Arc<WorkerPool>,
     /// The thread limit of the server's workers, which check signatures.
     worker_count: usize,
 }
 
 type ApiState = axum::extract::State<Arc<Api>>;
+type RequestLease = axum::Extension<Arc<Lease>>;
 
-/// Serves the API on `listener` until the future is dropped.
-pub async fn serve(listener: TcpListener, handle: ServerHandle) -> std::io::Result<()> {
+/// Serves the API on `listener` until the future is dropped. It opens at most `descriptor_count`
+/// sockets, which must be at least [`MIN_DESCRIPTOR_COUNT`].
+pub async fn serve(
+    listener: TcpListener,
+    handle: ServerHandle,
+    descriptor_count: usize,
+) -> std::io::Result<()> {
     let (submissions, submission_receiver) = mpsc::unbounded_channel();
-    let blocks = handle.subscribe_blocks();
-    let budgets = Budgets::new(handle.get_config());
+    let (config, server_count) =
+        (handle.get_config(), handle.get_federation().committee.get_size());
+    let limits = limits::ApiLimits::new(config, descriptor_count);
+    let worker_count = config.get_worker_thread_count();
     let api = Arc::new(Api {
+        shares: ShareTable::new(limits.max_connection_count, |class| limits.get_share_limit(class)),
+        quotas: Arc::new(Mutex::new(quotas::Quotas::new(config, server_count))),
+        signature_checker: signature_check::SignatureChecker::new(),
         metrics: metrics::ApiMetrics::register(&handle),
-        pending: Mutex::new(pending::PendingTable::new(budgets.max_pending_event_count)),
-        budgets,
+        pending: Mutex::new(pending::PendingTable::new(limits.max_pending_event_count)),
         submissions,
+        live_window: live_window::LiveWindow::new(handle.get_label().committed_position).into(),
         chunk_cache: Mutex::default(),
-        proof_pool: WorkerPool::new("api-proof", Priority::Normal, READ_THREAD_COUNT),
-        read_pool: WorkerPool::new("api-read", Priority::Normal, READ_THREAD_COUNT),
-        worker_count: handle.get_config().get_worker_thread_count(),
+        read_pools: read_pool::ReadPools::new(worker_count),
+        refusal_pool: WorkerPool::new("api-refusal", Priority::Normal, 1),
+        worker_count,
+        limits,
         handle,
     });
     tokio::join!(
         listener::accept_connections(listener, &api, build_router(&api)),
         submission_queue::admit_submissions(&api, submission_receiver),
-        admission::resolve_pending_events(&api, blocks),
+        admission::resolve_pending_events(&api, api.handle.subscribe_blocks()),
+        quotas::measure_log(&api, api.handle.subscribe_blocks()),
     );
     Ok(())
 }
 
 fn build_router(api: &Arc<Api>) -> Router {
-    let routes = Router::new()
+    Router::new()
         .route("/v1/events", post(events::submit_events))
         .route("/v1/events/{id}", get(events::get_event))
         .route("/v1/entries", get(reads::get_entries))
@@ -97,27 +123,32 @@ fn build_router(api: &Arc<Api>) -> Router {
         .route("/metrics", get(metrics::get_metrics))
         .merge(dashboard::build_router())
         .fallback(async || reply::ApiError::new(ErrorCode::NotFound, "the API has no such path"))
-        .method_not_allowed_fallback(async || reply::ApiError::from(ErrorCode::MethodNotAllowed));
-    reply::finish_router(routes, api)
+        .method_not_allowed_fallback(async || reply::ApiError::from(ErrorCode::MethodNotAllowed))
+        .with_state(api.clone())
 }
 
 impl Api {
-    /// Runs `read` on a thread of `pool`, unless its caller has gone by then.
-    ///
-    /// Each caller holds a permit of `budgets`, which bounds the pool's queue.
+    /// Runs the lookup `read` on a thread of the class of `lease`.
     async fn read_log<T: Send + 'static>(
         &self,
-        pool: &Arc<WorkerPool>,
+        lease: &Lease,
         read: impl FnOnce(&LogReader) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, ErrorReply> {
-        let (sender, receiver) = oneshot::channel();
-        let reader = self.handle.get_log_reader().clone();
-        pool.spawn_job(move || {
-            if !sender.is_closed() {
-                let _ = sender.send(read(&reader));
-            }
-        });
-        receiver.await.expect("a read job panicked").map_err(convert_store_error)
+        self.read_entries(lease.class, lease, 0, read).await
+    }
+
+    /// Runs `read`, which reads about `entry_count` entries, on a thread of `class`.
+    async fn read_entries<T: Send + 'static>(
+        &self,
+        class: shares::RequestClass,
+        lease: &Lease,
+        entry_count: usize,
+        read: impl FnOnce(&LogReader) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, ErrorReply> {
+        let (pool, reader) =
+            (self.read_pools.get_pool(class), self.handle.get_log_reader().clone());
+        let job = move || read(&reader).map_err(convert_store_error);
+        pool.run_job(lease.connection_id, LOOKUP_COST + entry_count, job).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! The admitted events that are neither saved nor expired, and the requests that await them.
 
+use super::quotas::QuotaError;
 use rampart_types::api::ErrorCode;
 use rampart_types::{
     Day, Entry, EntryContent, Event, EventId, Position, Signature, Verdict, VerifiedEvent,
@@ -39,6 +40,19 @@ pub(super) enum Outcome {
     /// The label has reached the event's position.
     Saved(SavedFields),
     Refused(ErrorCode),
+    /// Refused with the code `overloaded`.
+    BeyondQuota(QuotaError),
+}
+
+impl Outcome {
+    /// Returns the fields of a saved event, or the code of a refusal.
+    pub fn into_result(self) -> Result<SavedFields, ErrorCode> {
+        match self {
+            Self::Saved(saved) => Ok(saved),
+            Self::Refused(code) => Err(code),
+            Self::BeyondQuota(_) => Err(ErrorCode::Overloaded),
+        }
+    }
 }
 
 /// One event of one request. It gets at most one outcome, which bounds the request's channel.
@@ -82,6 +96,10 @@ impl PendingTable {
 
     pub fn is_full(&self) -> bool {
         self.events.len() >= self.max_event_count || self.byte_count >= MAX_PENDING_BYTES
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        2 * self.events.len() >= self.max_event_count || 2 * self.byte_count >= MAX_PENDING_BYTES
     }
 
     pub fn get_event(&self, id: &EventId) -> Option<&VerifiedEvent> {

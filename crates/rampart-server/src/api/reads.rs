@@ -2,9 +2,10 @@
 
 use super::reply::{self, ApiError, ApiResult, JSON_MEDIA_TYPE};
 use super::request::{self, PathParameter, QueryParameters};
-use super::{ApiState, snapshot::Snapshot};
-use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot};
+use axum::Extension;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, Uri, header};
 use axum::response::Response;
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_storage::LogReader;
@@ -21,6 +22,12 @@ use std::{ops::RangeInclusive, time::Duration};
 const DEFAULT_PAGE_ENTRY_COUNT: u64 = 100;
 /// A page ends with the entry that reaches this size in the binary encoding.
 const MAX_PAGE_BYTES: usize = 4 << 20;
+/// Concurrent readers divide this size among their pages, so that each gets a turn soon.
+const CONCURRENT_PAGE_BYTES: usize = 2 * MAX_PAGE_BYTES;
+/// That division leaves a page at least this size, which holds over 1,000 typical entries.
+const MIN_DIVIDED_PAGE_BYTES: usize = 256 << 10;
+/// An entry's JSON is less than this many times as long as its binary encoding.
+const MAX_JSON_EXPANSION: usize = 6;
 /// The estimated size of an entry's JSON without its body, which saves copies of a growing page.
 const JSON_ENTRY_BYTES: usize = 600;
 /// The time that the label gets to reach what the store already shows.
@@ -34,8 +41,22 @@ pub(super) struct PageParameters {
     wait_ms: Option<u64>,
 }
 
+/// Returns whether `uri` requests a page that starts at a live position.
+pub(super) fn is_live_page(api: &Api, uri: &Uri) -> bool {
+    let from = Query::<PageParameters>::try_from_uri(uri).ok().and_then(|query| query.from);
+    api.live_window.lock().is_live(Position(from.unwrap_or(1)))
+}
+
+/// Returns the size limit of a page at which its reply fits `lease`.
+fn compute_page_bytes(api: &Api, lease: &Lease) -> usize {
+    (CONCURRENT_PAGE_BYTES / api.shares.get_holder_count(lease.class).max(1))
+        .clamp(MIN_DIVIDED_PAGE_BYTES, MAX_PAGE_BYTES)
+        .min(lease.get_available_amount() / MAX_JSON_EXPANSION)
+}
+
 pub(super) async fn get_entries(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<PageParameters>,
     headers: HeaderMap,
 ) -> ApiResult {
@@ -50,22 +71,27 @@ pub(super) async fn get_entries(
         true => (BINARY_ENTRIES_MEDIA_TYPE, encode_binary_page),
         false => (JSON_MEDIA_TYPE, encode_json_page),
     };
-    let read_page = move |log: &LogReader| encode_page(log, &snapshot, positions);
-    let (label, bytes) = api.read_log(&api.read_pool, read_page).await?;
-    reply::build_large_reply(&api, label, media_type, bytes)
+    let entry_count = (positions.end().0 + 1).saturating_sub(from.0) as usize;
+    let (job_api, job_lease) = (api.clone(), lease.clone());
+    let read_page = move |log: &LogReader| {
+        encode_page(log, &snapshot, positions, compute_page_bytes(&job_api, &job_lease))
+    };
+    let (label, bytes) = api.read_entries(lease.class, &lease, entry_count, read_page).await?;
+    Ok(reply::build_reply(label, media_type, bytes.into()))
 }
 
 type EncodedPage = Result<(Label, Vec<u8>), StoreError>;
-type PageEncoder = fn(&LogReader, &Snapshot, RangeInclusive<Position>) -> EncodedPage;
+type PageEncoder = fn(&LogReader, &Snapshot, RangeInclusive<Position>, usize) -> EncodedPage;
 
 fn encode_json_page(
     log: &LogReader,
     snapshot: &Snapshot,
     positions: RangeInclusive<Position>,
+    max_bytes: usize,
 ) -> EncodedPage {
     let first_position = *positions.start();
     let entries: Vec<_> =
-        log.read_entries(positions, MAX_PAGE_BYTES)?.iter().map(JsonEntry::from).collect();
+        log.read_entries(positions, max_bytes)?.iter().map(JsonEntry::from).collect();
     let events = entries.iter().filter_map(|entry| entry.event.as_ref());
     let body_bytes: usize = events.map(|event| event.body.0.len()).sum();
     let mut bytes = Vec::with_capacity((entries.len() + 1) * JSON_ENTRY_BYTES + 2 * body_bytes);
@@ -78,9 +104,10 @@ fn encode_binary_page(
     log: &LogReader,
     snapshot: &Snapshot,
     positions: RangeInclusive<Position>,
+    max_bytes: usize,
 ) -> EncodedPage {
     let first_position = *positions.start();
-    let (encoded_entries, entry_count) = log.read_encoded_entries(positions, MAX_PAGE_BYTES)?;
+    let (encoded_entries, entry_count) = log.read_encoded_entries(positions, max_bytes)?;
     let leaf_indexes: Vec<_> = (first_position.0 - 1..).take(entry_count as usize).collect();
     let proof = match entry_count {
         0 => Vec::new(),
@@ -123,6 +150,7 @@ pub(super) struct InclusionParameters {
 
 pub(super) async fn get_inclusion_proof(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<InclusionParameters>,
 ) -> ApiResult {
     let snapshot = Snapshot::capture(&api.handle);
@@ -137,7 +165,7 @@ pub(super) async fn get_inclusion_proof(
     let read_proof = move |log: &LogReader| {
         Ok((log.prove_inclusion(position, log_size)?, read_served_entry(log, position)?))
     };
-    let (proof, entry) = api.read_log(&api.read_pool, read_proof).await?;
+    let (proof, entry) = api.read_log(&lease, read_proof).await?;
     let certificate =
         snapshot.certificate.as_deref().filter(|_| log_size == snapshot.position).cloned();
     let entry = JsonEntry::from(&entry);
@@ -153,6 +181,7 @@ pub(super) struct ConsistencyParameters {
 
 pub(super) async fn get_consistency_proof(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<ConsistencyParameters>,
 ) -> ApiResult {
     let snapshot = Snapshot::capture(&api.handle);
@@ -164,8 +193,7 @@ pub(super) async fn get_consistency_proof(
     if let Some(response) = check_served(&snapshot, "old_size or new_size", new_size) {
         return Ok(response);
     }
-    let proof =
-        api.read_log(&api.read_pool, move |log| log.prove_consistency(old_size, new_size)).await?;
+    let proof = api.read_log(&lease, move |log| log.prove_consistency(old_size, new_size)).await?;
     Ok(snapshot.build_json(ConsistencyReply { old_size, new_size, proof }))
 }
 
@@ -185,6 +213,7 @@ fn check_proof_range(
 
 pub(super) async fn get_day(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     PathParameter(day): PathParameter<u32>,
 ) -> ApiResult {
     let (day, snapshot) = (Day(day), Snapshot::capture(&api.handle));
@@ -197,7 +226,7 @@ pub(super) async fn get_day(
         let entry = read_served_entry(log, log.get_day_end_position(day).unwrap_or_default())?;
         Ok((JsonEntry::from(&entry), log.read_day_record(DayRecordKey::Proof(day))?))
     };
-    let (entry, record) = api.read_log(&api.read_pool, read_day).await?;
+    let (entry, record) = api.read_log(&lease, read_day).await?;
     let certificate = entry.day_end.clone().ok_or(ErrorCode::StorageError)?.certificate;
     let proof = record
         .and_then(|bytes| borsh::from_slice::<DayProof>(&bytes).ok())
@@ -211,13 +240,13 @@ pub(super) async fn get_day(
 
 pub(super) async fn get_account(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     PathParameter(key): PathParameter<AccountKey>,
 ) -> ApiResult {
     let earlier_snapshot = Snapshot::capture(&api.handle);
     let read_account =
         move |log: &LogReader| Ok((log.get_registration_day(&key)?, log.get_log_size()));
-    let (Some(registration_day), log_size) = api.read_log(&api.read_pool, read_account).await?
-    else {
+    let (Some(registration_day), log_size) = api.read_log(&lease, read_account).await? else {
         return Ok(earlier_snapshot.build_not_found(format!("account {key} is not registered")));
     };
     // The registration may be in a block that the label has not reached yet.

@@ -1,24 +1,16 @@
 //! Builds replies, and labels every one of them.
 
-use super::{Api, ApiState, snapshot::Snapshot};
-use axum::body::{Body, Bytes};
-use axum::extract::{Request, State};
-use axum::http::{HeaderValue, Method, StatusCode, header};
-use axum::middleware::{self, Next};
+use super::{Api, snapshot::Snapshot};
+use axum::Extension;
+use axum::body::Body;
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Router};
 use rampart_types::api::{
     DAY_HEADER, ErrorCode, ErrorReply, Label, Labelled, POSITION_HEADER, STATE_HEADER,
 };
 use serde::Serialize;
-use std::{io, sync::Arc, time::Duration};
-use tokio::sync::mpsc;
 
 pub(super) const JSON_MEDIA_TYPE: &str = "application/json";
-/// The time that a client gets to read a reply that holds a permit.
-pub(super) const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
-/// Replies up to this size need no permit. Larger ones are sent in pieces of this size.
-const PIECE_BYTES: usize = 64 << 10;
 const RETRY_AFTER_SECONDS: u32 = 1;
 /// The length limit of an error message, which may quote a request.
 const MAX_MESSAGE_BYTES: usize = 500;
@@ -58,19 +50,13 @@ impl IntoResponse for ApiError {
     }
 }
 
-/// Adds the labels, the CORS headers and the limit on open requests to `routes`.
-pub(super) fn finish_router(routes: Router<Arc<Api>>, api: &Arc<Api>) -> Router {
-    routes.layer(middleware::from_fn_with_state(api.clone(), finish_reply)).with_state(api.clone())
+/// Returns the reply to a CORS preflight request.
+pub(super) fn build_preflight_reply() -> Response {
+    (StatusCode::NO_CONTENT, PREFLIGHT_HEADERS).into_response()
 }
 
-async fn finish_reply(State(api): ApiState, request: Request, next: Next) -> Response {
-    let mut response = match api.budgets.open_requests.reserve(1) {
-        _ if request.method() == Method::OPTIONS => {
-            (StatusCode::NO_CONTENT, PREFLIGHT_HEADERS).into_response()
-        }
-        Ok(_permit) => next.run(request).await,
-        Err(error) => ApiError(error).into_response(),
-    };
+/// Adds the label, if it is missing, and the headers of every reply.
+pub(super) fn finish_reply(api: &Api, mut response: Response) -> Response {
     if let Some(error) = response.extensions_mut().remove::<ErrorReply>() {
         response = build_error(api.handle.get_label(), error);
     } else if !response.headers().contains_key(POSITION_HEADER) {
@@ -132,56 +118,4 @@ impl Snapshot {
     pub fn build_not_found(&self, message: impl ToString) -> Response {
         build_error(self.get_label(), ErrorReply::new(ErrorCode::NotFound, message))
     }
-}
-
-/// Returns a body with what `produce` sends. The body fails unless `produce` ends within `timeout`.
-///
-/// The producer is a task of its own, so a client that stops reading cannot keep its permits.
-pub(super) fn spawn_body<F>(
-    timeout: Duration,
-    produce: impl FnOnce(mpsc::Sender<Bytes>) -> F,
-) -> Body
-where
-    F: Future<Output = Result<(), mpsc::error::SendError<Bytes>>> + Send + 'static,
-{
-    let (sender, receiver) = mpsc::channel(1);
-    let producer = produce(sender.clone());
-    let task = tokio::spawn(tokio::time::timeout(timeout, async move {
-        tokio::select! {
-            _ = producer => {}
-            () = sender.closed() => {}
-        }
-    }));
-    Body::from_stream(futures::stream::try_unfold(
-        (receiver, task),
-        async |(mut receiver, task)| match receiver.recv().await {
-            Some(piece) => Ok::<_, io::Error>(Some((piece, (receiver, task)))),
-            None => Ok(task.await?.map(|()| None)?),
-        },
-    ))
-}
-
-/// Returns a reply of status 200 whose body may be megabytes long.
-pub(super) fn build_large_reply(
-    api: &Api,
-    label: Label,
-    media_type: &'static str,
-    bytes: Vec<u8>,
-) -> ApiResult {
-    let length = bytes.len();
-    if length <= PIECE_BYTES {
-        return Ok(build_reply(label, media_type, bytes.into()));
-    }
-    let permit = api.budgets.reply_bytes.reserve(length)?;
-    let body = spawn_body(DELIVERY_TIMEOUT, async move |sender| {
-        let _permit = permit;
-        // A slice would keep all of `bytes` alive in the connection's buffer.
-        for piece in bytes.chunks(PIECE_BYTES) {
-            sender.send(Bytes::copy_from_slice(piece)).await?;
-        }
-        Ok(())
-    });
-    let mut response = build_reply(label, media_type, body);
-    response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
-    Ok(response)
 }

@@ -1,6 +1,6 @@
 //! Reads the parts of a request, with typed errors.
 
-use super::{Api, reply::ApiError};
+use super::{reply::ApiError, shares::Lease};
 use axum::body::{Body, BodyDataStream};
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::{HeaderMap, HeaderName, request::Parts};
@@ -9,7 +9,6 @@ use rampart_types::api::{ErrorCode, MAX_WAIT_MS};
 use rampart_types::{MAX_JSON_INTEGER, Position};
 use serde::de::DeserializeOwned;
 use std::{fmt::Display, ops::RangeInclusive, str::FromStr, time::Duration};
-use tokio::sync::OwnedSemaphorePermit;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time for which a refused body is discarded. A close with unread data resets the
@@ -78,14 +77,14 @@ pub(super) fn has_media_type(headers: &HeaderMap, name: HeaderName, media_type: 
     value.split([',', ';']).any(|item| item.trim().eq_ignore_ascii_case(media_type))
 }
 
-/// Reads a body of at most `max_bytes`. The permit covers its length.
+/// Reads a body of at most `max_bytes`, and adds its length to `lease`.
 pub(super) async fn read_body(
-    api: &Api,
+    lease: &Lease,
     body: Body,
     max_bytes: usize,
-) -> Result<(Vec<u8>, OwnedSemaphorePermit), ApiError> {
+) -> Result<Vec<u8>, ApiError> {
     let mut chunks = body.into_data_stream();
-    let result = tokio::time::timeout(BODY_TIMEOUT, collect_chunks(api, &mut chunks, max_bytes))
+    let result = tokio::time::timeout(BODY_TIMEOUT, collect_chunks(lease, &mut chunks, max_bytes))
         .await
         .map_err(|_| ErrorCode::RequestTimeout)?;
     if result.is_err() {
@@ -96,10 +95,10 @@ pub(super) async fn read_body(
 }
 
 async fn collect_chunks(
-    api: &Api,
+    lease: &Lease,
     chunks: &mut BodyDataStream,
     max_bytes: usize,
-) -> Result<(Vec<u8>, OwnedSemaphorePermit), ApiError> {
+) -> Result<Vec<u8>, ApiError> {
     let check_length = |length: u64| match length > max_bytes as u64 {
         true => Err(ApiError::new(
             ErrorCode::TooLarge,
@@ -109,13 +108,12 @@ async fn collect_chunks(
     };
     check_length(axum::body::HttpBody::size_hint(chunks).lower())?;
     let mut bytes = Vec::new();
-    let mut permit = api.budgets.request_bytes.reserve(0)?;
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk
             .map_err(|error| build_request_error(format!("request body is incomplete: {error}")))?;
         check_length((bytes.len() + chunk.len()) as u64)?;
-        permit.merge(api.budgets.request_bytes.reserve(chunk.len())?);
+        lease.reserve(chunk.len())?;
         bytes.extend_from_slice(&chunk);
     }
-    Ok((bytes, permit))
+    Ok(bytes)
 }

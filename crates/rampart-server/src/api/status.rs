@@ -1,8 +1,9 @@
 //! What a server says about itself: status, diagnostics, genesis and health.
 
-use super::reply::{self, ApiResult, JSON_MEDIA_TYPE};
-use super::{Api, ApiState, snapshot::Snapshot};
+use super::reply::{self, ApiResult};
+use super::{Api, ApiState, RequestLease, snapshot::Snapshot};
 use crate::{PEER_PROTOCOL_VERSION, PeerMismatch, get_version};
+use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -15,7 +16,6 @@ use rampart_types::api::{
     ServerState, Status,
 };
 use rampart_types::{MAX_BODY_BYTES, ServerSet, encode};
-use serde::Serialize;
 use std::collections::BTreeMap;
 
 /// The limit on the proofs in one reply. `equivocators` in the status names all authors.
@@ -83,13 +83,20 @@ fn get_limits(api: &Api) -> Limits {
         default_wait_ms: DEFAULT_SUBMIT_WAIT_MS,
         max_wait_ms: MAX_WAIT_MS,
         replay_window: api.handle.get_federation().get_parameters().replay_window,
-        max_pending_event_count: api.budgets.max_pending_event_count,
-        max_connection_count: api.budgets.connections.get_limit(),
-        max_subscriber_count: api.budgets.subscribers.get_limit(),
+        max_pending_event_count: api.limits.max_pending_event_count,
+        max_connection_count: api.limits.max_connection_count,
+        max_subscriber_count: api.limits.max_subscriber_count,
     }
 }
 
-pub(super) async fn get_diagnostics(State(api): ApiState) -> ApiResult {
+pub(super) async fn get_diagnostics(
+    State(api): ApiState,
+    Extension(lease): RequestLease,
+) -> ApiResult {
+    Ok(api.clone().read_log(&lease, move |_| Ok(build_diagnostics(&api))).await?)
+}
+
+fn build_diagnostics(api: &Api) -> Response {
     let (federation, consensus) = (api.handle.get_federation(), api.handle.get_consensus_status());
     let peers: BTreeMap<_, _> =
         api.handle.list_peers().into_iter().map(|peer| (peer.index, peer)).collect();
@@ -114,7 +121,7 @@ pub(super) async fn get_diagnostics(State(api): ApiState) -> ApiResult {
         recent_rounds: recent_rounds.collect(),
         equivocations: equivocations.map(convert_equivocation).collect(),
     };
-    build_large_json(&api, diagnostics)
+    reply::build_json(api.handle.get_label(), StatusCode::OK, diagnostics)
 }
 
 fn convert_equivocation(equivocation: &Equivocation) -> EquivocationProof {
@@ -127,13 +134,12 @@ fn convert_equivocation(equivocation: &Equivocation) -> EquivocationProof {
     }
 }
 
-pub(super) async fn get_genesis(State(api): ApiState) -> ApiResult {
-    build_large_json(&api, &api.handle.get_federation().genesis)
-}
-
-fn build_large_json(api: &Api, body: impl Serialize) -> ApiResult {
-    let label = api.handle.get_label();
-    reply::build_large_reply(api, label, JSON_MEDIA_TYPE, reply::encode_json(label, body))
+pub(super) async fn get_genesis(State(api): ApiState, Extension(lease): RequestLease) -> ApiResult {
+    let handle = api.handle.clone();
+    let build_reply = move || {
+        reply::build_json(handle.get_label(), StatusCode::OK, &handle.get_federation().genesis)
+    };
+    Ok(api.read_log(&lease, move |_| Ok(build_reply())).await?)
 }
 
 pub(super) async fn get_liveness(State(api): ApiState) -> Response {

@@ -5,8 +5,10 @@
 use super::chunk_cache::ChunkCache;
 use super::reply::{self, ApiError, ApiResult};
 use super::request::{self, QueryParameters};
-use super::{Api, ApiState};
+use super::shares::{Lease, RequestClass};
+use super::{Api, ApiState, RequestLease};
 use crate::{ServedHead, read_clock};
+use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -17,7 +19,7 @@ use rampart_types::api::{
 use rampart_types::{CommitIndex, MAX_JSON_INTEGER, Position};
 use serde::Deserialize;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// Live entries leave once in this time for each subscriber. A write costs several microseconds,
@@ -38,7 +40,7 @@ struct Subscriber {
     cursor: Option<Cursor>,
     head: watch::Receiver<ServedHead>,
     heartbeat_deadline: Instant,
-    _permit: OwnedSemaphorePermit,
+    lease: Arc<Lease>,
 }
 
 #[derive(Deserialize)]
@@ -49,17 +51,21 @@ pub(super) struct StreamParameters {
 
 pub(super) async fn stream_entries(
     State(api): ApiState,
+    Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<StreamParameters>,
     headers: HeaderMap,
 ) -> ApiResult {
     let from = request::check_position("from", parameters.from.unwrap_or(1))?;
     let next_position = parse_last_event_id(&headers)?.map_or(from, |position| position + 1);
     let cache = ChunkCache::acquire(&api);
-    start_stream(api, Cursor::Entries { next_position, cache })
+    start_stream(api, lease, Cursor::Entries { next_position, cache })
 }
 
-pub(super) async fn stream_checkpoints(State(api): ApiState) -> ApiResult {
-    start_stream(api, Cursor::Checkpoints { last_index: None })
+pub(super) async fn stream_checkpoints(
+    State(api): ApiState,
+    Extension(lease): RequestLease,
+) -> ApiResult {
+    start_stream(api, lease, Cursor::Checkpoints { last_index: None })
 }
 
 fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<Position>, ApiError> {
@@ -72,10 +78,10 @@ fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<Position>, ApiError
     Ok(Some(Position(request::check_range("Last-Event-ID", position, 0..=MAX_JSON_INTEGER)?)))
 }
 
-fn start_stream(api: Arc<Api>, cursor: Cursor) -> ApiResult {
+fn start_stream(api: Arc<Api>, lease: Arc<Lease>, cursor: Cursor) -> ApiResult {
     let label = api.handle.get_label();
     let subscriber = Subscriber {
-        _permit: api.budgets.subscribers.reserve(1)?,
+        lease,
         head: api.handle.watch_head(),
         heartbeat_deadline: Instant::now(),
         cursor: Some(cursor),
@@ -103,7 +109,7 @@ impl Subscriber {
                 return Some(encode_message(Some(HEARTBEAT_EVENT_NAME), &label));
             }
             self.head.mark_unchanged();
-            match cursor.read_items(&self.api).await {
+            match cursor.read_items(&self.api, &self.lease).await {
                 Ok(Some(items)) => return Some(items),
                 Ok(None) => {
                     let has_changed =
@@ -124,7 +130,8 @@ impl Subscriber {
 
 /// Waits for the next multiple of the write interval, so that all subscribers share their chunks.
 async fn wait_for_write_time(api: &Api) {
-    let interval = WRITE_INTERVAL_PER_SUBSCRIBER * api.budgets.subscribers.get_used_amount() as u32;
+    let interval =
+        WRITE_INTERVAL_PER_SUBSCRIBER * api.shares.get_used_amount(RequestClass::Stream) as u32;
     if interval >= MIN_WRITE_INTERVAL {
         let elapsed_nanos = read_clock().as_nanos() % interval.as_nanos();
         sleep(interval - Duration::from_nanos(elapsed_nanos as u64)).await;
@@ -133,14 +140,14 @@ async fn wait_for_write_time(api: &Api) {
 
 impl Cursor {
     /// Returns the next items and moves past them, or returns `None` at the end of the served log.
-    async fn read_items(&mut self, api: &Api) -> Result<Option<Bytes>, ErrorReply> {
+    async fn read_items(&mut self, api: &Api, lease: &Lease) -> Result<Option<Bytes>, ErrorReply> {
         let view = api.handle.get_view();
         match (self, view.certificate) {
             (Self::Entries { next_position, cache }, _)
                 if *next_position <= view.label.committed_position =>
             {
                 let events;
-                (events, *next_position) = cache.read_events(api, *next_position).await?;
+                (events, *next_position) = cache.read_events(api, lease, *next_position).await?;
                 Ok(Some(events))
             }
             (Self::Checkpoints { last_index }, Some(certificate))

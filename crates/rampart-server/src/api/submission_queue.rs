@@ -1,8 +1,12 @@
 //! Pools submissions into check jobs, and decides on arrival which ones are refused for overload.
+//!
+//! The queues are fair among connections. A full queue refuses submissions of the connection that
+//! has the most events in it.
 
 use super::Api;
 use super::admission::{Submission, is_overloaded, process_submissions};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use super::fair_queue::FairQueue;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
@@ -18,7 +22,7 @@ const MAX_CONCURRENT_JOB_COUNT: usize = 4;
 /// A job that is not full takes this many permits, so it never runs beside another such job. The
 /// longer a job waits for a core, the more signatures the next one verifies together.
 const SMALL_JOB_PERMIT_COUNT: u32 = MAX_CONCURRENT_JOB_COUNT as u32 / 2 + 1;
-/// New events are refused while more events than one of these counts are queued, the oldest for
+/// The queue does not grow while more events than one of these counts are queued, the oldest for
 /// the time beside it. Consensus gets every queued event, also if it is overloaded by then.
 const BACKLOG_LIMITS: [(usize, Duration); 2] = [
     (JOB_EVENT_COUNT, Duration::from_millis(500)),
@@ -30,7 +34,10 @@ const SHORT_QUEUE_DURATION: Duration = Duration::from_secs(2);
 
 /// The submissions that wait for one kind of job.
 struct JobQueue {
-    submissions: VecDeque<(Submission, Instant)>,
+    /// Each with its key in `arrival_times`.
+    submissions: FairQueue<(Submission, u64)>,
+    /// When each queued submission arrived, oldest first.
+    arrival_times: BTreeMap<u64, Instant>,
     event_count: usize,
     permits: Arc<Semaphore>,
     pooling_interval: Duration,
@@ -40,7 +47,8 @@ struct JobQueue {
 impl JobQueue {
     fn new(pooling_interval: Duration) -> Self {
         Self {
-            submissions: VecDeque::new(),
+            submissions: FairQueue::default(),
+            arrival_times: BTreeMap::new(),
             event_count: 0,
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_JOB_COUNT)),
             pooling_interval,
@@ -49,12 +57,23 @@ impl JobQueue {
     }
 
     fn push(&mut self, submission: Submission, now: Instant) {
-        self.event_count += submission.events.len();
-        self.submissions.push_back((submission, now));
+        let key = self.arrival_times.last_key_value().map_or(0, |(key, _)| key + 1);
+        self.arrival_times.insert(key, now);
+        let (connection_id, event_count) =
+            (submission.lease.connection_id, submission.events.len());
+        self.event_count += event_count;
+        self.submissions.push(connection_id, event_count, (submission, key));
+    }
+
+    /// Updates the counts for an item that has left `submissions`.
+    fn complete_removal(&mut self, (submission, key): (Submission, u64)) -> Submission {
+        self.arrival_times.remove(&key);
+        self.event_count -= submission.events.len();
+        submission
     }
 
     fn is_backlogged(&self, now: Instant) -> bool {
-        let Some((_, since)) = self.submissions.front() else { return false };
+        let Some((_, since)) = self.arrival_times.first_key_value() else { return false };
         BACKLOG_LIMITS
             .iter()
             .any(|(count, delay)| self.event_count > *count && now > *since + *delay)
@@ -75,12 +94,12 @@ impl JobQueue {
         let permit = permit.expect("it is never closed");
         let (mut submissions, mut event_count) = (Vec::new(), 0);
         while event_count < JOB_EVENT_COUNT
-            && let Some((submission, _)) = self.submissions.pop_front()
+            && let Some(item) = self.submissions.pop_first()
         {
+            let submission = self.complete_removal(item);
             event_count += submission.events.len();
             submissions.push(submission);
         }
-        self.event_count -= event_count;
         if event_count < JOB_EVENT_COUNT {
             self.next_job_at = Instant::now() + self.pooling_interval;
         }
@@ -108,12 +127,18 @@ impl SubmissionQueues {
     fn push(&mut self, submission: Submission, is_overloaded: bool, now: Instant) {
         if is_overloaded {
             self.short_queue_until = now + SHORT_QUEUE_DURATION;
+            return self.refusals.push(submission, now);
         }
-        let is_full =
-            now < self.short_queue_until && self.verifications.event_count >= JOB_EVENT_COUNT;
-        match is_overloaded || is_full || self.verifications.is_backlogged(now) {
-            true => self.refusals.push(submission, now),
-            false => self.verifications.push(submission, now),
+        let queue = &mut self.verifications;
+        let event_count = queue.event_count;
+        let is_full = now < self.short_queue_until && event_count >= JOB_EVENT_COUNT
+            || queue.is_backlogged(now);
+        queue.push(submission, now);
+        while is_full
+            && queue.event_count > event_count
+            && let Some(item) = queue.submissions.pop_from_longest()
+        {
+            self.refusals.push(queue.complete_removal(item), now);
         }
     }
 }
@@ -153,8 +178,17 @@ pub(super) async fn admit_submissions(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::api::limits::ApiLimits;
+    use crate::api::shares::{RequestClass::Write, ShareTable};
     use rampart_types::{EventKind, FederationId, Nonce, Position, crypto::AccountSigner};
+    use std::sync::LazyLock;
 
+    static TABLE: LazyLock<Arc<ShareTable>> = LazyLock::new(|| {
+        let limits = ApiLimits::new(&crate::Config::default(), usize::MAX);
+        ShareTable::new(limits.max_connection_count, |class| limits.get_share_limit(class))
+    });
+
+    /// Returns a submission of a new connection.
     fn build_submission(event_count: usize) -> Submission {
         let event = AccountSigner::for_test_account(0)
             .sign_event(&FederationId::default(), EventKind::Vote, Position(1), Nonce([0; 8]), b"")
@@ -163,7 +197,7 @@ mod tests {
             events: vec![event; event_count],
             outcomes: mpsc::unbounded_channel().0,
             is_checked: tokio::sync::oneshot::channel().0,
-            _request_bytes: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+            lease: TABLE.acquire_lease(Write, TABLE.add_connection(usize::MAX).0, 1).unwrap(),
         }
     }
 
@@ -175,7 +209,7 @@ mod tests {
         assert!(!queue.is_backlogged(later));
         queue.push(build_submission(1), now);
         assert!(queue.is_backlogged(later) && !queue.is_backlogged(now));
-        assert_eq!(queue.take_job(false).await.0.len(), 1);
+        assert_eq!(queue.take_job(false).await.0.len(), 2);
         assert!(!queue.is_backlogged(later));
     }
 
@@ -198,13 +232,24 @@ mod tests {
                 queues.push(submission, is_overloaded, started_at + elapsed);
             }
             std::mem::replace(&mut queues.verifications, JobQueue::new(Duration::ZERO))
-                .submissions
+                .arrival_times
                 .len()
         };
         assert_eq!(count_accepted(false, Duration::ZERO), 5);
         assert_eq!(count_accepted(true, Duration::ZERO), 0);
         assert_eq!(count_accepted(false, SHORT_QUEUE_DURATION / 2), 2);
         assert_eq!(count_accepted(false, SHORT_QUEUE_DURATION), 5);
+    }
+
+    #[test]
+    fn a_backlogged_queue_refuses_a_large_submission_in_place_of_a_small_one() {
+        let (mut queues, now) = (SubmissionQueues::new(Duration::ZERO), Instant::now());
+        queues.push(build_submission(2 * JOB_EVENT_COUNT), false, now);
+        for event_count in [3 * JOB_EVENT_COUNT, 1] {
+            queues.push(build_submission(event_count), false, now + 2 * BACKLOG_LIMITS[0].1);
+        }
+        let event_counts = [&queues.verifications, &queues.refusals].map(|queue| queue.event_count);
+        assert_eq!(event_counts, [1, 5 * JOB_EVENT_COUNT]);
     }
 
     #[tokio::test]

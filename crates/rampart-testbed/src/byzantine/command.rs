@@ -52,6 +52,7 @@ pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
     };
     let (get_consensus_plan, get_ledger_plan) = (get_plan.clone(), get_plan.clone());
     let extensions = Extensions {
+        adjust_config: None,
         application: None,
         wrap_context: Some(Box::new(move |context| {
             let plan = get_plan(&context);

@@ -33,6 +33,13 @@ const MAX_ROUND_INTERVAL_FACTOR: i64 = 3;
 const MIN_SHARED_DISK_SERVER_COUNT: usize = 16;
 /// High enough that no server on loopback forwards events for lack of bandwidth.
 const LOOPBACK_UPLOAD_BYTES_PER_SECOND: i64 = 10_000_000_000;
+/// Quotas within which a few accounts of any age can send the peak workload many times over. Only
+/// long bodies count: 1 MB/s for one account, and as much for all young accounts.
+const BENCHMARK_QUOTAS: [(&str, i64); 3] = [
+    ("api_quota_exempt_body_bytes", 4096),
+    ("api_young_bytes_per_second", 4_000_000),
+    ("api_account_bytes_per_second", 1_000_000),
+];
 
 /// The two `HOST:PORT` addresses of a server. The server listens on an IP address as given, and
 /// on all interfaces for a DNS name.
@@ -94,6 +101,7 @@ impl FederationSpec {
         let mut spec = Self { addresses: addresses.collect(), parameters, ..Self::default() };
         spec.set_round_interval_ms(compute_round_interval_ms(server_count, core_count));
         spec.set_config("upload_bytes_per_second", LOOPBACK_UPLOAD_BYTES_PER_SECOND);
+        spec.set_benchmark_quotas();
         let thread_count = (4 * core_count / server_count).max(2).min(core_count);
         spec.set_config("worker_thread_count", thread_count as i64);
         if cores_per_server < 1.0 {
@@ -109,6 +117,13 @@ impl FederationSpec {
     /// Sets `key` in every `config.toml`.
     pub fn set_config(&mut self, key: &str, value: impl Into<toml::Value>) {
         self.config_overrides.insert(key.to_owned(), value.into());
+    }
+
+    /// Relaxes each account quota that is not set yet, so that a few accounts can send a benchmark.
+    pub fn set_benchmark_quotas(&mut self) {
+        for (key, value) in BENCHMARK_QUOTAS {
+            self.config_overrides.entry(key).or_insert(value.into());
+        }
     }
 
     /// Sets the round interval, and scales the other intervals and the freshness bound to it.

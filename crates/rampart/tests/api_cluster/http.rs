@@ -1,6 +1,6 @@
 //! Raw HTTP requests, for what the typed client cannot send or hides.
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::TestCluster;
 use rampart_types::Event;
 use rampart_types::api::{BULK_EVENTS_MEDIA_TYPE, JsonEvent};
 use serde_json::{Value, json};
@@ -51,15 +51,8 @@ impl TestCluster {
         read_json(self.send_request(index, &format!("POST /v1/events?wait_ms={wait_ms}"), "", body))
     }
 
-    /// Unless `wait_ms` is 0, repeats the request while the server is unavailable. With rounds of
-    /// 5 ms, that is the correct answer of a server that was not scheduled for 80 ms.
     pub fn post_event(&self, index: usize, event: &Event, wait_ms: u64) -> JsonReply {
-        let (body, mut reply) = (json!(JsonEvent::from(event)).to_string(), None);
-        wait_until(&format!("server {index} is available"), || {
-            let reply = reply.insert(self.post_json(index, body.as_bytes(), wait_ms));
-            wait_ms == 0 || reply.body["code"] != "unavailable"
-        });
-        reply.unwrap()
+        self.post_json(index, json!(JsonEvent::from(event)).to_string().as_bytes(), wait_ms)
     }
 
     /// Sends a bulk request that is expected to fail as a whole.

@@ -1,9 +1,9 @@
 //! Refusals at the configured limits, and recovery from them.
 
-use crate::http::read_head;
+use crate::http::{read_head, read_json};
 use crate::support::wait_until;
 use crate::{MAX_WAIT, TestCluster};
-use rampart_types::api::ErrorCode;
+use rampart_types::api::{ErrorCode, JsonEvent};
 use std::time::Duration;
 
 #[tokio::test]
@@ -32,10 +32,9 @@ async fn full_pending_table_refuses_new_events_and_loses_no_admitted_one() {
 }
 
 #[test]
-fn subscribers_and_connections_beyond_their_limits_get_429() {
+fn subscribers_beyond_their_limit_get_429() {
     let cluster = TestCluster::start_with(1, |spec| {
         spec.set_config("api_max_subscriber_count", 2);
-        spec.set_config("api_max_connection_count", 8);
     });
     let open_stream = || read_head(cluster.send_request(0, "GET /v1/stream", "", b""));
     let streams = [open_stream(), open_stream()];
@@ -47,14 +46,28 @@ fn subscribers_and_connections_beyond_their_limits_get_429() {
     );
     drop(streams);
     wait_until("a subscriber is admitted again", || open_stream().status == 200);
+}
 
-    let mut connections = Vec::new();
-    wait_until("the connection limit is reached", || {
-        connections.push(cluster.open_connection(0));
-        cluster.get_json(0, "/livez").status != 200
+#[test]
+fn a_current_server_that_has_missed_some_rounds_refuses_nothing() {
+    let mut cluster = TestCluster::start_with(4, |spec| {
+        spec.set_config("idle_round_interval_ms", 5);
+        spec.set_config("freshness_bound_ms", 120_000);
     });
-    connections.extend((0..8).map(|_| cluster.open_connection(0)));
-    cluster.get_json(0, "/livez").assert_error(429, "overloaded", "8 connections");
-    drop(connections);
-    wait_until("a connection is admitted again", || cluster.get_json(0, "/livez").status == 200);
+    let get_round =
+        |cluster: &TestCluster| cluster.get_json(1, "/v1/status").body["round"].as_u64();
+    for events in cluster.sign_votes(0..150).chunks(30) {
+        cluster.pause(0);
+        let last_round = get_round(&cluster).unwrap() + 60;
+        wait_until("the others are 60 rounds ahead", || get_round(&cluster) > Some(last_round));
+        cluster.resume(0);
+        let send_event = |event| {
+            std::thread::sleep(Duration::from_millis(2));
+            let body = serde_json::to_vec(&JsonEvent::from(event)).unwrap();
+            cluster.send_request(0, "POST /v1/events?wait_ms=60000", "", &body)
+        };
+        for reply in events.iter().map(send_event).collect::<Vec<_>>().into_iter().map(read_json) {
+            assert_eq!(reply.status, 200, "{reply:?}");
+        }
+    }
 }

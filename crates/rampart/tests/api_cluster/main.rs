@@ -3,8 +3,10 @@
 mod client;
 mod http;
 mod invalid_input;
+mod isolation;
 mod labels;
 mod limits;
+mod quotas;
 mod reads;
 mod retries;
 mod signatures;
@@ -16,8 +18,7 @@ use rampart_client::{FederationClient, RetryConfig, ServerClient, SubmitOutcome}
 use rampart_types::api::{BulkOutcomes, ErrorCode, ReceiptVerifier};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Entry, Event, EventKind, Nonce, Position};
-use std::time::{Duration, Instant};
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 use support::{TIMEOUT, TestCluster};
 
 /// The longest wait that a server allows. It only ends a test that has failed.
@@ -68,36 +69,13 @@ impl TestCluster {
     }
 
     /// Submits `events` to one server in one request, and verifies the frames of the reply.
-    /// Repeats the request while the server is unavailable, like [`Self::post_event`].
     async fn submit_bulk(
         &self,
         index: usize,
         events: &[Event],
         wait: Duration,
     ) -> Vec<BulkOutcome> {
-        let started_at = Instant::now();
-        loop {
-            let outcomes = self.submit_bulk_once(index, events, wait).await;
-            if !outcomes.contains(&Some(Err(ErrorCode::Unavailable))) {
-                return outcomes;
-            }
-            assert!(started_at.elapsed() < TIMEOUT, "server {index} is unavailable");
-            tokio::time::sleep(Duration::from_millis(25)).await;
-        }
-    }
-
-    async fn submit_bulk_once(
-        &self,
-        index: usize,
-        events: &[Event],
-        wait: Duration,
-    ) -> Vec<BulkOutcome> {
-        let mut reply = match self.connect_server(index).submit_bulk(events, wait).await {
-            Err(error) if error.get_code() == Some(ErrorCode::Unavailable) => {
-                return vec![Some(Err(ErrorCode::Unavailable)); events.len()];
-            }
-            result => result.unwrap(),
-        };
+        let mut reply = self.connect_server(index).submit_bulk(events, wait).await.unwrap();
         let (verifier, mut outcomes) = (self.create_verifier(), vec![None; events.len()]);
         while let Some(frame) = reply.read_frame().await.unwrap() {
             let event_indexes = frame.outcomes.list_event_indexes();
@@ -118,6 +96,13 @@ impl TestCluster {
             }
         }
         outcomes
+    }
+
+    /// Returns the value of the metric `rampart_{name}`.
+    async fn get_metric(&self, index: usize, name: &str) -> f64 {
+        let metrics = self.connect_server(index).get_metrics().await.unwrap().body;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("rampart_{name} ")));
+        value.unwrap_or_else(|| panic!("metric {name} is missing")).parse().unwrap()
     }
 
     async fn wait_for_position(&self, index: usize, position: Position) {

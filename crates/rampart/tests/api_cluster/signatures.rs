@@ -68,10 +68,7 @@ async fn edge_case_signatures_get_one_verdict_alone_in_a_batch_and_forwarded() {
         saved_count += u64::from(case.4);
     }
     assert!(other_outcomes.iter().all(|outcome| matches!(outcome, Some(Ok(_)))));
-    let metrics = cluster.connect_server(0).get_metrics().await.unwrap().body;
-    let forwarded_count =
-        metrics.lines().find_map(|line| line.strip_prefix("rampart_forwarded_events_total "));
-    assert!(forwarded_count.unwrap().parse::<f64>().unwrap() > 0.0, "no event was forwarded");
+    assert!(cluster.get_metric(0, "forwarded_events_total").await > 0.0, "no event was forwarded");
 
     let mut roots = Vec::new();
     for index in 0..4 {

@@ -16,6 +16,8 @@ const CACHE_DIRECTORY_NAME: &str = "account-cache";
 const DEFAULT_DAY_MIN_DURATION_MS: u64 = 20_000;
 /// About 2 s. Hosts cannot calibrate it, because all must get the same value.
 const DEFAULT_DAY_ITERATIONS: u64 = 45_000_000;
+/// With fewer accounts, the peak workload would come near the default quota of one account.
+const MIN_REALISTIC_ACCOUNT_COUNT: u64 = 100_000;
 
 #[derive(Debug, clap::Args)]
 pub struct PrepareArguments {
@@ -39,7 +41,7 @@ pub struct PrepareArguments {
     /// The address on which the peer port and the API listen.
     #[arg(long, default_value = "0.0.0.0")]
     listen_address: IpAddr,
-    /// The number of preloaded test accounts.
+    /// The number of preloaded test accounts. Below 100,000 the account quotas are relaxed.
     #[arg(long, default_value_t = 0)]
     accounts: u64,
     /// Keeps account files for later runs [default: DIR/account-cache].
@@ -108,7 +110,7 @@ impl PrepareArguments {
             ..Parameters::default()
         };
         let default_cache = self.directory.dir.join(CACHE_DIRECTORY_NAME);
-        Ok(FederationSpec {
+        let mut spec = FederationSpec {
             addresses,
             parameters: override_parameters(&parameters, self.parameters.clone())?,
             test_account_count: self.accounts,
@@ -116,7 +118,11 @@ impl PrepareArguments {
             seed: Some(Digest::compute_sha256(&[self.seed.as_bytes()]).0),
             local_indexes: Some(layout.list_local_servers().iter().collect()),
             config_overrides: self.config_overrides.iter().cloned().collect(),
-        })
+        };
+        if self.accounts < MIN_REALISTIC_ACCOUNT_COUNT {
+            spec.set_benchmark_quotas();
+        }
+        Ok(spec)
     }
 }
 

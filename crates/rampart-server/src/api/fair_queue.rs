@@ -1,0 +1,111 @@
+//! A queue that serves all connections at equal cost (weighted fair queueing).
+
+use super::shares::{ConnectionId, ConnectionMap};
+use std::collections::BTreeMap;
+
+/// An item's virtual finish time, and its sequence number.
+type ItemKey = (u64, u64);
+
+/// Orders items by virtual finish time. Cheap items and those of quiet connections come first.
+pub(super) struct FairQueue<T> {
+    items: BTreeMap<ItemKey, QueuedItem<T>>,
+    backlogs: ConnectionMap<Backlog>,
+    /// The cost that a connection with a permanent backlog has been served.
+    virtual_time: u64,
+    arrival_count: u64,
+}
+
+/// The queued items of one connection.
+struct Backlog {
+    cost: u64,
+    last_key: ItemKey,
+}
+
+struct QueuedItem<T> {
+    value: T,
+    connection_id: ConnectionId,
+    cost: u64,
+    /// The key of the connection's previous item.
+    previous_key: ItemKey,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        let (items, backlogs) = Default::default();
+        Self { items, backlogs, virtual_time: 0, arrival_count: 0 }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn push(&mut self, connection_id: ConnectionId, cost: usize, value: T) {
+        let empty_backlog = Backlog { cost: 0, last_key: (self.virtual_time, 0) };
+        let backlog = self.backlogs.entry(connection_id).or_insert(empty_backlog);
+        let (cost, previous_key) = (cost.max(1) as u64, backlog.last_key);
+        self.arrival_count += 1;
+        backlog.cost += cost;
+        backlog.last_key = (previous_key.0 + cost, self.arrival_count);
+        self.items
+            .insert(backlog.last_key, QueuedItem { value, connection_id, cost, previous_key });
+    }
+
+    /// Removes the item that is served next.
+    pub fn pop_first(&mut self) -> Option<T> {
+        let ((finish_time, _), item) = self.items.pop_first()?;
+        let fair_time = self.virtual_time + item.cost.div_ceil(self.backlogs.len() as u64);
+        self.virtual_time = fair_time.min(finish_time);
+        Some(self.complete_removal(item))
+    }
+
+    /// Removes the newest item of the connection with the most queued cost.
+    pub fn pop_from_longest(&mut self) -> Option<T> {
+        let backlog =
+            self.backlogs.values_mut().max_by_key(|backlog| (backlog.cost, backlog.last_key))?;
+        let item = self.items.remove(&backlog.last_key).expect("a backlog's last item is queued");
+        backlog.last_key = item.previous_key;
+        Some(self.complete_removal(item))
+    }
+
+    fn complete_removal(&mut self, item: QueuedItem<T>) -> T {
+        let backlog = self.backlogs.get_mut(&item.connection_id).expect("each item has a backlog");
+        backlog.cost -= item.cost;
+        if backlog.cost == 0 {
+            self.backlogs.remove(&item.connection_id);
+        }
+        item.value
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_connection_and_a_costly_item_are_served_last_and_dropped_first() {
+        let mut queue = FairQueue::default();
+        let items = [(0, 9, "costly"), (1, 2, "busy 1"), (1, 2, "busy 2"), (1, 2, "busy 3")];
+        for (connection_index, cost, name) in items {
+            queue.push(ConnectionId(connection_index), cost, name);
+        }
+        assert_eq!(queue.pop_first(), Some("busy 1"));
+        queue.push(ConnectionId(2), 1, "quiet");
+        assert_eq!([(); 2].map(|()| queue.pop_from_longest()), [Some("costly"), Some("busy 3")]);
+        assert_eq!([(); 2].map(|()| queue.pop_first()), [Some("quiet"), Some("busy 2")]);
+        assert!(queue.is_empty() && queue.backlogs.is_empty());
+    }
+
+    #[test]
+    fn a_cheap_item_passes_costly_ones_that_arrived_together_but_cannot_starve_them() {
+        let mut queue = FairQueue::default();
+        (0..16).for_each(|index| queue.push(ConnectionId(index), 100, "costly"));
+        queue.pop_first();
+        let cheap_count = (16..).position(|index| {
+            queue.push(ConnectionId(index), 1, "cheap");
+            queue.pop_first() == Some("costly")
+        });
+        assert!((50..100).contains(&cheap_count.unwrap()), "{cheap_count:?}");
+    }
+}

@@ -1,0 +1,116 @@
+//! The quotas of young accounts and of single accounts.
+
+use crate::{MAX_WAIT, TestCluster};
+use rampart_types::api::{BulkOutcomes, ErrorCode};
+use rampart_types::crypto::AccountSigner;
+use rampart_types::{Event, EventKind, MAX_BODY_BYTES, MAX_EVENT_BYTES, Nonce, Position};
+use std::time::Instant;
+
+const SERVER_COUNT: usize = 4;
+const AGED_ACCOUNT_COUNT: u64 = 2;
+/// The events of one request of a flood.
+const FLOOD_EVENT_COUNT: u64 = 10;
+
+/// Starts a cluster with the default quotas of a real server.
+fn start_cluster() -> TestCluster {
+    TestCluster::start_with(SERVER_COUNT, |spec| {
+        spec.test_account_count = AGED_ACCOUNT_COUNT;
+        spec.config_overrides.retain(|key, _| !key.starts_with("api_"));
+    })
+}
+
+fn sign_event(
+    cluster: &TestCluster,
+    account_index: u64,
+    kind: EventKind,
+    body_bytes: usize,
+) -> Event {
+    let (nonce, body) = (Nonce(rand::random()), vec![0; body_bytes]);
+    AccountSigner::for_test_account(account_index)
+        .sign_event(&cluster.federation.id, kind, Position(1_000_000), nonce, &body)
+        .unwrap()
+}
+
+/// Offers 20 MB of the largest posts to all servers in turn, and asserts that they save one burst
+/// and one rate between them. Servers that counted only their own admissions would save four.
+async fn assert_flood_is_bounded(
+    cluster: &TestCluster,
+    select_account: impl Fn(u64) -> u64,
+    (burst_bytes, bytes_per_second): (f64, f64),
+) {
+    let (started_at, mut saved_count) = (Instant::now(), 0);
+    for request_index in 0..120 {
+        let sign_post = |offset| {
+            let account_index = select_account(request_index * FLOOD_EVENT_COUNT + offset);
+            sign_event(cluster, account_index, EventKind::Post, MAX_BODY_BYTES)
+        };
+        let events: Vec<_> = (0..FLOOD_EVENT_COUNT).map(sign_post).collect();
+        let server = cluster.connect_server(request_index as usize % SERVER_COUNT);
+        match server.submit_bulk(&events, MAX_WAIT).await {
+            Err(error) => assert_eq!(error.get_code(), Some(ErrorCode::Overloaded)),
+            Ok(mut reply) => {
+                while let Some(frame) = reply.read_frame().await.unwrap() {
+                    if let BulkOutcomes::Saved(group) = frame.outcomes {
+                        saved_count += group.placements.len();
+                    }
+                }
+            }
+        }
+    }
+    // The factor covers the error with which each server samples the log.
+    let max_bytes = 2.0 * (burst_bytes + bytes_per_second * started_at.elapsed().as_secs_f64());
+    let saved_bytes = (saved_count * MAX_EVENT_BYTES) as f64;
+    assert!((burst_bytes / 2.0..max_bytes).contains(&saved_bytes), "{saved_bytes} of {max_bytes}");
+}
+
+#[tokio::test]
+async fn unregistered_keys_add_a_bounded_amount_and_stop_neither_sign_ups_nor_aged_accounts() {
+    let cluster = start_cluster();
+    assert_flood_is_bounded(&cluster, |index| 1_000_000 + index, (2.5e6, 250_000.0)).await;
+
+    let sign_registration = |index| sign_event(&cluster, index, EventKind::Registration, 0);
+    let registrations: Vec<_> = (AGED_ACCOUNT_COUNT..4000).map(sign_registration).collect();
+    let outcomes = cluster.submit_bulk(0, &registrations, MAX_WAIT).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Some(Ok(_)))));
+    for (account_index, body_bytes, verdict) in
+        [(AGED_ACCOUNT_COUNT, 500, "account_too_young"), (0, MAX_BODY_BYTES, "accepted")]
+    {
+        let post = sign_event(&cluster, account_index, EventKind::Post, body_bytes);
+        assert_eq!(
+            cluster.post_event(0, &post, 60_000).body["receipt"]["entry"]["verdict"],
+            verdict
+        );
+    }
+}
+
+#[tokio::test]
+async fn one_account_adds_a_bounded_amount_and_forgeries_do_not_count_toward_it() {
+    let cluster = start_cluster();
+    assert_flood_is_bounded(&cluster, |_| 0, (f64::from(1 << 20), 4000.0)).await;
+    let sign_post = |index| sign_event(&cluster, index, EventKind::Post, MAX_BODY_BYTES);
+    let mut replies = (0..64).map(|_| cluster.post_event(0, &sign_post(0), 0));
+    let refusal = replies.find(|reply| reply.status == 429).unwrap();
+    refusal.assert_error(429, "overloaded", "api_account_bytes_per_second");
+
+    let post = sign_post(1);
+    let forge_signature = |_: &[u8]| sign_post(0).get_signature();
+    let forgery =
+        Event::new(&cluster.federation.id, &post.get_header(), post.get_body(), forge_signature);
+    for _ in 0..100 {
+        assert_eq!(cluster.post_event(0, forgery.as_ref().unwrap(), 0).status, 400);
+    }
+    assert_eq!(cluster.post_event(0, &post, 60_000).status, 200);
+}
+
+#[test]
+fn young_accounts_leave_half_of_the_queue_to_aged_ones() {
+    let mut cluster = TestCluster::start_with(SERVER_COUNT, |spec| {
+        spec.test_account_count = 1;
+        spec.set_config("api_max_pending_event_count", 6);
+    });
+    (2..4).for_each(|index| cluster.pause(index));
+    let statuses = [0, 1, 2, 3, 0, 0, 0, 0].map(|account_index| {
+        cluster.post_event(0, &sign_event(&cluster, account_index, EventKind::Vote, 40), 0).status
+    });
+    assert_eq!(statuses, [202, 202, 202, 429, 202, 202, 202, 429]);
+}
