@@ -45,7 +45,7 @@ pub fn check_input(mut input: &[u8]) -> bool {
             let body = VertexBody::clone(vertex);
             *vertex = Arc::new(Vertex::new(body, |digest| signer.sign_vertex(digest)));
         }
-        simulation.send_envelope(LIAR, Envelope { recipients, messages: vec![message] }).unwrap();
+        simulation.send_envelope(LIAR, Envelope::new(recipients, vec![message])).unwrap();
         simulation.run_for(ROUND_INTERVAL / 5).unwrap();
     }
     simulation.run_for(ROUND_INTERVAL * 12).unwrap();

@@ -96,7 +96,9 @@ impl Drivers {
             (&shared.inboxes.consensus, &shared.metrics.consensus_poll_seconds);
         let detector = &shared.health.consensus_step;
         let (mut deadline, mut banned_peers) = (Timestamp::ZERO, ServerSet::EMPTY);
-        while let Some(outputs) = run_step(&mut *machine, inbox, deadline, poll_seconds, detector) {
+        while let Some((outputs, answered_peers)) =
+            run_step(&mut *machine, inbox, deadline, poll_seconds, detector)
+        {
             let (mut envelopes, mut requests) = (Vec::new(), Vec::new());
             for output in outputs {
                 match output {
@@ -120,7 +122,7 @@ impl Drivers {
                     }
                 }
             }
-            self.network.send(envelopes);
+            self.network.send_with_answers(envelopes, answered_peers);
             shared.inboxes.ledger.extend(requests);
             deadline = machine.get_deadline();
         }
@@ -181,7 +183,9 @@ impl Drivers {
         let (inbox, poll_seconds) = (&shared.inboxes.ledger, &shared.metrics.ledger_poll_seconds);
         let detector = &shared.health.ledger_step;
         let mut deadline = Timestamp::ZERO;
-        while let Some(outputs) = run_step(&mut *machine, inbox, deadline, poll_seconds, detector) {
+        while let Some((outputs, answered_peers)) =
+            run_step(&mut *machine, inbox, deadline, poll_seconds, detector)
+        {
             let (mut envelopes, mut reports) = (Vec::new(), Vec::new());
             for output in outputs {
                 match output {
@@ -196,7 +200,7 @@ impl Drivers {
                 }
             }
             shared.inboxes.consensus.extend(reports);
-            self.network.send(envelopes);
+            self.network.send_with_answers(envelopes, answered_peers);
             deadline = machine.get_deadline();
         }
         Ok(())
@@ -238,16 +242,18 @@ impl Drivers {
     }
 }
 
-/// Waits for inputs or `deadline`, and polls `machine`. Returns `None` once `inbox` is closed.
+/// Waits for inputs or `deadline`, and polls `machine`. Returns its outputs and the peers whose
+/// requests it has answered, or `None` once `inbox` is closed.
 fn run_step<M: Machine + ?Sized>(
     machine: &mut M,
     inbox: &Mailbox<QueuedInput<M::Input>>,
     deadline: Timestamp,
     duration_seconds: &Histogram,
     detector: &StallDetector,
-) -> Option<Vec<M::Output>> {
+) -> Option<(Vec<M::Output>, ServerSet)> {
     let inputs = inbox.take_all(deadline)?;
     let started_at = read_clock();
+    let answered_peers = inputs.iter().filter_map(|input| input.answered_peer).collect();
     let outputs = detector.watch_operation(|| {
         for input in inputs {
             machine.handle_input(started_at, input.into_input());
@@ -255,5 +261,5 @@ fn run_step<M: Machine + ?Sized>(
         machine.poll_outputs(read_clock())
     });
     duration_seconds.observe((read_clock() - started_at).as_secs_f64());
-    Some(outputs)
+    Some((outputs, answered_peers))
 }

@@ -17,7 +17,8 @@ use rampart_storage::{FileDisk, Storage, StorageConfig, open_storage};
 use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner};
 use rampart_types::{Digest, Federation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::{net::SocketAddr, pin::pin, sync::Arc, thread::JoinHandle, time::Duration};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::{pin::pin, sync::Arc, thread::JoinHandle, time::Duration};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::{task::spawn_blocking, time::timeout};
 
@@ -183,14 +184,20 @@ fn raise_descriptor_limit(federation: &Federation) -> Result<usize> {
     Ok(limit - reserved_count)
 }
 
+/// `[::]` stands for every interface: it includes IPv4, and means `0.0.0.0` on a host without IPv6.
 fn bind_listener(config_key: &str, address: SocketAddr) -> Result<TcpListener> {
-    let bind = || {
+    let bind = |address: SocketAddr| {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if address.is_ipv6() {
+            socket2::SockRef::from(&socket).set_only_v6(false)?;
+        }
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
-    bind().with_context(|| format!("cannot listen on {address} ({config_key})"))
+    let lacks_ipv6 = address.ip() == Ipv6Addr::UNSPECIFIED && TcpSocket::new_v6().is_err();
+    bind(if lacks_ipv6 { (Ipv4Addr::UNSPECIFIED, address.port()).into() } else { address })
+        .with_context(|| format!("cannot listen on {address} ({config_key})"))
 }
 
 /// Returns the threads to join at the stop. Each machine is built on its own thread, so that the
@@ -233,10 +240,8 @@ fn start_threads(
         drivers.run_consensus(machine);
         Ok(())
     };
-    let (context, ledger_config) = (
-        context.clone(),
-        build_ledger_config(handle.get_config(), &config, context.federation.committee.get_size()),
-    );
+    let (context, ledger_config) =
+        (context.clone(), build_ledger_config(handle.get_config(), &config));
     let application = application
         .unwrap_or_else(|| Box::new(AccountRules::new(context.federation.get_parameters())));
     let run_ledger = move |drivers: &Drivers| {
@@ -268,18 +273,10 @@ fn start_threads(
     Ok((drivers, threads))
 }
 
-fn build_ledger_config(
-    config: &Config,
-    consensus: &ConsensusConfig,
-    server_count: usize,
-) -> LedgerConfig {
+fn build_ledger_config(config: &Config, consensus: &ConsensusConfig) -> LedgerConfig {
     let defaults = LedgerConfig::default();
     LedgerConfig {
         request_timeout: defaults.request_timeout.max(consensus.round_interval * 4),
-        serving_bytes_per_second: LedgerConfig::compute_serving_rate(
-            consensus.upload_bytes_per_second,
-            server_count,
-        ),
         chunk_bytes: LedgerConfig::compute_chunk_bytes(consensus.upload_bytes_per_second),
         // A queued job for each running one keeps all cores busy.
         max_verification_job_count: config.get_worker_thread_count() * 2,

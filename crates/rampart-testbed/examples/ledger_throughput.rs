@@ -92,7 +92,7 @@ impl Benchmark {
                 }
             }
         });
-        let config = LedgerConfig { serving_bytes_per_second: 1 << 30, ..LedgerConfig::default() };
+        let config = LedgerConfig::default();
         let application = Box::new(AccountRules::new(federation.get_parameters()));
         let store = Box::new(storage.log_store);
         Ok(Ledger::new(context, config, store, application, [1; 32], self.started_at.elapsed())?)

@@ -35,5 +35,4 @@ pub use common::{
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;
 pub use mempool::MAX_QUEUED_BYTES;
-pub use responder::DISCARDED_FORWARD_ROUNDS;
 pub use synchronizer::PENDING_WINDOW_ROUNDS;

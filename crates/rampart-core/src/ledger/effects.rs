@@ -3,7 +3,7 @@
 use super::job::Work;
 use super::{LedgerCounters, LedgerJob, LedgerOutput};
 use crate::Timestamp;
-use crate::protocol::{Envelope, LedgerMessage, LedgerReport, Message};
+use crate::protocol::{Envelope, LedgerMessage, LedgerReport, Message, TrafficClass};
 use rampart_types::{ServerIndex, ServerSet};
 
 /// The current time, and what the next poll returns.
@@ -21,10 +21,16 @@ impl Effects {
         self.multicast(ServerSet::from_iter([recipient]), message);
     }
 
+    pub fn send_reply(&mut self, recipient: ServerIndex, reply: LedgerMessage) {
+        let envelope =
+            Envelope::new(ServerSet::from_iter([recipient]), vec![Message::Ledger(reply)]);
+        self.outputs.push(LedgerOutput::Send(envelope.with_class(TrafficClass::History)));
+    }
+
     pub fn multicast(&mut self, recipients: ServerSet, message: LedgerMessage) {
         if !recipients.is_empty() {
             let messages = vec![Message::Ledger(message)];
-            self.outputs.push(LedgerOutput::Send(Envelope { recipients, messages }));
+            self.outputs.push(LedgerOutput::Send(Envelope::new(recipients, messages)));
         }
     }
 

@@ -17,20 +17,11 @@ pub struct LedgerConfig {
     pub chunk_bytes: usize,
     /// The limit on the bytes that catch-up has requested and not stored yet.
     pub download_window_bytes: usize,
-    /// The limit on the rate at which this server sends log data to all peers together.
-    /// One peer gets at most half of it.
-    pub serving_bytes_per_second: u64,
     /// The limit on outstanding [`super::JobKind::ProofVerification`] jobs.
     pub max_verification_job_count: usize,
 }
 
 impl LedgerConfig {
-    /// Returns the serving rate for an uplink: all of it up to 8 servers, falling to an eighth
-    /// at 64. Liars can keep that rate in use, and a larger committee has more sources.
-    pub fn compute_serving_rate(upload_bytes_per_second: u64, server_count: usize) -> u64 {
-        upload_bytes_per_second / server_count.clamp(8, 64) as u64 * 8
-    }
-
     /// Returns the chunk size for a link, which a source with the same link sends well within
     /// `request_timeout` under load. A chunk that outlasts its timeout is sent twice.
     pub fn compute_chunk_bytes(upload_bytes_per_second: u64) -> usize {
@@ -45,7 +36,6 @@ impl Default for LedgerConfig {
             request_timeout: Duration::from_secs(1),
             chunk_bytes: 512 << 10,
             download_window_bytes: 64 << 20,
-            serving_bytes_per_second: 12_000_000,
             max_verification_job_count: 16,
         }
     }

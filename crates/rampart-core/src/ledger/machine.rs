@@ -75,7 +75,7 @@ impl Ledger {
             progress_recorder,
             sources: Sources::new(&context, config.request_timeout, source_seed),
             repair: Repair::default(),
-            serving: Serving::new(&config, federation.committee),
+            serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
             effects: Effects { now, deadline: now, ..Effects::default() },
             is_halted: false,
@@ -101,9 +101,6 @@ impl Ledger {
             }
             LedgerInput::Request(LedgerRequest::CatchUp(target)) => {
                 self.catch_up.raise_target(target)
-            }
-            LedgerInput::Request(LedgerRequest::LimitServing(limits)) => {
-                self.serving.set_limits(*limits)
             }
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
@@ -133,7 +130,9 @@ impl Ledger {
             LedgerMessage::DayShare { day, share, is_reply_requested } => {
                 self.day_shares.handle_share(sender, day, share, is_reply_requested, effects);
             }
-            LedgerMessage::Request(request) => self.serving.enqueue_request(sender, request),
+            LedgerMessage::Request(request) => {
+                self.serving.answer_request(&self.log, sender, request, effects)?
+            }
             LedgerMessage::Head(state) => {
                 sources.end_attempt(DataRequest::Head, sender);
                 self.catch_up.handle_head(sender, *state, sources, effects);
@@ -152,7 +151,7 @@ impl Ledger {
                 sources.end_attempt(DataRequest::DayProof(day), sender);
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
-            LedgerMessage::Unavailable(request) => {
+            LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 if sources.end_attempt(request, sender) {
                     sources.penalize_peer(sender, effects.now);
                 }
@@ -186,7 +185,6 @@ impl Ledger {
         }
         // The download takes every free request, so it asks after repair and past days.
         self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
-        self.serving.poll(&self.log, &mut self.effects)?;
         self.report_status();
         Ok(())
     }

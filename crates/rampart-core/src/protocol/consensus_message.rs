@@ -1,5 +1,6 @@
 //! The messages between consensus machines.
 
+use super::TrafficClass;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_types::{
@@ -15,6 +16,23 @@ pub struct Payload(pub Bytes);
 impl std::fmt::Debug for Payload {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Payload({} bytes)", self.0.len())
+    }
+}
+
+impl ConsensusMessage {
+    /// Returns the class of the replies if the message is a request.
+    pub fn get_reply_class(&self) -> Option<TrafficClass> {
+        match self {
+            Self::VerticesRequest { .. }
+            | Self::VersionRequest(_)
+            | Self::ParentsRequest { .. }
+            | Self::AncestryRequest(_)
+            | Self::ProofsRequest { .. }
+            | Self::CertificateRequest { .. }
+            | Self::RecoveryRequest { .. } => Some(TrafficClass::Repair),
+            Self::BatchRequest(_) => Some(TrafficClass::OrderedBatch),
+            _ => None,
+        }
     }
 }
 

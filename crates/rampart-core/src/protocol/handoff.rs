@@ -3,7 +3,7 @@
 use crate::Timestamp;
 use rampart_types::{
     Batch, CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, DayCertificate,
-    ResumeState, Round, ServerSet,
+    ResumeState, Round,
 };
 use std::sync::Arc;
 
@@ -38,17 +38,6 @@ pub enum LedgerRequest {
     /// raises the target as it learns of higher ones. It also keeps sending any commit that it can
     /// compute, because no peer may have stored the target yet.
     CatchUp(Box<CommitCertificate>),
-    /// Replaces the limits on the history that peers get.
-    LimitServing(Box<ServingLimits>),
-}
-
-/// The peers that get less history than one that catches up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ServingLimits {
-    /// They get none.
-    pub banned_peers: ServerSet,
-    /// They propose in the latest rounds, so they need history only for repair and for day proofs.
-    pub current_peers: ServerSet,
 }
 
 /// From the ledger to consensus.

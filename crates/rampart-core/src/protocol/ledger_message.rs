@@ -57,6 +57,8 @@ pub enum LedgerMessage {
     DayProof { day: Day, proof: Payload },
     /// The sender does not have the requested data.
     Unavailable(DataRequest),
+    /// The sender has not queued the request, because its queue is full.
+    Refusal(DataRequest),
 }
 
 impl LedgerMessage {

@@ -12,6 +12,25 @@ use rampart_types::ServerSet;
 pub enum Message {
     Consensus(ConsensusMessage),
     Ledger(LedgerMessage),
+    /// A request for consensus that the sender has not queued, because its queue is full.
+    Refusal(ConsensusMessage),
+}
+
+/// Selects the share of the uplink that a message uses. One peer's requests are answered in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TrafficClass {
+    /// Own vertices, shares, requests and forwards. They never wait, so peers must not be able to
+    /// cause many.
+    Control,
+    OwnBatch,
+    /// Vertices, certificates and proofs that a peer lacks.
+    Repair,
+    /// Batches for which a peer's commits wait.
+    OrderedBatch,
+    /// Stored entries and day proofs.
+    History,
+    /// Everything that can wait for idle capacity.
+    Spare,
 }
 
 /// Messages that the driver sends to each recipient in order, in one write where possible.
@@ -20,14 +39,54 @@ pub struct Envelope {
     /// Never contains the sender.
     pub recipients: ServerSet,
     pub messages: Vec<Message>,
+    pub class: TrafficClass,
+}
+
+impl Envelope {
+    /// Returns an envelope of this server's own traffic: control messages and its batches.
+    pub fn new(recipients: ServerSet, messages: Vec<Message>) -> Self {
+        Self { recipients, messages, class: TrafficClass::Control }
+    }
+
+    /// Returns the envelope with all its messages in `class`.
+    pub fn with_class(self, class: TrafficClass) -> Self {
+        Self { class, ..self }
+    }
+
+    /// Returns the class of `message`, which is one of `messages`.
+    pub fn get_class(&self, message: &Message) -> TrafficClass {
+        if message.is_bulk() { self.class.max(TrafficClass::OwnBatch) } else { self.class }
+    }
 }
 
 impl Message {
+    /// Returns the class of the replies if the message is a request. A request reaches its machine
+    /// only at its turn in the uplink scheduler.
+    pub fn get_reply_class(&self) -> Option<TrafficClass> {
+        match self {
+            Self::Consensus(message) => message.get_reply_class(),
+            Self::Ledger(LedgerMessage::Request(_)) => Some(TrafficClass::History),
+            Self::Ledger(_) | Self::Refusal(_) => None,
+        }
+    }
+
+    /// Returns the refusal of a request.
+    pub fn into_refusal(self) -> Option<Self> {
+        match self {
+            Self::Consensus(request) => Some(Self::Refusal(request)),
+            Self::Ledger(LedgerMessage::Request(request)) => {
+                Some(Self::Ledger(LedgerMessage::Refusal(request)))
+            }
+            Self::Ledger(_) | Self::Refusal(_) => None,
+        }
+    }
+
     /// Returns whether the message is payload, which other messages may overtake on a slow link.
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Consensus(message) => matches!(message, ConsensusMessage::Batch(_)),
             Self::Ledger(message) => message.is_bulk(),
+            Self::Refusal(_) => false,
         }
     }
 }

@@ -6,21 +6,24 @@ use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
 use rampart_types::ServerIndex;
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 /// A further accepted connection evicts the oldest one, so idle ones cannot exclude members.
+/// Only the dialling end knows the peer, so only it limits the duration of a handshake.
 pub(super) const MAX_UNAUTHENTICATED_COUNT: usize = 384;
 /// Each of this many slots starts one dial in every [`DIAL_SPACING`]. Timers fire only when the
 /// thread is scheduled, so a starved process starts fewer handshakes and none times out.
 const DIAL_SLOT_COUNT: usize = 2;
 const DIAL_SPACING: Duration = Duration::from_millis(1);
 pub(super) const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(100);
-/// The time limit of connecting to one resolved address.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The head start of each address of a name before the next one (RFC 8305).
+const ADDRESS_SPACING: Duration = Duration::from_millis(250);
+/// The time between two further connection attempts while the first one is unanswered.
+const CONNECT_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// The pause after `accept` fails, which happens when descriptors run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each new link makes the machines resend data, so one peer gets only this many at once.
@@ -144,20 +147,20 @@ impl Connector {
     }
 
     async fn dial(&self, peer: ServerIndex, address: &PeerAddress) -> Result<(), HandshakeError> {
-        let mut last_error = io::Error::other("the name has no address");
-        for socket_address in tokio::net::lookup_host(address.as_str()).await? {
-            match timeout(CONNECT_TIMEOUT, TcpStream::connect(socket_address)).await {
-                Ok(Ok(socket)) => {
-                    // Otherwise a busy event loop would cause a second dial, whose link replaces
-                    // the first and loses its messages. An error means that the loop has stopped.
-                    let _ = self.establish_link(socket, Some(peer)).await?.await;
-                    return Ok(());
-                }
-                Ok(Err(error)) => last_error = error,
-                Err(elapsed) => last_error = elapsed.into(),
-            }
-        }
-        Err(last_error.into())
+        let addresses: Vec<_> = tokio::net::lookup_host(address.as_str()).await?.collect();
+        let socket = connect_with_retries(&addresses).await?;
+        let handshake = self.establish_link(socket, Some(peer));
+        let handshake_timeout =
+            self.settings.get_link_timeout() * self.peers.get_timeout_factor(peer);
+        let is_handled = timeout(handshake_timeout, handshake).await.map_err(|elapsed| {
+            self.counters.failed_handshakes.inc();
+            self.peers.double_timeouts(peer);
+            HandshakeError::Io(elapsed.into())
+        })??;
+        // Otherwise a busy event loop would cause a second dial, whose link replaces the first and
+        // loses its messages. An error means that the loop has stopped.
+        let _ = is_handled.await;
+        Ok(())
     }
 
     /// The receiver completes once the event loop has added or refused the link.
@@ -166,9 +169,7 @@ impl Connector {
         socket: TcpStream,
         dialled_peer: Option<ServerIndex>,
     ) -> Result<oneshot::Receiver<()>, HandshakeError> {
-        let handshake = self.identity.authenticate(socket, dialled_peer);
-        let result = timeout(self.settings.get_link_timeout(), handshake).await;
-        match result.unwrap_or_else(|elapsed| Err(HandshakeError::Io(elapsed.into()))) {
+        match self.identity.authenticate(socket, dialled_peer).await {
             Ok(connection) => self.add_link(connection),
             Err(error) => {
                 self.counters.failed_handshakes.inc();
@@ -188,4 +189,35 @@ impl Connector {
         self.network.push_commands(vec![Command::AddLink { connection, is_handled }]);
         Ok(receiver)
     }
+}
+
+/// The first attempt has no timeout but the kernel's, so that any round trip succeeds. The kernel
+/// repeats its SYN ever more rarely, so fresh attempts run beside it to notice a healed partition.
+async fn connect_with_retries(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let retries = async {
+        sleep(CONNECT_RETRY_INTERVAL).await;
+        loop {
+            if let Ok(result) = timeout(CONNECT_RETRY_INTERVAL, connect_to_any(addresses)).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        result = connect_to_any(addresses) => result,
+        result = retries => result,
+    }
+}
+
+/// Returns the first connection to one of `addresses`, or the last error.
+async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    if addresses.is_empty() {
+        return Err(io::Error::other("the name has no address"));
+    }
+    let attempts = addresses.iter().zip(0..).map(|(address, index)| {
+        Box::pin(async move {
+            sleep(ADDRESS_SPACING * index).await;
+            TcpStream::connect(address).await
+        })
+    });
+    Ok(futures::future::select_ok(attempts).await?.0)
 }

@@ -1,25 +1,24 @@
 //! The thread that owns all links.
 
-use super::bulk_scheduler::BulkScheduler;
+use super::frame::write_segment;
 use super::handshake::Connection;
 use super::inbound::Inbound;
 use super::link::{Link, LinkContext, LinkError, READ_BUFFER_BYTES, ReadOutcome};
-use super::send_queue::EncodedMessage;
 use super::{Command, NetworkSetup};
 use crate::{mailbox::Mailbox, read_clock};
 use mio::{Events, Interest, Poll, Token};
-use rampart_core::link::{BroadcastPlan, HISTORY_GUARANTEE_DIVISOR};
+use rampart_core::link::{Turn, UplinkScheduler};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
 use rand::SeedableRng;
-use std::{cmp::Reverse, collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 /// Every other token is a server index.
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
-/// The shortest pause before throttled peers are read or written again.
+/// The shortest pause before throttled peers are read again.
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(2);
-/// The limit of paced turns between two polls.
-const MAX_BULK_TURNS_PER_PASS: usize = 256;
+/// The limit on the bytes written between two polls, so that a fast uplink does not delay reads.
+const MAX_WRITTEN_BYTES_PER_PASS: usize = 4 << 20;
 /// The time between two checks of keepalives and timeouts.
 const TIMER_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -32,14 +31,10 @@ pub(super) struct EventLoop {
     read_order: VecDeque<ServerIndex>,
     /// The members of `read_order`.
     peers_to_read: ServerSet,
+    /// The peers that need a write for a pong or a keepalive.
     peers_to_write: ServerSet,
-    /// The peers whose vertex waits for the bulk budget, so that it shares the write of its batch,
-    /// each with the time at which it leaves alone.
-    deferred_peers: VecDeque<(ServerIndex, Timestamp)>,
-    deferred_messages: Arc<[EncodedMessage]>,
     /// The peers whose malformed data has been logged as a warning.
     malformed_peers: ServerSet,
-    total_queued_bytes: usize,
     timers_checked_at: Timestamp,
 }
 
@@ -57,13 +52,11 @@ impl EventLoop {
             links: committee.iter().map(|_| None).collect(),
             context: LinkContext {
                 inbound: Inbound::new(setup.inboxes, committee, &setup.settings),
-                bulk_scheduler: BulkScheduler::new(
+                uplink: UplinkScheduler::new(
+                    committee,
+                    setup.own_index,
                     setup.settings.upload_bytes_per_second,
-                    setup.settings.coalescing_delay,
-                ),
-                history_scheduler: BulkScheduler::new(
-                    setup.settings.upload_bytes_per_second / HISTORY_GUARANTEE_DIVISOR,
-                    setup.settings.coalescing_delay,
+                    setup.settings.round_interval,
                 ),
                 settings: setup.settings,
                 counters: setup.counters,
@@ -76,10 +69,7 @@ impl EventLoop {
             read_order: VecDeque::new(),
             peers_to_read: ServerSet::EMPTY,
             peers_to_write: ServerSet::EMPTY,
-            deferred_peers: VecDeque::new(),
-            deferred_messages: Arc::default(),
             malformed_peers: ServerSet::EMPTY,
-            total_queued_bytes: 0,
             timers_checked_at: now,
         }
     }
@@ -93,37 +83,43 @@ impl EventLoop {
         result
     }
 
+    /// Reads at most once in each coalescing delay. In between it waits for commands alone, so
+    /// that arriving messages accumulate without any wake-up.
     fn run_passes(&mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_SERVER_COUNT + 1);
-        let (mut next_pass_at, mut poll_timeout) = (Timestamp::ZERO, Duration::ZERO);
-        // Waiting for commands alone lets arriving messages accumulate without any wake-up.
-        while let Some(mut commands) = self.commands.take_all(next_pass_at) {
-            let timeout = if commands.is_empty() { poll_timeout } else { Duration::ZERO };
-            match self.poll.poll(&mut events, Some(timeout)) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-                _ => self.context.now = read_clock(),
+        // The earliest and the latest time of the next read.
+        let (mut next_read_at, mut deadline) = (Timestamp::ZERO, Timestamp::ZERO);
+        while let Some(mut commands) = self.commands.take_all(next_read_at) {
+            self.context.now = read_clock();
+            let is_read_due = self.context.now >= next_read_at;
+            if is_read_due {
+                let until = if commands.is_empty() { deadline } else { Timestamp::ZERO };
+                match self.poll.poll(&mut events, Some(until.saturating_sub(self.context.now))) {
+                    Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+                    _ => self.context.now = read_clock(),
+                }
+                events.iter().for_each(|event| self.record_event(event));
+                commands.extend(self.commands.take_all(Timestamp::ZERO).into_iter().flatten());
+                next_read_at = self.context.now + self.context.settings.coalescing_delay;
             }
-            events.iter().for_each(|event| self.record_event(event));
-            commands.extend(self.commands.take_all(Timestamp::ZERO).into_iter().flatten());
             commands.into_iter().for_each(|command| self.handle_command(command));
-            self.write_links();
-            let has_unread_data = self.read_links();
-            self.check_timers();
+            let mut is_unfinished = self.write_links();
+            if is_read_due {
+                is_unfinished |= self.read_links();
+                self.check_timers();
+                self.context.inbound.flush_inputs();
+                is_unfinished |= self.write_links();
+            }
             self.context.inbound.flush_inputs();
-            self.write_links();
 
-            let LinkContext { now, settings, .. } = self.context;
-            (next_pass_at, poll_timeout) = if has_unread_data || !self.peers_to_write.is_empty() {
-                (now, Duration::ZERO)
-            } else if self.read_order.is_empty()
-                && !self.context.bulk_scheduler.is_busy()
-                && self.deferred_peers.is_empty()
-            {
-                let timer_delay = (self.timers_checked_at + TIMER_INTERVAL).saturating_sub(now);
-                (now + settings.coalescing_delay, timer_delay)
-            } else {
-                (now + settings.coalescing_delay, MIN_THROTTLE_DELAY)
-            };
+            let now = self.context.now;
+            let throttle_end = (!self.read_order.is_empty()).then_some(now + MIN_THROTTLE_DELAY);
+            let deadlines =
+                [self.context.uplink.get_deadline(), throttle_end].into_iter().flatten();
+            deadline = deadlines.fold(self.timers_checked_at + TIMER_INTERVAL, Ord::min);
+            if is_unfinished {
+                (next_read_at, deadline) = (now, now);
+            }
         }
         Ok(())
     }
@@ -131,13 +127,14 @@ impl EventLoop {
     fn record_event(&mut self, event: &mio::event::Event) {
         let Some(Some(link)) = self.links.get_mut(event.token().0) else { return };
         let peer = ServerIndex(event.token().0 as u16);
-        if event.is_writable() && !std::mem::replace(&mut link.is_writable, true) {
-            self.peers_to_write.insert(peer);
-        }
+        let has_drained = event.is_writable() && !link.is_writable;
         link.is_read_closed |= event.is_read_closed() || event.is_error();
         if event.is_readable() || link.is_read_closed {
             link.is_readable = true;
             self.schedule_read(peer);
+        }
+        if has_drained {
+            self.update_link(peer, Link::flush);
         }
     }
 
@@ -150,10 +147,15 @@ impl EventLoop {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Send { recipients, messages } => {
-                match EncodedMessage::measure_proposal(&messages).filter(|_| recipients.len() > 1) {
-                    Some(byte_count) => self.queue_proposal(recipients, messages, byte_count),
-                    None => recipients.iter().for_each(|peer| self.queue_messages(peer, &messages)),
-                }
+                let LinkContext { uplink, counters, now, .. } = &mut self.context;
+                let link_count =
+                    recipients.iter().filter(|peer| self.links[peer.as_usize()].is_some()).count();
+                counters.sent_messages.inc_by((link_count * messages.len()) as u64);
+                let dropped_count = uplink.push_messages(*now, recipients, &messages);
+                counters.dropped_messages.inc_by(dropped_count as u64);
+            }
+            Command::CompleteAnswers(peers) => {
+                peers.iter().for_each(|peer| self.context.uplink.complete_answer(peer))
             }
             Command::AddLink { connection, is_handled } => {
                 self.add_link(*connection);
@@ -167,68 +169,6 @@ impl EventLoop {
                 }
             }
         }
-    }
-
-    /// Queues a vertex and its batch, of `byte_count` bytes together, except for the deferred peers.
-    /// No vertex waits while earlier bulk messages do.
-    fn queue_proposal(
-        &mut self,
-        recipients: ServerSet,
-        messages: Vec<EncodedMessage>,
-        byte_count: usize,
-    ) {
-        let has_backlog = self.context.bulk_scheduler.is_busy() || !self.deferred_peers.is_empty();
-        while self.release_deferred_peer().is_some() {}
-        // A peer without a measurement counts as distant.
-        let (mut immediate_peers, mut round_trips) = (Vec::new(), Vec::new());
-        for peer in recipients.iter() {
-            match self.links[peer.as_usize()].as_ref().and_then(|link| link.round_trip) {
-                Some(round_trip) if !has_backlog => round_trips.push((peer, round_trip)),
-                _ => immediate_peers.push(peer),
-            }
-        }
-        let LinkContext { now, settings, ref bulk_scheduler, .. } = self.context;
-        let write_duration = bulk_scheduler.compute_duration(byte_count);
-        let plan = BroadcastPlan::compute(round_trips, write_duration, settings.round_interval);
-        for peer in immediate_peers.into_iter().chain(plan.immediate_peers) {
-            self.queue_messages(peer, &messages);
-        }
-        self.deferred_peers
-            .extend(plan.deferred_peers.iter().map(|(peer, delay)| (*peer, now + *delay)));
-        self.deferred_messages = messages.into();
-    }
-
-    /// Queues the messages of the first deferred peer, and returns that peer.
-    fn release_deferred_peer(&mut self) -> Option<ServerIndex> {
-        let (peer, _) = self.deferred_peers.pop_front()?;
-        self.queue_messages(peer, &self.deferred_messages.clone());
-        Some(peer)
-    }
-
-    /// Writes to the deferred peers while the bulk budget lasts, and to those whose vertex is due.
-    fn write_deferred(&mut self) {
-        let LinkContext { now, settings, .. } = self.context;
-        while let Some(&(_, due_at)) = self.deferred_peers.front()
-            && (self.context.bulk_scheduler.get_balance(now) > 0
-                || due_at <= now + settings.coalescing_delay)
-            && let Some(peer) = self.release_deferred_peer()
-        {
-            self.peers_to_write.remove(peer);
-            self.update_link(peer, |link, context| link.write(context, true));
-        }
-    }
-
-    fn queue_messages(&mut self, peer: ServerIndex, messages: &[EncodedMessage]) {
-        let total_bytes = self.total_queued_bytes;
-        self.update_link(peer, |link, context| {
-            for message in messages {
-                match link.queue.push(message, total_bytes, context.now) {
-                    true => context.counters.sent_messages.inc(),
-                    false => context.counters.dropped_messages.inc(),
-                };
-            }
-            Ok(())
-        });
     }
 
     fn add_link(&mut self, connection: Connection) {
@@ -247,43 +187,37 @@ impl EventLoop {
             tracing::warn!(%peer, %error, "cannot register a peer's socket");
             return;
         }
-        if let Some(replaced) = slot.replace(link) {
-            self.total_queued_bytes -= replaced.queue.get_byte_count();
-        }
+        *slot = Some(link);
         tracing::debug!(%peer, "link established");
         self.context.counters.connections.inc();
         self.context.peers.set_linked(peer, true);
-        self.context.inbound.push_link_event(peer, LinkEvent::Connected);
+        self.context.report_link_event(peer, LinkEvent::Connected);
         self.peers_to_write.insert(peer);
         self.schedule_read(peer);
     }
 
-    /// Gives every link with priority output one turn. The farthest peers come first, because their
-    /// deliveries end the round. Bulk messages join those writes if all fit the budget, and
-    /// otherwise follow as the budget allows.
-    fn write_links(&mut self) {
-        let mut peers: Vec<_> = std::mem::take(&mut self.peers_to_write).iter().collect();
-        let get_round_trip = |peer: &ServerIndex| self.links[peer.as_usize()].as_ref()?.round_trip;
-        peers.sort_by_cached_key(|peer| Reverse(get_round_trip(peer)));
-        let links = peers.iter().filter_map(|peer| self.links[peer.as_usize()].as_ref());
-        let bulk_bytes: usize = links.map(|link| link.queue.get_bulk_byte_count()).sum();
-        let now = self.context.now;
-        let includes_bulk = bulk_bytes <= self.context.bulk_scheduler.get_balance(now);
-        for peer in peers {
-            self.update_link(peer, |link, context| link.write(context, includes_bulk));
+    /// Carries out the scheduler's turns, and returns whether another pass is due at once.
+    fn write_links(&mut self) -> bool {
+        let mut written_bytes = 0;
+        while written_bytes < MAX_WRITTEN_BYTES_PER_PASS {
+            let LinkContext { uplink, inbound, write_buffer, now, .. } = &mut self.context;
+            match uplink.poll_turn(*now) {
+                Some(Turn::Write { peer, segments }) => {
+                    write_buffer.clear();
+                    segments.iter().for_each(|segment| write_segment(write_buffer, segment));
+                    written_bytes += write_buffer.len();
+                    self.peers_to_write.remove(peer);
+                    self.update_link(peer, Link::write);
+                }
+                Some(Turn::Answer { peer, requests }) => inbound.push_requests(peer, requests),
+                None => break,
+            }
         }
-        for _ in 0..MAX_BULK_TURNS_PER_PASS {
-            let LinkContext { history_scheduler, rng, .. } = &mut self.context;
-            let Some(peer) = history_scheduler.pop_turn(rng, now) else { break };
-            self.update_link(peer, Link::write_history);
+        for peer in std::mem::take(&mut self.peers_to_write).iter() {
+            self.context.write_buffer.clear();
+            self.update_link(peer, Link::write);
         }
-        self.write_deferred();
-        // The limit keeps a fast uplink from delaying reads and later priority messages.
-        for _ in 0..MAX_BULK_TURNS_PER_PASS {
-            let LinkContext { bulk_scheduler, rng, .. } = &mut self.context;
-            let Some(peer) = bulk_scheduler.pop_turn(rng, now) else { break };
-            self.update_link(peer, |link, context| link.write(context, true));
-        }
+        written_bytes >= MAX_WRITTEN_BYTES_PER_PASS
     }
 
     /// Gives every link with input one turn, and returns whether another pass is due at once.
@@ -307,27 +241,30 @@ impl EventLoop {
         has_unread_data
     }
 
-    /// Sends keepalives, drops old messages and closes silent links.
+    /// Sends keepalives and closes silent links.
     fn check_timers(&mut self) {
         let LinkContext { now, settings, .. } = self.context;
         if now < self.timers_checked_at + TIMER_INTERVAL {
             return;
         }
         self.timers_checked_at = now;
-        let timeout = settings.get_link_timeout();
         for index in 0..self.links.len() {
             let peer = ServerIndex(index as u16);
             self.update_link(peer, |link, context| {
                 // Counting checks instead of time keeps a stall of this process from closing links.
                 link.silence += TIMER_INTERVAL;
+                link.age += TIMER_INTERVAL;
+                let timeout = settings.get_link_timeout() * context.peers.get_timeout_factor(peer);
+                if link.age > timeout * 4 && link.silence == TIMER_INTERVAL {
+                    context.peers.reset_timeouts(peer);
+                }
                 if link.silence > timeout {
+                    context.peers.double_timeouts(peer);
                     return Err(LinkError::Timeout(timeout));
                 }
                 if link.silence > settings.get_unresponsive_timeout() {
                     context.peers.set_responsive(peer, false);
                 }
-                let dropped_count = link.queue.drop_older_than(now.saturating_sub(timeout));
-                context.counters.dropped_messages.inc_by(dropped_count);
                 Ok(())
             });
         }
@@ -340,17 +277,10 @@ impl EventLoop {
         update: impl FnOnce(&mut Link, &mut LinkContext) -> Result<T, LinkError>,
     ) -> Option<T> {
         let link = self.links.get_mut(peer.as_usize())?.as_mut()?;
-        self.total_queued_bytes -= link.queue.get_byte_count();
         match update(link, &mut self.context) {
             Ok(result) => {
-                self.total_queued_bytes += link.queue.get_byte_count();
-                if link.has_priority_output(self.context.now) {
+                if link.has_own_output(self.context.now) {
                     self.peers_to_write.insert(peer);
-                } else if link.has_bulk_output() {
-                    self.context.bulk_scheduler.add_peer(peer);
-                    if link.queue.has_history_message() {
-                        self.context.history_scheduler.add_peer(peer);
-                    }
                 }
                 Some(result)
             }
@@ -362,7 +292,7 @@ impl EventLoop {
                 }
                 self.links[peer.as_usize()] = None;
                 self.context.peers.set_linked(peer, false);
-                self.context.inbound.push_link_event(peer, LinkEvent::Disconnected);
+                self.context.report_link_event(peer, LinkEvent::Disconnected);
                 None
             }
         }

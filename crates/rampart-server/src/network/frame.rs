@@ -1,20 +1,22 @@
 //! The frames inside a TLS stream: a kind byte, a little-endian 16-bit length, and a payload.
 //!
-//! A bulk message is split into fragments, so that other messages can overtake it midway. No
+//! A paced message is split into fragments, so that other messages can overtake it midway. No
 //! length field exceeds 64 KiB, and the receiver stores only bytes that have arrived.
 
+use bytes::Bytes;
+use rampart_core::link::{Lane, Segment};
 use rampart_core::protocol::Message;
 
 const HEADER_BYTES: usize = 3;
 /// The size limit of a frame's payload.
-pub(super) const MAX_PAYLOAD_BYTES: usize = u16::MAX as usize;
+pub(super) const MAX_PAYLOAD_BYTES: usize = rampart_core::link::MAX_CONTROL_MESSAGE_BYTES;
 
 /// The first byte of a frame.
 #[derive(Clone, Copy)]
 pub(super) enum FrameKind {
     /// A whole Borsh-encoded [`Message`].
     Message = 0,
-    /// A part of a message that continues in later fragments.
+    /// A part of a message in [`Lane::OwnBatch`] that continues in later fragments.
     Fragment = 1,
     /// The part that completes a fragmented message.
     LastFragment = 2,
@@ -23,16 +25,21 @@ pub(super) enum FrameKind {
     Pong = 4,
     /// Empty. Shows that an idle link is alive.
     Keepalive = 5,
+    /// The same two kinds for [`Lane::Reply`].
+    ReplyFragment = 6,
+    LastReplyFragment = 7,
 }
 
 impl FrameKind {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 8] = [
         Self::Message,
         Self::Fragment,
         Self::LastFragment,
         Self::Ping,
         Self::Pong,
         Self::Keepalive,
+        Self::ReplyFragment,
+        Self::LastReplyFragment,
     ];
 }
 
@@ -42,6 +49,23 @@ pub(super) fn write_frame(output: &mut Vec<u8>, kind: FrameKind, payload: &[u8])
     output.push(kind as u8);
     output.extend(length.to_le_bytes());
     output.extend_from_slice(payload);
+}
+
+/// Appends the frames of `segment`.
+pub(super) fn write_segment(output: &mut Vec<u8>, segment: &Segment<Bytes>) {
+    let bytes = &segment.message.payload[segment.range.clone()];
+    if bytes.len() == segment.message.byte_count && bytes.len() <= MAX_PAYLOAD_BYTES {
+        return write_frame(output, FrameKind::Message, bytes);
+    }
+    let (kind, last_kind) = match segment.message.get_lane() {
+        Lane::Reply => (FrameKind::ReplyFragment, FrameKind::LastReplyFragment),
+        Lane::Control | Lane::OwnBatch => (FrameKind::Fragment, FrameKind::LastFragment),
+    };
+    let mut fragments = bytes.chunks(MAX_PAYLOAD_BYTES);
+    while let Some(fragment) = fragments.next() {
+        let is_last = fragments.len() == 0 && segment.is_last();
+        write_frame(output, if is_last { last_kind } else { kind }, fragment);
+    }
 }
 
 /// The meaning of one received frame.
@@ -73,7 +97,8 @@ pub(super) enum FrameError {
 pub(super) struct FrameDecoder {
     stream: Vec<u8>,
     consumed_length: usize,
-    fragments: Vec<u8>,
+    /// The incomplete messages of the two paced lanes.
+    fragments: [Vec<u8>; 2],
 }
 
 impl FrameDecoder {
@@ -96,14 +121,21 @@ impl FrameDecoder {
         };
         let frame = match kind {
             FrameKind::Message => decode_message(payload)?,
-            FrameKind::Fragment | FrameKind::LastFragment => {
-                if self.fragments.len() + payload.len() > max_message_bytes {
+            FrameKind::Fragment
+            | FrameKind::LastFragment
+            | FrameKind::ReplyFragment
+            | FrameKind::LastReplyFragment => {
+                let stored_bytes: usize = self.fragments.iter().map(Vec::len).sum();
+                if stored_bytes + payload.len() > max_message_bytes {
                     return Err(FrameError::MessageTooLarge(max_message_bytes));
                 }
-                self.fragments.extend_from_slice(payload);
+                let is_reply =
+                    matches!(kind, FrameKind::ReplyFragment | FrameKind::LastReplyFragment);
+                let fragments = &mut self.fragments[usize::from(is_reply)];
+                fragments.extend_from_slice(payload);
                 match kind {
-                    FrameKind::Fragment => Frame::Empty,
-                    _ => decode_message(&std::mem::take(&mut self.fragments))?,
+                    FrameKind::Fragment | FrameKind::ReplyFragment => Frame::Empty,
+                    _ => decode_message(&std::mem::take(fragments))?,
                 }
             }
             FrameKind::Ping => Frame::Ping(borsh::from_slice(payload)?),

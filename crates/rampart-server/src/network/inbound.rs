@@ -53,6 +53,8 @@ impl Drop for Reservation {
 pub(crate) struct QueuedInput<T> {
     input: T,
     _reservation: Option<Reservation>,
+    /// The peer whose turn in the uplink scheduler ends with this request.
+    pub answered_peer: Option<ServerIndex>,
 }
 
 impl<T> QueuedInput<T> {
@@ -64,7 +66,7 @@ impl<T> QueuedInput<T> {
 
 impl<T> From<T> for QueuedInput<T> {
     fn from(input: T) -> Self {
-        Self { input, _reservation: None }
+        Self { input, _reservation: None, answered_peer: None }
     }
 }
 
@@ -132,16 +134,38 @@ impl Inbound {
         let byte_count = encoded_length + MESSAGE_OVERHEAD_BYTES;
         self.queued_bytes.by_peer[sender.as_usize()].fetch_add(byte_count, Relaxed);
         self.queued_bytes.total.fetch_add(byte_count, Relaxed);
-        let _reservation =
-            Some(Reservation { queued_bytes: self.queued_bytes.clone(), sender, byte_count });
+        let reservation =
+            Reservation { queued_bytes: self.queued_bytes.clone(), sender, byte_count };
+        self.push_input(sender, message, Some(reservation), None);
+    }
+
+    /// Adds the requests of one turn to the next [`Self::flush_inputs`].
+    pub fn push_requests(&mut self, sender: ServerIndex, requests: Vec<Message>) {
+        let mut requests = requests.into_iter();
+        while let Some(request) = requests.next() {
+            self.push_input(sender, request, None, (requests.len() == 0).then_some(sender));
+        }
+    }
+
+    fn push_input(
+        &mut self,
+        sender: ServerIndex,
+        message: Message,
+        _reservation: Option<Reservation>,
+        answered_peer: Option<ServerIndex>,
+    ) {
         match message {
             Message::Consensus(message) => {
                 let input = ConsensusInput::Message { sender, message };
-                self.consensus_inputs.push(QueuedInput { input, _reservation });
+                self.consensus_inputs.push(QueuedInput { input, _reservation, answered_peer });
+            }
+            Message::Refusal(request) => {
+                let input = ConsensusInput::Refusal { sender, request };
+                self.consensus_inputs.push(QueuedInput { input, _reservation, answered_peer });
             }
             Message::Ledger(message) => {
                 let input = LedgerInput::Message { sender, message };
-                self.ledger_inputs.push(QueuedInput { input, _reservation });
+                self.ledger_inputs.push(QueuedInput { input, _reservation, answered_peer });
             }
         }
     }

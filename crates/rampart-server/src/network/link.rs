@@ -1,31 +1,22 @@
 //! Reads and writes one authenticated connection.
 
-use super::bulk_scheduler::BulkScheduler;
 use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
-use super::send_queue::SendQueue;
-use super::{LinkSettings, NetworkCounters, PeerTable};
+use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
+use bytes::Bytes;
+use rampart_core::link::UplinkScheduler;
+use rampart_core::protocol::{Message, TrafficClass};
 use rampart_core::{LinkEvent, Timestamp};
-use rampart_types::ServerIndex;
+use rampart_types::{ServerIndex, ServerSet};
 use rand::Rng;
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::{sync::Arc, time::Duration};
 
 /// The size limit of one read.
 pub(super) const READ_BUFFER_BYTES: usize = 128 << 10;
-/// The plaintext of one write while the socket keeps up.
-const MAX_WRITE_BYTES: usize = 128 << 10;
-/// The plaintext of the first write after the socket was full. Encrypted data cannot be overtaken.
-const CONGESTED_WRITE_BYTES: usize = 16 << 10;
-/// The bulk bytes that one write may take on credit, so that pacing does not split a typical batch.
-const MIN_PACED_WRITE_BYTES: usize = 20 << 10;
-/// The priority bytes of one write that pacing ignores. They cover a vertex and its shares, so that
-/// only replies and forwards take their bytes from the bulk budget.
-const UNPACED_PRIORITY_BYTES: usize = 2 << 10;
 /// The work of one link before the other links get their turn.
-const MAX_WRITES_PER_TURN: usize = 4;
 const MAX_FRAMES_PER_TURN: usize = 64;
 /// The round-trip time is the minimum of this many samples.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
@@ -68,20 +59,39 @@ pub(super) struct LinkContext {
     pub counters: NetworkCounters,
     pub peers: Arc<PeerTable>,
     pub inbound: Inbound,
-    pub bulk_scheduler: BulkScheduler,
-    /// Gives further turns to links with history, whatever the balance of `bulk_scheduler`.
-    pub history_scheduler: BulkScheduler,
+    pub uplink: UplinkScheduler<Bytes>,
     pub rng: rand_chacha::ChaCha8Rng,
     pub read_buffer: Box<[u8]>,
+    /// The frames of the next write.
     pub write_buffer: Vec<u8>,
     pub now: Timestamp,
 }
 
-/// One peer's connection and queues.
+impl LinkContext {
+    /// Reports `event` to the scheduler and to both machines.
+    pub fn report_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
+        self.uplink.handle_link_event(peer, event);
+        self.inbound.push_link_event(peer, event);
+    }
+
+    /// Queues a request for its turn, and gives any other message to its machine.
+    fn receive_message(&mut self, sender: ServerIndex, message: Message, byte_count: usize) {
+        self.counters.received_messages.inc();
+        let Some(class) = message.get_reply_class() else {
+            return self.inbound.push_message(sender, message, byte_count);
+        };
+        if let Some(refusal) = self.uplink.push_request(sender, class, message, byte_count) {
+            self.counters.refused_requests.inc();
+            let messages = [encode_message(&refusal, TrafficClass::Repair)];
+            self.uplink.push_messages(self.now, ServerSet::from_iter([sender]), &messages);
+        }
+    }
+}
+
+/// One peer's connection.
 pub(super) struct Link {
     pub rank: ConnectionRank,
     pub socket: mio::net::TcpStream,
-    pub queue: SendQueue,
     /// Whether the socket may hold unread data.
     pub is_readable: bool,
     /// Whether the peer's end of stream is waiting, which no further event announces.
@@ -90,11 +100,12 @@ pub(super) struct Link {
     pub is_writable: bool,
     /// The time without received data. It does not count the time that this process was paused.
     pub silence: Duration,
-    pub round_trip: Option<Duration>,
+    /// The time since the handshake, counted like `silence`.
+    pub age: Duration,
+    round_trip: Option<Duration>,
     peer: ServerIndex,
     tls: rustls::Connection,
     decoder: FrameDecoder,
-    is_congested: bool,
     keepalive_interval: Duration,
     keepalive_due_at: Timestamp,
     ping_due_at: Timestamp,
@@ -111,16 +122,15 @@ impl Link {
         Self {
             rank,
             socket: mio::net::TcpStream::from_std(socket),
-            queue: SendQueue::default(),
             is_readable: true,
             is_read_closed: false,
             is_writable: true,
             silence: Duration::ZERO,
+            age: Duration::ZERO,
             round_trip: None,
             peer,
             tls,
             decoder: FrameDecoder::default(),
-            is_congested: false,
             keepalive_interval: (keepalive_interval.max(MIN_KEEPALIVE_INTERVAL))
                 .min(settings.keepalive_interval),
             keepalive_due_at: Timestamp::ZERO,
@@ -131,67 +141,37 @@ impl Link {
         }
     }
 
-    /// Returns whether [`Self::write`] has something to do that is not paced.
-    pub fn has_priority_output(&self, now: Timestamp) -> bool {
-        self.is_writable
-            && (self.queue.has_priority_message()
-                || self.tls.wants_write()
-                || self.unsent_pong.is_some()
-                || self.keepalive_due_at <= now)
+    /// Returns whether the link needs a write although the scheduler has no message for it.
+    pub fn has_own_output(&self, now: Timestamp) -> bool {
+        self.is_writable && (self.unsent_pong.is_some() || self.keepalive_due_at <= now)
     }
 
-    /// Returns whether [`Self::write`] can send bulk messages.
-    pub fn has_bulk_output(&self) -> bool {
-        self.is_writable && self.queue.get_bulk_byte_count() > 0
+    /// Sends the frames in `context.write_buffer` together with the link's own.
+    pub fn write(&mut self, context: &mut LinkContext) -> Result<(), LinkError> {
+        self.encrypt_frames(context)?;
+        self.flush(context)
     }
 
-    /// Writes until the queues are empty, the socket is full or the turn is over. The bulk queue
-    /// counts only if `includes_bulk` is set and the budget lasts.
-    pub fn write(
-        &mut self,
-        context: &mut LinkContext,
-        includes_bulk: bool,
-    ) -> Result<(), LinkError> {
-        for _ in 0..MAX_WRITES_PER_TURN {
-            let bulk_balance = match includes_bulk && self.has_bulk_output() {
-                true => context.bulk_scheduler.get_balance(context.now),
-                false => 0,
-            };
-            if bulk_balance == 0 && !self.has_priority_output(context.now) {
-                break;
-            }
-            if !self.tls.wants_write() {
-                self.encrypt_frames(context, bulk_balance)?;
-            }
+    /// Writes encrypted data until none is left or the socket is full.
+    pub fn flush(&mut self, context: &mut LinkContext) -> Result<(), LinkError> {
+        while self.tls.wants_write() {
             context.counters.writes.inc();
             match self.tls.write_tls(&mut self.socket) {
-                Ok(byte_count) => {
-                    context.counters.sent_bytes.inc_by(byte_count as u64);
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    (self.is_writable, self.is_congested) = (false, true);
-                }
+                Ok(byte_count) => _ = context.counters.sent_bytes.inc_by(byte_count as u64),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error.into()),
             }
         }
+        let is_writable = !self.tls.wants_write();
+        if std::mem::replace(&mut self.is_writable, is_writable) != is_writable {
+            context.uplink.set_writable(self.peer, is_writable);
+        }
         Ok(())
     }
 
-    /// Writes history on its guaranteed budget. The bytes count against the bulk budget too.
-    pub fn write_history(&mut self, context: &mut LinkContext) -> Result<(), LinkError> {
-        if self.is_writable && self.queue.has_history_message() && !self.tls.wants_write() {
-            let initial_bytes = self.queue.get_bulk_byte_count();
-            self.encrypt_frames(context, context.history_scheduler.get_balance(context.now))?;
-            let written_bytes = initial_bytes - self.queue.get_bulk_byte_count();
-            context.history_scheduler.spend(written_bytes, context.now);
-        }
-        self.write(context, false)
-    }
-
-    fn encrypt_frames(&mut self, context: &mut LinkContext, bulk_balance: usize) -> io::Result<()> {
+    fn encrypt_frames(&mut self, context: &mut LinkContext) -> io::Result<()> {
         let frames = &mut context.write_buffer;
-        frames.clear();
         if let Some(nonce) = self.unsent_pong.take() {
             write_frame(frames, FrameKind::Pong, &nonce.to_le_bytes());
         }
@@ -206,16 +186,6 @@ impl Link {
             let factor = if has_all_samples { factor * SETTLED_PING_FACTOR } else { factor };
             self.ping_due_at = context.now + context.settings.ping_interval.mul_f64(factor);
         }
-        let is_congested = std::mem::take(&mut self.is_congested);
-        let max_bytes = if is_congested { CONGESTED_WRITE_BYTES } else { MAX_WRITE_BYTES };
-        self.queue.write_priority_frames(frames, max_bytes);
-        let priority_bytes = frames.len();
-        if bulk_balance > 0 {
-            let bulk_end = priority_bytes + bulk_balance.max(MIN_PACED_WRITE_BYTES);
-            self.queue.write_bulk_frames(frames, bulk_end.min(max_bytes));
-        }
-        let paced_bytes = frames.len() - priority_bytes.min(UNPACED_PRIORITY_BYTES);
-        context.bulk_scheduler.spend(paced_bytes, context.now);
         if frames.is_empty() {
             write_frame(frames, FrameKind::Keepalive, &[]);
         }
@@ -293,8 +263,7 @@ impl Link {
         context.inbound.charge_frame(self.peer, context.now);
         match frame {
             Frame::Message { message, encoded_length } => {
-                context.counters.received_messages.inc();
-                context.inbound.push_message(self.peer, message, encoded_length);
+                context.receive_message(self.peer, message, encoded_length)
             }
             Frame::Ping(nonce) => self.unsent_pong = Some(nonce),
             Frame::Pong(nonce) => {
@@ -316,7 +285,7 @@ impl Link {
         if !self.round_trip.is_some_and(is_noise) {
             self.round_trip = Some(minimum);
             context.peers.set_round_trip(self.peer, minimum);
-            context.inbound.push_link_event(self.peer, LinkEvent::RoundTrip(minimum));
+            context.report_link_event(self.peer, LinkEvent::RoundTrip(minimum));
         }
     }
 }

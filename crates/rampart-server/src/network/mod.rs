@@ -4,7 +4,6 @@
 //! one to [`event_loop`], whose thread moves all messages. That thread owns the sockets outright
 //! so that it can choose the order of writes and read many sockets in one wake-up.
 
-mod bulk_scheduler;
 mod connector;
 mod event_loop;
 mod frame;
@@ -12,7 +11,6 @@ mod handshake;
 mod inbound;
 mod link;
 mod peer_table;
-mod send_queue;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -25,12 +23,13 @@ pub(crate) use settings::LinkSettings;
 
 use crate::{PeerAddress, generate_seed, mailbox::Mailbox};
 use anyhow::{Context as _, Result};
+use bytes::Bytes;
 use event_loop::EventLoop;
 use handshake::{Connection, Identity};
 use prometheus_client::metrics::counter::Counter;
-use rampart_core::protocol::Envelope;
-use rampart_types::{Federation, ServerIndex, ServerSet};
-use send_queue::EncodedMessage;
+use rampart_core::link::OutgoingMessage;
+use rampart_core::protocol::{Envelope, Message, TrafficClass};
+use rampart_types::{Federation, ServerIndex, ServerSet, encode};
 use std::sync::Arc;
 
 /// Totals over all links.
@@ -41,6 +40,7 @@ pub(crate) struct NetworkCounters {
     pub sent_messages: Counter,
     pub received_messages: Counter,
     pub dropped_messages: Counter,
+    pub refused_requests: Counter,
     pub writes: Counter,
     pub reads: Counter,
     pub connections: Counter,
@@ -56,6 +56,7 @@ impl NetworkCounters {
             sent_messages: add("peer_sent_messages", "Messages queued for connected peers"),
             received_messages: add("peer_received_messages", "Messages from peers"),
             dropped_messages: add("peer_dropped_messages", "Messages dropped for slow peers"),
+            refused_requests: add("peer_refused_requests", "Requests above a peer's queue limit"),
             writes: add("peer_writes", "Write system calls on peer links"),
             reads: add("peer_reads", "Read system calls on peer links"),
             connections: add("peer_connections", "Links established"),
@@ -80,7 +81,8 @@ pub(crate) struct NetworkSetup {
 }
 
 enum Command {
-    Send { recipients: ServerSet, messages: Vec<EncodedMessage> },
+    Send { recipients: ServerSet, messages: Vec<OutgoingMessage<Bytes>> },
+    CompleteAnswers(ServerSet),
     AddLink { connection: Box<Connection>, is_handled: tokio::sync::oneshot::Sender<()> },
     SetBanned(ServerSet),
 }
@@ -116,11 +118,24 @@ impl Network {
     /// Encodes each message once, and queues it for every recipient that has a link. Messages of
     /// one call share one write for each recipient.
     pub fn send(&self, envelopes: impl IntoIterator<Item = Envelope>) {
-        let encode = |Envelope { recipients, messages }| Command::Send {
-            recipients,
-            messages: messages.iter().map(EncodedMessage::new).collect(),
+        self.send_with_answers(envelopes, ServerSet::EMPTY);
+    }
+
+    /// Like [`Self::send`], for `envelopes` that include all replies to `answered_peers`.
+    pub fn send_with_answers(
+        &self,
+        envelopes: impl IntoIterator<Item = Envelope>,
+        answered_peers: ServerSet,
+    ) {
+        let to_command = |envelope: Envelope| Command::Send {
+            recipients: envelope.recipients,
+            messages: (envelope.messages.iter())
+                .map(|message| encode_message(message, envelope.get_class(message)))
+                .collect(),
         };
-        self.push_commands(envelopes.into_iter().map(encode).collect());
+        let completion =
+            (!answered_peers.is_empty()).then_some(Command::CompleteAnswers(answered_peers));
+        self.push_commands(envelopes.into_iter().map(to_command).chain(completion).collect());
     }
 
     /// Closes the links of `peers`, and neither dials nor accepts them until the next call.
@@ -145,4 +160,9 @@ impl Network {
     fn wake_event_loop(&self) {
         self.waker.wake().expect("the event queue's waker is open");
     }
+}
+
+fn encode_message(message: &Message, class: TrafficClass) -> OutgoingMessage<Bytes> {
+    let payload = Bytes::from(encode(message).into_boxed_slice());
+    OutgoingMessage { byte_count: payload.len(), payload, class }
 }

@@ -33,11 +33,13 @@ struct PeerState {
     is_banned: AtomicBool,
     /// 0 until the first sample.
     round_trip_us: AtomicU32,
+    /// The number of timeouts since the last lasting link.
+    timeout_count: AtomicU32,
     mismatch: parking_lot::Mutex<Option<PeerMismatch>>,
     link_closed: Notify,
 }
 
-/// Written by the network thread, and for mismatches by the connector.
+/// Written by the network thread and the connector only.
 pub(crate) struct PeerTable {
     committee: Committee,
     peers: Vec<PeerState>,
@@ -80,6 +82,19 @@ impl PeerTable {
         for (index, peer) in self.committee.iter().zip(&self.peers) {
             peer.is_banned.store(banned_peers.contains(index), Relaxed);
         }
+    }
+
+    /// Returns the multiple of [`super::LinkSettings::get_link_timeout`] that applies to `peer`.
+    pub(super) fn get_timeout_factor(&self, peer: ServerIndex) -> u32 {
+        2u32.saturating_pow(self.peers[peer.as_usize()].timeout_count.load(Relaxed))
+    }
+
+    pub(super) fn double_timeouts(&self, peer: ServerIndex) {
+        self.peers[peer.as_usize()].timeout_count.fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn reset_timeouts(&self, peer: ServerIndex) {
+        self.peers[peer.as_usize()].timeout_count.store(0, Relaxed);
     }
 
     /// Returns once `peer` has no link. At most one task waits for each peer.

@@ -17,7 +17,7 @@ const GUARANTEED_MESSAGES_PER_ROUND: f64 = 16.0;
 /// Timers and limits that depend on the federation or the configuration.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LinkSettings {
-    /// A longer message closes the link.
+    /// The limit on the incomplete messages of one link together. More closes the link.
     pub max_message_bytes: usize,
     /// The pacing interval of consensus.
     pub round_interval: Duration,
@@ -31,7 +31,7 @@ pub(crate) struct LinkSettings {
     pub max_dial_backoff: Duration,
     /// The rate at which a peer's messages are read regardless of other peers.
     pub guaranteed_messages_per_second: f64,
-    /// The uplink's capacity, to which bulk messages are paced.
+    /// The uplink's capacity.
     pub upload_bytes_per_second: u64,
 }
 
@@ -42,7 +42,8 @@ impl LinkSettings {
         let shortest_round =
             round_interval.min(ConsensusConfig::for_committee(federation.committee).round_interval);
         Self {
-            max_message_bytes: federation.get_max_batch_bytes().max(MAX_LEDGER_MESSAGE_BYTES)
+            max_message_bytes: federation.get_max_batch_bytes()
+                + federation.get_max_batch_bytes().max(MAX_LEDGER_MESSAGE_BYTES)
                 + MESSAGE_SLACK_BYTES,
             round_interval,
             coalescing_delay: match server_count {
@@ -63,7 +64,8 @@ impl LinkSettings {
         self.keepalive_interval * 3
     }
 
-    /// Returns the silence after which a link is closed, and the time limit of a handshake.
+    /// Returns the silence after which a link is closed, and the time limit of a handshake. Both
+    /// double for a peer whenever one of them expires.
     pub fn get_link_timeout(&self) -> Duration {
         self.keepalive_interval * 8
     }

@@ -75,6 +75,19 @@ impl Fixture {
         TestServer::start(self.build_setup(index), self.listeners[index].try_clone().unwrap())
     }
 
+    /// Starts and links servers 0 and 1. Only server 1 can connect, so no second connection replaces the link.
+    async fn start_pair(&self) -> (TestServer, TestServer) {
+        let mut setup = self.build_setup(0);
+        setup.addresses[1] = self.get_address(0).into();
+        let first = TestServer::start(setup, self.listeners[0].try_clone().unwrap());
+        let second = self.start_server(1);
+        wait_until(|| {
+            first.peers.has_link(ServerIndex(1)) && second.peers.has_link(ServerIndex(0))
+        })
+        .await;
+        (first, second)
+    }
+
     /// Dials server 0 with the identity of `setup`.
     async fn dial(&self, setup: &NetworkSetup) -> Result<RawPeer, HandshakeError> {
         let socket = TcpStream::connect(self.get_address(0)).await.unwrap();
@@ -96,7 +109,7 @@ impl TestServer {
 
     fn send(&self, recipients: &[u16], messages: Vec<Message>) {
         let recipients = recipients.iter().copied().map(ServerIndex).collect();
-        self.network.send([Envelope { recipients, messages }]);
+        self.network.send([Envelope::new(recipients, messages)]);
     }
 
     /// Takes the inputs of consensus until `condition` holds.
@@ -122,7 +135,7 @@ impl TestServer {
 
     fn has_marker(&self, peer: u16, expected_nonce: u64) -> bool {
         self.messages.iter().any(|(sender, message)| {
-            matches!(message, ConsensusMessage::RecoveryRequest { nonce } if *nonce == expected_nonce)
+            matches!(message, ConsensusMessage::CheckpointShare { commit_index, .. } if commit_index.0 == expected_nonce)
                 && sender.0 == peer
         })
     }
@@ -193,7 +206,8 @@ async fn wait_until(mut condition: impl FnMut() -> bool) {
 }
 
 fn build_marker(nonce: u64) -> Message {
-    Message::Consensus(ConsensusMessage::RecoveryRequest { nonce })
+    let (commit_index, share) = (rampart_types::CommitIndex(nonce), Default::default());
+    Message::Consensus(ConsensusMessage::CheckpointShare { commit_index, share })
 }
 
 fn build_batch(length: usize) -> Message {
@@ -227,13 +241,7 @@ async fn servers_that_start_together_form_a_mesh() {
 #[tokio::test]
 async fn messages_of_all_sizes_arrive_intact_and_overtake_bulk() {
     let fixture = Fixture::new(2);
-    // Only server 1 can connect, so no second connection replaces the link.
-    let mut setup = fixture.build_setup(0);
-    let unused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    setup.addresses[1] = unused_listener.local_addr().unwrap().into();
-    let sender = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
-    let mut receiver = fixture.start_server(1);
-    wait_until(|| sender.peers.has_link(ServerIndex(1))).await;
+    let (sender, mut receiver) = fixture.start_pair().await;
 
     let lengths = [0, 1, MAX_PAYLOAD_BYTES - 6, MAX_PAYLOAD_BYTES - 5, 200_000, 2_400_000];
     let batches: Vec<_> = lengths.into_iter().map(build_batch).collect();
@@ -245,24 +253,21 @@ async fn messages_of_all_sizes_arrive_intact_and_overtake_bulk() {
 }
 
 #[tokio::test]
-async fn nearby_peers_get_a_vertex_and_its_paced_batch_in_one_write() {
-    let fixture = Fixture::new(5);
+async fn peers_get_a_vertex_and_its_paced_batch_in_one_write() {
+    let fixture = Fixture::new(4);
     let mut setup = fixture.build_setup(0);
     // Only the peers can connect, so no second connection replaces a link.
     let unused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     setup.addresses[1..].fill(unused_listener.local_addr().unwrap().into());
     setup.settings.upload_bytes_per_second = 200_000;
     setup.settings.round_interval = Duration::from_secs(4);
-    let mut sender = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
+    let sender = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
     let mut receivers: Vec<_> = (1..4).map(|index| fixture.start_server(index)).collect();
-    let mut distant_peer = fixture.dial(&fixture.build_setup(4)).await.unwrap();
-    distant_peer.answer_ping(Duration::from_secs(2)).await;
-    let has_round_trip = |status: PeerStatus| status.round_trip.is_some();
-    sender.receive_until(|sender| sender.peers.list_statuses().skip(1).all(has_round_trip)).await;
+    wait_until(|| sender.peers.get_responsive_count() == 3).await;
 
     // Each write takes 60 ms of the uplink.
     let started_at = read_clock();
-    sender.send(&[1, 2, 3, 4], vec![build_marker(1), build_batch(10_000)]);
+    sender.send(&[1, 2, 3], vec![build_marker(1), build_batch(10_000)]);
     while receivers.iter().any(|receiver| receiver.messages.is_empty()) {
         assert!(read_clock() < started_at + TEST_TIMEOUT);
         for receiver in &mut receivers {
@@ -272,6 +277,76 @@ async fn nearby_peers_get_a_vertex_and_its_paced_batch_in_one_write() {
         sleep(Duration::from_millis(1)).await;
     }
     assert!(read_clock() - started_at >= Duration::from_millis(80), "the batches are not paced");
+}
+
+#[tokio::test]
+async fn requests_wait_for_their_turn_and_an_overflow_is_refused() {
+    let fixture = Fixture::new(2);
+    let (server, requester) = fixture.start_pair().await;
+    let build_request = |nonce| Message::Consensus(ConsensusMessage::RecoveryRequest { nonce });
+    requester.send(&[0], (0..100).map(build_request).collect());
+    let mut refused_nonces = Vec::new();
+    wait_until(|| {
+        for input in requester.inboxes.consensus.take_all(Duration::ZERO).unwrap() {
+            if let ConsensusInput::Refusal {
+                request: ConsensusMessage::RecoveryRequest { nonce },
+                ..
+            } = input.into_input()
+            {
+                refused_nonces.push(nonce);
+            }
+        }
+        refused_nonces.last() == Some(&99)
+    })
+    .await;
+    assert_eq!(refused_nonces, Vec::from_iter(64..100));
+
+    let mut turn_count = 0;
+    wait_until(|| {
+        let inputs = server.inboxes.consensus.take_all(Duration::ZERO).unwrap();
+        let peers: Vec<_> = inputs.iter().filter_map(|input| input.answered_peer).collect();
+        assert!(peers.len() <= 1, "a turn has started before the end of the last one");
+        turn_count += peers.len();
+        server.network.send_with_answers([], peers.into_iter().collect());
+        turn_count == 16
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_fragments_of_a_reply_and_of_an_own_batch_interleave() {
+    let fixture = Fixture::new(2);
+    let (sender, mut receiver) = fixture.start_pair().await;
+    let build_envelope =
+        |length| Envelope::new(ServerSet::from_iter([ServerIndex(1)]), vec![build_batch(length)]);
+    sender.network.send([
+        build_envelope(2_000_000),
+        build_envelope(500_000).with_class(TrafficClass::OrderedBatch),
+    ]);
+    receiver.receive_until(|receiver| receiver.messages.len() == 2).await;
+    let received =
+        receiver.messages.drain(..).map(|(_, message)| encode(&Message::Consensus(message)));
+    assert!(received.eq([500_000, 2_000_000].map(|length| encode(&build_batch(length)))));
+}
+
+#[tokio::test]
+async fn the_link_timeout_grows_until_it_covers_the_silences_of_a_peer() {
+    let fixture = Fixture::new(2);
+    let mut setup = fixture.build_setup(0);
+    // The peer checks its timers every 500 ms, which is far above the first link timeout of 80 ms.
+    setup.settings.keepalive_interval = Duration::from_millis(10);
+    let server = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
+    let _peer = fixture.start_server(1);
+    let mut last_change = (0, read_clock());
+    wait_until(|| {
+        let link_count = server.counters.connections.get();
+        if link_count != last_change.0 || !server.peers.has_link(ServerIndex(1)) {
+            last_change = (link_count, read_clock());
+        }
+        read_clock() > last_change.1 + Duration::from_secs(2)
+    })
+    .await;
+    assert!(last_change.0 > 1, "no link has timed out");
 }
 
 #[tokio::test]
@@ -375,7 +450,7 @@ async fn a_frozen_peer_overflows_only_its_own_queue_and_is_disconnected() {
     let (mut server, mut honest) = (fixture.start_server(0), fixture.start_server(1));
     let _frozen = fixture.dial(&fixture.build_setup(2)).await.unwrap();
     wait_until(|| server.peers.has_link(ServerIndex(2))).await;
-    let batch_count = 2 * send_queue::MAX_BULK_QUEUE_BYTES / (1 << 20);
+    let batch_count = 70;
     server.send(&[2], vec![build_batch(1 << 20); batch_count]);
     wait_until(|| server.counters.dropped_messages.get() >= batch_count as u64 / 2).await;
     server.deliver_marker(0, &mut honest, 1, 1).await;

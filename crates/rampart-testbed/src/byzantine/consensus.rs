@@ -186,13 +186,14 @@ impl LyingConsensus {
                         envelopes.push(Envelope {
                             recipients: selected_recipients,
                             messages: vec![message],
+                            class: envelope.class,
                         });
                     }
                 }
                 _ => messages.push(message),
             }
         }
-        envelopes.insert(first_index, Envelope { recipients, messages });
+        envelopes.insert(first_index, Envelope { recipients, messages, class: envelope.class });
         envelopes
             .retain(|envelope| !envelope.recipients.is_empty() && !envelope.messages.is_empty());
     }

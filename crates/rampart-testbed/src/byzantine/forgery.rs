@@ -1,7 +1,7 @@
 //! The false and superfluous consensus messages of liars.
 
 use super::{Behaviour, LiarPlan, archive::Archive};
-use rampart_core::consensus::{DISCARDED_FORWARD_ROUNDS, compute_max_forward_bytes};
+use rampart_core::consensus::compute_max_forward_bytes;
 use rampart_core::protocol::{ConsensusMessage, Payload};
 use rampart_types::{
     CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex, VertexBody,
@@ -43,8 +43,7 @@ pub(super) fn build_round_messages(
         }
     } else if plan.has_behaviour(Behaviour::FloodWithinRules)
         && (plan.has_behaviour(Behaviour::ExceedLimits)
-            || (vertex.round.0 + u64::from(vertex.author.0))
-                .is_multiple_of(DISCARDED_FORWARD_ROUNDS))
+            || (vertex.round.0 + u64::from(vertex.author.0)).is_multiple_of(3))
     {
         let max_bytes = compute_max_forward_bytes(&plan.context.federation);
         let events = archive.fill_payload(number >> 8, max_bytes).map(Payload);

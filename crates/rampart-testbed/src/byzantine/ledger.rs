@@ -112,10 +112,7 @@ impl LyingLedger {
         if self.plan.has_behaviour(Behaviour::Replay) {
             messages.extend(self.old_share.clone());
         }
-        Envelope {
-            recipients: self.plan.honest,
-            messages: messages.into_iter().map(Message::Ledger).collect(),
-        }
+        Envelope::new(self.plan.honest, messages.into_iter().map(Message::Ledger).collect())
     }
 }
 

@@ -29,5 +29,5 @@ pub fn build_envelope(
     recipients: ServerSet,
     messages: impl IntoIterator<Item = ConsensusMessage>,
 ) -> Envelope {
-    Envelope { recipients, messages: messages.into_iter().map(Message::Consensus).collect() }
+    Envelope::new(recipients, messages.into_iter().map(Message::Consensus).collect())
 }

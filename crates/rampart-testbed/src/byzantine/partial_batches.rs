@@ -94,16 +94,16 @@ impl PartialBatches {
     ) -> Vec<Envelope> {
         let Some(holders) = choose_holders(plan, round) else { return envelopes };
         let mut result = Vec::new();
-        for Envelope { recipients, messages } in envelopes {
+        for Envelope { recipients, messages, .. } in envelopes {
             let (batches, others): (Vec<_>, _) =
                 messages.iter().cloned().partition(Message::is_bulk);
             let mut excluded = plan.honest - holders;
             if plan.has_behaviour(Behaviour::DelayBatches) {
-                self.delayed.push(Envelope { recipients: recipients & holders, messages: batches });
+                self.delayed.push(Envelope::new(recipients & holders, batches));
                 excluded = plan.honest;
             }
-            result.push(Envelope { recipients: recipients & excluded, messages: others });
-            result.push(Envelope { recipients: recipients - excluded, messages });
+            result.push(Envelope::new(recipients & excluded, others));
+            result.push(Envelope::new(recipients - excluded, messages));
         }
         if (round.0 + ACKNOWLEDGING_ROUNDS) % DELAY_ROUNDS == FIRST_ROUND.0 {
             result.append(&mut self.delayed);

@@ -4,13 +4,14 @@ use super::checker::Violation;
 use super::network::{draw_exponential, draw_uniform};
 use super::server::{Clock, MachineKind, MachineThread, Process, ProcessView};
 use super::simulation::{Action, Task};
-use super::{CrashKind, PlantedBug, Simulation};
+use super::{CrashKind, NetworkModel, PlantedBug, Simulation};
 use crate::byzantine::{LiarPlan, LyingConsensus, LyingLedger};
 use rampart_core::consensus::{Consensus, ConsensusInput, ConsensusOutput};
 use rampart_core::ledger::{
     AccountRules, HaltReason, JobKind, Ledger, LedgerInput, LedgerJob, LedgerOutput, LedgerStore,
     ServedBlock,
 };
+use rampart_core::link::UplinkScheduler;
 use rampart_core::protocol::{LedgerReport, LedgerRequest, PendingWrite};
 use rampart_storage::{AccountFile, OpenError, Storage, StorageConfig, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
@@ -113,7 +114,18 @@ impl Simulation {
                 MachineThread::new(Box::new(LyingLedger::new(plan, ledger))),
             ),
         };
+        let upload_bytes_per_second = match scenario.network {
+            NetworkModel::Random { .. } => u64::MAX,
+            NetworkModel::WideArea { .. } => config.upload_bytes_per_second,
+        };
         Ok(Process {
+            uplink: UplinkScheduler::new(
+                scenario.committee,
+                server,
+                upload_bytes_per_second,
+                config.round_interval,
+            ),
+            uplink_poll_at: None,
             clock,
             consensus,
             ledger,
@@ -165,6 +177,11 @@ impl Simulation {
                     MachineKind::Ledger => self.poll_ledger(server)?,
                 }
             }
+            Task::PollUplink => {
+                if self.get_process(server).uplink_poll_at.take_if(|time| *time <= now).is_some() {
+                    self.poll_uplink(server);
+                }
+            }
             Task::Write(pending) => {
                 let wal = &mut self.get_process(server).wal;
                 match pending.complete(|write| wal.write(write)) {
@@ -209,7 +226,7 @@ impl Simulation {
         self.schedule_poll(server, MachineKind::Consensus, deadline.max(now) + POLL_DURATION);
         for output in outputs {
             match output {
-                ConsensusOutput::Send(envelope) => self.send_envelope(server, envelope)?,
+                ConsensusOutput::Send(envelope) => self.queue_envelope(server, envelope)?,
                 ConsensusOutput::Write(pending) => self.start_write(server, pending)?,
                 ConsensusOutput::WriteAhead(records) => {
                     self.get_process(server).wal.append_records(records);
@@ -243,7 +260,17 @@ impl Simulation {
                 }
             }
         }
+        self.complete_answers(server, MachineKind::Consensus);
         Ok(())
+    }
+
+    /// Ends the turns of the requests that a poll has answered, and sends the poll's messages.
+    fn complete_answers(&mut self, server: ServerIndex, kind: MachineKind) {
+        let process = self.get_process(server);
+        for peer in std::mem::take(&mut process.get_schedule(kind).answered_peers) {
+            process.uplink.complete_answer(peer);
+        }
+        self.poll_uplink(server);
     }
 
     fn start_write(
@@ -285,7 +312,7 @@ impl Simulation {
         self.schedule_poll(server, MachineKind::Ledger, poll_at);
         for output in outputs {
             match output {
-                LedgerOutput::Send(envelope) => self.send_envelope(server, envelope)?,
+                LedgerOutput::Send(envelope) => self.queue_envelope(server, envelope)?,
                 LedgerOutput::Report(report) => {
                     tracing::trace!(?report);
                     if let LedgerReport::Executed(checkpoint) = report {
@@ -305,6 +332,7 @@ impl Simulation {
                 }
             }
         }
+        self.complete_answers(server, MachineKind::Ledger);
         Ok(())
     }
 
@@ -364,7 +392,7 @@ impl Simulation {
         self.schedule_task(server, time, task);
     }
 
-    fn schedule_task(&mut self, server: ServerIndex, time: Duration, task: Task) {
+    pub(super) fn schedule_task(&mut self, server: ServerIndex, time: Duration, task: Task) {
         let incarnation = self.servers[server.as_usize()].incarnation;
         self.queue.push(time, Action::Run { server, incarnation, task });
     }

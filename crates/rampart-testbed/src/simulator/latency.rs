@@ -181,10 +181,7 @@ impl WideAreaArguments {
             self.round_interval_ms.map_or(config.round_interval, Duration::from_millis);
         config.idle_round_interval = config.idle_round_interval.max(config.round_interval);
         scenario.ledger_config = LedgerConfig {
-            serving_bytes_per_second: LedgerConfig::compute_serving_rate(
-                uplink_bytes_per_second,
-                committee.get_size(),
-            ),
+            chunk_bytes: LedgerConfig::compute_chunk_bytes(uplink_bytes_per_second),
             ..LedgerConfig::default()
         };
         for (index, hardware) in scenario.hardware.iter_mut().enumerate() {

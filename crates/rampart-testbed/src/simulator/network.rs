@@ -1,9 +1,10 @@
 //! Decides whether and when each message arrives.
 
 use super::wide_area::WideAreaLinks;
+use rampart_core::link::OutgoingMessage;
 use rampart_core::protocol::Message;
 use rampart_types::{ServerIndex, ServerSet};
-use rand::{RngExt, seq::SliceRandom};
+use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, rc::Rc, time::Duration};
 
@@ -76,14 +77,13 @@ impl LinkRule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuleId(u64);
 
-/// Consecutive messages of one envelope, on their way to one recipient.
+/// One write, on its way to its recipient.
 #[derive(Clone)]
 pub struct Transmission {
     pub sender: ServerIndex,
     pub recipient: ServerIndex,
-    pub messages: Rc<[Message]>,
-    pub range: Range<usize>,
-    /// The encoded size of the messages in `range`.
+    /// The messages that the write completes.
+    pub messages: Vec<SharedMessage>,
     pub byte_count: usize,
     /// Whether the adversarial scheduler has postponed it already.
     pub is_postponed: bool,
@@ -91,12 +91,8 @@ pub struct Transmission {
     pub has_passed_downlink: bool,
 }
 
-impl Transmission {
-    /// Returns the transmitted messages.
-    pub fn get_messages(&self) -> &[Message] {
-        &self.messages[self.range.clone()]
-    }
-}
+/// A decoded message that all recipients share, with its class and its encoded size.
+pub type SharedMessage = OutgoingMessage<Rc<Message>>;
 
 struct ActiveRule {
     id: RuleId,
@@ -129,14 +125,6 @@ pub fn draw_uniform(random: &mut ChaCha8Rng, limit: Duration) -> Duration {
 }
 
 impl Network {
-    /// Returns the links of the wide-area model, if that is in use.
-    pub(super) fn get_wide_area_links(&self) -> Option<&WideAreaLinks> {
-        match &self.links {
-            Links::WideArea(links) => Some(links),
-            Links::Random { .. } => None,
-        }
-    }
-
     /// Returns a network without faults.
     pub fn new(model: &NetworkModel, server_count: usize, mut random: ChaCha8Rng) -> Self {
         let links = match *model {
@@ -189,10 +177,9 @@ impl Network {
         })
     }
 
-    /// Returns whether the messages of an envelope can take different times on this link.
-    pub fn splits_envelopes(&self, sender: ServerIndex, recipient: ServerIndex) -> bool {
-        matches!(self.links, Links::WideArea(_))
-            || self.rules.iter().any(|active| active.rule.covers_link(sender, recipient))
+    /// Returns whether a rule can treat the messages of one write differently on this link.
+    pub fn has_rule(&self, sender: ServerIndex, recipient: ServerIndex) -> bool {
+        self.rules.iter().any(|active| active.rule.covers_link(sender, recipient))
     }
 
     /// Returns the smallest round-trip time between two servers.
@@ -205,19 +192,6 @@ impl Network {
             }
             Links::WideArea(links) => links.get_round_trip(first, second),
         }
-    }
-
-    /// Returns `recipients` in the order in which a server writes `message` to them.
-    pub fn order_recipients(
-        &mut self,
-        recipients: ServerSet,
-        message: &Message,
-    ) -> Vec<ServerIndex> {
-        let mut recipients: Vec<_> = recipients.iter().collect();
-        if matches!(self.links, Links::WideArea(_)) && message.is_bulk() {
-            recipients.shuffle(&mut self.random);
-        }
-        recipients
     }
 
     /// Returns the time for which `transmission` still waits for its recipient's downlink.
@@ -239,7 +213,10 @@ impl Network {
         let (mut extra_delay, mut duplicate_delay) = (Duration::ZERO, None);
         for ActiveRule { rule, held, .. } in &mut self.rules {
             if !rule.covers_link(sender, recipient)
-                || !(rule.selector)(&transmission.get_messages()[0])
+                || !transmission
+                    .messages
+                    .first()
+                    .is_some_and(|first| (rule.selector)(&first.payload))
             {
                 continue;
             }

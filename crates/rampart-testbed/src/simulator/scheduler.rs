@@ -78,7 +78,7 @@ impl AdversarialScheduler {
 
     /// Returns whether to postpone `transmission`, which is about to arrive.
     pub fn should_postpone(&mut self, transmission: &Transmission) -> bool {
-        transmission.get_messages().iter().any(|message| match message {
+        transmission.messages.iter().any(|message| match &*message.payload {
             Message::Consensus(ConsensusMessage::Vertex(vertex)) => self.is_target(vertex),
             _ => false,
         })

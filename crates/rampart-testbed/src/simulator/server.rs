@@ -4,10 +4,11 @@ use super::{CrashKind, Hardware, simulation::Action};
 use crate::memory_disk::MemoryDisk;
 use rampart_core::consensus::{ConsensusInput, ConsensusOutput, ConsensusStatus};
 use rampart_core::ledger::{LedgerInput, LedgerOutput, LedgerStatus};
-use rampart_core::{Context, Machine, Timestamp};
+use rampart_core::protocol::Message;
+use rampart_core::{Context, Machine, Timestamp, link::UplinkScheduler};
 use rampart_storage::{LogMaintenance, LogReader, Wal};
-use rampart_types::{Checkpoint, CommitIndex, Position, Round, ServerSet};
-use std::time::Duration;
+use rampart_types::{Checkpoint, CommitIndex, Position, Round, ServerIndex, ServerSet};
+use std::{rc::Rc, time::Duration};
 
 /// Names one of a server's two machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,8 @@ pub struct PollSchedule {
     pub busy_until: Duration,
     /// Consecutive polls that had no input, no output and no future deadline.
     pub idle_poll_count: u32,
+    /// The peers whose requests the next poll answers.
+    pub answered_peers: Vec<ServerIndex>,
 }
 
 /// A machine with the inputs that wait for its next poll.
@@ -117,6 +120,8 @@ pub struct Process {
     pub wal: Wal,
     pub log_reader: LogReader,
     pub maintenance: LogMaintenance,
+    pub uplink: UplinkScheduler<Rc<Message>>,
+    pub uplink_poll_at: Option<Duration>,
     pub connected_peers: ServerSet,
     pub has_outstanding_write: bool,
     pub outstanding_job_count: usize,

@@ -20,6 +20,8 @@ use std::time::Duration;
 /// Work of one process that takes time.
 pub enum Task {
     Poll(MachineKind),
+    /// Carries out the turns of the uplink scheduler.
+    PollUplink,
     /// Performs a group commit.
     Write(Box<PendingWrite>),
     /// Makes the records that precede the next group commit durable.

@@ -1,16 +1,18 @@
 //! Carries messages and link events between the simulated servers.
 
 use super::checker::Violation;
-use super::network::{Transmission, draw_uniform};
-use super::simulation::{Action, SentMessage};
+use super::network::{SharedMessage, Transmission, draw_uniform};
+use super::server::MachineKind;
+use super::simulation::{Action, SentMessage, Task};
 use super::{LinkEffect, LinkRule, RuleId, Simulation};
 use rampart_core::LinkEvent;
 use rampart_core::consensus::ConsensusInput;
 use rampart_core::ledger::LedgerInput;
-use rampart_core::protocol::{ConsensusMessage, Envelope, Message};
+use rampart_core::link::{OutgoingMessage, Turn};
+use rampart_core::protocol::{ConsensusMessage, Envelope, Message, TrafficClass};
 use rampart_types::{ServerIndex, ServerSet, encode};
 use rand::RngExt;
-use std::{ops::Range, rc::Rc, time::Duration};
+use std::{rc::Rc, time::Duration};
 
 /// The longest time, in round intervals, for which the adversarial scheduler postpones a message.
 const MAX_POSTPONED_ROUND_COUNT: u32 = 6;
@@ -31,102 +33,129 @@ impl Simulation {
         }
     }
 
-    pub(super) fn send_envelopes(
-        &mut self,
-        sender: ServerIndex,
-        envelopes: Vec<Envelope>,
-    ) -> Result<(), Violation> {
-        envelopes.into_iter().try_for_each(|envelope| self.send_envelope(sender, envelope))
-    }
-
-    /// Sends `envelope` through the wire encoding. A script may call it for a liar.
+    /// Sends `envelope` through the wire encoding. A script may call it for a Byzantine server.
     pub fn send_envelope(
         &mut self,
         sender: ServerIndex,
         envelope: Envelope,
     ) -> Result<(), Violation> {
-        let Envelope { recipients, messages } = envelope;
+        self.send_envelopes(sender, vec![envelope])
+    }
+
+    pub(super) fn send_envelopes(
+        &mut self,
+        sender: ServerIndex,
+        envelopes: Vec<Envelope>,
+    ) -> Result<(), Violation> {
+        envelopes.into_iter().try_for_each(|envelope| self.queue_envelope(sender, envelope))?;
+        self.poll_uplink(sender);
+        Ok(())
+    }
+
+    /// Gives `envelope` to the sender's scheduler. A scripted sender without a process has none.
+    pub(super) fn queue_envelope(
+        &mut self,
+        sender: ServerIndex,
+        envelope: Envelope,
+    ) -> Result<(), Violation> {
+        let (recipients, time) = (envelope.recipients, self.get_time());
         if recipients.contains(sender) || !recipients.is_subset(&self.keys.federation.members) {
             let reason = format!("recipients are {recipients:?}");
             return Err(Violation::InvalidMessage { sender, reason });
         }
-        let mut sizes = Vec::with_capacity(messages.len());
-        let mut decoded_messages = Vec::with_capacity(messages.len());
-        for message in messages {
-            let bytes = encode(&message);
-            sizes.push(bytes.len());
+        let mut messages = Vec::with_capacity(envelope.messages.len());
+        for message in &envelope.messages {
+            let bytes = encode(message);
             if !self.scenario.liars.contains_key(&sender) {
-                self.traffic.add_message(&message, &bytes, recipients.len());
+                self.traffic.add_message(message, &bytes, recipients.len());
             }
-            decoded_messages.push(borsh::from_slice(&bytes).map_err(|error| {
+            let payload = Rc::new(borsh::from_slice(&bytes).map_err(|error| {
                 Violation::InvalidMessage { sender, reason: format!("{message:?}: {error}") }
             })?);
+            let class = envelope.get_class(message);
+            messages.push(OutgoingMessage { payload, class, byte_count: bytes.len() });
             tracing::trace!(?recipients, ?message, "send");
-            self.observe_message(sender, &message)?;
-            let time = self.get_time();
+            self.observe_message(sender, message)?;
             if let Some(sent_messages) = &mut self.sent_messages {
-                sent_messages.push(SentMessage { time, sender, recipients, message });
+                sent_messages.push(SentMessage {
+                    time,
+                    sender,
+                    recipients,
+                    message: message.clone(),
+                });
             }
         }
-        let messages: Rc<[Message]> = decoded_messages.into();
-        let process = self.servers[sender.as_usize()].process.as_ref();
-        let recipients = process.map_or(recipients, |process| process.connected_peers & recipients);
-        for (recipient, range) in self.list_writes(sender, recipients, &messages, &sizes) {
-            self.transmit(Transmission {
-                sender,
-                recipient,
-                messages: messages.clone(),
-                byte_count: sizes[range.clone()].iter().sum(),
-                range,
-                is_postponed: false,
-                has_passed_downlink: false,
-            });
+        if let Some(process) = &mut self.servers[sender.as_usize()].process {
+            process.uplink.push_messages(time, recipients, &messages);
+        } else {
+            recipients
+                .iter()
+                .for_each(|peer| self.write_messages(sender, peer, messages.clone(), 0));
         }
         Ok(())
     }
 
-    /// Returns the transmissions of `messages` in order, each as a recipient and a range of them.
-    fn list_writes(
+    /// Carries out the due turns of a running server's scheduler, and schedules the next ones.
+    pub(super) fn poll_uplink(&mut self, server: ServerIndex) {
+        let now = self.get_time();
+        while let Some(process) = &mut self.servers[server.as_usize()].process {
+            match process.uplink.poll_turn(now) {
+                Some(Turn::Write { peer, segments }) => {
+                    let byte_count = segments.iter().map(|segment| segment.range.len()).sum();
+                    let last_segments = segments.iter().filter(|segment| segment.is_last());
+                    let messages = last_segments.map(|segment| segment.message.clone()).collect();
+                    self.write_messages(server, peer, messages, byte_count);
+                }
+                Some(Turn::Answer { peer, requests }) => {
+                    let kind = match requests[0] {
+                        Message::Ledger(_) => MachineKind::Ledger,
+                        _ => MachineKind::Consensus,
+                    };
+                    process.get_schedule(kind).answered_peers.push(peer);
+                    requests
+                        .into_iter()
+                        .for_each(|request| self.push_message(peer, server, request));
+                }
+                None => {
+                    let deadline = process.uplink.get_deadline();
+                    return deadline
+                        .into_iter()
+                        .for_each(|time| self.schedule_uplink_poll(server, time));
+                }
+            }
+        }
+    }
+
+    fn schedule_uplink_poll(&mut self, server: ServerIndex, time: Duration) {
+        let poll_at = &mut self.get_process(server).uplink_poll_at;
+        if poll_at.is_none_or(|scheduled| time < scheduled) {
+            *poll_at = Some(time);
+            self.schedule_task(server, time, Task::PollUplink);
+        }
+    }
+
+    fn write_messages(
         &mut self,
         sender: ServerIndex,
-        recipients: ServerSet,
-        messages: &[Message],
-        sizes: &[usize],
-    ) -> Vec<(ServerIndex, Range<usize>)> {
-        let Some(last_message) = messages.last() else { return Vec::new() };
-        let (count, round_interval) =
-            (messages.len(), self.scenario.consensus_config.round_interval);
-        let bulk_index = messages.iter().position(Message::is_bulk).unwrap_or(0);
-        let links =
-            self.network.get_wide_area_links().filter(|_| bulk_index > 0 && recipients.len() > 1);
-        let plan = links.and_then(|links| {
-            links.plan_broadcast(
-                self.get_time(),
-                (sender, recipients),
-                sizes.iter().sum(),
-                round_interval,
-            )
-        });
-        let mut writes = Vec::new();
-        if let Some(plan) = plan {
-            let immediate_count = if plan.has_immediate_batches { count } else { bulk_index };
-            writes.extend(plan.immediate_peers.iter().map(|peer| (*peer, 0..immediate_count)));
-            writes.extend(plan.deferred_peers.iter().map(|(peer, _)| (*peer, 0..count)));
-            if !plan.has_immediate_batches {
-                let peers = plan.immediate_peers.into_iter().collect();
-                let peers = self.network.order_recipients(peers, last_message);
-                writes.extend(peers.into_iter().map(|peer| (peer, bulk_index..count)));
-            }
-            return writes;
+        recipient: ServerIndex,
+        messages: Vec<SharedMessage>,
+        mut byte_count: usize,
+    ) {
+        let mut build_transmission = |messages| Transmission {
+            sender,
+            recipient,
+            messages,
+            byte_count: std::mem::take(&mut byte_count),
+            is_postponed: false,
+            has_passed_downlink: false,
+        };
+        if messages.len() > 1 && self.network.has_rule(sender, recipient) {
+            messages
+                .into_iter()
+                .for_each(|message| self.transmit(build_transmission(vec![message])));
+        } else {
+            self.transmit(build_transmission(messages));
         }
-        for recipient in self.network.order_recipients(recipients, last_message) {
-            if self.network.splits_envelopes(sender, recipient) {
-                writes.extend((0..count).map(|index| (recipient, index..index + 1)));
-            } else {
-                writes.push((recipient, 0..count));
-            }
-        }
-        writes
     }
 
     fn observe_message(&mut self, sender: ServerIndex, message: &Message) -> Result<(), Violation> {
@@ -174,18 +203,33 @@ impl Simulation {
             transmission.is_postponed = true;
             return self.queue.push(arrival, Action::Deliver { transmission, sent_at });
         }
-        for message in transmission.get_messages() {
-            match message.clone() {
-                Message::Consensus(message) => {
-                    self.checker.observe_delivery(sender, recipient, &message);
-                    self.push_consensus_input(
-                        recipient,
-                        ConsensusInput::Message { sender, message },
-                    );
-                }
-                Message::Ledger(message) => {
-                    self.push_ledger_input(recipient, LedgerInput::Message { sender, message });
-                }
+        for OutgoingMessage { payload, byte_count, .. } in transmission.messages {
+            let message = Rc::unwrap_or_clone(payload);
+            let Some(class) = message.get_reply_class() else {
+                self.push_message(sender, recipient, message);
+                continue;
+            };
+            let uplink = &mut self.get_process(recipient).uplink;
+            if let Some(refusal) = uplink.push_request(sender, class, message, byte_count) {
+                let envelope = Envelope::new(ServerSet::from_iter([sender]), vec![refusal]);
+                self.queue_envelope(recipient, envelope.with_class(TrafficClass::Repair))
+                    .expect("the refusal of a decoded request is valid");
+            }
+            self.schedule_uplink_poll(recipient, now);
+        }
+    }
+
+    fn push_message(&mut self, sender: ServerIndex, recipient: ServerIndex, message: Message) {
+        match message {
+            Message::Consensus(message) => {
+                self.checker.observe_delivery(sender, recipient, &message);
+                self.push_consensus_input(recipient, ConsensusInput::Message { sender, message });
+            }
+            Message::Refusal(request) => {
+                self.push_consensus_input(recipient, ConsensusInput::Refusal { sender, request });
+            }
+            Message::Ledger(message) => {
+                self.push_ledger_input(recipient, LedgerInput::Message { sender, message });
             }
         }
     }
@@ -233,6 +277,7 @@ impl Simulation {
             &[LinkEvent::Disconnected]
         };
         for event in events.iter().copied() {
+            self.get_process(server).uplink.handle_link_event(peer, event);
             self.push_consensus_input(server, ConsensusInput::Link { peer, event });
             self.push_ledger_input(server, LedgerInput::Link { peer, event });
         }

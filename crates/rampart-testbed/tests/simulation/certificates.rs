@@ -93,7 +93,7 @@ fn forged_aggregates_do_not_displace_valid_ones() -> TestResult {
             quorum,
         })
     });
-    let envelope = Envelope { recipients: build_set([0]), messages: messages.collect() };
+    let envelope = Envelope::new(build_set([0]), messages.collect());
     simulation.send_envelope(ServerIndex(1), envelope)?;
     require_progress(&mut simulation)?;
     assert_eq!(count_messages(&simulation, started_at, is_request), 0);

@@ -66,13 +66,14 @@ fn get_secrets_path(home: &Home) -> PathBuf {
 }
 
 /// A public address often belongs to a router, so only a loopback address is bound as given.
+/// A name may resolve to either protocol, and `[::]` accepts both.
 fn select_listen_address(address: &PeerAddress) -> SocketAddr {
     match address.as_str().parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address,
-        Ok(SocketAddr::V6(address)) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
+        Ok(SocketAddr::V4(address)) => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
         _ => {
             let port = address.as_str().rsplit(':').next().and_then(|port| port.parse().ok());
-            (Ipv4Addr::UNSPECIFIED, port.expect("a peer address ends with a port")).into()
+            (Ipv6Addr::UNSPECIFIED, port.expect("a peer address ends with a port")).into()
         }
     }
 }

@@ -6,7 +6,7 @@ use rampart_types::{
     Day, Digest, MAX_JSON_INTEGER, MAX_SERVER_COUNT, Parameters, ServerIndex, day_proof::DayProver,
 };
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv6Addr, SocketAddr},
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -205,7 +205,7 @@ fn resolve_listen_address(address: &str) -> Result<SocketAddr> {
     address.parse::<PeerAddress>()?;
     address.parse().or_else(|_| {
         let (_, port) = address.rsplit_once(':').expect("a valid address has a port");
-        Ok((Ipv4Addr::UNSPECIFIED, port.parse()?).into())
+        Ok((Ipv6Addr::UNSPECIFIED, port.parse()?).into())
     })
 }
 
@@ -235,7 +235,7 @@ mod tests {
     #[test]
     fn server_with_dns_name_listens_on_all_interfaces() {
         let resolve = |address| resolve_listen_address(address).map(|address| address.to_string());
-        assert_eq!(resolve("localhost:7100").unwrap(), "0.0.0.0:7100");
+        assert_eq!(resolve("localhost:7100").unwrap(), "[::]:7100");
         assert_eq!(resolve("[::1]:7100").unwrap(), "[::1]:7100");
         assert!(resolve("localhost").is_err());
     }

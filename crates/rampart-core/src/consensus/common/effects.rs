@@ -2,7 +2,9 @@
 
 use super::interface::{ConsensusCounters, ConsensusOutput};
 use crate::Timestamp;
-use crate::protocol::{ConsensusMessage, Envelope, Message, PendingWrite, WalRecord, WalWrite};
+use crate::protocol::{
+    ConsensusMessage, Envelope, Message, PendingWrite, TrafficClass, WalRecord, WalWrite,
+};
 use rampart_types::{Round, ServerIndex, ServerSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -78,11 +80,25 @@ impl Effects {
         self.unicasts.entry(peer).or_default().push(Message::Consensus(message));
     }
 
+    /// Queues messages that use the share of `peer` in the uplink scheduler.
+    pub fn send_replies(
+        &mut self,
+        peer: ServerIndex,
+        class: TrafficClass,
+        replies: Vec<ConsensusMessage>,
+    ) {
+        if !replies.is_empty() {
+            let messages = replies.into_iter().map(Message::Consensus).collect();
+            let envelope = Envelope::new(ServerSet::from_iter([peer]), messages);
+            self.push(ConsensusOutput::Send(envelope.with_class(class)));
+        }
+    }
+
     /// Queues messages for several peers that depend on no write.
     pub fn multicast(&mut self, recipients: ServerSet, messages: Vec<ConsensusMessage>) {
         if !recipients.is_empty() && !messages.is_empty() {
             let messages = messages.into_iter().map(Message::Consensus).collect();
-            self.push(ConsensusOutput::Send(Envelope { recipients, messages }));
+            self.push(ConsensusOutput::Send(Envelope::new(recipients, messages)));
         }
     }
 
@@ -144,15 +160,14 @@ impl Effects {
         let write = WalWrite { records: std::mem::take(&mut self.records), prune_round };
         let mut messages = std::mem::take(&mut self.held_messages);
         messages.sort_by_key(Message::is_bulk);
-        let without_batches = Envelope {
-            recipients: recipients & paused_peers,
-            messages: messages.iter().filter(|message| !message.is_bulk()).cloned().collect(),
-        };
-        let envelopes =
-            [Envelope { recipients: recipients - paused_peers, messages }, without_batches]
-                .into_iter()
-                .filter(|envelope| !envelope.recipients.is_empty() && !envelope.messages.is_empty())
-                .collect();
+        let without_batches = Envelope::new(
+            recipients & paused_peers,
+            messages.iter().filter(|message| !message.is_bulk()).cloned().collect(),
+        );
+        let envelopes = [Envelope::new(recipients - paused_peers, messages), without_batches]
+            .into_iter()
+            .filter(|envelope| !envelope.recipients.is_empty() && !envelope.messages.is_empty())
+            .collect();
         self.push(ConsensusOutput::Write(PendingWrite::new(write, envelopes)));
         (self.buffered_bytes, self.write_due_at, self.is_writing) = (0, None, true);
         self.batch_bytes = 0;
@@ -166,10 +181,7 @@ impl Effects {
     /// Removes all queued outputs.
     pub fn take_outputs(&mut self) -> Vec<ConsensusOutput> {
         for (peer, messages) in std::mem::take(&mut self.unicasts) {
-            self.push(ConsensusOutput::Send(Envelope {
-                recipients: [peer].into_iter().collect(),
-                messages,
-            }));
+            self.push(ConsensusOutput::Send(Envelope::new([peer].into_iter().collect(), messages)));
         }
         std::mem::take(&mut self.outputs)
     }

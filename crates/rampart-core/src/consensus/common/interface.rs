@@ -63,6 +63,11 @@ pub enum ConsensusInput {
         sender: ServerIndex,
         message: ConsensusMessage,
     },
+    /// `sender` will not answer `request`, because its queue is full.
+    Refusal {
+        sender: ServerIndex,
+        request: ConsensusMessage,
+    },
     Link {
         peer: ServerIndex,
         event: LinkEvent,

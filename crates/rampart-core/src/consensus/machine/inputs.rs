@@ -17,6 +17,7 @@ impl Consensus {
                     self.route_message(sender, message);
                 }
             }
+            ConsensusInput::Refusal { sender, request } => self.handle_refusal(sender, &request),
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
             ConsensusInput::Submit(events) => {
                 let byte_count = events.iter().map(|event| event.as_bytes().len()).sum();
@@ -102,9 +103,7 @@ impl Consensus {
                 self.intake.receive_hint(environment, sender, *hint)
             }
             ConsensusMessage::Tips(tips) => {
-                if !environment.get_ignored_suppliers().contains(sender)
-                    && self.responder.try_charge(environment, sender, tips.len().div_ceil(4))
-                {
+                if !environment.get_ignored_suppliers().contains(sender) {
                     self.intake.receive_tips(environment, sender, &tips);
                 }
             }
@@ -138,19 +137,21 @@ impl Consensus {
         }
     }
 
+    /// Lets the component that sent `request` ask another peer at once.
+    fn handle_refusal(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
+        tracing::debug!(%sender, ?request, "a peer refused a request");
+    }
+
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
         let environment = &mut self.environment;
-        // With `f` flooders, one honest request would otherwise make any author look selective.
         if let ConsensusMessage::VerticesRequest { round, authors } = request
-            && !self.responder.flood_detector.get_flooding().contains(sender)
+            && authors.len() <= environment.get_committee().get_max_faulty()
         {
             self.proposer.reputation.observe_request(environment, *round, sender, **authors);
         }
         if matches!(request, ConsensusMessage::RecoveryRequest { .. }) {
             self.intake.proofs.observe_restart(sender);
         }
-        let factor = self.batch_fetcher.complaints.get_reply_factor_of(sender);
-        self.responder.set_refill_factor(environment, sender, factor);
         let reply_bytes = self.responder.answer_request(
             environment,
             &self.batches,
@@ -201,8 +202,7 @@ impl Consensus {
             );
         }
         let header = ForwardHeader { origin: sender, forward_id, size: events.0.len() };
-        let is_eligible = !self.responder.flood_detector.get_flooding().contains(sender)
-            && self.get_admission() == Admission::Open;
+        let is_eligible = self.get_admission() == Admission::Open;
         if self.mempool.try_accept_forward(
             &mut self.environment,
             header,
@@ -210,8 +210,6 @@ impl Consensus {
             is_eligible,
         ) {
             self.batches.pool.push(&self.environment, PayloadPurpose::Forward(header), events.0);
-        } else if self.mempool.relayed.is_discarding(sender, self.environment.get_base_round()) {
-            self.responder.flood_detector.observe_discarded_forward(&mut self.environment, sender);
         }
     }
 

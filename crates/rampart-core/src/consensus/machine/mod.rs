@@ -20,7 +20,6 @@ use crate::consensus::recovery::Recovery;
 use crate::consensus::relay::Forwarder;
 use crate::consensus::responder::Responder;
 use crate::consensus::synchronizer::{Intake, Repair};
-use crate::protocol::ServingLimits;
 use crate::{Machine, Timestamp};
 use rampart_types::{Digest, Round};
 
@@ -66,8 +65,6 @@ pub struct Consensus {
     /// The own round that the outstanding group commit makes durable.
     writing_own_round: Round,
     reported_admission: Option<Admission>,
-    /// The limits that the ledger has last been given.
-    serving_limits: ServingLimits,
     /// See [`crate::consensus::ConsensusConfig::write_ahead_bytes`].
     write_ahead_bytes: usize,
 }

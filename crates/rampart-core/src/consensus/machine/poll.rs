@@ -3,10 +3,9 @@
 use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::availability::{compute_allowance, exceeds_budget_repeatedly};
-use crate::consensus::common::ConsensusOutput;
 use crate::consensus::proposer::ProposalWait;
 use crate::consensus::synchronizer::{PENDING_WINDOW_ROUNDS, compute_window_end};
-use crate::protocol::{ConsensusMessage, LedgerRequest, ServingLimits, WalRecord};
+use crate::protocol::{ConsensusMessage, WalRecord};
 use rampart_types::{BatchHeader, Round, ServerIndex, Vertex, VertexId};
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,7 +65,6 @@ impl Consensus {
         self.resolve_stall();
         let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
         self.batch_pauses.send_requests(&mut self.environment, is_dag_out_of_reach);
-        self.update_serving_limits();
         let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
         self.report_status(has_advanced);
         self.schedule_next_poll();
@@ -168,22 +166,6 @@ impl Consensus {
         self.batches.add_proposal(environment, round, author, header);
         if self.batches.is_missing(&header) {
             self.batch_fetcher.watch_proposal(environment, round, author, header);
-        }
-    }
-
-    /// Classifies the peers once a period, and tells the ledger of a change.
-    fn update_serving_limits(&mut self) {
-        let (environment, detector) = (&mut self.environment, &mut self.responder.flood_detector);
-        if !detector.update_sets(environment, self.network_round) {
-            return;
-        }
-        let limits = ServingLimits {
-            banned_peers: environment.view.peers.get_banned(),
-            current_peers: detector.get_current(),
-        };
-        if std::mem::replace(&mut self.serving_limits, limits) != limits {
-            let request = LedgerRequest::LimitServing(Box::new(limits));
-            environment.effects.push(ConsensusOutput::Ledger(request));
         }
     }
 

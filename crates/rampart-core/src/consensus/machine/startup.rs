@@ -25,13 +25,17 @@ impl Consensus {
         let own_round = authors.get_latest_round(context.own_index);
         let mut peers = PeerTable::new(committee, seed);
         let effects = Effects::new(peers.draw_nonce());
-        let responder = Responder::new(&config, committee, own_round);
+        let responder = Responder { durable_own_round: own_round };
         let mut consensus = Self {
             recovery: Recovery::new(signing_floor, own_vertex, peers.draw_nonce()),
             intake: Intake::new(committee),
             repair: Repair::default(),
             batches: BatchStore::new(&config, peers.draw_nonce()),
-            batch_fetcher: BatchFetcher::new(&config, committee, responder.get_limits()),
+            batch_fetcher: BatchFetcher::new(
+                &config,
+                committee,
+                crate::consensus::responder::ReplyLimits::new(&config, committee),
+            ),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config, committee),
             forwarder: Forwarder::new(committee, peers.draw_nonce()),
@@ -51,7 +55,6 @@ impl Consensus {
             active_until: Round(0),
             writing_own_round: own_round,
             reported_admission: None,
-            serving_limits: Default::default(),
             write_ahead_bytes: config.write_ahead_bytes,
             environment: Environment {
                 view: View {

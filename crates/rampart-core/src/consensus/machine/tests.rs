@@ -267,27 +267,6 @@ fn forwards_the_events_of_a_batch_that_expires_twice() {
 }
 
 #[test]
-fn charges_a_large_vertex_to_the_reply_budget_by_its_size() {
-    let fixture = Fixture::new();
-    let count_replies = |weak_group_count: u16| {
-        let vertex = fixture.sign_vertex(3, &fixture.sign_round(&[]), |body| {
-            let strong_group = body.edges[0].clone();
-            let depths = 2..2 + weak_group_count;
-            body.edges.extend(depths.map(|depth| EdgeGroup { depth, ..strong_group.clone() }));
-            body.round = Round(100);
-        });
-        let mut server = fixture.start_server(vec![WalRecord::LatestVertex(vertex)]);
-        server.poll_outputs(Timestamp::ZERO);
-        for nonce in 0..10_000 {
-            let request = ConsensusMessage::RecoveryRequest { nonce };
-            receive_message(&mut server, Timestamp::ZERO, 3, request);
-        }
-        poll_messages(&mut server, Timestamp::ZERO).len()
-    };
-    assert!(count_replies(39) < count_replies(0) * 2 / 3);
-}
-
-#[test]
 fn requests_the_tips_of_an_excluded_server_only_during_a_stall() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());

@@ -2,14 +2,14 @@
 
 use crate::Timestamp;
 use crate::consensus::common::{ConsensusConfig, Environment};
-use crate::link::{BULK_SHARE_OF_UPLINK, HISTORY_GUARANTEE_DIVISOR, TokenBucket};
+use crate::link::TokenBucket;
 
 /// The share of the link for all consensus messages. Packet headers and clients use the rest.
 const CONSENSUS_SHARE_OF_LINK: f64 = 0.8;
 /// The share of the uplink that batches keep whatever other messages take.
 const MIN_PAYLOAD_SHARE_OF_UPLINK: f64 = 0.3;
 /// The share of the uplink that is reserved for history at most, which is its guarantee.
-const MAX_HISTORY_SHARE_OF_UPLINK: f64 = BULK_SHARE_OF_UPLINK / HISTORY_GUARANTEE_DIVISOR as f64;
+const MAX_HISTORY_SHARE_OF_UPLINK: f64 = 0.28;
 /// The rounds for which unused link time accrues.
 const BURST_ROUNDS: usize = 2;
 

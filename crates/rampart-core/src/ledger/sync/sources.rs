@@ -1,6 +1,5 @@
 //! Chooses the peer for each request, and replaces peers that are slow or lie.
 
-use super::serving::MAX_REQUESTS_PER_PEER;
 use crate::ledger::effects::Effects;
 use crate::protocol::{DataRequest, LedgerMessage};
 use crate::{Context, LinkEvent, Timestamp};
@@ -9,6 +8,8 @@ use rampart_types::{ServerIndex, ServerSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::{hash::BuildHasher, time::Duration};
 
+/// The limit on the outstanding requests to one peer.
+const MAX_REQUESTS_PER_PEER: usize = 8;
 /// The number of recent latencies whose median sets the timeout.
 const LATENCY_SAMPLE_COUNT: usize = 31;
 /// The limit on doublings of a request's timeout.

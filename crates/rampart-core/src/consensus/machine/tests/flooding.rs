@@ -4,8 +4,7 @@ use super::*;
 use crate::consensus::availability::compute_max_forward_bytes;
 use crate::consensus::committer::OrderedBatch;
 use crate::consensus::relay::ForwardHeader;
-use crate::consensus::responder::Responder;
-use crate::protocol::{LedgerReport, LedgerRequest, Payload, ServingLimits};
+use crate::protocol::{LedgerReport, Payload};
 
 const ROUND_DURATION: Duration = Duration::from_millis(800);
 
@@ -48,13 +47,10 @@ fn bans_an_oversized_forward_and_reports_the_ban_until_it_ends() {
     {
         let get_banned = |output| match output {
             ConsensusOutput::Status(status) => Some(status.banned_peers),
-            ConsensusOutput::Ledger(LedgerRequest::LimitServing(limits)) => {
-                Some(limits.banned_peers)
-            }
             _ => None,
         };
         let reports: Vec<_> = server.poll_outputs(now).into_iter().filter_map(get_banned).collect();
-        assert_eq!(reports, [expected; 2]);
+        assert_eq!(reports, [expected]);
     }
 }
 
@@ -81,48 +77,6 @@ fn bans_an_author_only_for_two_windows_above_its_budget() {
         server.poll_outputs(Timestamp::ZERO);
     }
     assert_eq!(server.environment.view.peers.get_banned(), ServerSet::from_iter([ServerIndex(3)]));
-}
-
-#[test]
-fn limits_flooding_peers_only_while_they_are_current_and_at_most_f() {
-    let fixture = Fixture::with_size(13);
-    // Returns the replies to peer 1 in the last 20 rounds, and the ledger's limits.
-    let run_flood = |flooder_count: u16, is_current: bool| {
-        let mut server = fixture.start_server(Vec::new());
-        let committee = server.environment.get_committee();
-        let config = ConsensusConfig {
-            upload_bytes_per_second: 2_000_000,
-            ..ConsensusConfig::for_committee(committee)
-        };
-        server.responder = Responder::new(&config, committee, Round(0));
-        let (mut vertices, mut reply_count) = (Vec::new(), 0);
-        for round in 1..=70 {
-            let now = ROUND_DURATION * round;
-            vertices = fixture.sign_round(&vertices);
-            vertices.retain(|vertex| is_current || vertex.author != ServerIndex(1));
-            receive_round(&mut server, now, &vertices);
-            let request_count = if round == 2 { 1000 } else { 100 };
-            for peer in (0..request_count).flat_map(|_| 1..=flooder_count) {
-                let authors = Box::new(committee.to_set());
-                let request = ConsensusMessage::VerticesRequest { round: Round(1), authors };
-                receive_message(&mut server, now, peer, request);
-            }
-            let is_reply = |(peer, message): &(u16, _)| {
-                *peer == 1 && matches!(message, ConsensusMessage::Vertex(_))
-            };
-            let count = poll_messages(&mut server, now).into_iter().filter(is_reply).count();
-            reply_count += if round > 50 { count } else { 0 };
-        }
-        (reply_count, server.serving_limits)
-    };
-    let (lagging_count, ServingLimits { current_peers, .. }) = run_flood(4, false);
-    assert!(current_peers.len() == 11 && !current_peers.contains(ServerIndex(1)));
-    let limited_count = run_flood(4, true).0;
-    assert!(
-        limited_count > 0 && lagging_count > 4 * limited_count,
-        "{limited_count} replies against {lagging_count}"
-    );
-    assert!(run_flood(5, true).0 > 4 * limited_count);
 }
 
 /// Charges `authors` for a whole author budget in each of `rounds`.
@@ -277,79 +231,6 @@ fn bans_a_restricted_author_only_for_large_batches_that_no_honest_server_acknowl
 }
 
 #[test]
-fn bans_an_origin_that_keeps_sending_discarded_forwards() {
-    let fixture = Fixture::new();
-    let mut server = fixture.start_server(Vec::new());
-    let mut vertices = Vec::new();
-    for round in 1..=30 {
-        let now = ROUND_DURATION * round;
-        vertices = fixture.sign_round(&vertices);
-        receive_round(&mut server, now, &vertices);
-        server.poll_outputs(now);
-        // An empty forward is always refused. Origin 1 sends as if it got no refusal until a timeout.
-        for (origin, count) in [(1, if round % 10 < 5 { 2 } else { 0 }), (2, 4)] {
-            for forward_id in 0..count {
-                let events = Payload(Default::default());
-                let message = ConsensusMessage::Forward { forward_id, events };
-                receive_message(&mut server, now, origin, message);
-            }
-        }
-    }
-    assert_eq!(server.environment.view.peers.get_banned(), ServerSet::from_iter([ServerIndex(2)]));
-}
-
-/// Runs 20 rounds in which peers 1 to 4 exhaust their reply budgets with requests for all vertices.
-/// Peer 5 asks for those of author 6.
-fn run_request_flood(fixture: &Fixture) -> Consensus {
-    let mut server = fixture.start_server(Vec::new());
-    let committee = server.environment.get_committee();
-    let config = ConsensusConfig {
-        upload_bytes_per_second: 20_000,
-        ..ConsensusConfig::for_committee(committee)
-    };
-    server.responder = Responder::new(&config, committee, Round(0));
-    let mut vertices = Vec::new();
-    for round in 1..=20 {
-        let now = ROUND_DURATION * round;
-        vertices = fixture.sign_round(&vertices);
-        receive_round(&mut server, now, &vertices);
-        server.poll_outputs(now);
-        let requests = (0..200).flat_map(|_| 1..=4).map(|peer| (peer, committee.to_set()));
-        let honest_request = (round > 16).then(|| (5, ServerSet::from_iter([ServerIndex(6)])));
-        for (peer, authors) in requests.chain(honest_request) {
-            let (round, authors) = (Round(round.into()), Box::new(authors));
-            receive_message(
-                &mut server,
-                now,
-                peer,
-                ConsensusMessage::VerticesRequest { round, authors },
-            );
-        }
-    }
-    assert_eq!(server.responder.flood_detector.get_flooding().len(), 4);
-    server
-}
-
-#[test]
-fn requests_of_flooders_do_not_make_an_author_selective() {
-    let mut server = run_request_flood(&Fixture::with_size(13));
-    for proposal_round in (21..=23).map(Round) {
-        server.proposer.reputation.evaluate_round(&server.environment, proposal_round);
-    }
-    assert_eq!(server.proposer.reputation.get_selective(), ServerSet::EMPTY);
-}
-
-#[test]
-fn flooders_keep_their_limits_through_a_short_stall_only() {
-    let mut server = run_request_flood(&Fixture::with_size(13));
-    let stalled_at = ROUND_DURATION * 20 + server.environment.view.timing.get_stall_timeout();
-    server.poll_outputs(stalled_at);
-    assert_eq!(server.serving_limits.current_peers, (1..=4).map(ServerIndex).collect());
-    (1..=7).for_each(|period| _ = server.poll_outputs(stalled_at + ROUND_DURATION * 2 * period));
-    assert_eq!(server.serving_limits.current_peers, ServerSet::EMPTY);
-}
-
-#[test]
 fn served_history_lowers_the_size_of_batches_by_its_guaranteed_share() {
     let fixture = Fixture::new();
     let compute_batch_share = |history_share: f64| {
@@ -386,21 +267,4 @@ fn a_relay_refuses_a_forward_that_would_repeat_an_event_in_its_batch() {
     messages.retain(|(_, message)| matches!(message, ConsensusMessage::ForwardRefused { .. }));
     assert_eq!(messages.iter().map(|(peer, _)| *peer).collect::<Vec<_>>(), [1, 3]);
     assert_eq!(server.mempool.relayed.get_byte_count(), event.as_bytes().len());
-}
-
-#[test]
-fn a_complaint_does_not_raise_the_reply_budget_of_a_flooder() {
-    let mut server = run_request_flood(&Fixture::with_size(13));
-    let flooder = ServerIndex(1);
-    let mut count_refilled_items = |factor| {
-        let (responder, environment) = (&mut server.responder, &mut server.environment);
-        environment.view.now += Duration::from_secs(3600);
-        responder.set_refill_factor(environment, flooder, factor);
-        while responder.try_charge(environment, flooder, 1) {}
-        environment.view.now += Duration::from_secs(10);
-        (0..).take_while(|_| responder.try_charge(environment, flooder, 1)).count()
-    };
-    let item_count = count_refilled_items(1.0);
-    assert!(item_count > 0);
-    assert_eq!(count_refilled_items(3.0), item_count);
 }

@@ -154,30 +154,6 @@ fn lengthens_the_repair_interval_while_idle_rounds_are_slow() {
 }
 
 #[test]
-fn shares_one_burst_among_flooding_peers_and_still_answers_another() {
-    let fixture = Fixture::with_size(31);
-    let records = build_records(&fixture.sign_round(&[]));
-    let mut server = fixture.start_server(records);
-    let committee = server.environment.get_committee();
-    let config = ConsensusConfig {
-        upload_bytes_per_second: 1_000_000,
-        ..ConsensusConfig::for_committee(committee)
-    };
-    server.responder = crate::consensus::responder::Responder::new(&config, committee, Round(0));
-    let mut count_replies = |peers: std::ops::Range<u16>, request_count| {
-        for peer in (0..request_count).flat_map(|_| peers.clone()) {
-            let authors = Box::new(committee.to_set());
-            let request = ConsensusMessage::VerticesRequest { round: Round(1), authors };
-            receive_message(&mut server, Timestamp::ZERO, peer, request);
-        }
-        count_messages(&mut server, Timestamp::ZERO, |it| matches!(it, ConsensusMessage::Vertex(_)))
-    };
-    let full_burst_count = count_replies(1..2, 1000);
-    assert!(count_replies(2..12, 1000) < 4 * full_burst_count);
-    assert_eq!(count_replies(12..13, 1), 30);
-}
-
-#[test]
 fn sends_the_proof_once_to_a_peer_that_keeps_referencing_the_equivocator() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());

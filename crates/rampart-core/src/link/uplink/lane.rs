@@ -1,0 +1,108 @@
+//! One first-in first-out queue of messages for one peer.
+
+use crate::protocol::TrafficClass;
+use std::{collections::VecDeque, ops::Range};
+
+/// The size limit of a message in [`Lane::Control`], which is never split.
+pub const MAX_CONTROL_MESSAGE_BYTES: usize = u16::MAX as usize;
+/// The memory that a queued message occupies beside its encoding.
+const MESSAGE_OVERHEAD_BYTES: usize = 96;
+/// The capacity that an empty queue keeps allocated.
+const RETAINED_MESSAGE_COUNT: usize = 4;
+
+/// An ordered stream within a link. Messages of different lanes overtake each other, also midway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Control,
+    OwnBatch,
+    Reply,
+}
+
+/// A message in the driver's representation `P`, which all recipients share.
+#[derive(Clone, Debug)]
+pub struct OutgoingMessage<P> {
+    pub payload: P,
+    pub class: TrafficClass,
+    /// The encoded size.
+    pub byte_count: usize,
+}
+
+impl<P> OutgoingMessage<P> {
+    /// Returns the lane that carries the message.
+    pub fn get_lane(&self) -> Lane {
+        match self.class {
+            TrafficClass::Control if self.byte_count <= MAX_CONTROL_MESSAGE_BYTES => Lane::Control,
+            TrafficClass::Control | TrafficClass::OwnBatch => Lane::OwnBatch,
+            _ => Lane::Reply,
+        }
+    }
+}
+
+/// The bytes in `range` of a message's encoding.
+#[derive(Clone, Debug)]
+pub struct Segment<P> {
+    pub message: OutgoingMessage<P>,
+    pub range: Range<usize>,
+}
+
+impl<P> Segment<P> {
+    /// Returns whether the segment completes its message.
+    pub fn is_last(&self) -> bool {
+        self.range.end == self.message.byte_count
+    }
+}
+
+/// The unsent messages of one lane.
+pub(super) struct LaneQueue<P> {
+    messages: VecDeque<OutgoingMessage<P>>,
+    /// The bytes of the first message that have been sent.
+    sent_bytes: usize,
+    occupied_bytes: usize,
+}
+
+impl<P: Clone> LaneQueue<P> {
+    pub fn new() -> Self {
+        Self { messages: VecDeque::new(), sent_bytes: 0, occupied_bytes: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    /// Appends `message` after dropping the oldest messages above `max_bytes`, and returns their
+    /// number. The first message stays, because a part of it may have been sent.
+    pub fn push_message(&mut self, message: OutgoingMessage<P>, max_bytes: usize) -> usize {
+        let first_bytes = self.messages.front().map_or(0, |first| first.byte_count);
+        let mut dropped_count = 0;
+        while self.occupied_bytes - first_bytes > max_bytes
+            && let Some(dropped) = self.messages.remove(1)
+        {
+            self.occupied_bytes -= dropped.byte_count + MESSAGE_OVERHEAD_BYTES;
+            dropped_count += 1;
+        }
+        self.occupied_bytes += message.byte_count + MESSAGE_OVERHEAD_BYTES;
+        self.messages.push_back(message);
+        dropped_count
+    }
+
+    /// Moves `max_bytes` to `segments`, or fewer if the queue ends. A control message may exceed
+    /// the limit, because it is not split.
+    pub fn pop_segments(&mut self, mut max_bytes: usize, segments: &mut Vec<Segment<P>>) {
+        while max_bytes > 0
+            && let Some(message) = self.messages.pop_front()
+        {
+            let range = std::mem::take(&mut self.sent_bytes)..message.byte_count;
+            if range.len() > max_bytes && message.get_lane() != Lane::Control {
+                self.sent_bytes = range.start + max_bytes;
+                self.messages.push_front(message.clone());
+                return segments.push(Segment { message, range: range.start..self.sent_bytes });
+            }
+            self.occupied_bytes -= message.byte_count + MESSAGE_OVERHEAD_BYTES;
+            max_bytes = max_bytes.saturating_sub(range.len());
+            segments.push(Segment { message, range });
+        }
+        if self.messages.is_empty() {
+            self.messages.shrink_to(RETAINED_MESSAGE_COUNT);
+        }
+    }
+}

@@ -1,0 +1,440 @@
+//! Decides what leaves the uplink next, and which request is answered next (S1).
+//!
+//! Control messages leave at once. Everything else is paced below the uplink's rate, because a
+//! backlog in a router's queue would delay the vertices behind it. Own batches and replies get equal
+//! shares of the paced rate, the peers get equal shares of the replies, and an unused share goes to
+//! the others. `docs/policy.md` has the resulting bounds.
+
+mod lane;
+#[cfg(test)]
+mod tests;
+
+pub use lane::{Lane, MAX_CONTROL_MESSAGE_BYTES, OutgoingMessage, Segment};
+
+use crate::protocol::{Message, TrafficClass};
+use crate::{LinkEvent, Timestamp};
+use lane::LaneQueue;
+use rampart_types::{Committee, ServerIndex, ServerSet};
+use std::collections::{BTreeSet, VecDeque};
+use std::{cmp::Reverse, ops::RangeInclusive, time::Duration};
+
+/// The share of the uplink to which all messages and their packet headers are paced. TCP's
+/// acknowledgements and clients use the rest.
+const PACED_SHARE_OF_UPLINK: f64 = 0.9;
+const PACKET_PAYLOAD_BYTES: usize = 1448;
+/// Ethernet, IP and TCP headers, and a share of the TLS record's.
+const PACKET_OVERHEAD_BYTES: usize = 90;
+/// The uplink time of the largest burst, which bounds the wait of a vertex in a router's queue.
+const MIN_BURST_DURATION: Duration = Duration::from_millis(25);
+/// The size of one write. It is the minimum after a full socket, because nothing overtakes
+/// encrypted data.
+const WRITE_BYTES: RangeInclusive<usize> = 16 << 10..=128 << 10;
+/// The uplink time that the same lane of all peers may hold, within [`LANE_BYTES`] for each.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(8);
+const LANE_BYTES: RangeInclusive<usize> = 1 << 20..=32 << 20;
+/// The uplink time that all peers together can save up for replies that precede the others.
+const REPLY_CREDIT_DURATION: Duration = Duration::from_millis(500);
+/// The limit on one peer's queued requests.
+pub const MAX_QUEUED_REQUEST_COUNT: usize = 64;
+/// A larger request is dropped.
+pub const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// The limit on the requests of one turn, and on the history requests that are being answered.
+const MAX_ANSWERED_REQUEST_COUNT: usize = 4;
+/// The least that a history reply is charged, which bounds the rate of disk reads.
+const MIN_HISTORY_REPLY_BYTES: usize = 16 << 10;
+
+/// Returns the number of packets that carry a write of `byte_count` bytes.
+pub fn count_packets(byte_count: usize) -> usize {
+    byte_count.div_ceil(PACKET_PAYLOAD_BYTES)
+}
+
+/// Returns the size of a write of `byte_count` bytes with its packet headers.
+pub fn compute_wire_bytes(byte_count: usize) -> usize {
+    byte_count + count_packets(byte_count) * PACKET_OVERHEAD_BYTES
+}
+
+/// Returns the inverse of the weight of `class`.
+fn get_cost_factor(class: TrafficClass) -> usize {
+    match class {
+        TrafficClass::History => 2,
+        TrafficClass::Spare => 8,
+        _ => 1,
+    }
+}
+
+/// What the driver does next.
+#[derive(Debug)]
+pub enum Turn<'a, P> {
+    /// Sends `segments` to `peer` in one write.
+    Write { peer: ServerIndex, segments: &'a [Segment<P>] },
+    /// Gives `requests` to their machine, which is the same for all of them. The driver pushes the
+    /// replies and then calls [`UplinkScheduler::complete_answer`].
+    Answer { peer: ServerIndex, requests: Vec<Message> },
+}
+
+struct Peer<P> {
+    /// Indexed by [`Lane`].
+    lanes: [LaneQueue<P>; 3],
+    /// By the class of the reply, and then by arrival.
+    requests: VecDeque<(TrafficClass, Message)>,
+    round_trip: Duration,
+    /// The virtual time up to which the peer has used its share of the replies.
+    reply_usage: u64,
+}
+
+impl<P: Clone> Peer<P> {
+    fn new(reply_usage: u64) -> Self {
+        let lanes = std::array::from_fn(|_| LaneQueue::new());
+        Self { lanes, requests: VecDeque::new(), round_trip: Duration::ZERO, reply_usage }
+    }
+
+    fn has_messages(&self, lane: Lane) -> bool {
+        !self.lanes[lane as usize].is_empty()
+    }
+}
+
+/// The outgoing messages and the unanswered requests of all links.
+pub struct UplinkScheduler<P> {
+    own_index: ServerIndex,
+    bytes_per_second: f64,
+    burst_duration: Duration,
+    /// The longest time for which a vertex waits in order to share the write of its batch.
+    max_vertex_delay: Duration,
+    write_bytes: usize,
+    lane_bytes: usize,
+    reply_credit: u64,
+
+    peers: Vec<Peer<P>>,
+    connected_peers: ServerSet,
+    /// The peers whose socket is full.
+    blocked_peers: ServerSet,
+    /// The peers whose socket has been full since their last write.
+    congested_peers: ServerSet,
+    /// The peers with requests in a machine, and those among them with history requests.
+    answered_peers: ServerSet,
+    history_peers: ServerSet,
+
+    /// The peers with control messages that are due, unless they are in `control_order`.
+    control_peers: ServerSet,
+    control_order: VecDeque<ServerIndex>,
+    /// The peers whose vertex waits for its batch until `deferred_until`.
+    deferred_peers: ServerSet,
+    deferred_until: Timestamp,
+    /// The round-robin order of the peers with own batches, and its members.
+    batch_order: VecDeque<ServerIndex>,
+    batch_peers: ServerSet,
+    /// The peers that wait for a reply, by `reply_usage`.
+    reply_order: BTreeSet<(u64, ServerIndex)>,
+    /// The highest `reply_usage` at which a turn has started.
+    virtual_time: u64,
+    /// The cost by which own batches are behind replies since both have had a backlog.
+    batch_deficit: i64,
+
+    /// The time at which the paced rate has paid for all writes.
+    paid_until: Timestamp,
+    /// The time at which half of the paced rate has paid for the charged control writes.
+    control_paid_until: Timestamp,
+    /// The end of the pause after a full burst.
+    paused_until: Timestamp,
+    segments: Vec<Segment<P>>,
+}
+
+impl<P: Clone> UplinkScheduler<P> {
+    /// Returns a scheduler without links, for an uplink of `upload_bytes_per_second`.
+    pub fn new(
+        committee: Committee,
+        own_index: ServerIndex,
+        upload_bytes_per_second: u64,
+        round_interval: Duration,
+    ) -> Self {
+        let bytes_per_second = upload_bytes_per_second.max(1) as f64 * PACED_SHARE_OF_UPLINK;
+        let to_bytes = |duration: Duration| (bytes_per_second * duration.as_secs_f64()) as usize;
+        let clamp_bytes =
+            |bytes: usize, range: RangeInclusive<usize>| bytes.clamp(*range.start(), *range.end());
+        // A driver may poll as rarely as 24 times a round.
+        let burst_duration = MIN_BURST_DURATION.max(round_interval / 12);
+        let server_count = committee.get_size();
+        Self {
+            own_index,
+            bytes_per_second,
+            burst_duration,
+            max_vertex_delay: round_interval / 4,
+            write_bytes: clamp_bytes(to_bytes(MIN_BURST_DURATION / 16), WRITE_BYTES),
+            lane_bytes: clamp_bytes(to_bytes(MAX_BACKLOG_DURATION) / server_count, LANE_BYTES),
+            reply_credit: (to_bytes(REPLY_CREDIT_DURATION) / server_count) as u64,
+            peers: committee.iter().map(|_| Peer::new(0)).collect(),
+            connected_peers: ServerSet::EMPTY,
+            blocked_peers: ServerSet::EMPTY,
+            congested_peers: ServerSet::EMPTY,
+            answered_peers: ServerSet::EMPTY,
+            history_peers: ServerSet::EMPTY,
+            control_peers: ServerSet::EMPTY,
+            control_order: VecDeque::new(),
+            deferred_peers: ServerSet::EMPTY,
+            deferred_until: Timestamp::ZERO,
+            batch_order: VecDeque::new(),
+            batch_peers: ServerSet::EMPTY,
+            reply_order: BTreeSet::new(),
+            virtual_time: 0,
+            batch_deficit: 0,
+            paid_until: Timestamp::ZERO,
+            control_paid_until: Timestamp::ZERO,
+            paused_until: Timestamp::ZERO,
+            segments: Vec::new(),
+        }
+    }
+
+    /// Records a change in the link to `peer`. A new link starts with empty queues, but not with a
+    /// new share.
+    pub fn handle_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
+        let state = &mut self.peers[peer.as_usize()];
+        match event {
+            LinkEvent::RoundTrip(round_trip) => return state.round_trip = round_trip,
+            LinkEvent::Connected => _ = self.connected_peers.insert(peer),
+            LinkEvent::Disconnected => self.connected_peers.remove(peer),
+        }
+        *state = Peer::new(state.reply_usage);
+        self.set_writable(peer, true);
+    }
+
+    /// Records whether the socket of `peer` takes more data. A peer gets no turn while it does not.
+    pub fn set_writable(&mut self, peer: ServerIndex, is_writable: bool) {
+        if is_writable {
+            self.blocked_peers.remove(peer);
+            self.schedule_writes(peer);
+        } else {
+            self.blocked_peers.insert(peer);
+            self.congested_peers.insert(peer);
+        }
+        self.schedule_reply(peer);
+    }
+
+    /// Queues `messages` for the `recipients` that have a link, and returns the number of older
+    /// messages that full queues have dropped.
+    pub fn push_messages(
+        &mut self,
+        now: Timestamp,
+        recipients: ServerSet,
+        messages: &[OutgoingMessage<P>],
+    ) -> usize {
+        let recipients = recipients & self.connected_peers;
+        let [has_control, has_batch, has_reply] = [Lane::Control, Lane::OwnBatch, Lane::Reply]
+            .map(|lane| messages.iter().any(|message| message.get_lane() == lane));
+        // A write costs more CPU time than its bytes do, so a vertex waits briefly for its batch.
+        if has_control && has_batch && self.batch_order.is_empty() {
+            self.control_peers |= std::mem::replace(&mut self.deferred_peers, recipients);
+            self.deferred_until = now + self.max_vertex_delay;
+        } else if has_control {
+            self.control_peers |= recipients;
+        }
+        let mut dropped_count = 0;
+        for peer in self.sort_by_distance(recipients) {
+            for message in messages {
+                let lane = &mut self.peers[peer.as_usize()].lanes[message.get_lane() as usize];
+                dropped_count += lane.push_message(message.clone(), self.lane_bytes);
+            }
+            if has_batch && self.batch_peers.insert(peer) {
+                self.batch_order.push_back(peer);
+            }
+            if has_reply {
+                self.schedule_reply(peer);
+            }
+        }
+        dropped_count
+    }
+
+    /// Queues a `request` of `peer` whose encoding has `byte_count` bytes and whose reply has
+    /// `class`. If the queue overflows, returns the refusal of its least urgent request, which the
+    /// driver pushes as [`TrafficClass::Repair`].
+    pub fn push_request(
+        &mut self,
+        peer: ServerIndex,
+        class: TrafficClass,
+        request: Message,
+        byte_count: usize,
+    ) -> Option<Message> {
+        if byte_count > MAX_REQUEST_BYTES {
+            return None;
+        }
+        let requests = &mut self.peers[peer.as_usize()].requests;
+        requests.insert(requests.partition_point(|(other, _)| *other <= class), (class, request));
+        if requests.len() > MAX_QUEUED_REQUEST_COUNT {
+            return requests.pop_back().and_then(|(_, request)| request.into_refusal());
+        }
+        self.schedule_reply(peer);
+        None
+    }
+
+    /// Records that the replies of the last [`Turn::Answer`] for `peer` have been pushed.
+    pub fn complete_answer(&mut self, peer: ServerIndex) {
+        self.answered_peers.remove(peer);
+        self.history_peers.remove(peer);
+        self.schedule_reply(peer);
+    }
+
+    /// Returns the next turn that is due at `now`.
+    pub fn poll_turn(&mut self, now: Timestamp) -> Option<Turn<'_, P>> {
+        if now >= self.deferred_until && !self.deferred_peers.is_empty() {
+            self.control_peers |= std::mem::take(&mut self.deferred_peers);
+        }
+        loop {
+            let (peer, lane) = self.pop_control_peer().or_else(|| self.pop_paced_peer(now))?;
+            if self.blocked_peers.contains(peer) {
+                continue;
+            }
+            if self.peers[peer.as_usize()].has_messages(lane) {
+                self.fill_segments(now, peer, lane);
+                return Some(Turn::Write { peer, segments: &self.segments });
+            }
+            if lane == Lane::Reply {
+                return Some(Turn::Answer { peer, requests: self.pop_requests(peer) });
+            }
+        }
+    }
+
+    /// Returns the time of the next turn if nothing is pushed first, once [`Self::poll_turn`] has
+    /// returned `None`.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        let has_backlog = !self.batch_order.is_empty() || self.find_reply_peer().is_some();
+        let deferral_end = (!self.deferred_peers.is_empty()).then_some(self.deferred_until);
+        has_backlog.then_some(self.paused_until).into_iter().chain(deferral_end).min()
+    }
+
+    /// Returns `peers` with the farthest first, because their deliveries end the round. Ties start
+    /// after this server's index, so that the senders do not all fill one downlink.
+    fn sort_by_distance(&self, peers: ServerSet) -> Vec<ServerIndex> {
+        let mut peers: Vec<_> = peers.iter().collect();
+        peers.sort_by_cached_key(|peer| {
+            (Reverse(self.peers[peer.as_usize()].round_trip), peer.0.wrapping_sub(self.own_index.0))
+        });
+        peers
+    }
+
+    fn pop_control_peer(&mut self) -> Option<(ServerIndex, Lane)> {
+        if self.control_order.is_empty() && !self.control_peers.is_empty() {
+            self.control_order = self.sort_by_distance(self.control_peers).into();
+            self.control_peers = ServerSet::EMPTY;
+        }
+        Some((self.control_order.pop_front()?, Lane::Control))
+    }
+
+    fn pop_paced_peer(&mut self, now: Timestamp) -> Option<(ServerIndex, Lane)> {
+        if now < self.paused_until {
+            return None;
+        }
+        if self.paid_until >= now + self.burst_duration {
+            // Waiting for a quarter of a burst bounds the rate of the driver's wake-ups.
+            self.paused_until = self.paid_until - self.burst_duration * 3 / 4;
+            return None;
+        }
+        let reply_peer = self.find_reply_peer();
+        if reply_peer.is_none() || self.batch_order.is_empty() {
+            self.batch_deficit = 0;
+        }
+        if let Some((usage, peer)) = reply_peer.filter(|_| self.batch_deficit <= 0) {
+            self.reply_order.remove(&(usage, peer));
+            self.virtual_time = self.virtual_time.max(usage);
+            return Some((peer, Lane::Reply));
+        }
+        let peer = self.batch_order.pop_front()?;
+        self.batch_peers.remove(peer);
+        Some((peer, Lane::OwnBatch))
+    }
+
+    /// Returns the first entry of `reply_order` that does not wait for the ledger.
+    fn find_reply_peer(&self) -> Option<(u64, ServerIndex)> {
+        self.reply_order.iter().copied().find(|(_, peer)| {
+            let state = &self.peers[peer.as_usize()];
+            state.has_messages(Lane::Reply)
+                || !matches!(state.requests.front(), Some((TrafficClass::History, _)))
+                || self.history_peers.len() < MAX_ANSWERED_REQUEST_COUNT
+        })
+    }
+
+    fn pop_requests(&mut self, peer: ServerIndex) -> Vec<Message> {
+        let requests = &mut self.peers[peer.as_usize()].requests;
+        let (class, mut max_count) = (requests[0].0, MAX_ANSWERED_REQUEST_COUNT);
+        self.answered_peers.insert(peer);
+        if class == TrafficClass::History {
+            self.history_peers.insert(peer);
+            max_count = 1;
+        }
+        let request_count = requests.partition_point(|(other, _)| *other == class).min(max_count);
+        requests.drain(..request_count).map(|(_, request)| request).collect()
+    }
+
+    /// Takes one write from `lane` of `peer`, after its control messages, and charges it.
+    fn fill_segments(&mut self, now: Timestamp, peer: ServerIndex, lane: Lane) {
+        let is_congested = self.congested_peers.contains(peer);
+        let max_bytes = if is_congested { *WRITE_BYTES.start() } else { self.write_bytes };
+        self.congested_peers.remove(peer);
+        self.deferred_peers.remove(peer);
+        let state = &mut self.peers[peer.as_usize()];
+        self.segments.clear();
+        state.lanes[Lane::Control as usize].pop_segments(max_bytes, &mut self.segments);
+        let control_count = self.segments.len();
+        if lane != Lane::Control {
+            state.lanes[lane as usize].pop_segments(max_bytes, &mut self.segments);
+        }
+
+        let compute_cost =
+            |segment| count_charged_bytes(segment) * get_cost_factor(segment.message.class);
+        let cost: usize = self.segments[control_count..].iter().map(compute_cost).sum();
+        if lane == Lane::Reply {
+            self.batch_deficit += compute_wire_bytes(cost) as i64;
+            state.reply_usage += compute_wire_bytes(cost) as u64;
+            self.schedule_reply(peer);
+        } else {
+            self.batch_deficit -= compute_wire_bytes(cost) as i64;
+        }
+        self.charge_write(now, lane);
+        self.schedule_writes(peer);
+    }
+
+    /// Charges `segments` to the paced rate. Control messages take at most half of that rate, so
+    /// that short rounds on a slow uplink do not starve the other lanes.
+    fn charge_write(&mut self, now: Timestamp, lane: Lane) {
+        let wire_bytes = compute_wire_bytes(self.segments.iter().map(count_charged_bytes).sum());
+        let duration = Duration::from_secs_f64(wire_bytes as f64 / self.bytes_per_second);
+        if lane == Lane::Control {
+            if self.control_paid_until > now + self.burst_duration * 4 {
+                return;
+            }
+            self.control_paid_until = self.control_paid_until.max(now) + duration * 2;
+        }
+        self.paid_until = self.paid_until.max(now) + duration;
+    }
+
+    /// Gives `peer` turns for its control messages and own batches.
+    fn schedule_writes(&mut self, peer: ServerIndex) {
+        let state = &self.peers[peer.as_usize()];
+        if state.has_messages(Lane::Control) {
+            self.control_peers.insert(peer);
+        }
+        if state.has_messages(Lane::OwnBatch) && self.batch_peers.insert(peer) {
+            self.batch_order.push_back(peer);
+        }
+    }
+
+    /// Adds `peer` to `reply_order` if it can use a turn, and removes it otherwise.
+    fn schedule_reply(&mut self, peer: ServerIndex) {
+        let state = &mut self.peers[peer.as_usize()];
+        self.reply_order.remove(&(state.reply_usage, peer));
+        let has_request = !state.requests.is_empty() && !self.answered_peers.contains(peer);
+        if (has_request || state.has_messages(Lane::Reply)) && !self.blocked_peers.contains(peer) {
+            state.reply_usage =
+                state.reply_usage.max(self.virtual_time.saturating_sub(self.reply_credit));
+            self.reply_order.insert((state.reply_usage, peer));
+        }
+    }
+}
+
+fn count_charged_bytes<P>(segment: &Segment<P>) -> usize {
+    let padding_bytes = match segment.message.class {
+        TrafficClass::History if segment.is_last() => {
+            MIN_HISTORY_REPLY_BYTES.saturating_sub(segment.message.byte_count)
+        }
+        _ => 0,
+    };
+    segment.range.len() + padding_bytes
+}

@@ -1,0 +1,272 @@
+//! The shares, delays and limits of the scheduler, at 400 servers and 200 Mbit/s.
+
+use super::*;
+use crate::protocol::ConsensusMessage;
+
+const UPLOAD_BYTES_PER_SECOND: usize = 25_000_000;
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+const STEP: Duration = Duration::from_millis(1);
+const VERTEX_BYTES: usize = 500;
+
+/// One write.
+struct Write {
+    time: Timestamp,
+    peer: u16,
+    segments: Vec<Segment<()>>,
+}
+
+/// A scheduler whose machines answer at once. The nonce of a request describes its reply.
+struct Driver {
+    scheduler: UplinkScheduler<()>,
+    now: Timestamp,
+    writes: Vec<Write>,
+    replies: Vec<OutgoingMessage<()>>,
+    answer_count: usize,
+    are_machines_paused: bool,
+}
+
+fn build_message(class: TrafficClass, byte_count: usize) -> OutgoingMessage<()> {
+    OutgoingMessage { payload: (), class, byte_count }
+}
+
+fn build_set(peers: impl IntoIterator<Item = u16>) -> ServerSet {
+    peers.into_iter().map(ServerIndex).collect()
+}
+
+impl Driver {
+    /// Peer `i` is `i` ms away.
+    fn new() -> Self {
+        let (committee, rate) = (Committee::new(400).unwrap(), UPLOAD_BYTES_PER_SECOND as u64);
+        let mut scheduler = UplinkScheduler::new(committee, ServerIndex(0), rate, ROUND_INTERVAL);
+        for peer in committee.iter().skip(1) {
+            let round_trip = LinkEvent::RoundTrip(Duration::from_millis(peer.0.into()));
+            scheduler.handle_link_event(peer, LinkEvent::Connected);
+            scheduler.handle_link_event(peer, round_trip);
+        }
+        let (now, writes, replies) = (Timestamp::ZERO, Vec::new(), Vec::new());
+        Self { scheduler, now, writes, replies, answer_count: 0, are_machines_paused: false }
+    }
+
+    fn push_proposal(&mut self, batch_bytes: usize) -> usize {
+        let messages = [
+            build_message(TrafficClass::Control, VERTEX_BYTES),
+            build_message(TrafficClass::OwnBatch, batch_bytes),
+        ];
+        self.scheduler.push_messages(self.now, build_set(1..400), &messages)
+    }
+
+    fn push_request(
+        &mut self,
+        peer: u16,
+        class: TrafficClass,
+        reply_bytes: usize,
+    ) -> Option<Message> {
+        let request = ConsensusMessage::RecoveryRequest { nonce: self.replies.len() as u64 };
+        self.replies.push(build_message(class, reply_bytes));
+        self.scheduler.push_request(ServerIndex(peer), class, Message::Consensus(request), 10)
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            match self.scheduler.poll_turn(self.now) {
+                Some(Turn::Write { peer, segments }) => self.writes.push(Write {
+                    time: self.now,
+                    peer: peer.0,
+                    segments: segments.to_vec(),
+                }),
+                Some(Turn::Answer { peer, requests }) => self.answer_requests(peer, requests),
+                None => {
+                    let deadline = self.scheduler.get_deadline().unwrap_or(end);
+                    assert!(deadline > self.now, "the deadline {deadline:?} has passed");
+                    self.now = deadline.min(end);
+                }
+            }
+        }
+    }
+
+    fn answer_requests(&mut self, peer: ServerIndex, requests: Vec<Message>) {
+        self.answer_count += requests.len();
+        if self.are_machines_paused {
+            return;
+        }
+        for request in requests {
+            let Message::Consensus(ConsensusMessage::RecoveryRequest { nonce }) = request else {
+                panic!("unexpected request {request:?}");
+            };
+            let replies = [self.replies[nonce as usize].clone()];
+            self.scheduler.push_messages(self.now, build_set([peer.0]), &replies);
+        }
+        self.scheduler.complete_answer(peer);
+    }
+
+    /// Fills the request queues of `peers`.
+    fn start_flood(&mut self, peers: RangeInclusive<u16>, class: TrafficClass, reply_bytes: usize) {
+        for peer in peers {
+            (0..MAX_QUEUED_REQUEST_COUNT)
+                .for_each(|_| _ = self.push_request(peer, class, reply_bytes));
+        }
+    }
+
+    /// Returns the percentage of the uplink that the payload of `class` for `peers` has used.
+    fn compute_percent(&self, peers: RangeInclusive<u16>, class: TrafficClass) -> f64 {
+        let writes = self.writes.iter().filter(|write| peers.contains(&write.peer));
+        let segments =
+            writes.flat_map(|write| &write.segments).filter(|it| it.message.class == class);
+        let byte_count: usize = segments.map(|segment| segment.range.len()).sum();
+        (100.0 * byte_count as f64 / self.now.as_secs_f64() / UPLOAD_BYTES_PER_SECOND as f64)
+            .round()
+    }
+
+    /// Returns the longest wait of a write in a first-in first-out router.
+    fn compute_router_delay(&self) -> Duration {
+        let mut busy_until = Timestamp::ZERO;
+        let delays = self.writes.iter().map(|write| {
+            let wire_bytes =
+                compute_wire_bytes(write.segments.iter().map(|it| it.range.len()).sum());
+            busy_until = busy_until.max(write.time)
+                + Duration::from_secs_f64(wire_bytes as f64 / UPLOAD_BYTES_PER_SECOND as f64);
+            busy_until - write.time
+        });
+        delays.max().unwrap()
+    }
+}
+
+#[test]
+fn a_proposal_at_peak_load_takes_one_write_for_each_peer_with_the_farthest_first() {
+    let mut driver = Driver::new();
+    driver.push_proposal(3100);
+    driver.run_for(ROUND_INTERVAL);
+    assert!(driver.writes.iter().map(|write| write.peer).eq((1..400).rev()));
+}
+
+#[test]
+fn a_vertex_waits_at_most_a_quarter_round_whatever_round_trips_peers_claim() {
+    let mut driver = Driver::new();
+    for peer in (1..=133).map(ServerIndex) {
+        driver.scheduler.handle_link_event(peer, LinkEvent::RoundTrip(Duration::from_secs(3600)));
+    }
+    driver.push_proposal(100_000);
+    driver.run_for(ROUND_INTERVAL / 4 + STEP);
+    assert_eq!(build_set(driver.writes.iter().map(|write| write.peer)), build_set(1..400));
+
+    // Behind a backlog of batches it does not wait at all.
+    driver.writes.clear();
+    driver.push_proposal(100_000);
+    driver.run_for(STEP);
+    assert_eq!(build_set(driver.writes.iter().map(|write| write.peer)), build_set(1..400));
+}
+
+#[test]
+fn classes_share_the_uplink_by_weight_and_leave_the_router_queue_short() {
+    for (class, expected_percents) in [
+        (TrafficClass::OrderedBatch, [42.0, 42.0]),
+        (TrafficClass::History, [56.0, 28.0]),
+        (TrafficClass::Spare, [75.0, 9.0]),
+    ] {
+        let mut driver = Driver::new();
+        driver.start_flood(1..=133, class, 100_000);
+        driver.push_proposal(1_000_000);
+        driver.run_for(Duration::from_secs(5));
+        let percents =
+            [TrafficClass::OwnBatch, class].map(|it| driver.compute_percent(1..=399, it));
+        let is_close = |index: usize| (percents[index] - expected_percents[index]).abs() <= 1.0;
+        assert!(is_close(0) && is_close(1), "{class:?}: {percents:?}");
+        assert!(driver.compute_router_delay() <= MIN_BURST_DURATION);
+    }
+}
+
+#[test]
+fn one_peer_with_the_lowest_class_can_use_an_idle_uplink() {
+    let mut driver = Driver::new();
+    driver.start_flood(1..=1, TrafficClass::Spare, 250_000);
+    driver.run_for(Duration::from_millis(700));
+    assert!(driver.compute_percent(1..=1, TrafficClass::Spare) >= 84.0);
+}
+
+#[test]
+fn flooders_get_one_share_each_whatever_classes_and_sizes_they_request() {
+    let mut driver = Driver::new();
+    driver.start_flood(1..=133, TrafficClass::Repair, 250_000);
+    driver.start_flood(134..=266, TrafficClass::OrderedBatch, 20_000);
+    driver.run_for(Duration::from_secs(10));
+    let percent = driver.compute_percent(134..=266, TrafficClass::OrderedBatch);
+    assert!(percent >= 41.0, "{percent}");
+}
+
+#[test]
+fn a_peer_below_its_share_is_answered_before_all_flooders() {
+    let mut driver = Driver::new();
+    driver.start_flood(1..=133, TrafficClass::Repair, 250_000);
+    driver.run_for(Duration::from_secs(2));
+    let requested_at = driver.now;
+    driver.push_request(399, TrafficClass::OrderedBatch, 7000);
+    driver.run_for(ROUND_INTERVAL);
+    let reply = driver.writes.iter().find(|write| write.peer == 399).unwrap();
+    assert!(reply.time - requested_at < Duration::from_millis(10));
+}
+
+#[test]
+fn control_messages_above_the_uplink_rate_do_not_starve_batches() {
+    let mut driver = Driver::new();
+    driver.push_proposal(1_000_000);
+    for _ in 0..1000 {
+        let vertices = [build_message(TrafficClass::Control, VERTEX_BYTES)];
+        driver.scheduler.push_messages(driver.now, build_set(1..400), &vertices);
+        driver.run_for(STEP * 5);
+    }
+    assert!(driver.compute_percent(1..=399, TrafficClass::OwnBatch) >= 40.0);
+}
+
+#[test]
+fn a_full_queue_refuses_its_least_urgent_request() {
+    let mut driver = Driver::new();
+    driver.start_flood(1..=1, TrafficClass::Spare, 100);
+    for (class, expected_nonce) in [(TrafficClass::Spare, 64), (TrafficClass::Repair, 63)] {
+        let refusal = driver.push_request(1, class, 100);
+        assert!(matches!(refusal,
+            Some(Message::Refusal(ConsensusMessage::RecoveryRequest { nonce })) if nonce == expected_nonce));
+    }
+    assert!(driver.push_request(2, TrafficClass::Spare, 100).is_none());
+}
+
+#[test]
+fn no_reply_is_built_for_a_full_socket_or_beyond_the_limits_of_a_busy_machine() {
+    let mut driver = Driver::new();
+    driver.are_machines_paused = true;
+    driver.scheduler.set_writable(ServerIndex(1), false);
+    driver.start_flood(1..=2, TrafficClass::Repair, 100);
+    driver.start_flood(3..=133, TrafficClass::History, 100);
+    driver.run_for(ROUND_INTERVAL);
+    assert_eq!(driver.answer_count, 2 * MAX_ANSWERED_REQUEST_COUNT);
+    driver.scheduler.set_writable(ServerIndex(1), true);
+    driver.run_for(ROUND_INTERVAL);
+    assert_eq!(driver.answer_count, 3 * MAX_ANSWERED_REQUEST_COUNT);
+}
+
+#[test]
+fn small_history_replies_have_a_bounded_rate() {
+    let mut driver = Driver::new();
+    driver.start_flood(1..=133, TrafficClass::History, 100);
+    driver.run_for(Duration::from_secs(1));
+    assert!((1000..1600).contains(&driver.answer_count), "{}", driver.answer_count);
+}
+
+#[test]
+fn a_frozen_peer_keeps_only_its_newest_batches() {
+    let mut driver = Driver::new();
+    driver.scheduler.set_writable(ServerIndex(1), false);
+    let mut dropped_count = 0;
+    for batch_bytes in 7000..7200 {
+        dropped_count += driver.push_proposal(batch_bytes);
+        driver.run_for(ROUND_INTERVAL);
+    }
+    driver.writes.clear();
+    driver.scheduler.set_writable(ServerIndex(1), true);
+    driver.run_for(ROUND_INTERVAL);
+    let segments = driver.writes.iter().flat_map(|write| &write.segments);
+    let batches = segments.filter(|it| it.is_last() && it.message.class == TrafficClass::OwnBatch);
+    let sizes: Vec<_> = batches.map(|segment| segment.message.byte_count).collect();
+    assert_eq!((sizes.len() + dropped_count, sizes.last()), (200, Some(&7199)));
+    assert!(sizes.iter().sum::<usize>() < LANE_BYTES.start() + 2 * 7200);
+}
