@@ -2,7 +2,10 @@
 
 #[cfg(target_os = "linux")]
 use crate::direct_writer::DirectWriter;
-use crate::{Disk, DiskFile, atomic_file::create_directory};
+use crate::{
+    Disk, DiskFile,
+    atomic_file::{create_directory, create_no_follow_options},
+};
 use bytes::Bytes;
 use std::{
     collections::BTreeMap,
@@ -52,7 +55,9 @@ impl FileDisk {
 impl Disk for FileDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.directory.path.join(name);
-        Ok(Arc::new(OpenFile::open(&path, File::options().read(true).write(self.is_writable))?))
+        let mut options =
+            if self.is_writable { create_no_follow_options() } else { File::options() };
+        Ok(Arc::new(OpenFile::open(&path, options.read(true).write(self.is_writable))?))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -110,7 +115,10 @@ impl OpenFile {
     }
 
     fn create(path: &Path) -> io::Result<Self> {
-        Self::open(path, File::options().read(true).write(true).create(true).truncate(true))
+        Self::open(
+            path,
+            create_no_follow_options().read(true).write(true).create(true).truncate(true),
+        )
     }
 
     fn open(path: &Path, options: &OpenOptions) -> io::Result<Self> {

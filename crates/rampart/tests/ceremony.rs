@@ -12,7 +12,13 @@ use rampart_types::{
     },
 };
 use serde_json::{Value, json};
-use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, process::Command, sync::Arc};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::PathBuf,
+    process::Command,
+    sync::Arc,
+};
 use support::{PROGRAM, wait_until};
 
 const NAMES: [&str; 4] = ["ada", "bo", "cy", "zoë"];
@@ -239,4 +245,42 @@ fn steps_can_be_repeated_after_a_partial_write() {
     operators.run_step("review", "first", &NAMES);
     run_with_size_limits("finish");
     operators.finish_federation("first", &NAMES);
+}
+
+#[test]
+fn no_command_writes_through_a_link_or_replaces_keys() {
+    let operators = Operators::new();
+    let keys_path = operators.get_path("ada/keys/operator.json");
+    let keys = fs::read(&keys_path).unwrap();
+    let assert_refusal = |link: &str, target: &str, command_line: &str| {
+        let link = operators.get_path(link);
+        fs::create_dir_all(link.parent().unwrap()).unwrap();
+        symlink(operators.get_path(target), &link).unwrap();
+        operators.assert_failure(command_line, "symbolic link");
+        assert_eq!(fs::read(&keys_path).unwrap(), keys, "{command_line}");
+        fs::remove_file(link).unwrap();
+    };
+    let target = "ada/keys/operator.json";
+    assert_refusal(
+        "eve/descriptor.json",
+        target,
+        "init --home eve --name eve --address 127.0.0.1:1",
+    );
+    let plan =
+        "genesis plan --dir second --accounts accounts.csv --day-iterations 9 ada/descriptor.json";
+    assert_refusal("second/accounts.bin", target, plan);
+    assert_refusal("second/plan.json", "ada/keys/server.json", plan);
+    for (step, subdirectory) in [("deal", "first/dealings"), ("review", "first/reviews")] {
+        let command_line = format!("genesis {step} --home ada --dir first");
+        let message_path = format!("{subdirectory}/0.json");
+        assert_refusal(subdirectory, "ada/keys", &command_line);
+        assert_refusal(&message_path, target, &command_line);
+        fs::hard_link(&keys_path, operators.get_path(&message_path)).unwrap();
+        operators.run_step(step, "first", &NAMES);
+    }
+    assert_refusal("output.json", target, "genesis status --dir first --output output.json");
+    operators.assert_failure(&format!("genesis status --dir first --output {target}"), "exists");
+    operators.finish_federation("first", &NAMES);
+    assert_refusal("ada/data/format.tmp", target, "run --home ada");
+    assert_refusal("ada/data/frames", target, "run --home ada");
 }

@@ -7,8 +7,12 @@
 //! | `dealings/INDEX.json`, `reviews/INDEX.json` | the messages of participant `INDEX` |
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use rampart_server::{PeerAddress, files};
-use rampart_storage::{ACCOUNT_FILE_NAME, AccountFile, atomic_file::replace_file};
+use rampart_storage::{
+    ACCOUNT_FILE_NAME, AccountFile,
+    atomic_file::{replace_file, replace_file_in_directory},
+};
 use rampart_types::{
     ServerIndex,
     crypto::ceremony::{Ceremony, CeremonyError, Dealings, Outcome},
@@ -30,19 +34,17 @@ pub(super) struct CeremonyDirectory {
 }
 
 impl CeremonyDirectory {
-    /// Writes the plan of `ceremony`, after `write_accounts` has written any account file.
-    pub fn create(
-        path: PathBuf,
-        ceremony: Ceremony,
-        write_accounts: impl FnOnce(&Path) -> std::io::Result<()>,
-    ) -> Result<Self> {
+    /// Writes the plan of `ceremony`, after the account file `accounts`.
+    pub fn create(path: PathBuf, ceremony: Ceremony, accounts: Option<Bytes>) -> Result<Self> {
         let directory = Self { path, ceremony };
         directory.parse_peer_addresses()?;
         let plan_path = directory.path.join(PLAN_FILE_NAME);
         ensure!(!plan_path.exists(), "{} exists; use a new directory", plan_path.display());
-        (fs::create_dir_all(&directory.path))
-            .and_then(|()| write_accounts(&directory.get_accounts_path()))
-            .with_context(|| format!("cannot write to {}", directory.path.display()))?;
+        fs::create_dir_all(&directory.path)
+            .with_context(|| format!("cannot create {}", directory.path.display()))?;
+        if let Some(bytes) = accounts {
+            create_public_file(&directory.path.join(ACCOUNT_FILE_NAME), &bytes)?;
+        }
         write_public_json(&plan_path, directory.ceremony.get_plan())?;
         Ok(directory)
     }
@@ -55,26 +57,17 @@ impl CeremonyDirectory {
         Ok(Self { path, ceremony })
     }
 
-    pub fn get_accounts_path(&self) -> PathBuf {
-        self.path.join(ACCOUNT_FILE_NAME)
-    }
-
-    /// Checks that the file at `path` holds the accounts that the plan imports, if any.
-    pub fn verify_accounts(&self, path: &Path) -> Result<()> {
-        if let Some(expected) = &self.ceremony.get_plan().accounts {
-            AccountFile::open(path, expected).with_context(|| {
-                format!("{} is not the account file of the plan", path.display())
-            })?;
-        }
-        Ok(())
-    }
-
-    /// Copies the account file to `destination`, if the plan imports accounts.
-    pub fn copy_accounts(&self, destination: &Path) -> std::io::Result<()> {
-        if self.ceremony.get_plan().accounts.is_some() {
-            replace_file(destination, fs::File::open(self.get_accounts_path())?)?;
-        }
-        Ok(())
+    /// Returns the verified contents of the account file, if the plan imports accounts. Others can
+    /// replace the file at any time, so only these bytes may be copied.
+    pub fn read_accounts(&self) -> Result<Option<Bytes>> {
+        let Some(expected) = &self.ceremony.get_plan().accounts else { return Ok(None) };
+        let path = self.path.join(ACCOUNT_FILE_NAME);
+        let read = || {
+            let bytes = Bytes::from(fs::read(&path)?);
+            AccountFile::from_bytes(bytes.clone(), expected).map(|_| Some(bytes))
+        };
+        ensure!(path.is_file(), "{} is missing or is not a regular file", path.display());
+        read().with_context(|| format!("{} is not the account file of the plan", path.display()))
     }
 
     pub fn parse_peer_addresses(&self) -> Result<Vec<PeerAddress>> {
@@ -97,10 +90,17 @@ impl CeremonyDirectory {
         message: &impl Serialize,
     ) -> Result<PathBuf> {
         let parent = self.path.join(subdirectory);
+        let path = self.get_message_path(subdirectory, author);
+        reject_symbolic_link(&parent)?;
+        reject_symbolic_link(&path)?;
         fs::create_dir_all(&parent)
             .with_context(|| format!("cannot create {}", parent.display()))?;
-        let path = self.get_message_path(subdirectory, author);
-        write_public_json(&path, message)?;
+        replace_file_in_directory(
+            &parent,
+            &format_message_name(author),
+            &encode_json(message)?[..],
+        )
+        .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
     }
 
@@ -125,12 +125,36 @@ impl CeremonyDirectory {
     }
 
     fn get_message_path(&self, subdirectory: &str, author: ServerIndex) -> PathBuf {
-        self.path.join(subdirectory).join(format!("{author}.json"))
+        self.path.join(subdirectory).join(format_message_name(author))
     }
 }
 
-/// Creates or replaces a JSON file that holds no secret.
+fn format_message_name(author: ServerIndex) -> String {
+    format!("{author}.json")
+}
+
+fn encode_json(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok((serde_json::to_string_pretty(value)? + "\n").into_bytes())
+}
+
+fn reject_symbolic_link(path: &Path) -> Result<()> {
+    ensure!(!path.is_symlink(), "cannot write to {}: it is a symbolic link", path.display());
+    Ok(())
+}
+
+/// Creates a file that holds no secret. Fails if `path` exists with other contents.
+fn create_public_file(path: &Path, contents: &[u8]) -> Result<()> {
+    reject_symbolic_link(path)?;
+    let context = || format!("cannot write {}", path.display());
+    ensure!(
+        !path.exists() || (path.is_file() && fs::read(path).with_context(context)? == contents),
+        "{} exists with other contents; remove it or choose another path",
+        path.display()
+    );
+    replace_file(path, contents).with_context(context)
+}
+
+/// Writes `value` as [`create_public_file`] does.
 pub(super) fn write_public_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    fs::write(path, serde_json::to_string_pretty(value)? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))
+    create_public_file(path, &encode_json(value)?)
 }

@@ -9,6 +9,7 @@ use crate::{cluster::calibrate_day_iterations, output::Output};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rampart_server::{Config, Home, files};
+use rampart_storage::atomic_file::replace_file;
 use rampart_types::{
     Federation, ServerIndex,
     crypto::{
@@ -42,7 +43,7 @@ pub(super) fn run_deal(arguments: OperatorArguments, output: Output) -> Result<(
     let Participant { secrets, directory, index, .. } = Participant::open(arguments)?;
     let ceremony = &directory.ceremony;
     directory.parse_peer_addresses()?;
-    directory.verify_accounts(&directory.get_accounts_path())?;
+    directory.read_accounts()?;
     let path = directory.publish_message(DEALINGS, index, &ceremony.deal(&secrets)?)?;
 
     let parameters = &ceremony.get_plan().parameters;
@@ -140,13 +141,11 @@ impl Participant {
                 home.get_directory().display()
             );
         } else {
-            let (source, destination) = (directory.get_accounts_path(), home.get_accounts_path());
-            directory.verify_accounts(&source)?;
-            directory.copy_accounts(&destination).with_context(|| {
-                format!("cannot copy {} to {}", source.display(), destination.display())
-            })?;
-            // Others can write to the source, also between its check and the copy.
-            directory.verify_accounts(&destination)?;
+            if let Some(bytes) = directory.read_accounts()? {
+                let path = home.get_accounts_path();
+                replace_file(&path, &bytes[..])
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
             let peers = directory.parse_peer_addresses()?;
             home.write_config(&Config { peers, ..home.read_config()? })?;
         }

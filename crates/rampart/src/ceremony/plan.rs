@@ -88,9 +88,8 @@ pub(super) fn run_plan(arguments: PlanArguments, output: Output) -> Result<()> {
         arguments.accounts.as_deref().map(import_accounts).transpose()?.unzip();
     let nonce = Digest(generate_seed()?);
     let plan = Plan { version: CEREMONY_VERSION, nonce, parameters, accounts, participants };
-    let directory = CeremonyDirectory::create(arguments.directory, Ceremony::new(plan)?, |path| {
-        account_file.map_or(Ok(()), |bytes| std::fs::write(path, bytes))
-    })?;
+    let directory =
+        CeremonyDirectory::create(arguments.directory, Ceremony::new(plan)?, account_file)?;
     let ceremony = &directory.ceremony;
     output.print_result(
         &json!({
@@ -116,11 +115,9 @@ pub(super) fn run_retry(arguments: RetryArguments, output: Output) -> Result<()>
         "no participant would remain:\n{}",
         describe_faults(ceremony, &faults)
     );
-    failed.verify_accounts(&failed.get_accounts_path())?;
     let next = Ceremony::new(ceremony.build_next_plan(&faults.keys().copied().collect()))?;
-    let next = CeremonyDirectory::create(arguments.output_directory, next, |path| {
-        failed.copy_accounts(path)
-    })?;
+    let next =
+        CeremonyDirectory::create(arguments.output_directory, next, failed.read_accounts()?)?;
     output.print_result(
         &json!({
             "plan_id": next.ceremony.get_id(),

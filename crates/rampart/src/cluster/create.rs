@@ -4,7 +4,7 @@ use super::{Cluster, FederationSpec, TEST_ACCOUNT_AGE};
 use crate::output::create_progress_bar;
 use anyhow::{Context, Result, ensure};
 use rampart_server::{Home, files::read_json, generate_seed};
-use rampart_storage::write_account_file;
+use rampart_storage::{atomic_file::replace_file, write_account_file};
 use rampart_types::{
     AccountKey, ImportedAccounts, ServerIndex,
     crypto::{AccountSigner, deal_federation},
@@ -86,9 +86,9 @@ fn copy_cached_accounts(
     cache_lock.lock()?;
     if !description_path.exists() {
         let description = write_test_accounts(&cached_path, count)?;
-        fs::write(&description_path, serde_json::to_vec(&description)?)?;
+        replace_file(&description_path, &serde_json::to_vec(&description)?[..])?;
     }
-    fs::copy(cached_path, path)?;
+    replace_file(path, fs::File::open(cached_path)?)?;
     read_json(&description_path, "account file description")
 }
 

@@ -5,12 +5,13 @@
 //! after the system has given it to another process.
 
 use anyhow::{Context, Result, bail, ensure};
+use rampart_storage::atomic_file::create_no_follow_options;
 use rustix::{
     io::{Errno, retry_on_intr},
     process::{Pid, WaitId, WaitIdOptions, kill_process, waitid},
 };
 use std::{
-    fs::{self, File, OpenOptions, TryLockError},
+    fs::{self, File, TryLockError},
     io::{ErrorKind, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
     process::{Child, Command},
@@ -57,8 +58,11 @@ impl ServerProcess {
             // A new file, because a forked process may still hold a lock on the old one.
             let mut pid_file = tempfile::NamedTempFile::new_in(home)?;
             pid_file.as_file().lock()?;
-            let log =
-                OpenOptions::new().create(true).append(true).open(home.join(LOG_FILE_NAME))?;
+            let log = create_no_follow_options()
+                .create(true)
+                .append(true)
+                .open(home.join(LOG_FILE_NAME))
+                .with_context(|| format!("cannot open {LOG_FILE_NAME}"))?;
             command.stdin(pid_file.as_file().try_clone()?).stdout(log.try_clone()?).stderr(log);
             let mut child = command
                 .spawn()

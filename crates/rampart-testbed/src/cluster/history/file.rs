@@ -5,9 +5,10 @@
 use super::{Header, History, Record};
 use anyhow::{Context, ensure};
 use flate2::{Compression, read::GzDecoder, write::GzEncoder};
+use rampart_storage::atomic_file::create_no_follow_options;
 use std::{
     fs::File,
-    io::{BufReader, ErrorKind, Read, Write},
+    io::{BufReader, ErrorKind, Read, Seek, Write},
     path::Path,
 };
 
@@ -18,10 +19,21 @@ const MAGIC: &[u8] = b"rampart/history/v1";
 pub struct HistoryWriter(GzEncoder<File>);
 
 impl HistoryWriter {
-    /// Creates or replaces the file at `path`.
+    /// Creates the file at `path`. Replaces only an empty file or another history.
     pub fn create(path: &Path, header: &Header) -> anyhow::Result<Self> {
-        let file =
-            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let mut file = create_no_follow_options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .open(path)
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        if file.metadata()?.len() > 0 {
+            let mut magic = [0; MAGIC.len()];
+            let is_history = GzDecoder::new(&file).read_exact(&mut magic).is_ok() && magic == MAGIC;
+            ensure!(is_history, "{} exists and is not a history file", path.display());
+            file.set_len(0)?;
+            file.rewind()?;
+        }
         let mut encoder = GzEncoder::new(file, Compression::best());
         encoder.write_all(MAGIC)?;
         encoder.write_all(&postcard::to_stdvec(header)?)?;
