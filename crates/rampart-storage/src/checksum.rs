@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
-/// The format version of every file in a data directory.
-pub const FORMAT_VERSION: u8 = 2;
+/// The first byte of every sealed value.
+const SEAL_VERSION: u8 = 2;
 /// The bytes that sealing adds to an encoding.
 pub(crate) const SEAL_BYTES: usize = 5;
 
@@ -35,13 +35,13 @@ pub(crate) fn strip_checksum(bytes: &[u8], seed: u64) -> Option<&[u8]> {
 }
 
 pub(crate) fn seal_value(value: &impl BorshSerialize, seed: u64) -> Vec<u8> {
-    let mut bytes = rampart_types::encode(&(FORMAT_VERSION, value));
+    let mut bytes = rampart_types::encode(&(SEAL_VERSION, value));
     append_checksum(&mut bytes, 0, seed);
     bytes
 }
 
 pub(crate) fn unseal_value<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Option<T> {
-    if *bytes.first()? != FORMAT_VERSION {
+    if *bytes.first()? != SEAL_VERSION {
         return None;
     }
     borsh::from_slice(strip_checksum(bytes, seed)?.get(1..)?).ok()
@@ -68,15 +68,20 @@ pub(crate) fn read_sealed_file<T: BorshDeserialize>(
     Ok(unseal_value(&read_file(disk, name)?, compute_file_seed(name)))
 }
 
-/// Replaces a file atomically and durably.
+/// Replaces a file with the sealed `value`.
 pub(crate) fn write_sealed_file(
     disk: &dyn Disk,
     name: &str,
     value: &impl BorshSerialize,
 ) -> io::Result<()> {
+    write_file(disk, name, &seal_value(value, compute_file_seed(name)))
+}
+
+/// Replaces a file atomically and durably. The next call overwrites the temporary file of a crash.
+pub(crate) fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let temporary_name = format!("{name}.tmp");
     let file = disk.create_file(&temporary_name)?;
-    file.write_at(0, &seal_value(value, compute_file_seed(name)))?;
+    file.write_at(0, bytes)?;
     file.sync()?;
     disk.rename_file(&temporary_name, name)?;
     disk.sync_directory()

@@ -1,16 +1,20 @@
 //! Creates and opens a data directory.
 
 use crate::{
-    AccountFile, Disk, FORMAT_VERSION, LogMaintenance, LogReader, LogStore, StorageConfig, Wal,
-    checksum::{compute_file_seed, read_file, strip_checksum, write_sealed_file},
+    AccountFile, Disk, LogMaintenance, LogReader, LogStore, StorageConfig, Wal,
+    checksum::{append_checksum, compute_file_seed, read_file, strip_checksum, write_file},
     log::{LogOptions, recover_log},
     payload_store::PayloadStore,
 };
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::WalContents;
-use rampart_types::{Federation, FederationId};
+use rampart_types::{Federation, FederationId, encode};
 use std::{io, sync::Arc};
 
+/// The format version of a data directory.
+pub const FORMAT_VERSION: u8 = 3;
+/// The oldest version that opens. All its files are valid in the current version too.
+const MIN_FORMAT_VERSION: u8 = 2;
 /// Holds the format version and the federation ID.
 const FORMAT_FILE_NAME: &str = "format";
 /// An empty file that distinguishes a new server from one that has lost its data.
@@ -23,11 +27,14 @@ pub enum OpenError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("data directory has format version {0}; this release reads version {FORMAT_VERSION}")]
+    #[error(
+        "data directory has format version {0}; this release reads versions \
+         {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+    )]
     UnsupportedVersion(u8),
     #[error("data directory belongs to federation {actual}, but genesis has the ID {expected}")]
     FederationMismatch { expected: FederationId, actual: FederationId },
-    /// Only [`open_log_read_only`] reports this; [`open_storage`] truncates the log.
+    /// Only [`open_log_read_only`] reports this; [`open_storage`] ends the log before the damage.
     #[error("stored log is damaged: {0}")]
     DamagedLog(String),
 }
@@ -35,7 +42,6 @@ pub enum OpenError {
 /// An open data directory. Each part can move to its own thread.
 pub struct Storage {
     pub wal: Wal,
-    /// Its `is_incomplete` is also set if recovery dropped durable blocks of the log.
     pub wal_contents: WalContents,
     pub log_store: LogStore,
     pub log_reader: LogReader,
@@ -57,7 +63,7 @@ pub fn initialize_data_directory(disk: &dyn Disk) -> io::Result<()> {
 /// Recovers a data directory. All data in the result is durable.
 ///
 /// `secret` must be the same on every start of a server, and unknown to others. It keeps clients
-/// from forging write-ahead log headers in event bodies and from choosing index collisions.
+/// from forging headers of either log in event bodies and from choosing index collisions.
 pub fn open_storage(
     disk: Arc<dyn Disk>,
     federation: &Federation,
@@ -65,34 +71,34 @@ pub fn open_storage(
     secret: &[u8; 32],
     config: StorageConfig,
 ) -> Result<Storage, OpenError> {
-    if !check_format(&*disk, federation)? {
-        write_sealed_file(&*disk, FORMAT_FILE_NAME, &federation.id)?;
+    if read_format_version(&*disk, federation)? != Some(FORMAT_VERSION) {
+        let mut bytes = encode(&(FORMAT_VERSION, federation.id));
+        append_checksum(&mut bytes, 0, compute_file_seed(FORMAT_FILE_NAME));
+        write_file(&*disk, FORMAT_FILE_NAME, &bytes)?;
     }
     // A crashed process may have left directory changes that are visible but not durable.
     disk.sync_directory()?;
     let files = disk.list_files()?;
     let is_new = files.contains_key(NEW_SERVER_FILE_NAME);
-    let keys = blake3::derive_key("rampart storage keys v1", &[*secret, federation.id.0].concat());
-    let salt = u64::from_le_bytes(keys.as_chunks().0[0]);
+    let key_material = [*secret, federation.id.0].concat();
+    let keys = blake3::derive_key("rampart storage keys v1", &key_material);
+    let log_salt = blake3::derive_key("rampart log salt v1", &key_material).as_chunks().0[0];
+    let wal_salt = u64::from_le_bytes(keys.as_chunks().0[0]);
     let hash_key = keys.as_chunks().0[1];
 
     let payloads = Arc::new(PayloadStore::open(disk.clone(), &files, config));
     payloads.sync_tail()?;
-    let (mut wal, mut wal_contents) =
-        Wal::open(disk.clone(), payloads.clone(), &files, salt, is_new)?;
+    let (wal, wal_contents) = Wal::open(disk.clone(), payloads.clone(), &files, wal_salt, is_new)?;
     let options = LogOptions {
         federation,
         accounts,
         config,
         hash_key,
         is_new,
-        is_writable: true,
+        salt: Some(log_salt),
         payloads: Some(payloads),
     };
     let log_store = recover_log(disk.clone(), options, &mut |cause| {
-        if !std::mem::replace(&mut wal_contents.is_incomplete, true) {
-            wal.mark_incomplete()?;
-        }
         tracing::warn!("stored log is incomplete and will be fetched from peers: {cause}");
         Ok(())
     })?;
@@ -110,32 +116,34 @@ pub fn open_log_read_only(
     federation: &Federation,
     accounts: AccountFile,
 ) -> Result<LogReader, OpenError> {
-    check_format(&*disk, federation)?;
+    read_format_version(&*disk, federation)?;
     let options = LogOptions {
         federation,
         accounts,
         config: StorageConfig::default(),
         hash_key: [0; 16],
         is_new: disk.list_files()?.contains_key(NEW_SERVER_FILE_NAME),
-        is_writable: false,
+        salt: None,
         payloads: None,
     };
     let log = recover_log(disk, options, &mut |cause| Err(OpenError::DamagedLog(cause)))?;
     Ok(log.create_reader())
 }
 
-/// Returns whether the format file is intact, or an error if it names another version or
-/// federation.
-fn check_format(disk: &dyn Disk, federation: &Federation) -> Result<bool, OpenError> {
+/// Returns `None` if the format file is missing or corrupt, and an error if it names an
+/// unsupported version or another federation.
+fn read_format_version(disk: &dyn Disk, federation: &Federation) -> Result<Option<u8>, OpenError> {
     let bytes = read_file(disk, FORMAT_FILE_NAME)?;
     match strip_checksum(&bytes, compute_file_seed(FORMAT_FILE_NAME)) {
-        Some([FORMAT_VERSION, id @ ..]) => match id.try_into().map(FederationId) {
-            Ok(actual) if actual != federation.id => {
-                Err(OpenError::FederationMismatch { expected: federation.id, actual })
+        Some([version @ MIN_FORMAT_VERSION..=FORMAT_VERSION, id @ ..]) => {
+            match id.try_into().map(FederationId) {
+                Ok(actual) if actual != federation.id => {
+                    Err(OpenError::FederationMismatch { expected: federation.id, actual })
+                }
+                result => Ok(result.ok().map(|_| *version)),
             }
-            result => Ok(result.is_ok()),
-        },
+        }
         Some([version, ..]) => Err(OpenError::UnsupportedVersion(*version)),
-        _ => Ok(false),
+        _ => Ok(None),
     }
 }

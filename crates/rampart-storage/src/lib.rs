@@ -18,7 +18,6 @@ mod payload_store;
 mod wal;
 
 pub use account_file::*;
-pub use checksum::FORMAT_VERSION;
 pub use config::StorageConfig;
 pub use data_directory::*;
 pub use disk::{Disk, DiskFile};

@@ -23,7 +23,7 @@ const ALIGNMENT_BYTES: u64 = 4096;
 pub(crate) struct PayloadStore {
     segments: Segments,
     config: StorageConfig,
-    /// The durable length, up to the first missing byte.
+    /// The durable length.
     length: AtomicU64,
     recent_batches: Mutex<RecentBatches>,
 }
@@ -61,14 +61,14 @@ impl PayloadStore {
         file.evict_cache(0..file.get_length()?)
     }
 
-    /// Removes the files behind a missing byte. The caller has recorded the loss.
-    pub fn remove_unreachable_files(&self) -> io::Result<()> {
-        match self.segments.get_last_start() {
-            Some(last_start) if last_start > self.get_length() => {
-                self.segments.truncate(self.get_length())
-            }
-            _ => Ok(()),
-        }
+    /// Returns whether a file before the newest was missing or short at the start.
+    pub fn has_gap(&self) -> bool {
+        self.segments.get_first_gap().is_some()
+    }
+
+    /// Keeps the next start from reporting the same gaps.
+    pub fn fill_gaps(&self) -> io::Result<()> {
+        self.segments.fill_gaps()
     }
 
     pub fn get_length(&self) -> u64 {

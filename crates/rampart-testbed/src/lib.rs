@@ -2,6 +2,7 @@
 
 pub mod byzantine;
 pub mod cluster;
+pub mod forged_frames;
 mod launch;
 pub mod memory_disk;
 pub mod opaque;

@@ -19,6 +19,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 /// A poll starts no further commit after this many events, so that certificates are not delayed.
 const MAX_EVENTS_PER_POLL: usize = 20_000;
+/// The limit on the detached blocks that wait for one fsync.
+const MAX_REATTACHED_BLOCK_COUNT: usize = 32;
 
 /// The end of the stored log. All fields are 0 before the first block.
 #[derive(Clone, Copy, Debug, Default)]
@@ -286,6 +288,16 @@ impl Log {
         }
         self.append_block(block, None)?;
         self.frontier = self.read_stored_frontier()?;
+        Ok(())
+    }
+
+    /// Appends the intact blocks that followed a damaged one, once the log has reached them (R1).
+    pub fn reattach_blocks(&mut self) -> Result<(), HaltReason> {
+        while self.unsynced_blocks.len() < MAX_REATTACHED_BLOCK_COUNT
+            && let Some(block) = self.store.read_detached_block()?
+        {
+            self.append_downloaded(block)?;
+        }
         Ok(())
     }
 

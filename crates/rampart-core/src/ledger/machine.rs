@@ -172,6 +172,7 @@ impl Ledger {
         // The disk writes the blocks of earlier polls while this one appends.
         log.start_sync(effects);
         self.catch_up.advance_log(log, sources, effects)?;
+        log.reattach_blocks()?;
         log.start_sync(effects);
         self.repair.poll(&mut *log.store, sources, effects)?;
         log.rebuild_replay_set(effects)?;

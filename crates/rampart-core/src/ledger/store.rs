@@ -106,6 +106,10 @@ pub trait LedgerStore: Send {
     /// Replaces a day record atomically and durably.
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError>;
 
+    /// Returns a block that follows the last appended one, if an earlier process has stored it
+    /// behind a block that was damaged since. Its root is verified.
+    fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError>;
+
     /// Returns the ranges that any reader has found corrupt and that are not repaired yet.
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>>;
 

@@ -152,7 +152,7 @@ impl Log {
     /// Returns the state in a state frame, or `None` if the frame is corrupt.
     pub(super) fn read_state(&self, header: FrameHeader) -> io::Result<Option<CertifiedState>> {
         let frame = self.segments.read_frame(header)?;
-        Ok(frame.and_then(|frame| borsh::from_slice(&frame.payload).ok()))
+        Ok(frame.and_then(|frame| frame.decode_state()))
     }
 
     /// Skips corrupt states, because any later certificate covers the same entries.

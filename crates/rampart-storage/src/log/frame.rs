@@ -6,10 +6,14 @@
 use crate::checksum::{SEAL_BYTES, compute_checksum, seal_value, unseal_value};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rampart_types::{Digest, Entry, Position};
+use rampart_types::{CertifiedState, Digest, Entry, FederationId, Position};
 use std::ops::{Range, RangeInclusive};
 
 pub(super) const HEADER_BYTES: usize = 52 + SEAL_BYTES;
+
+/// A secret of this server in each state header, which an event body therefore cannot imitate.
+/// It is zero in the frames of format version 2.
+pub(super) type StateSalt = [u8; 16];
 
 /// Precedes each payload in the log, and is repeated in the frame index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +28,8 @@ pub(super) struct FrameHeader {
     pub entry_count: u32,
     pub payload_length: u32,
     pub payload_checksum: u32,
-    /// The result of [`hash_leaves`], against which a repair is verified.
+    /// The result of [`hash_leaves`], against which a repair is verified. A state frame has the
+    /// [`StateSalt`] here.
     pub leaves_digest: [u8; 16],
 }
 
@@ -107,6 +112,15 @@ impl Frame {
             && FrameHeader::decode(&bytes, header.offset) == Some(header)
             && compute_checksum(&bytes[HEADER_BYTES..], 0) == header.payload_checksum;
         is_intact.then(|| Self { header, payload: Bytes::from(bytes).slice(HEADER_BYTES..) })
+    }
+
+    pub fn decode_entries(&self, federation_id: &FederationId) -> Option<Vec<Entry>> {
+        let bytes = self.slice_entries(0..self.header.entry_count as usize);
+        Entry::decode_all(federation_id, *self.header.get_positions().start(), bytes).ok()
+    }
+
+    pub fn decode_state(&self) -> Option<CertifiedState> {
+        borsh::from_slice(&self.payload).ok()
     }
 
     /// Returns the payload offset of the entry with `index` in the frame, or the end of the last

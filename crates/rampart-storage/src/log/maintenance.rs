@@ -111,7 +111,7 @@ impl Log {
         self.rebuild_run(&self.accounts, &mut state.account_merges, &mut state.files)
     }
 
-    /// Makes the next start replay the whole log, which truncates it at the first corrupt frame.
+    /// Makes the next start replay the whole log, which ends it before the first corrupt frame.
     pub(super) fn invalidate_snapshot(&self) -> io::Result<()> {
         if self.is_writable && !self.is_snapshot_invalid.swap(true, Ordering::SeqCst) {
             self.disk.create_file(SNAPSHOT_FILE_NAME)?.sync()?;

@@ -4,8 +4,10 @@
 //! nodes and the key indexes are derived from them, flushed by [`LogMaintenance`] and rebuilt when
 //! damaged.
 
+mod detached;
 mod entries;
 mod frame;
+mod frame_scanner;
 mod key_index;
 mod maintenance;
 mod proofs;
@@ -26,7 +28,7 @@ pub(crate) use segments::Segments;
 pub use store::LogStore;
 
 use crate::{AccountFile, Disk, StorageConfig, payload_store::PayloadStore};
-use frame::FrameHeader;
+use frame::{FrameHeader, StateSalt};
 use key_index::{AccountIndex, IdIndex};
 use parking_lot::{Condvar, Mutex, RwLock};
 use rampart_core::ledger::StoreError;
@@ -49,6 +51,8 @@ struct Log {
     replay_window: u64,
     imported_accounts: AccountFile,
     is_writable: bool,
+    /// `None` in a read-only log.
+    salt: Option<StateSalt>,
     segments: Segments,
     payloads: Arc<PayloadStore>,
     frames: RecordFile<FrameHeader>,

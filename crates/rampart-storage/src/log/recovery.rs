@@ -2,11 +2,12 @@
 
 use super::{
     Log, LogStore, LogTip,
-    frame::{FrameHeader, HEADER_BYTES},
+    detached::DetachedFiles,
+    frame::{FrameHeader, StateSalt},
     key_index::{KeyIndex, extract_id, extract_registration},
     maintenance::MaintenanceState,
     record_file::RecordFile,
-    run,
+    run::is_run_file_name,
     segments::Segments,
     snapshot::{FRAME_INDEX_FILE_NAME, SNAPSHOT_FILE_NAME, Snapshot, TREE_FILE_NAME},
     tree::{Tree, count_stored_nodes},
@@ -19,8 +20,6 @@ use rampart_core::ledger::{CertifiedBlock, StoreError};
 use rampart_types::{Digest, Entry, Federation, encode, merkle::MerkleFrontier};
 use std::{collections::BTreeMap, io, sync::Arc};
 
-/// The size of one read in the search for frames behind damage.
-const SCAN_BYTES: usize = 1 << 20;
 const SEGMENT_FILE_PREFIX: &str = "log-";
 
 pub(crate) struct LogOptions<'a> {
@@ -31,23 +30,25 @@ pub(crate) struct LogOptions<'a> {
     pub hash_key: [u8; 16],
     /// Whether the first segment is allowed to be missing.
     pub is_new: bool,
-    pub is_writable: bool,
+    /// The salt of new state frames. `None` opens the log read-only.
+    pub salt: Option<StateSalt>,
     /// The store that the write-ahead log uses, if that is open.
     pub payloads: Option<Arc<PayloadStore>>,
 }
 
-/// Recovers the log. If durable blocks are lost, `report_loss` is called with the cause before
-/// the evidence is removed.
+/// Recovers the log. It ends before the first damaged block, and `report_loss` is called with
+/// the cause if that block was durable.
 pub(crate) fn recover_log(
     disk: Arc<dyn Disk>,
     options: LogOptions,
     report_loss: &mut dyn FnMut(String) -> Result<(), OpenError>,
 ) -> Result<LogStore, OpenError> {
-    let is_writable = options.is_writable;
+    let is_writable = options.salt.is_some();
     // The listing follows the snapshot, so that it covers the snapshot while a server is writing.
     let mut snapshot = read_sealed_file::<Snapshot>(&*disk, SNAPSHOT_FILE_NAME)?;
     let files = &disk.list_files()?;
-    let (segments, log_length) = Segments::new(disk.clone(), SEGMENT_FILE_PREFIX, files);
+    let (segments, stored_length) = Segments::new(disk.clone(), SEGMENT_FILE_PREFIX, files);
+    let log_length = segments.get_first_gap().unwrap_or(stored_length);
     let payloads = match &options.payloads {
         Some(payloads) => payloads.clone(),
         // A second listing covers every frame of the first, even while a server is writing.
@@ -58,9 +59,9 @@ pub(crate) fn recover_log(
         report_loss("the data directory has no log segment".to_owned())?;
     }
     if let Some(Snapshot { tip, .. }) = &snapshot {
-        if tip.payload_length > payloads.get_length() || !contains_tip(&segments, log_length, tip)?
-        {
-            report_loss(format!("the log lacks the block of size {}", tip.get_log_size()))?;
+        let lacks_payloads = payloads.has_gap() || tip.payload_length > payloads.get_length();
+        if lacks_payloads || !contains_tip(&segments, log_length, tip)? {
+            report_loss(format!("data before position {} is missing", tip.get_log_size()))?;
             snapshot = None;
         } else if !are_record_files_complete(files, tip) {
             snapshot = None;
@@ -68,6 +69,7 @@ pub(crate) fn recover_log(
     }
     if is_writable {
         remove_unused_files(&*disk, files, snapshot.as_ref())?;
+        payloads.fill_gaps()?;
     }
     let snapshot =
         snapshot.unwrap_or_else(|| Snapshot { hash_key: options.hash_key, ..Snapshot::default() });
@@ -80,19 +82,19 @@ pub(crate) fn recover_log(
     }
 
     let log = Arc::new(open_log(disk, segments, payloads, snapshot, options)?);
-    let mut store = LogStore::new(log.clone());
+    let mut store = LogStore::new(log.clone(), DetachedFiles::new(files));
     let is_consistent = replay_blocks(&log, &mut store, log_length)?;
     let end_offset = store.tip.end_offset;
     if !is_consistent
         || last_start.is_some_and(|start| start > end_offset)
-        || has_later_sync(&log.segments, end_offset, log_length)?
+        || (end_offset < log_length && has_later_sync(&log, &store.tip)?)
     {
         report_loss(format!("the block after position {} is corrupt", store.tip.get_log_size()))?;
     }
-    if is_writable {
-        log.segments.truncate(end_offset)?;
-        log.payloads.remove_unreachable_files()?;
+    if is_writable && last_start.is_none() {
+        log.segments.create_segment(0)?;
     }
+    store.has_unused_tail = end_offset < stored_length;
     Ok(store)
 }
 
@@ -111,7 +113,7 @@ fn are_record_files_complete(files: &BTreeMap<String, u64>, tip: &LogTip) -> boo
         && get_length(TREE_FILE_NAME) >= RecordFile::<Digest>::get_file_length(node_count)
 }
 
-/// Removes a rejected snapshot, the runs that `snapshot` does not list, and temporary files.
+/// Removes a rejected snapshot, and the runs that `snapshot` does not list.
 fn remove_unused_files(
     disk: &dyn Disk,
     files: &BTreeMap<String, u64>,
@@ -125,9 +127,7 @@ fn remove_unused_files(
         snapshot.iter().flat_map(|snapshot| snapshot.id_runs.iter().chain(&snapshot.account_runs));
     let used_names: Vec<_> = runs.filter_map(|run| run.get_file_name()).collect();
     for name in files.keys() {
-        if name.ends_with(".tmp")
-            || (name.starts_with(run::FILE_PREFIX) && !used_names.contains(name))
-        {
+        if is_run_file_name(name) && !used_names.contains(name) {
             disk.remove_file(name)?;
         }
     }
@@ -141,7 +141,8 @@ fn open_log(
     snapshot: Snapshot,
     options: LogOptions,
 ) -> io::Result<Log> {
-    let LogOptions { federation, accounts, config, is_writable, .. } = options;
+    let LogOptions { federation, accounts, config, salt, .. } = options;
+    let is_writable = salt.is_some();
     let Snapshot { tip, hash_key, .. } = snapshot;
     let (log_size, tip) = (tip.get_log_size().0, Arc::new(tip));
     let frontier =
@@ -158,6 +159,7 @@ fn open_log(
         replay_window: federation.get_parameters().replay_window,
         imported_accounts: accounts,
         is_writable,
+        salt,
         segments,
         payloads,
         frames: RecordFile::open(&*disk, FRAME_INDEX_FILE_NAME, tip.frame_count, is_writable)?,
@@ -182,7 +184,7 @@ fn open_log(
 /// with correct checksums and a wrong root, which no torn write can produce.
 fn replay_blocks(log: &Log, store: &mut LogStore, log_length: u64) -> Result<bool, OpenError> {
     while let Some((block, headers)) = read_block(log, store.tip.end_offset, log_length)? {
-        let Ok(extension) = store.extend_tree(&block) else { return Ok(false) };
+        let Ok(extension) = store.tip.extend_tree(&block) else { return Ok(false) };
         store.index_block(&block, extension, &headers);
         store.freeze_tip();
         store.publish_frozen_tip().map_err(StoreError::from)?;
@@ -204,31 +206,21 @@ fn read_block(
         headers.push(header);
         if header.is_state() {
             let leaf_hashes = Entry::compute_leaf_hashes(&entries);
-            let state = borsh::from_slice(&frame.payload).ok();
+            let state = frame.decode_state();
             return Ok(state.map(|state| (CertifiedBlock { entries, leaf_hashes, state }, headers)));
         }
-        let bytes = frame.slice_entries(0..header.entry_count as usize);
-        let first_position = *header.get_positions().start();
-        let Ok(decoded) = Entry::decode_all(&log.federation_id, first_position, bytes) else {
-            break;
-        };
+        let Some(decoded) = frame.decode_entries(&log.federation_id) else { break };
         entries.extend(decoded);
         offset = header.get_end_offset();
     }
     Ok(None)
 }
 
-/// Returns whether a frame after `end_offset` shows that bytes after `end_offset` were durable.
-/// If none does, the rest of the log is a torn tail.
-fn has_later_sync(segments: &Segments, end_offset: u64, log_length: u64) -> io::Result<bool> {
-    for chunk_offset in (end_offset..log_length).step_by(SCAN_BYTES) {
-        let length = (SCAN_BYTES + HEADER_BYTES).min((log_length - chunk_offset) as usize);
-        let bytes = segments.read_at(chunk_offset, length)?;
-        let mut headers = (bytes.windows(HEADER_BYTES).zip(chunk_offset..))
-            .filter_map(|(bytes, offset)| FrameHeader::decode(bytes, offset));
-        if headers.any(|header| header.synced_offset > end_offset) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// Returns whether a frame after `tip` shows that bytes after `tip` were durable. If none does,
+/// the rest of the log is a torn tail.
+fn has_later_sync(log: &Log, tip: &LogTip) -> io::Result<bool> {
+    let tip_header = log.segments.read_header(tip.head_offset)?.filter(FrameHeader::is_state);
+    let salt = log.salt.or(tip_header.map(|header| header.leaves_digest));
+    let scanner = log.segments.create_scanner(tip.end_offset, salt)?;
+    scanner.contains_header(tip.end_offset, |header| header.synced_offset > tip.end_offset)
 }

@@ -22,7 +22,7 @@ use std::{
     },
 };
 
-pub(super) const FILE_PREFIX: &str = "index-";
+const FILE_PREFIX: &str = "index-";
 const HEADER_BYTES: usize = 64;
 const BUCKET_BYTES: usize = 64;
 /// With 6 filter words, this size gives about 0.2% false positives.
@@ -61,9 +61,19 @@ pub(super) struct RunDescriptor {
     pub last_position: Position,
 }
 
+/// Returns whether `name` is exactly the file name of some run.
+pub(super) fn is_run_file_name(name: &str) -> bool {
+    let number = name.strip_prefix(FILE_PREFIX).and_then(|number| number.parse().ok());
+    number.is_some_and(|number| format_file_name(number) == name)
+}
+
+fn format_file_name(file_number: u64) -> String {
+    format!("{FILE_PREFIX}{file_number}")
+}
+
 impl RunDescriptor {
     pub fn get_file_name(&self) -> Option<String> {
-        self.file_number.map(|number| format!("{FILE_PREFIX}{number}"))
+        self.file_number.map(format_file_name)
     }
 
     pub fn get_positions(&self) -> RangeInclusive<Position> {

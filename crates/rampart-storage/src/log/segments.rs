@@ -1,9 +1,10 @@
 //! One byte sequence, stored in files that are named by their first offset.
 
-use super::frame::{Frame, FrameHeader, HEADER_BYTES};
+use super::frame::{Frame, FrameHeader, HEADER_BYTES, StateSalt};
+use super::frame_scanner::FrameScanner;
 use crate::{Disk, DiskFile};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 /// The limit on open segment files. An open file keeps the kernel's readahead state.
 const MAX_OPEN_FILE_COUNT: usize = 8;
@@ -11,6 +12,8 @@ const MAX_OPEN_FILE_COUNT: usize = 8;
 pub(crate) struct Segments {
     disk: Arc<dyn Disk>,
     file_prefix: &'static str,
+    /// The offsets before the newest segment that no file held at the start.
+    gaps: Vec<Range<u64>>,
     state: Mutex<SegmentsState>,
 }
 
@@ -21,23 +24,37 @@ struct SegmentsState {
 }
 
 impl Segments {
-    /// Returns the segments among `files`, and their length up to the first missing byte.
+    /// Returns the segments among `files`, and the end offset of the newest one.
     pub fn new(
         disk: Arc<dyn Disk>,
         file_prefix: &'static str,
         files: &BTreeMap<String, u64>,
     ) -> (Self, u64) {
         let mut start_offsets = Vec::new();
-        let mut contiguous_length = 0;
+        let (mut gaps, mut end_offset) = (Vec::new(), 0);
         for (name, length) in files {
             let Some(start_offset) = parse_file_name(file_prefix, name) else { continue };
-            if start_offset <= contiguous_length {
-                contiguous_length = start_offset + length;
+            if start_offset > end_offset {
+                gaps.push(end_offset..start_offset);
             }
+            end_offset = start_offset + length;
             start_offsets.push(start_offset);
         }
         let state = Mutex::new(SegmentsState { start_offsets, open_files: BTreeMap::new() });
-        (Self { disk, file_prefix, state }, contiguous_length)
+        (Self { disk, file_prefix, gaps, state }, end_offset)
+    }
+
+    /// Returns the first offset that was missing before the newest segment at the start.
+    pub fn get_first_gap(&self) -> Option<u64> {
+        self.gaps.first().map(|gap| gap.start)
+    }
+
+    /// Creates a sparse file for each gap, so that the next start finds none.
+    pub fn fill_gaps(&self) -> io::Result<()> {
+        self.gaps.iter().try_for_each(|gap| {
+            let file = self.disk.create_file(&format_file_name(self.file_prefix, gap.start))?;
+            file.set_length(gap.end - gap.start)
+        })
     }
 
     /// Returns the first offset of the newest segment.
@@ -87,23 +104,24 @@ impl Segments {
         Ok(Frame::verify(header, self.read_at(header.offset, header.get_length())?))
     }
 
-    /// Durably removes everything from `length` on.
-    pub fn truncate(&self, length: u64) -> io::Result<()> {
-        while let Some(start_offset) = self.get_last_start().filter(|start| *start > length) {
-            self.disk.remove_file(&format_file_name(self.file_prefix, start_offset))?;
-            self.disk.sync_directory()?;
-            let mut state = self.state.lock();
-            state.start_offsets.pop();
-            state.open_files.remove(&start_offset);
-        }
-        if self.get_last_start().is_none() {
-            return self.create_segment(0);
-        }
-        let (file, file_length) = self.locate(length)?;
-        if file.get_length()? != file_length {
-            file.set_length(file_length)?;
-            file.sync()?;
-        }
+    /// Returns a scanner of the segment that holds `offset`.
+    pub(super) fn create_scanner(
+        &self,
+        offset: u64,
+        salt: Option<StateSalt>,
+    ) -> io::Result<FrameScanner> {
+        let (file, file_offset) = self.locate(offset)?;
+        Ok(FrameScanner { file, start_offset: offset - file_offset, salt })
+    }
+
+    /// Durably moves the newest segment out of the sequence.
+    pub fn rename_last(&self, new_name: &str) -> io::Result<()> {
+        let Some(start_offset) = self.get_last_start() else { return Ok(()) };
+        self.disk.rename_file(&format_file_name(self.file_prefix, start_offset), new_name)?;
+        self.disk.sync_directory()?;
+        let mut state = self.state.lock();
+        state.start_offsets.pop();
+        state.open_files.remove(&start_offset);
         Ok(())
     }
 }

@@ -125,7 +125,16 @@ impl SharedFrame {
 impl Log {
     /// Returns the frame that `header` describes, expanded, or `None` if it is corrupt.
     pub(super) fn read_expanded_frame(&self, header: FrameHeader) -> io::Result<Option<Frame>> {
-        let payload = match self.segments.read_frame(header)? {
+        self.expand_frame(header, self.segments.read_frame(header)?)
+    }
+
+    /// Expands the stored `frame` of `header`, which is `None` if it is corrupt.
+    pub(super) fn expand_frame(
+        &self,
+        header: FrameHeader,
+        frame: Option<Frame>,
+    ) -> io::Result<Option<Frame>> {
+        let payload = match frame {
             Some(frame) if header.is_state() || frame.payload[TAG_OFFSET] != SHARED_TAG => {
                 Some(frame.payload)
             }

@@ -2,6 +2,7 @@
 
 use super::{
     Log, LogError, LogMaintenance, LogReader, LogResult, LogTip,
+    detached::DetachedFiles,
     entries::format_day_record_name,
     frame::{FrameHeader, HEADER_BYTES, encode_entries, hash_leaves},
     proofs::NodeReader,
@@ -35,6 +36,9 @@ pub struct LogStore {
     /// The offset at which the page cache was last trimmed.
     evicted_offset: u64,
     buffer: Vec<u8>,
+    /// Whether torn or damaged bytes follow `tip`. They stay in place until the first append.
+    pub(super) has_unused_tail: bool,
+    detached_files: DetachedFiles,
 }
 
 /// The tree's growth by a block whose root is verified.
@@ -43,33 +47,11 @@ pub(super) struct TreeExtension {
     interior_levels: Vec<Vec<Digest>>,
 }
 
-impl LogStore {
-    pub(super) fn new(log: Arc<Log>) -> Self {
-        let tip = log.get_served_tip();
-        let (synced_offset, evicted_offset) = (tip.end_offset, tip.end_offset);
-        Self {
-            log,
-            frozen_tip: None,
-            snapshot_tip: tip.clone(),
-            tip,
-            synced_offset,
-            evicted_offset,
-            buffer: Vec::new(),
-        }
-    }
-
-    pub(crate) fn create_reader(&self) -> LogReader {
-        LogReader(self.log.clone())
-    }
-
-    pub(crate) fn create_maintenance(&self) -> LogMaintenance {
-        LogMaintenance(self.log.clone())
-    }
-
+impl LogTip {
     /// Checks that `block` follows the tip and has the certified root.
     pub(super) fn extend_tree(&self, block: &CertifiedBlock) -> io::Result<TreeExtension> {
-        let (log_size, checkpoint) = (self.tip.get_log_size(), &block.state.certificate.checkpoint);
-        let mut frontier = MerkleFrontier::new(log_size.0, self.tip.subtree_roots.clone())
+        let (log_size, checkpoint) = (self.get_log_size(), &block.state.certificate.checkpoint);
+        let mut frontier = MerkleFrontier::new(log_size.0, self.subtree_roots.clone())
             .map_err(io::Error::other)?;
         let interior_levels = frontier.extend(&block.leaf_hashes);
         let positions = block.entries.iter().map(|entry| entry.position.0);
@@ -83,6 +65,32 @@ impl LogStore {
             )));
         }
         Ok(TreeExtension { frontier, interior_levels })
+    }
+}
+
+impl LogStore {
+    pub(super) fn new(log: Arc<Log>, detached_files: DetachedFiles) -> Self {
+        let tip = log.get_served_tip();
+        let (synced_offset, evicted_offset) = (tip.end_offset, tip.end_offset);
+        Self {
+            log,
+            frozen_tip: None,
+            snapshot_tip: tip.clone(),
+            tip,
+            synced_offset,
+            evicted_offset,
+            buffer: Vec::new(),
+            has_unused_tail: false,
+            detached_files,
+        }
+    }
+
+    pub(crate) fn create_reader(&self) -> LogReader {
+        LogReader(self.log.clone())
+    }
+
+    pub(crate) fn create_maintenance(&self) -> LogMaintenance {
+        LogMaintenance(self.log.clone())
     }
 
     /// Adds a written block to the derived state. `headers` ends with its state frame.
@@ -154,7 +162,10 @@ impl LogStore {
     }
 
     fn append_block(&mut self, block: &CertifiedBlock) -> LogResult<()> {
-        let extension = self.extend_tree(block)?;
+        let extension = self.tip.extend_tree(block)?;
+        if std::mem::take(&mut self.has_unused_tail) {
+            self.detached_files.detach_tail(&self.log, self.tip.end_offset)?;
+        }
         let (mut file, mut file_offset) = self.log.segments.locate(self.tip.end_offset)?;
         if file_offset >= self.log.config.segment_bytes.max(1) {
             // Only the newest segment may hold unsynced bytes.
@@ -195,6 +206,7 @@ impl LogStore {
             offset,
             synced_offset: self.synced_offset,
             last_position: block.state.certificate.checkpoint.log_size,
+            leaves_digest: self.log.salt.unwrap_or_default(),
             ..FrameHeader::default()
         };
         header.encode_frame(&mut self.buffer, |header, buffer| {
@@ -334,6 +346,11 @@ impl LedgerStore for LogStore {
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError> {
         let name = format_day_record_name(key);
         self.log.guard_write(|| Ok(write_sealed_file(&*self.log.disk, &name, &value)?))
+    }
+
+    fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError> {
+        let (log, is_tip_durable) = (&*self.log, self.synced_offset == self.tip.end_offset);
+        log.guard_write(|| Ok(self.detached_files.read_block(log, &self.tip, is_tip_durable)?))
     }
 
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>> {

@@ -89,11 +89,6 @@ impl Wal {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    /// Makes every start report `is_incomplete` until a later group commit is durable.
-    pub(crate) fn mark_incomplete(&mut self) -> io::Result<()> {
-        self.write_group(&[], true)
-    }
-
     fn write_and_prune(&mut self, write: &WalWrite) -> io::Result<()> {
         let Some(prune_round) = write.prune_round else {
             return self.write_group(&write.records, false);

@@ -32,7 +32,7 @@ impl Wal {
         let conflicting_sequence = remove_duplicates(&mut intact_groups);
         let last = intact_groups.last().map_or(GroupHeader::default(), |group| group.header);
         intact_groups.retain(|group| group.header.sequence >= last.first_retained_sequence);
-        let intact_groups = restore_shared_batches(intact_groups, &payloads)?;
+        restore_shared_batches(&mut intact_groups, &payloads)?;
         // A marker has no payload that a later write could complete, so it stays.
         damaged_groups.retain(|group| {
             group.header.sequence > last.sequence && group.header.payload_length > 0
@@ -139,22 +139,13 @@ fn remove_duplicates(groups: &mut Vec<StoredGroup>) -> Option<u64> {
     conflicting_sequence
 }
 
-/// Returns the groups whose batches are intact. Batches are durable before their group is
-/// written, so a failure is never a torn write, and the group count reports it as a loss.
-fn restore_shared_batches(
-    groups: Vec<StoredGroup>,
-    payloads: &PayloadStore,
-) -> io::Result<Vec<StoredGroup>> {
-    let mut intact_groups = Vec::new();
-    for mut group in groups {
-        if let (Some(shared_batches), Some(records)) = (&group.shared_batches, &mut group.records)
-            && !shared_batches.restore(payloads, records)?
-        {
-            continue;
+fn restore_shared_batches(groups: &mut [StoredGroup], payloads: &PayloadStore) -> io::Result<()> {
+    for group in groups {
+        if let (Some(shared_batches), Some(records)) = (&group.shared_batches, &mut group.records) {
+            shared_batches.restore(payloads, records)?;
         }
-        intact_groups.push(group);
     }
-    Ok(intact_groups)
+    Ok(())
 }
 
 fn parse_file_name(name: &str) -> Option<u32> {

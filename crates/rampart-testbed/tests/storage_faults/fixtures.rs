@@ -1,7 +1,8 @@
 //! A federation and data directories for all storage tests.
 
 use rampart_storage::{
-    AccountFile, Disk, OpenError, Storage, StorageConfig, initialize_data_directory, open_storage,
+    AccountFile, Disk, OpenError, Storage, StorageConfig, initialize_data_directory,
+    open_log_read_only, open_storage,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Federation, GENESIS_VERSION, Genesis, Member, Parameters};
@@ -42,6 +43,15 @@ pub fn open_disk(disk: &MemoryDisk) -> Result<Storage, OpenError> {
     let min_shared_payload_bytes = Some(MIN_SHARED_PAYLOAD_BYTES);
     let config = StorageConfig { min_shared_payload_bytes, ..StorageConfig::small() };
     open_storage(disk, &federation, AccountFile::default(), &SECRET, config)
+}
+
+/// Returns whether a read-only open, as that of an audit, reports the loss of durable blocks.
+pub fn is_damage_reported(disk: &MemoryDisk) -> bool {
+    let (disk, federation) = (Arc::new(disk.clone()), build_federation(REPLAY_WINDOW));
+    matches!(
+        open_log_read_only(disk, &federation, AccountFile::default()),
+        Err(OpenError::DamagedLog(_))
+    )
 }
 
 /// Cuts the power, interrupts two recoveries, and returns the result of the third.

@@ -1,18 +1,16 @@
 //! Damaged files never cause a wrong answer, and heal without an operator.
 
 use crate::{
-    fixtures::{
-        REPLAY_WINDOW, build_federation, create_disk, list_files, open_disk, recover_with_crashes,
-    },
+    fixtures::{create_disk, is_damage_reported, list_files, open_disk, recover_with_crashes},
     log_model::{LogModel, count_blocks, get_expected_registration},
 };
 use rampart_core::ledger::{LedgerStore, StoreError};
-use rampart_storage::{AccountFile, Disk, OpenError, Storage, open_log_read_only};
+use rampart_storage::{Disk, Storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Day, Entry, Position};
-use std::{ops::RangeInclusive, sync::Arc};
+use std::ops::RangeInclusive;
 
-const FIRST_SEGMENT_NAME: &str = "log-00000000000000000000";
+pub const FIRST_SEGMENT_NAME: &str = "log-00000000000000000000";
 
 pub fn create_written_disk(model: &LogModel) -> MemoryDisk {
     let disk = create_disk();
@@ -46,13 +44,14 @@ fn flipped_bit_in_any_file_heals() {
     let model = LogModel::new(40);
     let original = create_written_disk(&model);
     for (name, length) in list_files(&original, "") {
-        for bit_index in (5..8 * length).step_by(8 * length as usize / 11) {
+        for bit_index in (5..8 * length).step_by(8 * length as usize / 29) {
             let disk = original.copy();
             disk.flip_bit(&name, bit_index);
             let mut storage = open_disk(&disk).unwrap();
             // Only the last sync is indistinguishable from a torn tail.
             let lost_count = model.blocks.len() - count_blocks(&storage.log_reader);
-            assert!(lost_count <= 1 || storage.wal_contents.is_incomplete, "{name} {bit_index}");
+            assert!(lost_count <= 1 || is_damage_reported(&disk), "{name} {bit_index}");
+            assert!(!storage.wal_contents.is_incomplete || name.starts_with("wal-"), "{name}");
             heal_log(&model, &mut storage);
         }
     }
@@ -108,7 +107,7 @@ fn repair_accepts_only_the_certified_entries() {
 }
 
 #[test]
-fn missing_segment_truncates_the_log_and_is_reported() {
+fn missing_segment_is_reported_and_is_no_loss_of_signing_state() {
     let model = LogModel::new(40);
     let original = create_written_disk(&model);
     let segments = list_files(&original, "log-");
@@ -116,12 +115,9 @@ fn missing_segment_truncates_the_log_and_is_reported() {
         let disk = original.copy();
         disk.remove_file(name).unwrap();
         disk.sync_directory().unwrap();
-        let federation = build_federation(REPLAY_WINDOW);
-        let result =
-            open_log_read_only(Arc::new(disk.clone()), &federation, AccountFile::default());
-        assert!(matches!(result, Err(OpenError::DamagedLog(_))));
+        assert!(is_damage_reported(&disk));
         let mut storage = recover_with_crashes(&disk, seed);
-        assert!(storage.wal_contents.is_incomplete);
+        assert!(!storage.wal_contents.is_incomplete);
         assert_eq!(model.append_blocks(&mut storage), model.blocks.len());
         model.check_intact(&storage.log_reader, 5);
     }
@@ -135,6 +131,6 @@ fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
     disk.flip_bit("frames", 80);
     assert!(!model.check_reads(&open_disk(&disk).unwrap().log_reader, 1).is_empty());
     let mut storage = open_disk(&disk).unwrap();
-    assert!(storage.wal_contents.is_incomplete);
+    assert!(is_damage_reported(&disk) && !storage.wal_contents.is_incomplete);
     heal_log(&model, &mut storage);
 }

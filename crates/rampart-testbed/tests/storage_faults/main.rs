@@ -1,5 +1,6 @@
 //! Storage under power loss, failed operations, full disks and corruption.
 
+mod detached_blocks;
 mod failed_fsync;
 mod fixtures;
 mod log_corruption;

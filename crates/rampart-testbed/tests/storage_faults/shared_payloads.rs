@@ -1,9 +1,10 @@
 //! Batches that are written once survive the same faults as the two logs that refer to them.
 
 use crate::{
+    detached_blocks::count_fetched_blocks,
     fixtures::{
-        MIN_SHARED_PAYLOAD_BYTES, REPLAY_WINDOW, build_federation, create_disk, list_files,
-        open_disk, recover_with_crashes,
+        MIN_SHARED_PAYLOAD_BYTES, REPLAY_WINDOW, build_federation, create_disk, is_damage_reported,
+        list_files, open_disk, recover_with_crashes,
     },
     log_corruption::{create_written_disk, heal_log},
     log_model::{LogModel, count_blocks},
@@ -11,10 +12,10 @@ use crate::{
 use bytes::Bytes;
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::{Payload, WalContents, WalRecord, WalWrite};
-use rampart_storage::{AccountFile, Disk, OpenError, open_log_read_only};
+use rampart_storage::{AccountFile, Disk, open_log_read_only};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Entry, EntryContent, Event, Round, encode};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 const FIRST_PAYLOAD_NAME: &str = "payload-00000000000000000000";
 const RETAINED_ROUND_COUNT: u64 = 6;
@@ -66,6 +67,10 @@ fn check_wal(model: &LogModel, contents: &WalContents, round: usize) {
         assert!(list_written(record.get_round().0 as usize).any(|written| written == *bytes));
     }
     assert!(round == 0 || list_written(round).all(|written| records.contains(&written)));
+}
+
+fn list_batch_rounds(contents: &WalContents) -> BTreeSet<Round> {
+    contents.records.iter().map(WalRecord::get_round).collect()
 }
 
 fn sum_lengths(disk: &MemoryDisk, prefix: &str) -> u64 {
@@ -121,19 +126,26 @@ fn power_loss_at_every_operation_keeps_batches_and_blocks() {
 }
 
 #[test]
-fn flipped_bit_heals_and_loses_no_batch_silently() {
+fn flipped_bit_heals_and_loses_the_batches_of_at_most_one_group() {
     let model = create_model(25);
     let original = create_written_disk(&model);
+    let written_rounds = list_batch_rounds(&open_disk(&original.copy()).unwrap().wal_contents);
     let mut repair_count = 0;
     for (name, length) in ["payload-", "log-"].iter().flat_map(|p| list_files(&original, p)) {
         for bit_index in (5..8 * length).step_by(8 * length as usize / 23) {
             let disk = original.copy();
             disk.flip_bit(&name, bit_index);
             let mut storage = open_disk(&disk).unwrap();
-            let is_incomplete = storage.wal_contents.is_incomplete;
-            check_wal(&model, &storage.wal_contents, if is_incomplete { 0 } else { 25 });
+            assert!(!storage.wal_contents.is_incomplete);
+            let lost_rounds = &written_rounds - &list_batch_rounds(&storage.wal_contents);
+            assert!(lost_rounds.len() <= usize::from(name.starts_with("payload-")));
+            check_wal(
+                &model,
+                &storage.wal_contents,
+                if lost_rounds.contains(&Round(25)) { 24 } else { 25 },
+            );
             let lost_count = model.blocks.len() - count_blocks(&storage.log_reader);
-            assert!(lost_count <= 1 || is_incomplete, "{name} {bit_index}");
+            assert!(lost_count <= 1 || is_damage_reported(&disk), "{name} {bit_index}");
             heal_log(&model, &mut storage);
             repair_count += list_files(&disk, "patch-").len();
             let errors = model.check_reads(&recover_with_crashes(&disk, bit_index).log_reader, 5);
@@ -173,16 +185,33 @@ fn missing_or_short_file_is_reported_and_heals() {
             _ => disk.remove_file(name).unwrap(),
         }
         let disk = disk.copy();
-        if name == FIRST_PAYLOAD_NAME {
-            let federation = build_federation(REPLAY_WINDOW);
-            let result =
-                open_log_read_only(Arc::new(disk.clone()), &federation, AccountFile::default());
-            assert!(matches!(result, Err(OpenError::DamagedLog(_))));
-        }
+        assert!(name != FIRST_PAYLOAD_NAME || is_damage_reported(&disk));
         let mut storage = recover_with_crashes(&disk, seed);
-        assert!(storage.wal_contents.is_incomplete, "{name}");
+        assert!(!storage.wal_contents.is_incomplete, "{name}");
         check_wal(&model, &storage.wal_contents, 0);
         assert_eq!(model.append_blocks(&mut storage), model.blocks.len());
         model.check_intact(&recover_with_crashes(&disk, seed).log_reader, 5);
     }
+}
+
+#[test]
+fn damaged_batch_leaves_the_signing_state_of_its_group() {
+    let disk = create_disk();
+    let mut write = build_write(1, [build_unordered_batch(MIN_SHARED_PAYLOAD_BYTES)]);
+    write.records.push(WalRecord::SigningState { floor: Round(7), is_recovering: false });
+    open_disk(&disk).unwrap().wal.write(&write).unwrap();
+    disk.flip_bit(FIRST_PAYLOAD_NAME, 800);
+    let contents = open_disk(&disk).unwrap().wal_contents;
+    assert!(!contents.is_incomplete);
+    assert_eq!(encode(&contents.records), encode(&write.records[1..].to_vec()));
+}
+
+#[test]
+fn entries_behind_a_missing_file_stay() {
+    let model = create_model(24);
+    let disk = create_written_disk(&model);
+    disk.remove_file(FIRST_PAYLOAD_NAME).unwrap();
+    let mut storage = open_disk(&disk).unwrap();
+    assert_eq!(count_fetched_blocks(&model, &mut storage).unwrap(), 1);
+    model.check_intact(&storage.log_reader, 5);
 }

@@ -1,0 +1,149 @@
+//! Keeps the blocks behind a damaged one until the log reaches them again.
+//!
+//! The Merkle tree cannot grow past a damaged block, and a copy from a peer need not have the same
+//! length. The first append after the start therefore moves the rest of the log to detached files.
+
+use super::{Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner};
+use crate::DiskFile;
+use rampart_core::ledger::CertifiedBlock;
+use rampart_types::{CertifiedState, Entry, Position};
+use std::{collections::BTreeMap, io};
+
+const FILE_PREFIX: &str = "detached-";
+const TEMPORARY_FILE_NAME: &str = "detached.tmp";
+const COPY_BYTES: usize = 1 << 20;
+
+pub(super) struct DetachedFiles(Vec<DetachedFile>);
+
+/// A former segment, or its part from a block boundary on.
+struct DetachedFile {
+    /// The log offset that the first byte had.
+    start_offset: u64,
+    /// Distinguishes files with the same `start_offset`.
+    number: u64,
+    /// The log has the contents of all frames before this offset.
+    next_offset: u64,
+    /// The file has nothing to offer until the log has this size.
+    required_size: Position,
+}
+
+impl DetachedFiles {
+    /// Returns the detached files among `files`.
+    pub fn new(files: &BTreeMap<String, u64>) -> Self {
+        Self(files.keys().filter_map(|name| DetachedFile::parse_name(name)).collect())
+    }
+
+    /// Durably shortens the log to `end_offset`. Only a tail that completes no block is deleted.
+    pub fn detach_tail(&mut self, log: &Log, end_offset: u64) -> io::Result<()> {
+        while let Some(start) = log.segments.get_last_start().filter(|start| *start > end_offset) {
+            log.segments.rename_last(&self.add_file(start))?;
+        }
+        if log.segments.get_last_start().is_none() {
+            return log.segments.create_segment(0);
+        }
+        let scanner = log.segments.create_scanner(end_offset, log.salt)?;
+        let file_length = end_offset - scanner.start_offset;
+        if scanner.contains_header(end_offset, FrameHeader::is_state)? {
+            copy_tail(&*scanner.file, file_length, &*log.disk.create_file(TEMPORARY_FILE_NAME)?)?;
+            log.disk.rename_file(TEMPORARY_FILE_NAME, &self.add_file(end_offset))?;
+            log.disk.sync_directory()?;
+        }
+        scanner.file.set_length(file_length)?;
+        scanner.file.sync()
+    }
+
+    /// Returns a block that extends `tip` to its certified root. If `is_tip_durable`, deletes
+    /// the files whose contents the log has.
+    pub fn read_block(
+        &mut self,
+        log: &Log,
+        tip: &LogTip,
+        is_tip_durable: bool,
+    ) -> io::Result<Option<CertifiedBlock>> {
+        let is_reached = |file: &DetachedFile| file.required_size <= tip.get_log_size();
+        for file in self.0.iter_mut().filter(|file| is_reached(file)) {
+            if let Some(block) = file.read_block(log, tip)? {
+                return Ok(Some(block));
+            }
+        }
+        for file in self.0.extract_if(.., |file| is_tip_durable && is_reached(file)) {
+            log.disk.remove_file(&file.format_name())?;
+        }
+        Ok(None)
+    }
+
+    /// Registers a new file, and returns its name.
+    fn add_file(&mut self, start_offset: u64) -> String {
+        let number = self.0.iter().map(|file| file.number + 1).max().unwrap_or(0);
+        let file = DetachedFile::new(start_offset, number);
+        let name = file.format_name();
+        self.0.push(file);
+        name
+    }
+}
+
+impl DetachedFile {
+    fn new(start_offset: u64, number: u64) -> Self {
+        Self { start_offset, number, next_offset: start_offset, required_size: Position(0) }
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let (start_offset, number) = name.strip_prefix(FILE_PREFIX)?.split_once('-')?;
+        let file = Self::new(start_offset.parse().ok()?, number.parse().ok()?);
+        (file.format_name() == name).then_some(file)
+    }
+
+    fn format_name(&self) -> String {
+        format!("{FILE_PREFIX}{:020}-{}", self.start_offset, self.number)
+    }
+
+    /// Returns the entries from `tip` to the next intact state. Otherwise sets `required_size`
+    /// above the size of `tip`, unless the file has no later entry.
+    fn read_block(&mut self, log: &Log, tip: &LogTip) -> io::Result<Option<CertifiedBlock>> {
+        let file = log.disk.open_file(&self.format_name())?;
+        let scanner = FrameScanner { file, start_offset: self.start_offset, salt: log.salt };
+        let get_index = |state: &CertifiedState| state.certificate.checkpoint.commit_index;
+        let (log_size, mut offset) = (tip.get_log_size(), self.next_offset);
+        let mut entries = Vec::new();
+        while let Some(header) = scanner.find_header(offset)? {
+            if entries.is_empty() {
+                self.next_offset = header.offset;
+            }
+            offset = header.get_end_offset();
+            let preceding_size = *header.get_positions().start() - 1;
+            if preceding_size < log_size && header.last_position <= log_size {
+                continue;
+            }
+            if preceding_size > log_size + entries.len() as u64 {
+                self.required_size = preceding_size;
+                break;
+            }
+            self.required_size = header.last_position;
+            let frame = log.expand_frame(header, scanner.read_frame(header)?)?;
+            if !header.is_state() {
+                let decoded = frame.and_then(|frame| frame.decode_entries(&log.federation_id));
+                let Some(decoded) = decoded else { break };
+                entries.extend(decoded.into_iter().filter(|entry| entry.position > log_size));
+            } else if let Some(state) = frame.and_then(|frame| frame.decode_state())
+                && Some(get_index(&state)) > tip.head.as_deref().map(get_index)
+            {
+                let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+                let block = CertifiedBlock { entries, leaf_hashes, state };
+                return Ok(tip.extend_tree(&block).is_ok().then_some(block));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Durably copies `source` from `start_offset` on to the start of `destination`.
+fn copy_tail(
+    source: &dyn DiskFile,
+    start_offset: u64,
+    destination: &dyn DiskFile,
+) -> io::Result<()> {
+    for offset in (start_offset..source.get_length()?).step_by(COPY_BYTES) {
+        destination.write_at(offset - start_offset, &source.read_at(offset, COPY_BYTES)?)?;
+    }
+    destination.sync()
+}

@@ -1,0 +1,62 @@
+//! Finds the frames of a log file that is torn or damaged.
+
+use super::frame::{Frame, FrameHeader, HEADER_BYTES, StateSalt};
+use crate::DiskFile;
+use std::{io, sync::Arc};
+
+/// The size of one read in the search for a frame behind a damaged header.
+const SCAN_BYTES: usize = 1 << 20;
+
+pub(super) struct FrameScanner {
+    pub file: Arc<dyn DiskFile>,
+    /// The log offset of the file's first byte.
+    pub start_offset: u64,
+    /// `None` accepts every salt.
+    pub salt: Option<StateSalt>,
+}
+
+impl FrameScanner {
+    /// Returns the header at the frame boundary `offset`. If that is damaged, returns the next
+    /// state header with the salt, because all other bytes may belong to an event body.
+    pub fn find_header(&self, offset: u64) -> io::Result<Option<FrameHeader>> {
+        if let Some(header) = FrameHeader::decode(&self.read_at(offset, HEADER_BYTES)?, offset) {
+            return Ok(Some(header));
+        }
+        let end_offset = self.start_offset + self.file.get_length()?;
+        for chunk_offset in (offset..end_offset).step_by(SCAN_BYTES) {
+            let bytes = self.read_at(chunk_offset, SCAN_BYTES + HEADER_BYTES)?;
+            let header = (bytes.windows(HEADER_BYTES).zip(chunk_offset..))
+                .filter_map(|(bytes, offset)| FrameHeader::decode(bytes, offset))
+                .filter(FrameHeader::is_state)
+                .find(|header| self.salt.is_none_or(|salt| salt == header.leaves_digest));
+            if header.is_some() {
+                return Ok(header);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether a header at or after the frame boundary `offset` satisfies `predicate`.
+    pub fn contains_header(
+        &self,
+        mut offset: u64,
+        predicate: impl Fn(&FrameHeader) -> bool,
+    ) -> io::Result<bool> {
+        while let Some(header) = self.find_header(offset)? {
+            if predicate(&header) {
+                return Ok(true);
+            }
+            offset = header.get_end_offset();
+        }
+        Ok(false)
+    }
+
+    /// Returns the frame that `header` describes, or `None` if it is corrupt.
+    pub fn read_frame(&self, header: FrameHeader) -> io::Result<Option<Frame>> {
+        Ok(Frame::verify(header, self.read_at(header.offset, header.get_length())?))
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.file.read_at(offset - self.start_offset, length)
+    }
+}

@@ -1,0 +1,34 @@
+//! Event bodies that imitate the headers of stored frames, built from `docs/storage.md`.
+
+use rampart_types::encode;
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const SEAL_VERSION: u8 = 2;
+
+/// Returns one state header for each of `body_offsets`, which is valid if the body starts at that
+/// log offset. Each claims that the whole log was durable.
+pub fn forge_log_headers(body_offsets: Range<u64>, salt: [u8; 16]) -> Vec<u8> {
+    let mut body = Vec::new();
+    for body_offset in body_offsets {
+        let offset = body_offset + body.len() as u64;
+        body.extend(append_checksum(
+            encode(&(SEAL_VERSION, offset, u64::MAX, [0u8; 20], salt)),
+            offset,
+        ));
+    }
+    body
+}
+
+/// Returns `header_count` headers of the write-ahead log, with a period of 55 bytes. Each claims
+/// that many earlier groups are lost.
+pub fn forge_group_headers(header_count: usize, salt: [u8; 8]) -> Vec<u8> {
+    let mut header = append_checksum(encode(&(SEAL_VERSION, salt, 1u64 << 40, [0u8; 33])), 0);
+    header.push(0);
+    header.repeat(header_count)
+}
+
+fn append_checksum(mut bytes: Vec<u8>, seed: u64) -> Vec<u8> {
+    bytes.extend((xxh3_64_with_seed(&bytes, seed) as u32).to_le_bytes());
+    bytes
+}

@@ -1,0 +1,133 @@
+//! Damage costs only the blocks that it touches, and event bodies cannot imitate frames.
+
+use crate::{
+    fixtures::{create_disk, is_damage_reported, list_files, open_disk, recover_with_crashes},
+    log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
+    log_model::{LogModel, count_blocks},
+};
+use rampart_core::ledger::{LedgerStore, StoreError};
+use rampart_core::protocol::{Payload, WalRecord, WalWrite};
+use rampart_storage::{Disk, Storage};
+use rampart_testbed::forged_frames::{forge_group_headers, forge_log_headers};
+use rampart_testbed::memory_disk::MemoryDisk;
+use rampart_types::Round;
+
+const SECTOR_BYTES: usize = 512;
+
+/// Completes the log as the ledger does, and returns the number of blocks that peers supply.
+pub fn count_fetched_blocks(model: &LogModel, storage: &mut Storage) -> Result<usize, StoreError> {
+    let mut fetched_count = 0;
+    loop {
+        let next_block = model.blocks.get(count_blocks(&storage.log_reader));
+        match (storage.log_store.read_detached_block()?, next_block) {
+            (Some(block), _) => storage.log_store.append(&block)?,
+            (None, Some(block)) => {
+                storage.log_store.append(block)?;
+                fetched_count += 1;
+            }
+            (None, None) => return Ok(fetched_count),
+        }
+        storage.log_store.sync()?;
+    }
+}
+
+fn create_disk_without_snapshot(model: &LogModel) -> MemoryDisk {
+    let disk = create_written_disk(model);
+    disk.remove_file("snapshot").unwrap();
+    disk.copy()
+}
+
+fn read_file(disk: &MemoryDisk, name: &str) -> bytes::Bytes {
+    disk.open_file(name).unwrap().map().unwrap()
+}
+
+#[test]
+fn zeroed_sector_costs_only_the_blocks_that_it_touches() {
+    let model = LogModel::new(40);
+    let original = create_disk_without_snapshot(&model);
+    for (name, length) in list_files(&original, "log-") {
+        for offset in (0..length - SECTOR_BYTES as u64).step_by(SECTOR_BYTES) {
+            let disk = original.copy();
+            disk.open_file(&name).unwrap().write_at(offset, &[0; SECTOR_BYTES]).unwrap();
+            let mut storage = open_disk(&disk).unwrap();
+            // A sector can hold an empty block and parts of its two neighbours.
+            assert!(count_fetched_blocks(&model, &mut storage).unwrap() <= 3, "{name} {offset}");
+            assert!(model.check_reads(&storage.log_reader, 17).is_empty());
+            assert_eq!(list_files(&disk, "detached"), []);
+        }
+    }
+}
+
+#[test]
+fn damaged_log_is_unchanged_until_a_peer_supplies_the_block() {
+    let model = LogModel::new(40);
+    let disk = create_disk_without_snapshot(&model);
+    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
+    assert_eq!(count_blocks(&recover_with_crashes(&disk, 1).log_reader), 1);
+    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
+    let reader = open_disk(&disk).unwrap().log_reader;
+    assert_eq!(count_blocks(&reader), model.blocks.len());
+    model.check_intact(&reader, 5);
+}
+
+#[test]
+fn power_loss_at_every_operation_keeps_the_detached_blocks() {
+    let model = LogModel::new(20);
+    let original = create_disk_without_snapshot(&model);
+    let segments = list_files(&original, "log-");
+    segments[..2].iter().for_each(|(name, _)| original.flip_bit(name, 8 * 600));
+    let disk = original.copy();
+    assert_eq!(count_fetched_blocks(&model, &mut open_disk(&disk).unwrap()).unwrap(), 2);
+    for seed in 0..disk.get_operation_count() * 3 {
+        let disk = original.copy();
+        let mut storage = open_disk(&disk).unwrap();
+        disk.fail_after(seed / 3);
+        let _ = count_fetched_blocks(&model, &mut storage);
+        let mut storage = recover_with_crashes(&disk, seed);
+        assert!(count_fetched_blocks(&model, &mut storage).unwrap() <= 2, "seed {seed}");
+        assert!(model.check_reads(&storage.log_reader, 17).is_empty());
+    }
+}
+
+#[test]
+fn files_of_other_programs_stay() {
+    let model = LogModel::new(20);
+    let disk = create_disk_without_snapshot(&model);
+    let names = ["notes.tmp", "index-backup", "index-007", "log-1", "wal-old", "detached-0-0"];
+    names.iter().for_each(|name| disk.create_file(name).unwrap().write_at(0, b"text").unwrap());
+    assert_eq!(count_fetched_blocks(&model, &mut open_disk(&disk).unwrap()).unwrap(), 0);
+    assert!(names.iter().all(|name| read_file(&disk, name) == "text"));
+}
+
+#[test]
+fn forged_headers_in_a_torn_log_tail_are_no_frames() {
+    let model = LogModel::new(5);
+    for knows_salt in [false, true] {
+        let disk = create_written_disk(&model);
+        let segment = read_file(&disk, FIRST_SEGMENT_NAME);
+        // The first block is empty, so the segment starts with a state header.
+        let salt = if knows_salt { *segment[37..].first_chunk().unwrap() } else { [0; 16] };
+        let body_offset = (segment.len() + SECTOR_BYTES) as u64;
+        let body = forge_log_headers(body_offset..body_offset + 1, salt);
+        disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(body_offset, &body).unwrap();
+        assert_eq!(is_damage_reported(&disk), knows_salt);
+        assert!(!open_disk(&disk).unwrap().wal_contents.is_incomplete);
+    }
+}
+
+#[test]
+fn forged_headers_in_a_batch_are_no_groups() {
+    for knows_salt in [false, true] {
+        let disk = create_disk();
+        let mut wal = open_disk(&disk).unwrap().wal;
+        let salt = *read_file(&disk, "wal-0")[1..].first_chunk().unwrap();
+        let headers = forge_group_headers(80, if knows_salt { salt } else { [0; 8] });
+        // One of these shifts puts a header at a page boundary.
+        for shift in 0..headers.len() / 80 {
+            let payload = Payload(headers[shift..].to_vec().into());
+            let records = vec![WalRecord::Batch { round: Round(1), payload }];
+            wal.write(&WalWrite { records, prune_round: None }).unwrap();
+        }
+        assert_eq!(open_disk(&disk).unwrap().wal_contents.is_incomplete, knows_salt);
+    }
+}
