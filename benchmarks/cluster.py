@@ -128,10 +128,10 @@ class Cluster:
             with contextlib.suppress(FileNotFoundError), open(path) as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
-    def read_thread_cpu_seconds(self) -> dict[str, float]:
-        """Returns the CPU time of all servers' live threads, by thread name."""
+    def read_thread_cpu_seconds(self, indexes: Sequence[int] = ()) -> dict[str, float]:
+        """Returns the CPU time of the live threads of the servers `indexes`, or of all, by thread name."""
         totals: dict[str, float] = collections.defaultdict(float)
-        for server in self.servers:
+        for server in [self.servers[index] for index in indexes] or self.servers:
             for path in pathlib.Path(f"/proc/{server['pid']}/task").glob("*/stat"):
                 with contextlib.suppress(OSError):
                     name, fields = path.read_text().split("(", 1)[1].rsplit(")", 1)

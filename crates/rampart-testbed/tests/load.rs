@@ -2,6 +2,7 @@
 
 mod support;
 
+use rampart::cluster::Cluster;
 use rampart_testbed::cluster::history::{Record, read_history};
 use rampart_testbed::cluster::load::Clock;
 use rampart_testbed::cluster::report::INFINITE_LATENCY_MS;
@@ -69,6 +70,25 @@ fn bench_reports_costs_replays_a_trace_and_fails_over() {
     assert_all_saved(&report);
     assert_eq!(report["failover_count"], 120);
     assert_eq!(report["absent_servers"], serde_json::json!([3]));
+}
+
+#[test]
+fn a_public_server_gets_single_events_point_reads_downloads_and_subscribers() {
+    let hosts = TestHosts::start(2, 100);
+    let url = &Cluster::read(&hosts.get_path("host-0")).unwrap().servers[0].api_url;
+    let options = format!("--rate 300 --seconds 5 --public-url {url} --history-reader-count 1");
+    let loads = start_loads(&hosts, &options);
+    loads.into_iter().for_each(|load| _ = assert_success(load.wait_with_output().unwrap()));
+    let report = hosts.get_report("hosts report load-0 load-1");
+    assert_all_saved(&report);
+    for name in ["point_read_count", "history_entry_count", "streamed_entry_count"] {
+        assert!(report["reads"][name].as_u64().unwrap() > 0, "{name}");
+    }
+    for name in ["failed_point_read_count", "failed_page_count", "failed_stream_count"] {
+        assert_eq!(report["reads"][name], 0, "{name}");
+    }
+    let command = format!("bench --dir host-0 {options} --public-server 4");
+    hosts.assert_failure(&command, "public_server is 4");
 }
 
 #[test]

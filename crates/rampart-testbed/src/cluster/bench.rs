@@ -76,7 +76,7 @@ pub fn run_bench(mut arguments: BenchArguments) -> Result<()> {
     let servers = all_servers.subtract(&arguments.exclude);
     let seed = arguments.seed.unwrap_or_else(draw_seed);
     let (workload, duration) = arguments.build_workload(seed, cluster.servers.len(), &servers)?;
-    let runtime = build_runtime(workload.compute_rate(duration))?;
+    let runtime = build_runtime(workload.compute_equivalent_rate(duration, &arguments.clients))?;
     let plan = LoadPlan {
         cluster,
         observed_servers: servers.clone(),

@@ -3,7 +3,7 @@
 use super::{CheckOptions, Timeline, timeline::find_absences};
 use crate::cluster::history::{
     Comparison, DayTrace, EventCounts, Fault, GeneratorSummary, Header, History, LabelSample,
-    MetricsSample, Record, RootObservation, SavedGroup, TimeMs,
+    MetricsSample, ReadSummary, Record, RootObservation, SavedGroup, TimeMs,
 };
 use anyhow::{Context, ensure};
 use rampart_types::{Committee, Position, ServerIndex};
@@ -42,6 +42,7 @@ pub struct MergedHistory {
     pub invalid_answers: Vec<(ServerIndex, String)>,
     pub comparisons: Vec<Comparison>,
     pub generators: Vec<GeneratorSummary>,
+    pub reads: Vec<ReadSummary>,
     /// The number of histories whose recorder was killed.
     pub interrupted_history_count: usize,
     /// When each position was first known to be saved, from a receipt or an honest server.
@@ -101,6 +102,7 @@ impl MergedHistory {
             invalid_answers: Vec::new(),
             comparisons: Vec::new(),
             generators: Vec::new(),
+            reads: Vec::new(),
             interrupted_history_count: 0,
             saved: Timeline::default(),
             delivery_times: BTreeMap::new(),
@@ -151,6 +153,7 @@ impl MergedHistory {
             Record::Root(root) => self.roots.push(root),
             Record::Days(trace) => self.day_traces.push(trace),
             Record::Comparison(comparison) => self.comparisons.push(comparison),
+            Record::Reads(summary) => self.reads.push(summary),
             Record::End(summary) => self.generators.push(summary),
             Record::Served { server, time_ms, position } => {
                 self.update_server(server, |entry| entry.announcements.push((time_ms, position)));

@@ -75,6 +75,7 @@ pub enum Record {
     Comparison(Comparison),
     /// The recorder finished. A history without this record was interrupted.
     End(GeneratorSummary),
+    Reads(ReadSummary),
 }
 
 /// Increments of the counts for the events scheduled for `origin` in one second.
@@ -245,6 +246,22 @@ pub struct GeneratorSummary {
     pub refusal_p99_us: u64,
     /// The CPU time of the generator's process.
     pub cpu_time_ms: u64,
+}
+
+/// One generator's reads from the public server. A read fails if it is refused or times out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadSummary {
+    pub point_read_count: u64,
+    pub failed_point_read_count: u64,
+    pub point_read_p50_us: u64,
+    pub point_read_p99_us: u64,
+    pub history_entry_count: u64,
+    pub failed_page_count: u64,
+    /// The entries that all subscribers received.
+    pub streamed_entry_count: u64,
+    pub failed_stream_count: u64,
+    /// The longest time that a subscriber took to reach a position known to be certified.
+    pub max_stream_lag_ms: u64,
 }
 
 impl Record {

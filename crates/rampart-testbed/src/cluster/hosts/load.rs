@@ -65,7 +65,7 @@ pub(super) fn run_load(arguments: LoadArguments) -> Result<()> {
     let origin_rates = layout.select_origin_rates(&origin_rates, arguments.max_host_rate.into());
     let workload =
         Workload::Synthetic { shape, generator_index: layout.host_index as u64, origin_rates };
-    let runtime = build_runtime(workload.compute_rate(duration))?;
+    let runtime = build_runtime(workload.compute_equivalent_rate(duration, &clients))?;
     // A pending event of another host is sent again within the retry timeout.
     let quiet_period = Duration::from_millis(clients.retry_timeout_ms + 1000);
     let plan = LoadPlan {

@@ -9,6 +9,7 @@ mod observer;
 mod options;
 mod outcomes;
 mod pacer;
+mod public_clients;
 mod recorder;
 mod routing;
 mod session;
@@ -41,6 +42,8 @@ use tokio::{sync::watch, task::JoinSet};
 const START_DELAY_MS: u64 = 800;
 /// The limit on servers that are compared with the receipts at the same time.
 const MAX_CONCURRENT_COMPARISON_COUNT: usize = 16;
+/// The factor by which the clients of a public server raise the cost of a generator.
+const PUBLIC_COST_FACTOR: f64 = 6.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The events of one generator.
@@ -110,6 +113,12 @@ fn compute_thread_count(rate: f64) -> usize {
 }
 
 impl Workload {
+    /// Returns the rate of events in bulk requests that would cost the generator as much.
+    pub fn compute_equivalent_rate(&self, duration: Duration, options: &ClientOptions) -> f64 {
+        let cost_factor = if options.public_url.is_some() { PUBLIC_COST_FACTOR } else { 1.0 };
+        self.compute_rate(duration) * cost_factor
+    }
+
     /// Returns the mean number of events a second.
     pub fn compute_rate(&self, duration: Duration) -> f64 {
         match self {
@@ -169,6 +178,11 @@ impl Load {
                 start_position,
                 final_position,
             ));
+        }
+        for clients in
+            observed_servers.iter().filter_map(|server| session.get_public_clients(server))
+        {
+            clients.start_readers(&session, &mut observers);
         }
 
         let events: Box<dyn Iterator<Item = PlannedEvent> + Send> = match plan.workload {
@@ -258,6 +272,10 @@ impl Load {
         {
             feed::audit_roots(session, server, log_size - 1, final_position).await;
         }
+        session
+            .public_clients
+            .iter()
+            .for_each(|clients| recorder.add_record(clients.build_record()));
         recorder.finish(summary)
     }
 }

@@ -30,6 +30,22 @@ pub struct ClientOptions {
     /// The number of readers that follow the whole feed [default: 2, or 1 on each of several hosts].
     #[arg(long)]
     pub reader_count: Option<NonZeroUsize>,
+    /// The URL of the public server or of its proxy. That server then gets each event in its own
+    /// JSON request, and also point reads, downloads and subscribers, all over HTTP/1.1.
+    #[arg(long, value_name = "URL")]
+    pub public_url: Option<String>,
+    /// The index of the public server.
+    #[arg(long, default_value_t = 0, requires = "public_url")]
+    pub public_server: u16,
+    /// The point reads for each event of the public server: half receipts, and half accounts.
+    #[arg(long, default_value_t = 2, requires = "public_url")]
+    pub reads_per_event: u8,
+    /// The readers that download history from the public server without a pause, on its host.
+    #[arg(long, default_value_t = 32, requires = "public_url")]
+    pub history_reader_count: u16,
+    /// The subscribers of the public server's stream, on its host.
+    #[arg(long, default_value_t = 4, requires = "public_url")]
+    pub subscriber_count: u16,
     /// Whether events are unsigned and must all be accepted; see [`crate::opaque`].
     #[arg(skip)]
     #[serde(skip)]

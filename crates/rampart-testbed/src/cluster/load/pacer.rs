@@ -8,6 +8,7 @@ use super::{
 use crate::cluster::history::{GeneratorSummary, TimeMs};
 use crate::workload::PlannedEvent;
 use anyhow::{Context, Result};
+use futures::future::{OptionFuture, join_all};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use rampart_types::api::{MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES};
@@ -135,19 +136,24 @@ impl Shared {
             })?;
             let mut requests = BTreeMap::<RequestKey, Vec<_>>::new();
             for ((sequence, planned), event) in chunk.into_iter().zip(signed_events) {
-                let is_json = sequence.checked_rem(self.session.options.json_period) == Some(0);
-                let time_ms =
-                    (event.send_time_ms as u64 + 1).next_multiple_of(group_interval_ms) as TimeMs;
-                requests
-                    .entry((time_ms, planned.origin, is_json.then_some(sequence)))
-                    .or_default()
-                    .push(event);
+                let key = self.select_request(sequence, planned.origin, event.send_time_ms);
+                requests.entry(key).or_default().push(event);
             }
             for (key, events) in requests {
                 split_at_limits(events).try_for_each(|events| self.start_request(key, events))?;
             }
         }
         Ok(initial_cpu_time.map_or(Duration::ZERO, |initial| read_process_cpu_time() - initial))
+    }
+
+    fn select_request(&self, sequence: u32, origin: ServerIndex, time_ms: TimeMs) -> RequestKey {
+        if self.session.get_public_clients(origin).is_some() {
+            return (time_ms + 1, origin, Some(sequence));
+        }
+        let options = &self.session.options;
+        let is_json = sequence.checked_rem(options.json_period) == Some(0);
+        let time_ms = (time_ms as u64 + 1).next_multiple_of(options.group_interval_ms) as TimeMs;
+        (time_ms, origin, is_json.then_some(sequence))
     }
 
     fn sign_event(
@@ -189,7 +195,14 @@ impl Shared {
             clock.sleep_until(time_ms).await;
             let lag_us = (clock.get_time_us() - time_ms * 1000).max(0) as u64;
             shared.lags_us.lock().record(lag_us).expect("the histogram resizes itself");
-            submit_events(&shared.session, origin, events, json_sequence.is_some()).await;
+            let session = &shared.session;
+            let point_reads = session.get_public_clients(origin).map(|clients| {
+                join_all(
+                    (0..session.options.reads_per_event).map(|_| clients.run_point_read(session)),
+                )
+            });
+            let submission = submit_events(session, origin, events, json_sequence.is_some());
+            tokio::join!(submission, OptionFuture::from(point_reads));
             drop(permit);
         });
         Ok(())

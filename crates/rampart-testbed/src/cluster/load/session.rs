@@ -1,5 +1,6 @@
 //! What the tasks of one generator share.
 
+use super::public_clients::PublicClients;
 use super::{ClientOptions, Recorder, certificates::CertificateChecker, routing::Router};
 use crate::server_list::ServerList;
 use anyhow::{Context, Result};
@@ -22,6 +23,7 @@ pub struct Session {
     pub(super) options: ClientOptions,
     pub(super) certificates: CertificateChecker,
     pub(super) router: Router,
+    pub(super) public_clients: Option<Arc<PublicClients>>,
     /// The first half of the nonce of each event of this generator. The second half is the
     /// event's sequence number, by which a reader matches the feed with the receipts.
     pub(super) nonce_prefix: [u8; 4],
@@ -48,7 +50,22 @@ impl Session {
             let urls = cluster.servers.iter().map(|server| &server.api_url);
             urls.map(|url| Ok(ServerClient::with_config(url, &config)?)).collect()
         };
+        let build_public_clients = |url: &String| {
+            let (server, count) = (ServerIndex(options.public_server), cluster.servers.len());
+            anyhow::ensure!(
+                server.as_usize() < count,
+                "public_server is {server}; expected below {count}"
+            );
+            let (connect_timeout, reply_timeout) = (REPLY_TIMEOUT, REPLY_TIMEOUT);
+            let config = TransportConfig {
+                http_version: HttpVersion::Http1,
+                connect_timeout,
+                reply_timeout,
+            };
+            PublicClients::new(server, ServerClient::with_config(url, &config)?).map(Arc::new)
+        };
         Ok(Self {
+            public_clients: options.public_url.as_ref().map(build_public_clients).transpose()?,
             recorder: Arc::default(),
             certificates: CertificateChecker::new(
                 Arc::new(cluster.load_federation()?),
@@ -68,6 +85,11 @@ impl Session {
     /// Returns the client for reads from `server`.
     pub fn get_client(&self, server: ServerIndex) -> &ServerClient {
         &self.read_clients[server.as_usize()]
+    }
+
+    /// Returns the clients of the public server, if `server` is that server.
+    pub(super) fn get_public_clients(&self, server: ServerIndex) -> Option<&Arc<PublicClients>> {
+        self.public_clients.as_ref().filter(|clients| clients.server == server)
     }
 
     pub(super) fn get_federation(&self) -> &Arc<Federation> {

@@ -129,8 +129,9 @@ impl Submission<'_> {
     }
 
     async fn send_json(&self, server: ServerIndex, wait: Duration) -> Result<(), ClientError> {
-        let reply =
-            self.session.router.get_client(server).submit(&self.events[0].event, wait).await?;
+        let public_client = self.session.get_public_clients(server).map(|clients| &clients.client);
+        let client = public_client.unwrap_or(self.session.router.get_client(server));
+        let reply = client.submit(&self.events[0].event, wait).await?;
         if let EventStatus::Saved(receipt) = reply.body
             && let Err(error) = self.handle_receipt(server, &receipt)
         {
@@ -172,6 +173,9 @@ impl Submission<'_> {
         let entry = self.session.certificates.verifier.verify_receipt(receipt)?;
         anyhow::ensure!(entry.get_id() == self.events[0].event.get_id(), "it is for another event");
         self.record_receipts(server, &receipt.certificate.checkpoint, [(0, &entry)]);
+        if let Some(clients) = self.session.get_public_clients(server) {
+            clients.add_target(entry);
+        }
         Ok(())
     }
 

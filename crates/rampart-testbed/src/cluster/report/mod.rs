@@ -2,12 +2,13 @@
 
 mod costs;
 mod latency;
+mod reads;
 
 pub use costs::Costs;
 pub use latency::{INFINITE_LATENCY_MS, Percentiles};
 
 use crate::cluster::checker::{MergedHistory, Violation, find_violations};
-use crate::cluster::history::TimeMs;
+use crate::cluster::history::{ReadSummary, TimeMs};
 use latency::{Distribution, format_latency};
 use rampart_types::ServerIndex;
 use serde::Serialize;
@@ -46,6 +47,8 @@ pub struct Report {
     pub absent_servers: Vec<ServerIndex>,
     pub interrupted_history_count: usize,
     pub generator: GeneratorLoad,
+    /// The reads of the whole run, if it has a public server.
+    pub reads: Option<ReadSummary>,
     pub time_series: Vec<SecondReport>,
 }
 
@@ -207,6 +210,7 @@ impl Report {
                 .collect(),
             interrupted_history_count: history.interrupted_history_count,
             generator: GeneratorLoad::new(history),
+            reads: history.reads.iter().copied().reduce(ReadSummary::merge),
             time_series: tallies.build_time_series(history),
         }
     }
@@ -305,7 +309,9 @@ impl fmt::Display for Report {
             ),
             ("Violations", self.violation_count.to_string()),
         ];
-        for (name, value) in rows {
+        for (name, value) in
+            rows.into_iter().chain(self.reads.map(|reads| ("Reads", reads.to_string())))
+        {
             writeln!(formatter, "{name:<13}{value}")?;
         }
         for Violation { promise, detail } in &self.violations {
