@@ -260,14 +260,14 @@ async fn peers_get_a_vertex_and_its_paced_batch_in_one_write() {
     let unused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     setup.addresses[1..].fill(unused_listener.local_addr().unwrap().into());
     setup.settings.upload_bytes_per_second = 200_000;
-    setup.settings.round_interval = Duration::from_secs(4);
+    setup.settings.round_interval = Duration::from_millis(1200);
     let sender = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
     let mut receivers: Vec<_> = (1..4).map(|index| fixture.start_server(index)).collect();
     wait_until(|| sender.peers.get_responsive_count() == 3).await;
 
-    // Each write takes 60 ms of the uplink.
+    // Each write takes 89 ms of the uplink.
     let started_at = read_clock();
-    sender.send(&[1, 2, 3], vec![build_marker(1), build_batch(10_000)]);
+    sender.send(&[1, 2, 3], vec![build_marker(1), build_batch(15_000)]);
     while receivers.iter().any(|receiver| receiver.messages.is_empty()) {
         assert!(read_clock() < started_at + TEST_TIMEOUT);
         for receiver in &mut receivers {
@@ -299,16 +299,21 @@ async fn requests_wait_for_their_turn_and_an_overflow_is_refused() {
         refused_nonces.last() == Some(&99)
     })
     .await;
-    assert_eq!(refused_nonces, Vec::from_iter(64..100));
+    // The first turn may have taken up to four requests out of the queue.
+    let queued_count = refused_nonces[0];
+    assert!((64..=68).contains(&queued_count), "{refused_nonces:?}");
+    assert_eq!(refused_nonces, Vec::from_iter(queued_count..100));
 
-    let mut turn_count = 0;
+    let mut request_count = 0;
     wait_until(|| {
         let inputs = server.inboxes.consensus.take_all(Duration::ZERO).unwrap();
         let peers: Vec<_> = inputs.iter().filter_map(|input| input.answered_peer).collect();
         assert!(peers.len() <= 1, "a turn has started before the end of the last one");
-        turn_count += peers.len();
+        let inputs = inputs.into_iter().map(QueuedInput::into_input);
+        request_count +=
+            inputs.filter(|input| matches!(input, ConsensusInput::Message { .. })).count();
         server.network.send_with_answers([], peers.into_iter().collect());
-        turn_count == 16
+        request_count == queued_count as usize
     })
     .await;
 }
