@@ -1,10 +1,10 @@
 //! The loops that carry inputs and outputs between the two machines, the disk and the network.
 
-use crate::clock::read_thread_cpu_time;
 use crate::health::StallDetector;
 use crate::mailbox::Mailbox;
 use crate::network::{Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
+use crate::prover::{IdleProver, run_metered_job};
 use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
 use anyhow::{Context as _, Result, anyhow};
 use prometheus_client::metrics::histogram::Histogram;
@@ -39,6 +39,7 @@ pub(crate) struct Drivers {
     batch_verifiers: Arc<WorkerPool>,
     /// Separate from `proof_verifiers`, so that past days cannot delay the current one.
     prover: Arc<WorkerPool>,
+    idle_prover: IdleProver,
     proof_verifiers: Arc<WorkerPool>,
     log_syncer: Arc<WorkerPool>,
     is_stopped: AtomicBool,
@@ -52,7 +53,8 @@ impl Drivers {
             network,
             wal_writes: Mailbox::default(),
             batch_verifiers: WorkerPool::new("batch-verifier", Priority::Low, thread_count),
-            prover: WorkerPool::new("prover", Priority::Lowest, 1),
+            prover: WorkerPool::new("prover", Priority::Normal, 1),
+            idle_prover: IdleProver::new(),
             proof_verifiers: WorkerPool::new("proof-verifier", Priority::Lowest, thread_count),
             log_syncer: WorkerPool::new("log-sync", Priority::Normal, 1),
             is_stopped: AtomicBool::new(false),
@@ -214,18 +216,16 @@ impl Drivers {
             JobKind::Download => &self.handle.0.workers,
             JobKind::Sync => &self.log_syncer,
         };
+        let idle_prover = self.idle_prover.clone();
         pool.spawn_job(move || {
-            let initial_cpu_time = read_thread_cpu_time();
             let result = match kind {
+                JobKind::Chain => idle_prover.run_job(&shared, job),
+                JobKind::ProofVerification => run_metered_job(&shared, job).0,
+                JobKind::Download => job.run(&shared.context),
                 JobKind::Sync => {
                     shared.health.log_sync.watch_operation(|| job.run(&shared.context))
                 }
-                _ => job.run(&shared.context),
             };
-            if matches!(kind, JobKind::Chain | JobKind::ProofVerification) {
-                let cpu_time = read_thread_cpu_time() - initial_cpu_time;
-                shared.metrics.prover_cpu_seconds.inc_by(cpu_time.as_secs_f64());
-            }
             shared.inboxes.ledger.push(LedgerInput::JobCompleted(result).into());
         });
     }

@@ -17,6 +17,7 @@ mod mailbox;
 mod metrics;
 mod network;
 mod pool;
+mod prover;
 mod server;
 mod supervision;
 mod version;
@@ -27,6 +28,7 @@ pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};
 pub use home::Home;
 pub use network::{PeerMismatch, PeerStatus};
+pub use prover::measure_chain_speed;
 pub use server::run_server;
 pub use version::{PEER_PROTOCOL_VERSION, get_version};
 

@@ -2,42 +2,10 @@
 
 mod support;
 
-use rampart::cluster::{LOG_FILE_NAME, ServerProcess, Signal};
-use rampart_client::ServerClient;
-use rampart_types::api::ServerState;
+use rampart::cluster::{ServerProcess, Signal};
+use rampart_types::api::{CauseCode, ServerState};
 use std::fs;
-use support::{TestCluster, wait_until};
-
-/// Blocking requests to one server.
-struct Probe {
-    runtime: tokio::runtime::Runtime,
-    client: ServerClient,
-}
-
-impl Probe {
-    fn new(cluster: &TestCluster, index: usize) -> Self {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        Self { runtime, client: ServerClient::new(&cluster.get_url(index)).unwrap() }
-    }
-
-    fn wait_for_state(&self, expected: ServerState) {
-        wait_until(&format!("the state is {expected:?}"), || {
-            let reply = self.runtime.block_on(self.client.get_status());
-            reply.is_ok_and(|reply| reply.label.state == expected)
-        });
-    }
-
-    fn read_metric(&self, name: &str) -> f64 {
-        let text = self.runtime.block_on(self.client.get_metrics()).unwrap().body;
-        let prefix = format!("rampart_{name} ");
-        let value = text.lines().find_map(|line| line.strip_prefix(&prefix));
-        value.unwrap_or_else(|| panic!("no metric {name} in {text}")).parse().unwrap()
-    }
-}
-
-fn read_log(cluster: &TestCluster, index: usize) -> String {
-    fs::read_to_string(cluster.get_home(index).join(LOG_FILE_NAME)).unwrap()
-}
+use support::{TestCluster, probe::Probe, wait_until};
 
 fn find_process(cluster: &TestCluster, index: usize) -> ServerProcess {
     ServerProcess::find(&cluster.get_home(index)).unwrap().unwrap()
@@ -48,6 +16,7 @@ fn a_healthy_server_reports_metrics_and_stops_without_warnings() {
     let cluster = TestCluster::start(4, 0);
     let probe = Probe::new(&cluster, 0);
     wait_until("all peers are connected", || probe.read_metric("connected_peers") == 3.0);
+    wait_until("the free space is known", || probe.fetch_status().body.disk.is_some());
     for name in [
         "round",
         "proposed_vertex_bytes_total",
@@ -55,13 +24,14 @@ fn a_healthy_server_reports_metrics_and_stops_without_warnings() {
         "peer_received_messages_total",
         "wal_write_seconds_count",
         "process_cpu_seconds_total",
+        "disk_free_bytes",
     ] {
         assert!(probe.read_metric(name) > 0.0, "{name}");
     }
     for (index, signal) in [(0, Signal::TERM), (1, Signal::INT)] {
         find_process(&cluster, index).send_signal(signal).unwrap();
-        wait_until("the server has stopped", || read_log(&cluster, index).ends_with("stopped\n"));
-        let log = read_log(&cluster, index);
+        wait_until("the server has stopped", || cluster.read_log(index).ends_with("stopped\n"));
+        let log = cluster.read_log(index);
         assert!(!log.contains("WARN") && !log.contains("ERROR"), "{log}");
     }
 }
@@ -71,9 +41,32 @@ fn frozen_peers_end_the_quorum_until_they_resume() {
     let mut cluster = TestCluster::start(4, 0);
     cluster.pause(2);
     cluster.pause(3);
-    Probe::new(&cluster, 0).wait_for_state(ServerState::NoQuorum);
+    let probe = Probe::new(&cluster, 0);
+    probe.wait_for_state(ServerState::NoQuorum);
+    let fetch_cause = || probe.wait_for_cause(CauseCode::TooFewPeers);
+    wait_until("the cause names the peers", || fetch_cause().message.ends_with("servers: 2, 3"));
+    wait_until("the cause has aged", || fetch_cause().age_ms >= 1000);
+    assert_eq!(probe.read_metric(r#"cause{code="too_few_peers"}"#), 1.0);
+    wait_until("the cause is logged", || cluster.read_log(0).contains("WARN this server reaches"));
     cluster.resume(2);
     cluster.wait_until_current(&[0, 1, 2]);
+    wait_until("its end is logged", || {
+        cluster.read_log(0).contains(r#"ended cause="too_few_peers""#)
+    });
+}
+
+#[test]
+fn swapped_peer_addresses_are_a_named_cause() {
+    let mut cluster = TestCluster::start(2, 0);
+    for index in 0..2 {
+        let path = cluster.get_home(index).join("config.toml");
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["peers"].as_array_mut().unwrap().reverse();
+        fs::write(path, config.to_string()).unwrap();
+        cluster.restart(index);
+    }
+    let cause = Probe::new(&cluster, 0).wait_for_cause(CauseCode::PeerIdentityMismatch);
+    assert!(cause.message.ends_with("lacks the key of server 1"), "{cause}");
 }
 
 #[test]
@@ -103,11 +96,11 @@ fn a_sole_server_does_not_start_a_second_log_after_a_disk_loss() {
     cluster.kill(0);
     fs::remove_dir_all(cluster.get_home(0).join("data")).unwrap();
     cluster.restart(0);
-    wait_until("the loss is logged", || read_log(&cluster, 0).contains("recovering from peers"));
+    wait_until("the loss is logged", || cluster.read_log(0).contains("recovering from peers"));
     let probe = Probe::new(&cluster, 0);
     probe.wait_for_state(ServerState::CatchingUp);
     wait_until("the marker is stored", || probe.read_metric("wal_write_seconds_count") > 0.0);
-    let status = probe.runtime.block_on(probe.client.get_status()).unwrap().body;
+    let status = probe.fetch_status().body;
     assert!(status.is_recovering && !status.is_accepting_events, "{status:?}");
 }
 
@@ -121,7 +114,7 @@ fn a_failed_write_halts_the_server_until_a_restart() {
     prlimit(pid, Resource::Fsize, Rlimit { current: Some(4096), maximum: Some(4096) }).unwrap();
     let (halted, healthy) = (Probe::new(&cluster, 3), Probe::new(&cluster, 0));
     halted.wait_for_state(ServerState::Halted);
-    wait_until("the reason is logged", || read_log(&cluster, 3).contains("File too large"));
+    wait_until("the reason is logged", || cluster.read_log(3).contains("File too large"));
 
     wait_until("the halted server has left", || healthy.read_metric("connected_peers") == 2.0);
     let commit_index = healthy.read_metric("commit_index");

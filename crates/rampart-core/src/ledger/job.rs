@@ -3,13 +3,13 @@
 use super::day::{SegmentsJob, SegmentsResult};
 use super::sync::{ChunkJob, ChunkResult};
 use super::{PendingSync, StoreError};
-use crate::Context;
+use crate::{Context, Timestamp};
 use rampart_types::day_proof::DayProver;
 
 /// Tells the driver where to run a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobKind {
-    /// Sequential steps of the current day's chain, for a low-priority thread.
+    /// Sequential steps of the current day's chain. See [`LedgerJob::duplicate_chain_job`].
     Chain,
     /// Verification or recomputation of a past day's proof, for low-priority threads on all cores.
     /// One job takes about 0.1 s, or 1/32 of the whole proof if that is longer.
@@ -22,7 +22,7 @@ pub enum JobKind {
 
 #[derive(Debug)]
 pub(super) enum Work {
-    Chain { prover: DayProver, step_count: u64 },
+    Chain { prover: DayProver, step_count: u64, due_at: Timestamp },
     Recomputation { prover: DayProver, step_count: u64 },
     Segments(SegmentsJob),
     Chunk(ChunkJob),
@@ -66,10 +66,17 @@ impl LedgerJob {
         }
     }
 
+    /// Returns a copy of a job of the current day's chain, and the time until which that job may
+    /// wait for an idle core without lengthening the day.
+    pub fn duplicate_chain_job(&self) -> Option<(Self, Timestamp)> {
+        let Work::Chain { ref prover, step_count, due_at } = self.0 else { return None };
+        Some((Self(Work::Chain { prover: prover.clone(), step_count, due_at }), due_at))
+    }
+
     /// Does the work.
     pub fn run(self, context: &Context) -> LedgerJobResult {
         LedgerJobResult(match self.0 {
-            Work::Chain { mut prover, step_count } => {
+            Work::Chain { mut prover, step_count, .. } => {
                 prover.advance(step_count);
                 WorkResult::Chain(prover)
             }

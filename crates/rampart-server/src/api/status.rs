@@ -65,6 +65,11 @@ pub(super) async fn get_status(State(api): ApiState) -> Response {
             day_iterations: parameters.day_iterations,
             elapsed_ms: progress.counted_duration.as_millis() as u64,
             day_min_duration_ms: parameters.day_min_duration_ms,
+            chain_duration_ms: handle
+                .0
+                .health
+                .chain_speed
+                .estimate_duration_ms(parameters.day_iterations),
         },
         submit_latency_ms: api.metrics.get_latency_quantiles(),
         disk: handle.0.health.get_disk_space(),

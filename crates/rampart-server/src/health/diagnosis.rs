@@ -134,6 +134,17 @@ impl Diagnosis<'_> {
     }
 
     fn check_day(&mut self) {
+        let step_count = self.handle.get_federation().get_parameters().day_iterations;
+        let chain_ms = self.handle.0.health.chain_speed.estimate_duration_ms(step_count);
+        let (chain, day) = (Duration::from_millis(chain_ms), get_day_duration(self.handle));
+        if chain > day {
+            let [chain, day] = [chain, day].map(format_duration);
+            let message = format!(
+                "the prover is too slow for the day: day_iterations ({step_count}) takes {chain} \
+                 at its present speed, and day_min_duration is {day}"
+            );
+            self.add_cause(CauseCode::SlowProver, message);
+        }
         let progress = self.handle.get_ledger_status().day_progress;
         if progress.is_signed {
             let message = format!(
@@ -194,6 +205,13 @@ impl Diagnosis<'_> {
             self.handle.get_federation().committee.get_quorum() - 1,
             format_list(&unreachable)
         )
+    }
+}
+
+fn format_duration(duration: Duration) -> String {
+    match duration.as_secs_f64() {
+        seconds @ ..3600.0 => format!("{seconds:.2} s"),
+        seconds => format!("{:.1} h", seconds / 3600.0),
     }
 }
 

@@ -7,7 +7,7 @@ mod stall;
 pub(crate) use disk_space::monitor_disk_space;
 pub(crate) use stall::StallDetector;
 
-use crate::{ServerHandle, read_clock};
+use crate::{ServerHandle, prover::ChainSpeed, read_clock};
 use parking_lot::Mutex;
 use rampart_core::{Timestamp, ledger::HaltReason, ledger::StoreError};
 use rampart_types::api::{Cause, CauseCode, DiskSpace, ServerState, Severity};
@@ -26,6 +26,7 @@ pub(crate) struct Health {
     pub log_sync: StallDetector,
     pub consensus_step: StallDetector,
     pub ledger_step: StallDetector,
+    pub chain_speed: ChainSpeed,
     log_output: Arc<StallDetector>,
     started_at: Timestamp,
     halt: OnceLock<(CauseCode, String)>,

@@ -77,6 +77,9 @@ pub struct DayProgress {
     pub day_iterations: u64,
     pub elapsed_ms: u64,
     pub day_min_duration_ms: u64,
+    /// The time of the whole chain at the speed that this server's prover can reach.
+    #[serde(default)]
+    pub chain_duration_ms: u64,
 }
 
 /// The time from admission to certificate of this server's recent submissions.

@@ -1,14 +1,12 @@
 //! What a development federation consists of, and the settings that suit one machine.
 
 use anyhow::{Context, Result, ensure};
-use rampart_server::{Config, PeerAddress};
-use rampart_types::{
-    Day, Digest, MAX_JSON_INTEGER, MAX_SERVER_COUNT, Parameters, ServerIndex, day_proof::DayProver,
-};
+use rampart_server::{Config, PeerAddress, measure_chain_speed};
+use rampart_types::{MAX_JSON_INTEGER, MAX_SERVER_COUNT, Parameters, ServerIndex};
 use std::{
     net::{Ipv6Addr, SocketAddr},
     path::PathBuf,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 /// The limit on preloaded test accounts.
@@ -171,17 +169,7 @@ impl FederationSpec {
 
 /// Returns the number of chain steps that one core of this machine computes in `chain_duration`.
 pub fn calibrate_day_iterations(chain_duration: Duration) -> u64 {
-    const SAMPLE_STEPS: u64 = 50_000;
-    let time_sample = |_| {
-        let mut prover = DayProver::new(Day(0), Digest::default(), SAMPLE_STEPS);
-        let started_at = Instant::now();
-        prover.advance(SAMPLE_STEPS);
-        std::hint::black_box(prover);
-        started_at.elapsed()
-    };
-    // The fastest sample is the one that other processes disturbed least.
-    let sample_duration = (0..10).map(time_sample).min().expect("there are samples");
-    let iterations = SAMPLE_STEPS as f64 * chain_duration.div_duration_f64(sample_duration);
+    let iterations = measure_chain_speed() * chain_duration.as_secs_f64();
     (iterations as u64).clamp(1, MAX_JSON_INTEGER)
 }
 

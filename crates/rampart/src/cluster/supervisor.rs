@@ -129,13 +129,17 @@ pub async fn wait_until_current(servers: &[ServerRecord], timeout: Duration) -> 
             .buffered(MAX_CONCURRENT_PROBE_COUNT);
         while let Some((index, status)) = probes.next().await {
             let server_index = servers[index].index;
-            let problem = match status.map(|status| (status.label.state, status.body.halt_reason)) {
+            let problem = match status.map(|status| (status.label.state, status.body)) {
                 Ok((ServerState::Current, _)) => {
                     progress_bar.inc(1);
                     continue;
                 }
-                Ok((_, Some(reason))) => bail!("server {server_index} has halted: {reason}"),
-                Ok((state, None)) => format!("is {state}"),
+                Ok((_, Status { halt_reason: Some(reason), .. })) => {
+                    bail!("server {server_index} has halted: {reason}")
+                }
+                Ok((state, Status { causes, .. })) => causes
+                    .iter()
+                    .fold(format!("is {state}"), |text, cause| format!("{text}; {cause}")),
                 Err(error) => format!("does not answer: {error}"),
             };
             if started_at.elapsed() >= timeout {

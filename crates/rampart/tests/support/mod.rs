@@ -5,6 +5,7 @@
 
 pub mod command;
 pub mod cores;
+pub mod probe;
 
 use rampart::cluster::{
     self, Cluster, FederationSpec, LOG_FILE_NAME, PortRange, ServerProcess, Signal, Supervisor,
@@ -82,6 +83,10 @@ impl TestCluster {
 
     pub fn get_home(&self, index: usize) -> PathBuf {
         self.get_cluster().servers[index].home.clone()
+    }
+
+    pub fn read_log(&self, index: usize) -> String {
+        fs::read_to_string(self.get_home(index).join(LOG_FILE_NAME)).unwrap()
     }
 
     pub fn get_genesis_path(&self) -> PathBuf {

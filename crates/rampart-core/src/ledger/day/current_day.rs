@@ -9,6 +9,9 @@ use rampart_types::day_proof::DayProver;
 use rampart_types::{Day, Digest, Federation};
 use std::{sync::Arc, time::Duration};
 
+/// The jobs of the chain are due at even intervals over this share of `day_min_duration`.
+const CHAIN_SCHEDULE_SHARE: f64 = 0.8;
+
 pub(in crate::ledger) struct CurrentDay {
     federation: Arc<Federation>,
     job_iterations: u64,
@@ -116,7 +119,11 @@ impl CurrentDay {
             self.proof_digest = Some(proof.compute_digest());
         } else {
             let step_count = self.job_iterations.min(day_iterations - prover.get_completed_steps());
-            effects.start_job(Work::Chain { prover: prover.clone(), step_count });
+            let progress =
+                (prover.get_completed_steps() + step_count / 2) as f64 / day_iterations as f64;
+            let offset = self.get_min_duration().mul_f64(CHAIN_SCHEDULE_SHARE * progress);
+            let due_at = self.counting_since + offset.saturating_sub(self.inherited_duration);
+            effects.start_job(Work::Chain { prover: prover.clone(), step_count, due_at });
             self.is_job_outstanding = true;
         }
         Ok(())

@@ -1,0 +1,105 @@
+//! Runs the current day's hash chain on idle CPU time while that keeps it on schedule.
+//!
+//! An unprivileged thread cannot leave the idle scheduling class. So a thread of normal priority
+//! gives each job to an idle one, and computes it itself if no result has arrived when it is due.
+
+use crate::clock::read_thread_cpu_time;
+use crate::handle::SharedState;
+use crate::pool::{Priority, WorkerPool};
+use crate::read_clock;
+use parking_lot::Mutex;
+use rampart_core::ledger::{LedgerJob, LedgerJobResult};
+use rampart_types::{Day, Digest, day_proof::DayProver};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+/// The weight of one job in [`ChainSpeed`].
+const SAMPLE_WEIGHT: f64 = 0.125;
+
+/// Returns the chain steps that one core of this machine computes in a second.
+pub fn measure_chain_speed() -> f64 {
+    const SAMPLE_STEP_COUNT: u64 = 20_000;
+    let time_sample = |_| {
+        let mut prover = DayProver::new(Day(0), Digest::default(), SAMPLE_STEP_COUNT);
+        let initial_cpu_time = read_thread_cpu_time();
+        prover.advance(SAMPLE_STEP_COUNT);
+        std::hint::black_box(prover);
+        read_thread_cpu_time() - initial_cpu_time
+    };
+    // The fastest sample is the one that other processes disturbed least.
+    compute_speed(SAMPLE_STEP_COUNT, (0..5).map(time_sample).min().expect("there are samples"))
+}
+
+fn compute_speed(step_count: u64, duration: Duration) -> f64 {
+    step_count as f64 / duration.max(Duration::from_nanos(1)).as_secs_f64()
+}
+
+/// A moving average of the steps a second that the prover achieves when it must.
+pub(crate) struct ChainSpeed(Mutex<f64>);
+
+impl Default for ChainSpeed {
+    fn default() -> Self {
+        Self(Mutex::new(measure_chain_speed()))
+    }
+}
+
+impl ChainSpeed {
+    /// Returns the time of `step_count` steps.
+    pub fn estimate_duration_ms(&self, step_count: u64) -> u64 {
+        (1e3 * step_count as f64 / *self.0.lock()) as u64
+    }
+
+    fn add_sample(&self, step_count: u64, duration: Duration) {
+        let mut speed = self.0.lock();
+        *speed += SAMPLE_WEIGHT * (compute_speed(step_count, duration) - *speed);
+    }
+}
+
+/// The thread that uses idle CPU time for the chain.
+#[derive(Clone)]
+pub(crate) struct IdleProver(Arc<WorkerPool>);
+
+impl IdleProver {
+    pub fn new() -> Self {
+        Self(WorkerPool::new("idle-prover", Priority::Lowest, 1))
+    }
+
+    /// Returns the result of a chain job: the idle thread's, or else the calling thread's.
+    pub fn run_job(&self, shared: &Arc<SharedState>, job: LedgerJob) -> LedgerJobResult {
+        let step_count = job.get_iteration_count();
+        let (result, duration) = self.try_run_until_due(shared, &job).unwrap_or_else(|| {
+            let started_at = read_clock();
+            (run_metered_job(shared, job).0, read_clock() - started_at)
+        });
+        shared.health.chain_speed.add_sample(step_count, duration);
+        result
+    }
+
+    fn try_run_until_due(
+        &self,
+        shared: &Arc<SharedState>,
+        job: &LedgerJob,
+    ) -> Option<(LedgerJobResult, Duration)> {
+        let (copy, due_at) = job.duplicate_chain_job()?;
+        // A starved idle thread must not accumulate jobs.
+        let timeout =
+            due_at.checked_sub(read_clock()).filter(|_| self.0.get_queue_length() == 0)?;
+        let (shared, (sender, receiver)) = (shared.clone(), mpsc::channel());
+        self.0.spawn_job(move || {
+            if read_clock() < due_at {
+                // An error means that the result is late.
+                let _ = sender.send(run_metered_job(&shared, copy));
+            }
+        });
+        receiver.recv_timeout(timeout).ok()
+    }
+}
+
+/// Runs a job on a day proof, and returns its result and its CPU time, which the metrics count.
+pub(crate) fn run_metered_job(shared: &SharedState, job: LedgerJob) -> (LedgerJobResult, Duration) {
+    let initial_cpu_time = read_thread_cpu_time();
+    let result = job.run(&shared.context);
+    let cpu_time = read_thread_cpu_time() - initial_cpu_time;
+    shared.metrics.prover_cpu_seconds.inc_by(cpu_time.as_secs_f64());
+    (result, cpu_time)
+}

@@ -1,0 +1,217 @@
+//! Tests of what supervisors, log rotation and operators expect of a server process.
+#![cfg(target_os = "linux")]
+
+mod support;
+
+use rampart::cluster::{LOG_FILE_NAME, ServerProcess, Signal, calibrate_day_iterations};
+use rampart_server::PEER_PROTOCOL_VERSION;
+use rampart_types::api::{CauseCode, ServerState};
+use rustix::fs::{CWD, Mode, OFlags, fcntl_setfl, mkfifoat};
+use rustix::process::{Pid, Resource, Rlimit, kill_process, prlimit};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::net::UnixDatagram;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::{fs, thread, time::Duration};
+use support::command::run_rampart;
+use support::{PROGRAM, TIMEOUT, TestCluster, probe::Probe, wait_until};
+
+/// A server process with a customized command. Dropping it kills the process.
+struct CustomServer(Child);
+
+impl CustomServer {
+    fn replace(
+        cluster: &mut TestCluster,
+        index: usize,
+        customize: impl FnOnce(&mut Command),
+    ) -> Self {
+        cluster.kill(index);
+        let mut command = ServerProcess::build_command(PROGRAM.as_ref(), &cluster.get_home(index));
+        command.stderr(fs::File::create(cluster.get_home(index).join(LOG_FILE_NAME)).unwrap());
+        customize(&mut command);
+        Self(command.spawn().unwrap())
+    }
+
+    fn assert_clean_termination(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        wait_until("the server exits", || self.0.try_wait().unwrap().is_some());
+        assert_eq!(self.0.wait().unwrap().code(), Some(0));
+    }
+}
+
+impl Drop for CustomServer {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+/// Returns a pipe whose next write blocks.
+fn create_full_pipe() -> (io::PipeReader, io::PipeWriter) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    fcntl_setfl(&writer, OFlags::empty()).unwrap();
+    (reader, writer)
+}
+
+#[test]
+fn a_blocked_log_pipe_is_reported_and_stops_neither_commits_nor_a_shutdown() {
+    let mut cluster = TestCluster::start(1, 0);
+    let (_reader, writer) = create_full_pipe();
+    let mut server = CustomServer::replace(&mut cluster, 0, |command| _ = command.stderr(writer));
+    let probe = Probe::new(&cluster, 0);
+    probe.wait_for_cause(CauseCode::LogOutputBlocked);
+    probe.wait_for_state(ServerState::Current);
+    assert_eq!(probe.fetch_http_status("/livez"), 200);
+    server.assert_clean_termination();
+}
+
+#[test]
+fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
+    let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("log_level", "debug"));
+    let (reader, writer) = create_full_pipe();
+    let mut server = CustomServer::replace(&mut cluster, 0, |command| _ = command.stderr(writer));
+    let probe = Probe::new(&cluster, 0);
+    probe.wait_for_state(ServerState::Current);
+    let config = rampart_server::Home::new(cluster.get_home(0)).read_config().unwrap();
+    // Each connection that closes without a handshake causes one line.
+    wait_until("the lines exceed the queue limit", || {
+        (0..200).for_each(|_| drop(std::net::TcpStream::connect(config.peer_listen_address)));
+        probe.read_metric("peer_failed_handshakes_total") > 6000.0
+    });
+    let reading = thread::spawn(|| {
+        BufReader::new(reader).lines().any(|line| line.unwrap().contains("dropped log lines"))
+    });
+    wait_until("the dropped lines are reported", || reading.is_finished());
+    assert!(reading.join().unwrap());
+    // The pipe is now closed.
+    server.assert_clean_termination();
+}
+
+#[test]
+fn a_blocked_disk_is_reported_and_stops_neither_the_api_nor_a_shutdown() {
+    let mut cluster =
+        TestCluster::start_with(1, |spec| spec.set_config("freshness_bound_ms", 1000));
+    let [library, marker] =
+        ["blocked_disk.so", "marker"].map(|name| cluster.get_directory().join(name));
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "tests/support/blocked_disk.c", "-o"]).arg(&library);
+    assert!(compiler.status().unwrap().success());
+    let mut server = CustomServer::replace(&mut cluster, 0, |command| {
+        command.env("LD_PRELOAD", &library).env("BLOCK_MARKER_PATH", &marker);
+    });
+    let probe = Probe::new(&cluster, 0);
+    let block_disk = || {
+        wait_until("events are accepted", || probe.fetch_status().body.is_accepting_events);
+        probe.wait_for_state(ServerState::Current);
+        fs::write(&marker, "").unwrap();
+        probe.wait_for_cause(CauseCode::DiskStalled);
+        assert!(!probe.fetch_status().body.is_accepting_events);
+    };
+    block_disk();
+    wait_until("the stall is logged", || cluster.read_log(0).contains("disk_stalled"));
+    fs::remove_file(&marker).unwrap();
+    block_disk();
+    wait_until("the liveness check fails", || probe.fetch_http_status("/livez") == 503);
+    server.assert_clean_termination();
+}
+
+#[test]
+fn a_signal_ends_a_start_that_is_blocked_on_a_file() {
+    let mut cluster = TestCluster::start(1, 0);
+    let path = cluster.get_home(0).join("genesis.json");
+    fs::remove_file(&path).unwrap();
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let mut server = CustomServer::replace(&mut cluster, 0, |_| {});
+    // This returns once the server has opened the other end, which it then reads forever.
+    let _writer = fs::File::options().write(true).open(&path).unwrap();
+    server.assert_clean_termination();
+}
+
+#[test]
+fn a_storage_error_fails_the_liveness_check_and_stops_the_watchdog_notifications() {
+    let mut cluster = TestCluster::start(1, 0);
+    let socket_path = cluster.get_directory().join("notify");
+    let socket = UnixDatagram::bind(&socket_path).unwrap();
+    let receive_message = |timeout| {
+        let mut buffer = [0; 64];
+        socket.set_read_timeout(Some(timeout)).unwrap();
+        let length = socket.recv(&mut buffer).ok()?;
+        Some(String::from_utf8_lossy(&buffer[..length]).trim().to_owned())
+    };
+    let set_socket = |command: &mut Command| _ = command.env("NOTIFY_SOCKET", &socket_path);
+    let server = CustomServer::replace(&mut cluster, 0, set_socket);
+    for expected in ["READY=1", "WATCHDOG=1", "WATCHDOG=1"] {
+        assert_eq!(receive_message(TIMEOUT).as_deref(), Some(expected));
+    }
+    let probe = Probe::new(&cluster, 0);
+    assert_eq!(probe.fetch_http_status("/livez"), 200);
+
+    let limit = Rlimit { current: Some(4096), maximum: Some(4096) };
+    prlimit(Some(Pid::from_child(&server.0)), Resource::Fsize, limit).unwrap();
+    assert!(probe.wait_for_cause(CauseCode::StorageError).message.contains("File too large"));
+    assert_eq!(probe.fetch_http_status("/livez"), 503);
+    wait_until("the notifications end", || receive_message(Duration::from_secs(3)).is_none());
+}
+
+#[test]
+fn a_hangup_reopens_a_rotated_log_file() {
+    let cluster = TestCluster::start(1, 0);
+    let path = cluster.get_home(0).join(LOG_FILE_NAME);
+    let mut process = ServerProcess::find(&cluster.get_home(0)).unwrap().unwrap();
+    for signal in [Signal::HUP, Signal::USR1] {
+        fs::rename(&path, path.with_extension("1")).unwrap();
+        process.send_signal(signal).unwrap();
+        wait_until("the server creates the file", || path.exists());
+    }
+    process.send_signal(Signal::TERM).unwrap();
+    wait_until("the new file has the last line", || cluster.read_log(0).ends_with("stopped\n"));
+}
+
+#[test]
+fn the_version_names_the_build_and_the_peer_protocol() {
+    let cluster = TestCluster::start(1, 0);
+    let status = Probe::new(&cluster, 0).fetch_status().body;
+    let printed = run_rampart(cluster.get_directory(), "--version").expect_success();
+    assert_eq!(printed, format!("rampart {}\n", status.version));
+    let build = status.version.strip_prefix(concat!(env!("CARGO_PKG_VERSION"), "+")).unwrap();
+    assert!(build[..12].bytes().all(|byte| byte.is_ascii_hexdigit()), "{printed}");
+    assert!(build.ends_with(&format!("peer protocol {PEER_PROTOCOL_VERSION})")), "{printed}");
+    assert_eq!(status.peer_protocol_version, PEER_PROTOCOL_VERSION);
+    wait_until("the version is logged", || cluster.read_log(0).contains(&status.version));
+}
+
+#[test]
+fn a_prover_that_is_too_slow_for_the_day_is_reported() {
+    let cluster = TestCluster::start_with(1, |spec| spec.parameters.day_iterations = 1 << 45);
+    let probe = Probe::new(&cluster, 0);
+    assert!(probe.wait_for_cause(CauseCode::SlowProver).message.ends_with("is 1.0 h"));
+    let progress = probe.fetch_status().body.day_progress;
+    assert!(progress.chain_duration_ms > progress.day_min_duration_ms, "{progress:?}");
+    wait_until("the cause is logged", || {
+        cluster.read_log(0).contains("WARN the prover is too slow")
+    });
+}
+
+/// In the idle scheduling class alone, these three days would take several times [`TIMEOUT`].
+#[test]
+fn days_pass_beside_busy_threads_on_the_core_of_the_prover() {
+    support::cores::reserve_cores();
+    let mut cores = CpuSet::new();
+    cores.set(sched_getcpu());
+    // Threads and processes inherit the affinity.
+    sched_setaffinity(None, &cores).unwrap();
+    let lifetime = Arc::new(());
+    for _ in 0..2 {
+        let lifetime = Arc::downgrade(&lifetime);
+        thread::spawn(move || while lifetime.strong_count() > 0 {});
+    }
+    let cluster = TestCluster::start_with(1, |spec| {
+        spec.parameters.day_min_duration_ms = 2000;
+        spec.parameters.day_iterations = calibrate_day_iterations(Duration::from_millis(300));
+    });
+    let probe = Probe::new(&cluster, 0);
+    wait_until("three days have passed", || probe.fetch_status().label.day.0 >= 3);
+}
