@@ -5,7 +5,8 @@ import type { Federation } from "./federation.js";
 import type { Entry, EventEntry, Receipt, SignedEvent } from "./formats.js";
 import { parseReply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
 import { fetchCertifiedPosition } from "./position.js";
-import { verifyPage, verifyReceipt } from "./verify.js";
+import { TimeSlicer } from "./steps.js";
+import { verifyPageInSteps, verifyReceiptInSteps } from "./verify.js";
 
 /** The time that one server gets to save an event before the next is tried too. */
 const SUBMIT_WAIT_MS = 5000;
@@ -13,7 +14,10 @@ const SUBMIT_WAIT_MS = 5000;
 const FEED_WAIT_MS = 2000;
 /** The longest use of one server, which bounds the delay from a liar that trickles true entries. */
 const FEED_ROTATION_INTERVAL_MS = 30_000;
-const PAGE_ENTRY_COUNT = 1000;
+/** Each page costs one certificate check, so pages grow while they arrive full and within this time. */
+const PAGE_GROWTH_TIMEOUT_MS = 1500;
+const MIN_PAGE_ENTRY_COUNT = 1000;
+const MAX_PAGE_ENTRY_COUNT = 10_000;
 const RETRY_DELAY_MS = 250;
 /** The limit on `Retry-After`, so that a liar cannot suspend the retries on other servers. */
 const MAX_RETRY_DELAY_MS = 2000;
@@ -111,22 +115,29 @@ export class Client {
     }
     const urls = this.urls;
     const init = { signal, headers: { Accept: "application/vnd.rampart.entries.v1" } };
+    const slicer = new TimeSlicer();
     let position = firstPosition;
     for (let turn = 0; !signal?.aborted; turn++) {
       const url = urls[turn % urls.length]!;
       const startTime = performance.now();
+      let limit = MIN_PAGE_ENTRY_COUNT;
       for (let shouldStay = true; shouldStay; ) {
         let entries: Entry[] = [];
         try {
-          const query = `from=${position}&limit=${PAGE_ENTRY_COUNT}&wait_ms=${FEED_WAIT_MS}`;
+          const requestTime = performance.now();
+          const query = `from=${position}&limit=${limit}&wait_ms=${FEED_WAIT_MS}`;
           const reply = await sendRequest(`${url}/v1/entries?${query}`, FEED_WAIT_MS + REPLY_TIMEOUT_MS, init);
-          entries = verifyPage(this.federation, reply.body, position);
+          const isFast = performance.now() < requestTime + PAGE_GROWTH_TIMEOUT_MS;
+          entries = await slicer.runSteps(verifyPageInSteps(this.federation, reply.body, position));
+          if (isFast && entries.length === limit) limit = Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT);
           shouldStay = reply.isCurrent && performance.now() < startTime + FEED_ROTATION_INTERVAL_MS;
         } catch (error) {
           if (signal?.aborted) return;
           onError?.(error as Error, url);
         }
         for (const entry of entries) {
+          // The consumer's work counts toward the time slice, because it runs in microtasks.
+          if (slicer.isSliceOver()) await slicer.waitForNextSlice();
           if (signal?.aborted) return;
           yield entry;
         }
@@ -144,7 +155,7 @@ export class Client {
     const init = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(event) };
     const reply = await sendRequest(`${url}/v1/events?wait_ms=${SUBMIT_WAIT_MS}`, timeoutMs, init);
     if (reply.status === 202) return undefined;
-    const receipt = verifyReceipt(this.federation, parseReply(reply.body).receipt);
+    const receipt = await new TimeSlicer().runSteps(verifyReceiptInSteps(this.federation, parseReply(reply.body).receipt));
     const isOwnEntry = receipt.entry.id === computeEventId(this.federation, event);
     requireCondition(isOwnEntry, "id", "the receipt is for another entry");
     return receipt as Receipt<EventEntry>;

@@ -1,11 +1,12 @@
 // Account keys, and the signing and verification of events.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import { computeHash, joinBytes } from "./codec.js";
+import { hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, ByteWriter, computeHash, hashBytes } from "./bytes.js";
+import { U16 } from "./codec.js";
 import { requireCondition } from "./errors.js";
 import type { Federation } from "./federation.js";
-import { EVENT, EVENT_FIELDS, EVENT_HEADER, type EventKind, MAX_BODY_BYTES, type SignedEvent } from "./formats.js";
+import { EVENT, EVENT_HEADER, type EventKind, MAX_BODY_BYTES, type SignedEvent } from "./formats.js";
 
 export interface EventContent {
   kind: EventKind;
@@ -42,18 +43,19 @@ export class Account {
     const { kind, expiryPosition, nonce = bytesToHex(randomBytes(8)), body: content = "" } = options;
     const isBodyValid = typeof content === "string" || content instanceof Uint8Array;
     requireCondition(isBodyValid, "malformed", "body must be a string or a Uint8Array");
-    const body = joinBytes([content]);
+    const body = typeof content === "string" ? utf8ToBytes(content) : content;
     checkBodySize(body.length);
     const fields = { version: 1, account: this.key, kind, expiry_position: expiryPosition, nonce };
-    const unsigned = { ...EVENT_HEADER.parse(fields, "event"), body: bytesToHex(body), body_hash: computeHash(body) };
-    const signature = ed25519.sign(buildSignedBytes(federation, unsigned), this.#secretSeed);
+    const unsigned = { ...EVENT_HEADER.parse(fields, "event"), body: bytesToHex(body), body_hash: hashBytes(body) };
+    const message = writeSignedBytes(new ByteWriter(), federation, unsigned).getBytes();
+    const signature = ed25519.sign(message, this.#secretSeed);
     return { ...unsigned, signature: bytesToHex(signature) };
   }
 }
 
 /** Returns the ID of a well-formed event. */
 export function computeEventId(federation: Federation, event: SignedEvent): string {
-  return computeHash(buildSignedBytes(federation, event));
+  return computeHash((writer) => writeSignedBytes(writer, federation, event));
 }
 
 /** Checks the JSON of an event as a server does, and returns the event. */
@@ -68,12 +70,12 @@ export function verifyEvent(federation: Federation, json: unknown): SignedEvent 
 export function checkEventContent({ version, body, body_hash: bodyHash }: SignedEvent): void {
   requireCondition(version === 1, "malformed", `event version is ${version}; expected 1`);
   checkBodySize(body.length / 2);
-  requireCondition(computeHash(hexToBytes(body)) === bodyHash, "body_hash", "body_hash is not the hash of body");
+  requireCondition(hashBytes(hexToBytes(body)) === bodyHash, "body_hash", "body_hash is not the hash of body");
 }
 
 export function verifyEventSignature(federation: Federation, event: SignedEvent): void {
   const key = hexToBytes(event.account);
-  const message = buildSignedBytes(federation, event);
+  const message = writeSignedBytes(new ByteWriter(), federation, event).getBytes();
   const isValid = ed25519.verify(hexToBytes(event.signature), message, key, { zip215: true });
   requireCondition(isValid, "event_signature", "the event's signature is invalid");
   const registersWeakKey = event.kind === "registration" && ed25519.Point.fromBytes(key, true).isSmallOrder();
@@ -85,7 +87,7 @@ function checkBodySize(byteCount: number): void {
   requireCondition(byteCount <= MAX_BODY_BYTES, "malformed", message);
 }
 
-function buildSignedBytes(federation: Federation, event: Omit<SignedEvent, "signature">): Uint8Array {
-  const fields = EVENT_FIELDS.encode({ ...event, body_length: event.body.length / 2 });
-  return joinBytes(["\x10rampart/event/v1", hexToBytes(federation.id), fields, hexToBytes(event.body_hash)]);
+function writeSignedBytes(writer: ByteWriter, federation: Federation, event: Omit<SignedEvent, "signature">) {
+  EVENT_HEADER.encode(writer.writeAscii("\x10rampart/event/v1").writeHex(federation.id), event);
+  return U16.encode(writer, event.body.length / 2).writeHex(event.body_hash);
 }

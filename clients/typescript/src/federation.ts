@@ -1,8 +1,12 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { computeHash, joinBytes, parseObject, U8, U64 } from "./codec.js";
+import { ByteWriter, computeHash } from "./bytes.js";
+import { parseObject, U8, U64 } from "./codec.js";
 import { requireCondition } from "./errors.js";
 import { type Certificate, CHECKPOINT, GENESIS, type Genesis, type Quorum, SERVERS } from "./formats.js";
+import { runSteps, type Steps } from "./steps.js";
+
+type PublicKey = InstanceType<typeof bls12_381.G2.Point>;
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const EPOCH = 0;
@@ -16,7 +20,7 @@ export class Federation {
   /** `f`, the number of faulty servers that the federation tolerates. */
   readonly maxFaultyCount: number;
   /** Filled on first use, because decoding a key takes milliseconds. */
-  private readonly certificateKeys: InstanceType<typeof bls12_381.G2.Point>[] = [];
+  private readonly certificateKeys: PublicKey[] = [];
 
   /** Takes the parsed JSON of a genesis file, or of a reply of `GET /v1/genesis`. */
   constructor(genesis: unknown) {
@@ -26,8 +30,8 @@ export class Federation {
     const { version, servers } = this.genesis;
     requireCondition(version === 1, "malformed", `genesis version is ${version}; expected 1`);
     requireCondition(servers.length > 0, "malformed", "genesis lists no servers");
-    this.id = computeHash("rampart/federation/v1", GENESIS.encode(this.genesis));
-    this.committeeDigest = computeHash("rampart/committee/v1", SERVERS.encode(servers));
+    this.id = computeHash((writer) => GENESIS.encode(writer.writeAscii("rampart/federation/v1"), this.genesis));
+    this.committeeDigest = computeHash((writer) => SERVERS.encode(writer.writeAscii("rampart/committee/v1"), servers));
     this.maxFaultyCount = Math.floor((servers.length - 1) / 3);
   }
 
@@ -39,15 +43,22 @@ export class Federation {
 
   /** Throws unless a quorum signed the checkpoint of `certificate`. */
   verifyCertificate(certificate: Certificate): void {
+    runSteps(this.verifyCertificateInSteps(certificate));
+  }
+
+  /** The steps of `verifyCertificate`. The longest one is the pairing check. */
+  *verifyCertificateInSteps(certificate: Certificate): Steps<void> {
     this.checkCommittee(certificate);
-    this.verifyQuorum("rampart/checkpoint/v1", CHECKPOINT.encode(certificate.checkpoint), certificate.quorum);
+    const content = CHECKPOINT.encode(new ByteWriter(), certificate.checkpoint).getBytes();
+    yield* this.verifyQuorumInSteps("rampart/checkpoint/v1", content, certificate.quorum);
   }
 
   /** Throws unless `quorum` signed `content` under the domain tag `tag`. */
-  verifyQuorum(tag: string, content: Uint8Array, quorum: Quorum): void {
+  *verifyQuorumInSteps(tag: string, content: Uint8Array, quorum: Quorum): Steps<void> {
     const signerIndexes = this.decodeSigners(hexToBytes(quorum.signers));
-    const message = joinBytes([U8.encode(tag.length), tag, hexToBytes(this.id), U64.encode(EPOCH), content]);
-    const isValid = this.isSignatureValid(hexToBytes(quorum.signature), message, signerIndexes);
+    const prefix = U8.encode(new ByteWriter(), tag.length).writeAscii(tag).writeHex(this.id);
+    const message = U64.encode(prefix, EPOCH).writeBytes(content).getBytes();
+    const isValid = yield* this.checkSignature(hexToBytes(quorum.signature), message, signerIndexes);
     requireCondition(isValid, "certificate_signature", "the aggregate signature is invalid");
   }
 
@@ -65,17 +76,23 @@ export class Federation {
     return indexes;
   }
 
-  private isSignatureValid(signatureBytes: Uint8Array, message: Uint8Array, signerIndexes: number[]): boolean {
+  private *checkSignature(signatureBytes: Uint8Array, message: Uint8Array, signerIndexes: number[]): Steps<boolean> {
     const scheme = bls12_381.shortSignatures;
     try {
-      const keys = signerIndexes.map((index) => {
+      let keySum = bls12_381.G2.Point.ZERO;
+      for (const index of signerIndexes) {
         const encodedKey = this.genesis.servers[index]!.certificate_key;
-        return (this.certificateKeys[index] ??= bls12_381.G2.Point.fromHex(encodedKey));
-      });
+        const key = (this.certificateKeys[index] ??= bls12_381.G2.Point.fromHex(encodedKey));
+        if (key.is0()) return false;
+        keySum = keySum.add(key);
+        yield;
+      }
+      keySum.assertValidity();
+      yield;
       const signature = scheme.Signature.fromBytes(signatureBytes);
-      const aggregateKey = scheme.aggregatePublicKeys(keys);
-      if ([signature, aggregateKey, ...keys].some((point) => point.is0())) return false;
-      return scheme.verify(signature, scheme.hash(message, CIPHERSUITE), aggregateKey);
+      const messagePoint = scheme.hash(message, CIPHERSUITE);
+      yield;
+      return !signature.is0() && !keySum.is0() && scheme.verify(signature, messagePoint, keySum);
     } catch {
       // The library throws for bytes that are not a point of the subgroup.
       return false;

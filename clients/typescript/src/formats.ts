@@ -48,9 +48,8 @@ const HEADER_FIELDS = {
   expiry_position: U64,
   nonce: defineHex(8),
 };
+/** The fields that precede `body_length` in a binary event. */
 export const EVENT_HEADER = defineStruct(HEADER_FIELDS);
-/** The 52 bytes that start a binary event. */
-export const EVENT_FIELDS = defineStruct({ ...HEADER_FIELDS, body_length: U16 });
 /** The JSON form only. */
 export const EVENT = defineStruct({ ...HEADER_FIELDS, body: defineHex(), body_hash: BYTES_32, signature: SIGNATURE });
 

@@ -1,6 +1,7 @@
 // One request to one untrusted server.
 
-import { joinBytes, parseObject } from "./codec.js";
+import { ByteWriter } from "./bytes.js";
+import { parseObject } from "./codec.js";
 import { ApiError } from "./errors.js";
 
 /** The time that a reply may take beyond its request's `wait_ms`. */
@@ -40,11 +41,11 @@ export function parseReply(body: Uint8Array): Record<string, unknown> {
 
 async function readBody(response: Response): Promise<Uint8Array> {
   const reader = response.body?.getReader();
-  const chunks: Uint8Array[] = [];
+  const body = new ByteWriter();
   for (let byteCount = 0; byteCount <= MAX_REPLY_BYTES; ) {
     const chunk = (await reader?.read())?.value;
-    if (chunk === undefined) return joinBytes(chunks);
-    chunks.push(chunk);
+    if (chunk === undefined) return body.getBytes();
+    body.writeBytes(chunk);
     byteCount += chunk.length;
   }
   await reader?.cancel();

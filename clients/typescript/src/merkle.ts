@@ -1,15 +1,20 @@
 // RFC 6962 proofs. Hashes are hex, and leaf indexes start at 0.
 
-import { hexToBytes } from "@noble/hashes/utils.js";
-import { computeHash } from "./codec.js";
+import { computeHash } from "./bytes.js";
 import { requireCondition } from "./errors.js";
+import type { Steps } from "./steps.js";
+
+/** The size of the largest subtree that is hashed in one step. */
+const STEP_LEAF_COUNT = 256;
 
 interface Tree {
   log_size: number;
   log_root: string;
 }
 
-const hashChildren = (left: string, right: string) => computeHash("\x01", hexToBytes(left + right));
+function hashChildren(left: string, right: string): string {
+  return computeHash((writer) => writer.writeAscii("\x01").writeHex(left).writeHex(right));
+}
 
 /** Returns the index of the first leaf in the right child of the subtree of leaves `start..end`. */
 function findSplit(start: number, end: number): number {
@@ -18,41 +23,53 @@ function findSplit(start: number, end: number): number {
   return start + leftSize;
 }
 
-/** Throws unless `computeRoot` takes exactly the hashes of `proof` and returns the root of `tree`. */
-function checkRoot(tree: Tree, proof: string[], computeRoot: (takeHash: () => string) => string): void {
-  let usedCount = 0;
-  const root = computeRoot(() => {
-    const hash = proof[usedCount++];
+/** Supplies the hashes of a proof in order. */
+class ProofReader {
+  private usedCount = 0;
+
+  constructor(private readonly hashes: string[]) {}
+
+  takeHash(): string {
+    const hash = this.hashes[this.usedCount++];
     requireCondition(hash !== undefined, "inclusion", "the proof is too short");
     return hash;
-  });
-  requireCondition(usedCount === proof.length, "inclusion", "the proof is too long");
-  requireCondition(root === tree.log_root, "inclusion", "the proof does not lead to log_root");
+  }
+
+  /** Throws unless all hashes are taken and `root` is that of `tree`. */
+  checkRoot(tree: Tree, root: string): void {
+    requireCondition(this.usedCount === this.hashes.length, "inclusion", "the proof is too long");
+    requireCondition(root === tree.log_root, "inclusion", "the proof does not lead to log_root");
+  }
 }
 
 /** Checks the audit path of the leaf at `index`, which must be in the tree. */
-export function verifyAuditPath(tree: Tree, index: number, leafHash: string, proof: string[]): void {
-  checkRoot(tree, proof, (takeHash) => {
-    const hashSubtree = (start: number, end: number): string => {
-      if (end - start === 1) return leafHash;
-      const split = findSplit(start, end);
-      const isInLeftChild = index < split;
-      const child = isInLeftChild ? hashSubtree(start, split) : hashSubtree(split, end);
-      return isInLeftChild ? hashChildren(child, takeHash()) : hashChildren(takeHash(), child);
-    };
-    return hashSubtree(0, tree.log_size);
-  });
+export function verifyAuditPath(tree: Tree, index: number, leafHash: string, hashes: string[]): void {
+  const proof = new ProofReader(hashes);
+  const hashSubtree = (start: number, end: number): string => {
+    if (end - start === 1) return leafHash;
+    const split = findSplit(start, end);
+    const isInLeftChild = index < split;
+    const child = isInLeftChild ? hashSubtree(start, split) : hashSubtree(split, end);
+    return isInLeftChild ? hashChildren(child, proof.takeHash()) : hashChildren(proof.takeHash(), child);
+  };
+  proof.checkRoot(tree, hashSubtree(0, tree.log_size));
 }
 
 /** Checks the multiproof of consecutive leaves from `firstIndex`, which must all be in the tree. */
-export function verifyLeafRange(tree: Tree, firstIndex: number, leafHashes: string[], proof: string[]): void {
-  checkRoot(tree, proof, (takeHash) => {
-    const hashSubtree = (start: number, end: number): string => {
-      if (end <= firstIndex || start >= firstIndex + leafHashes.length) return takeHash();
-      if (end - start === 1) return leafHashes[start - firstIndex]!;
-      const split = findSplit(start, end);
-      return hashChildren(hashSubtree(start, split), hashSubtree(split, end));
-    };
-    return hashSubtree(0, tree.log_size);
-  });
+export function* verifyLeafRange(tree: Tree, firstIndex: number, leafHashes: string[], hashes: string[]): Steps<void> {
+  const proof = new ProofReader(hashes);
+  const isOutsideRange = (start: number, end: number) => end <= firstIndex || start >= firstIndex + leafHashes.length;
+  const hashSubtree = (start: number, end: number): string => {
+    if (isOutsideRange(start, end)) return proof.takeHash();
+    if (end - start === 1) return leafHashes[start - firstIndex]!;
+    const split = findSplit(start, end);
+    return hashChildren(hashSubtree(start, split), hashSubtree(split, end));
+  };
+  function* hashSubtreeInSteps(start: number, end: number): Steps<string> {
+    yield;
+    if (isOutsideRange(start, end) || end - start <= STEP_LEAF_COUNT) return hashSubtree(start, end);
+    const split = findSplit(start, end);
+    return hashChildren(yield* hashSubtreeInSteps(start, split), yield* hashSubtreeInSteps(split, end));
+  }
+  proof.checkRoot(tree, yield* hashSubtreeInSteps(0, tree.log_size));
 }

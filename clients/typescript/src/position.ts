@@ -4,6 +4,7 @@ import { ApiError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate } from "./formats.js";
 import { parseReply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
+import { TimeSlicer } from "./steps.js";
 
 /** The time that further servers get after the first reply of a `current` server. */
 const FURTHER_REPLY_TIMEOUT_MS = 1000;
@@ -19,13 +20,19 @@ export async function fetchCertifiedPosition(federation: Federation, urls: strin
   let position: number | undefined;
   let hasPreferredReplied = false;
   let timer: ReturnType<typeof setTimeout> | undefined;
+  // Updates run one at a time: verification takes tens of milliseconds, and a certificate that is no higher needs none.
+  let lastUpdate = Promise.resolve();
+  const raisePosition = async (certificate?: Certificate) => {
+    const logSize = certificate?.checkpoint.log_size ?? 0;
+    if (logSize <= (position ?? -1)) return;
+    if (certificate) await new TimeSlicer().runSteps(federation.verifyCertificateInSteps(certificate));
+    position = logSize;
+  };
   const askServer = async (url: string) => {
     try {
       const { certificate, isCurrent } = await fetchCheckpoint(url, controller.signal);
-      const logSize = certificate?.checkpoint.log_size ?? 0;
-      // Verification takes tens of milliseconds, and a certificate that is no higher changes nothing.
-      if (certificate && logSize > (position ?? -1)) federation.verifyCertificate(certificate);
-      position = Math.max(position ?? 0, logSize);
+      lastUpdate = Promise.allSettled([lastUpdate]).then(() => raisePosition(certificate));
+      await lastUpdate;
       if (isCurrent) {
         currentUrls.push(url);
         timer ??= setTimeout(() => controller.abort(), FURTHER_REPLY_TIMEOUT_MS);

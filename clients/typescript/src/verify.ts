@@ -1,13 +1,17 @@
 // Offline verification of receipts and binary pages, in the order that docs/formats.md gives.
 
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { ByteReader, computeHash, joinBytes, parseObject, U8, U32, U64 } from "./codec.js";
+import { bytesToHex, ByteWriter, computeHash, hashBytes } from "./bytes.js";
+import { ByteReader, parseObject, U8, U16, U32, U64 } from "./codec.js";
 import { requireCondition, VerificationError } from "./errors.js";
 import { checkEventContent, computeEventId, verifyEventSignature } from "./event.js";
 import type { Federation } from "./federation.js";
 import * as formats from "./formats.js";
 import type { Certificate, DayEndEntry, Entry, EventKind, Receipt, Verdict } from "./formats.js";
 import { verifyAuditPath, verifyLeafRange } from "./merkle.js";
+import { runSteps, type Steps } from "./steps.js";
+
+/** The number of entries that are decoded and hashed in one step. */
+const STEP_ENTRY_COUNT = 32;
 
 const POSSIBLE_VERDICTS: Record<EventKind, Verdict[]> = {
   registration: ["accepted", "already_registered"],
@@ -18,18 +22,26 @@ const POSSIBLE_VERDICTS: Record<EventKind, Verdict[]> = {
 
 /** Checks every field of a receipt's JSON, and returns the receipt. Throws a `VerificationError`. */
 export function verifyReceipt(federation: Federation, json: unknown): Receipt {
+  return runSteps(verifyReceiptInSteps(federation, json));
+}
+
+export function* verifyReceiptInSteps(federation: Federation, json: unknown): Steps<Receipt> {
   const receipt = parseReceipt(json);
   const { entry, proof, certificate } = receipt;
   federation.checkCommittee(certificate);
-  verifyContent(federation, entry);
+  yield* verifyContent(federation, entry);
   checkPlacement(entry, certificate);
   verifyAuditPath(certificate.checkpoint, entry.position - 1, computeLeafHash(entry), proof);
-  federation.verifyCertificate(certificate);
+  yield* federation.verifyCertificateInSteps(certificate);
   return receipt;
 }
 
 /** Checks a binary page that must start at `firstPosition`, and returns its entries. */
 export function verifyPage(federation: Federation, page: Uint8Array, firstPosition: number): Entry[] {
+  return runSteps(verifyPageInSteps(federation, page, firstPosition));
+}
+
+export function* verifyPageInSteps(federation: Federation, page: Uint8Array, firstPosition: number): Steps<Entry[]> {
   const pageReader = new ByteReader(page);
   const header = formats.PAGE_HEADER.decode(pageReader);
   const entryReader = new ByteReader(pageReader.readBytes(header.entries_length));
@@ -41,18 +53,27 @@ export function verifyPage(federation: Federation, page: Uint8Array, firstPositi
   requireCondition(certificate, "malformed", "the page has entries but no certificate");
 
   const entries: Entry[] = [];
-  while (entryReader.hasBytes()) entries.push(decodeEntry(federation, entryReader, firstPosition + entries.length));
-  for (const entry of entries) checkPlacement(entry, certificate);
-  verifyLeafRange(certificate.checkpoint, firstPosition - 1, entries.map(computeLeafHash), multiproof);
-  federation.verifyCertificate(certificate);
+  const leafHashes: string[] = [];
+  while (entryReader.hasBytes()) {
+    const entry = decodeEntry(federation, entryReader, firstPosition + entries.length);
+    checkPlacement(entry, certificate);
+    entries.push(entry);
+    leafHashes.push(computeLeafHash(entry));
+    if (entries.length % STEP_ENTRY_COUNT === 0) yield;
+  }
+  yield* verifyLeafRange(certificate.checkpoint, firstPosition - 1, leafHashes, multiproof);
+  yield* federation.verifyCertificateInSteps(certificate);
   return entries;
 }
 
 /** Returns the hash of the entry's Merkle leaf. */
 export function computeLeafHash(entry: Entry): string {
-  const tag = "event" in entry ? formats.VERDICT.encode(entry.verdict) : U8.encode(formats.DAY_END_TAG);
-  const signature = "event" in entry ? entry.event.signature : "";
-  return computeHash("\x00", U64.encode(entry.position), U32.encode(entry.day), tag, hexToBytes(entry.id + signature));
+  return computeHash((writer) => {
+    U64.encode(writer.writeAscii("\x00"), entry.position);
+    U32.encode(writer, entry.day);
+    if ("event" in entry) formats.VERDICT.encode(writer, entry.verdict).writeHex(entry.id).writeHex(entry.event.signature);
+    else U8.encode(writer, formats.DAY_END_TAG).writeHex(entry.id);
+  });
 }
 
 function parseReceipt(json: unknown): Receipt {
@@ -75,18 +96,19 @@ function decodeEntry(federation: Federation, reader: ByteReader, position: numbe
     return { position, day, kind: "day_end", id: computeDayEndId(dayEnd), day_end: dayEnd };
   }
   const verdict = formats.VERDICT.parse(formats.VERDICTS[tag], "verdict");
-  const { body_length: bodyLength, ...header } = formats.EVENT_FIELDS.decode(reader);
+  const header = formats.EVENT_HEADER.decode(reader);
+  const bodyLength = U16.decode(reader);
   const signature = formats.SIGNATURE.decode(reader);
   const body = reader.readBytes(bodyLength);
-  const event = { ...header, body: bytesToHex(body), body_hash: computeHash(body), signature };
+  const event = Object.assign(header, { body: bytesToHex(body), body_hash: hashBytes(body), signature });
   return { position, day, kind: event.kind, id: computeEventId(federation, event), event, verdict };
 }
 
 function computeDayEndId(dayEnd: DayEndEntry["day_end"]): string {
-  return computeHash("rampart/day_end/v1", formats.DAY_END.encode(dayEnd));
+  return computeHash((writer) => formats.DAY_END.encode(writer.writeAscii("rampart/day_end/v1"), dayEnd));
 }
 
-function verifyContent(federation: Federation, entry: Entry): void {
+function* verifyContent(federation: Federation, entry: Entry): Steps<void> {
   const checkKindAndId = (kind: string, id: string) => {
     requireCondition(entry.kind === kind, "kind", `entry kind is ${entry.kind}, but its content is a ${kind}`);
     requireCondition(entry.id === id, "id", `entry id is ${entry.id}, but its content hashes to ${id}`);
@@ -100,7 +122,8 @@ function verifyContent(federation: Federation, entry: Entry): void {
   checkKindAndId("day_end", computeDayEndId(entry.day_end));
   const { day, proof_digest: proofDigest, quorum } = entry.day_end.certificate;
   try {
-    federation.verifyQuorum("rampart/day/v1", joinBytes([U32.encode(day), hexToBytes(proofDigest)]), quorum);
+    const content = U32.encode(new ByteWriter(), day).writeHex(proofDigest).getBytes();
+    yield* federation.verifyQuorumInSteps("rampart/day/v1", content, quorum);
   } catch (error) {
     throw new VerificationError("day_certificate", `the day certificate is invalid: ${(error as Error).message}`);
   }
