@@ -9,7 +9,7 @@ use super::{
     Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
     LedgerStore, StoreError,
 };
-use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
+use crate::protocol::{LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::{Day, ServerIndex};
 use std::time::Duration;
@@ -73,7 +73,7 @@ impl Ledger {
             missing_proofs: MissingProofs::new(federation.clone(), &config),
             past_days: PastDays::new(day_iterations, max_job_count, verified_day),
             progress_recorder,
-            sources: Sources::new(&context, config.request_timeout, source_seed),
+            sources: Sources::new(federation.committee, &config, source_seed),
             repair: Repair::default(),
             serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
@@ -90,7 +90,7 @@ impl Ledger {
         match input {
             LedgerInput::Message { sender, message } => self.route_message(sender, message)?,
             LedgerInput::Link { peer, event } => {
-                self.sources.handle_link(peer, event, effects.now);
+                self.sources.handle_link(peer, event);
                 if event == LinkEvent::Connected {
                     self.day_shares.handle_connection(peer, effects);
                 }
@@ -126,6 +126,11 @@ impl Ledger {
         message: LedgerMessage,
     ) -> Result<(), HaltReason> {
         let (sources, effects) = (&mut self.sources, &mut self.effects);
+        if let Some((request, byte_count)) = message.get_answered_request()
+            && !sources.accept_reply(request, sender, byte_count, effects.now)
+        {
+            return Ok(());
+        }
         match message {
             LedgerMessage::DayShare { day, share, is_reply_requested } => {
                 self.day_shares.handle_share(sender, day, share, is_reply_requested, effects);
@@ -134,12 +139,9 @@ impl Ledger {
                 self.serving.answer_request(&self.log, sender, request, effects)?
             }
             LedgerMessage::Head(state) => {
-                sources.end_attempt(DataRequest::Head, sender);
                 self.catch_up.handle_head(sender, *state, sources, effects);
             }
             LedgerMessage::Entries { range, chunk } => {
-                sources.adjust_timeouts(DataRequest::Entries(range), sender, effects.now);
-                sources.end_attempt(DataRequest::Entries(range), sender);
                 let id = &self.context.federation.id;
                 let unused_chunk =
                     self.repair.handle_chunk(id, sender, range, chunk, sources, effects);
@@ -148,13 +150,10 @@ impl Ledger {
                 }
             }
             LedgerMessage::DayProof { day, proof } => {
-                sources.end_attempt(DataRequest::DayProof(day), sender);
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
-                if sources.end_attempt(request, sender) {
-                    sources.penalize_peer(sender, effects.now);
-                }
+                sources.handle_refusal(request, sender, effects.now)
             }
         }
         Ok(())
@@ -168,7 +167,6 @@ impl Ledger {
             self.current_day.start_day(log.get_served_day(), effects.now);
             self.day_shares.start_day(log.get_served_day(), effects);
         }
-        sources.expire_attempts(effects);
         // The disk writes the blocks of earlier polls while this one appends.
         log.start_sync(effects);
         self.catch_up.advance_log(log, sources, effects)?;
@@ -186,6 +184,7 @@ impl Ledger {
         }
         // The download takes every free request, so it asks after repair and past days.
         self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
+        self.sources.send_requests(&mut self.effects);
         self.report_status();
         Ok(())
     }

@@ -155,6 +155,13 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         }
     }
 
+    /// Lets the outstanding attempt for `key` time out at `now`.
+    pub fn expire_attempt(&mut self, key: Key, now: Timestamp) {
+        if self.items.get(&key).is_some_and(|item| !item.awaited.is_empty()) {
+            self.set_deadline(key, now);
+        }
+    }
+
     /// Ranks `peer` lower, as after a timeout.
     pub fn record_failure(&mut self, peer: ServerIndex) {
         let source = &mut self.sources[peer.as_usize()];

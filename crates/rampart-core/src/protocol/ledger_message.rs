@@ -62,6 +62,18 @@ pub enum LedgerMessage {
 }
 
 impl LedgerMessage {
+    /// Returns the request that the message answers, and the size of its payload.
+    pub fn get_answered_request(&self) -> Option<(DataRequest, usize)> {
+        match self {
+            Self::Head(_) => Some((DataRequest::Head, 0)),
+            Self::Entries { range, chunk } => {
+                Some((DataRequest::Entries(*range), chunk.entries.0.len()))
+            }
+            Self::DayProof { day, proof } => Some((DataRequest::DayProof(*day), proof.0.len())),
+            _ => None,
+        }
+    }
+
     /// Returns whether the message is payload, which other messages may overtake on a slow link.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Entries { .. } | Self::DayProof { .. })

@@ -253,7 +253,7 @@ fn commits_and_certificates_interleave_with_the_download() {
 /// Returns why the joiner halts when its first commit differs from the log that it downloads.
 fn download_over_false_commit(chunk_bytes: usize) -> Option<HaltReason> {
     let mut federation = TestFederation::start(4, 3);
-    federation.commit_votes(2, 5);
+    federation.commit_votes(2, 2);
     federation.network.servers[JOINER].config.chunk_bytes = chunk_bytes;
     federation.network.start(JOINER);
     let event = federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, Position(1), b"");

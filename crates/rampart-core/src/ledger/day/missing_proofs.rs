@@ -5,7 +5,7 @@ use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::log::{Log, ignore_corruption};
-use crate::ledger::sync::{Fetch, Sources};
+use crate::ledger::sync::Sources;
 use crate::ledger::{HaltReason, LedgerConfig, LedgerStore, StoreError};
 use crate::protocol::DataRequest;
 use rampart_types::day_proof::{DayProof, DayProver};
@@ -21,7 +21,6 @@ struct MissingProof {
     day: Day,
     seed: Digest,
     certified_digest: Digest,
-    fetch: Fetch,
     /// Set while the proof is among those that are requested.
     fetch_deadline: Option<Timestamp>,
     /// A proof with `certified_digest` that is not stored yet.
@@ -67,11 +66,9 @@ impl MissingProofs {
         effects: &mut Effects,
     ) {
         let Some(missing) = self.find_missing(day) else { return };
-        let Some(latency) = missing.fetch.accept_reply(sender, effects.now) else { return };
         match borsh::from_slice::<DayProof>(encoded_proof) {
             Ok(proof) if proof.compute_digest() == missing.certified_digest => {
                 missing.obtained_proof = Some(proof);
-                sources.record_source_latency(sender, latency);
             }
             _ => sources.exclude_peer(sender, &"day proof lacks the certified digest", effects),
         }
@@ -119,7 +116,7 @@ impl MissingProofs {
             missing.fetch_deadline.get_or_insert(effects.now + self.fetch_timeout);
             if missing.obtained_proof.is_none() {
                 let request = DataRequest::DayProof(missing.day);
-                sources.send_request(request, &mut missing.fetch, effects);
+                sources.request_data(request);
             }
         }
         Ok(())
@@ -138,7 +135,6 @@ impl MissingProofs {
                 day,
                 seed,
                 certified_digest,
-                fetch: Fetch::default(),
                 fetch_deadline: None,
                 obtained_proof: None,
             });

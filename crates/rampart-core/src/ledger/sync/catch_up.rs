@@ -2,7 +2,7 @@
 
 use super::chunk::verify_state;
 use super::download::Download;
-use super::{ChunkResult, Fetch, Sources};
+use super::{ChunkResult, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead};
 use crate::ledger::{HaltReason, LedgerConfig};
@@ -26,7 +26,6 @@ pub(in crate::ledger) struct CatchUp {
     states: BTreeMap<CommitIndex, CertifiedState>,
     /// The chunks that count toward [`MAX_CHUNKS_PER_SYNC`].
     unsynced_chunk_count: usize,
-    head_fetch: Fetch,
     next_head_request_at: Timestamp,
 }
 
@@ -39,7 +38,6 @@ impl CatchUp {
             download: None,
             states: BTreeMap::new(),
             unsynced_chunk_count: 0,
-            head_fetch: Fetch::default(),
             next_head_request_at: Timestamp::ZERO,
         }
     }
@@ -87,9 +85,6 @@ impl CatchUp {
         effects: &mut Effects,
     ) {
         let Some(target_index) = self.get_target_index() else { return };
-        if self.head_fetch.accept_reply(sender, effects.now).is_none() {
-            return;
-        }
         if let Err(error) = verify_state(&self.context, &state) {
             return sources.exclude_peer(sender, &error, effects);
         }
@@ -98,11 +93,9 @@ impl CatchUp {
         if self.states.range(target_index..).next().is_some()
             || LogHead::from(&state).commit_index < target_index
         {
-            sources.penalize_peer(sender, effects.now);
+            sources.record_failure(sender);
         }
-        if LogHead::from(&state).commit_index >= target_index {
-            self.next_head_request_at = effects.now + self.config.request_timeout;
-        }
+        self.next_head_request_at = effects.now + self.config.request_timeout / 4;
         self.insert_state(state);
     }
 
@@ -128,7 +121,6 @@ impl CatchUp {
             });
             if self.states.is_empty() {
                 self.download = None;
-                self.head_fetch = Fetch::default();
                 self.next_head_request_at = Timestamp::ZERO;
             }
         }
@@ -183,17 +175,18 @@ impl CatchUp {
             Some(download) => download,
             none => {
                 effects.schedule_poll(effects.now);
+                sources.open_window(effects.now);
                 none.insert(Download::new(&self.config, log.read_stored_frontier()?))
             }
         };
         download.extend_to(end);
-        download.send_requests(sources, effects);
+        download.request_chunks(sources, effects.now);
         // Chunks bring only the first state of each log size, and the target may be a later one.
         if let Some(target) = &self.target
             && download.get_requested_size() >= target.checkpoint.log_size
             && effects.check_deadline(self.next_head_request_at)
         {
-            sources.send_request(DataRequest::Head, &mut self.head_fetch, effects);
+            sources.request_data(DataRequest::Head);
         }
         Ok(())
     }

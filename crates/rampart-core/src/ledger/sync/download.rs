@@ -1,7 +1,8 @@
 //! Downloads consecutive chunks from several peers at once and verifies them in order.
 
 use super::chunk::DecodedChunk;
-use super::{ChunkJob, ChunkResult, Fetch, Sources};
+use super::{ChunkJob, ChunkResult, Sources};
+use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::{CertifiedBlock, LedgerConfig};
@@ -9,18 +10,23 @@ use crate::protocol::{DataRequest, LogChunk, MAX_CHUNK_BYTES, PositionRange};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, MAX_EVENT_BYTES, Position, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};
-use std::{time::Duration, vec};
+use std::vec;
+
+/// A request is hedged once the later chunks that have arrived exceed the missing ones by this many.
+const HEDGING_MARGIN: usize = 8;
 
 enum Stage {
     Requested,
-    Decoding { latency: Duration },
+    Decoding,
     Decoded { sender: ServerIndex, chunk: Box<DecodedChunk> },
 }
 
 /// A range that takes up part of the download window.
 struct Slot {
     last: Position,
-    fetch: Fetch,
+    /// The expected size of the chunk.
+    byte_count: usize,
+    is_hedged: bool,
     stage: Stage,
 }
 
@@ -85,34 +91,42 @@ impl Download {
         }
     }
 
-    /// Repeats failed requests, and requests further ranges while the window has space.
-    pub fn send_requests(&mut self, sources: &mut Sources, effects: &mut Effects) {
-        // The next chunk is always requested, because nothing can be stored without it.
-        let next_position = self.get_verified_size() + 1;
-        for (&first, slot) in &mut self.slots {
-            if matches!(slot.stage, Stage::Requested)
-                && (first == next_position || sources.has_capacity())
+    /// Requests the missing chunks, and further ranges while the window has space.
+    pub fn request_chunks(&mut self, sources: &mut Sources, now: Timestamp) {
+        let is_missing = |slot: &Slot| matches!(slot.stage, Stage::Requested);
+        let missing_count = self.slots.values().filter(|slot| is_missing(slot)).count();
+        let (mut used_bytes, mut later_chunk_count) = (self.count_verified_bytes(), 0);
+        for (&first, slot) in self.slots.iter_mut().rev() {
+            used_bytes += slot.byte_count;
+            if !is_missing(slot) {
+                later_chunk_count += 1;
+                continue;
+            }
+            let request = DataRequest::Entries(PositionRange { first, last: slot.last });
+            sources.request_data(request);
+            // The link works and the source is slow, and nothing behind its chunk can be stored.
+            if later_chunk_count >= missing_count + HEDGING_MARGIN
+                && !std::mem::replace(&mut slot.is_hedged, true)
             {
-                let request = DataRequest::Entries(PositionRange { first, last: slot.last });
-                sources.send_request(request, &mut slot.fetch, effects);
+                sources.hedge_request(request, now);
             }
         }
-        let free_bytes = self.window_bytes.saturating_sub(self.count_verified_bytes());
+        let byte_count = sources.compute_chunk_bytes();
         while let Some((&first, &gap_last)) = self.gaps.first_key_value() {
-            let has_space = (self.slots.len() + 1) * self.chunk_bytes <= free_bytes;
-            if first != next_position && !(has_space && sources.has_capacity()) {
+            used_bytes += byte_count;
+            let has_space = used_bytes <= self.window_bytes && sources.count_free_requests() > 0;
+            // The next chunk is always requested, because nothing can be stored without it.
+            if !has_space && first != self.get_verified_size() + 1 {
                 break;
             }
-            // Assuming the largest entries keeps the first replies within the initial timeout.
+            // Assuming the largest entries keeps the first replies within the window.
             let entry_bytes = self.mean_entry_bytes.unwrap_or(MAX_EVENT_BYTES);
-            let entry_count = self.chunk_bytes.div_ceil(entry_bytes) as u64;
-            let last = gap_last.min(first + (entry_count - 1));
-            let mut slot = Slot { last, fetch: Fetch::default(), stage: Stage::Requested };
-            let request = DataRequest::Entries(PositionRange { first, last });
-            if !sources.send_request(request, &mut slot.fetch, effects) {
-                break;
-            }
-            self.slots.insert(first, slot);
+            let last = gap_last.min(first + (byte_count.div_ceil(entry_bytes) as u64 - 1));
+            sources.request_data(DataRequest::Entries(PositionRange { first, last }));
+            self.slots.insert(
+                first,
+                Slot { last, byte_count, is_hedged: false, stage: Stage::Requested },
+            );
             self.gaps.pop_first();
             if last < gap_last {
                 self.gaps.insert(last + 1, gap_last);
@@ -131,9 +145,8 @@ impl Download {
         if let Some(slot) = self.slots.get_mut(&range.first)
             && slot.last == range.last
             && matches!(slot.stage, Stage::Requested)
-            && let Some(latency) = slot.fetch.accept_reply(sender, effects.now)
         {
-            slot.stage = Stage::Decoding { latency };
+            slot.stage = Stage::Decoding;
             effects.start_job(Work::Chunk(ChunkJob { sender, range, chunk }));
         }
     }
@@ -148,7 +161,7 @@ impl Download {
         let is_window_full = self.count_verified_bytes() + self.chunk_bytes > self.window_bytes;
         let slot = self.slots.get_mut(&range.first).filter(|slot| slot.last == range.last);
         let Some(slot) = slot else { return };
-        let Stage::Decoding { latency } = slot.stage else { return };
+        let Stage::Decoding = slot.stage else { return };
         let chunk = match result {
             Ok(chunk) => chunk,
             Err(error) => {
@@ -163,12 +176,7 @@ impl Download {
         // A full window means that recent sources sent only distant states. Changing the source
         // reaches an honest one, whose state is near, before much more memory is used.
         if is_window_full || (slot.last < range.last && chunk.byte_count < MAX_CHUNK_BYTES) {
-            sources.penalize_peer(sender, effects.now);
-        } else if 2 * chunk.byte_count < self.chunk_bytes {
-            // A small reply does not show how many full chunks the link carries.
-            sources.record_source_latency(sender, latency);
-        } else {
-            sources.record_chunk_latency(sender, latency);
+            sources.record_failure(sender);
         }
         slot.stage = Stage::Decoded { sender, chunk };
     }

@@ -11,4 +11,4 @@ pub(super) use catch_up::CatchUp;
 pub(super) use chunk::{ChunkJob, ChunkResult};
 pub(super) use repair::Repair;
 pub(super) use serving::Serving;
-pub(super) use sources::{Fetch, Sources};
+pub(super) use sources::Sources;

@@ -1,7 +1,7 @@
 //! Replaces corrupt stored entries with copies from peers (R1).
 
+use super::Sources;
 use super::chunk::decode_entries;
-use super::{Fetch, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::{LedgerStore, StoreError};
 use crate::protocol::{DataRequest, LogChunk, PositionRange};
@@ -13,7 +13,6 @@ struct RangeRepair {
     missing_range: PositionRange,
     entries: Vec<Entry>,
     senders: ServerSet,
-    fetch: Fetch,
 }
 
 /// Repairs one range at a time.
@@ -35,15 +34,11 @@ impl Repair {
     ) -> Option<Box<LogChunk>> {
         let repair = self.current.as_mut().filter(|repair| repair.missing_range == range);
         let Some(repair) = repair else { return Some(chunk) };
-        if repair.fetch.accept_reply(sender, effects.now).is_none() {
-            return Some(chunk);
-        }
         match decode_entries(federation_id, range, &chunk) {
             Ok(entries) => {
                 repair.missing_range.first = range.first + entries.len() as u64;
                 repair.entries.extend(entries);
                 repair.senders.insert(sender);
-                repair.fetch = Fetch::default();
             }
             Err(error) => sources.exclude_peer(sender, &error, effects),
         }
@@ -67,7 +62,7 @@ impl Repair {
             } else {
                 // One of the senders lied, so the next attempt prefers other peers.
                 effects.counters.invalid_reply_count += 1;
-                repair.senders.iter().for_each(|sender| sources.penalize_peer(sender, effects.now));
+                repair.senders.iter().for_each(|sender| sources.record_failure(sender));
             }
         }
         if self.current.is_none() {
@@ -75,11 +70,10 @@ impl Repair {
                 missing_range: PositionRange { first: *range.start(), last: *range.end() },
                 entries: Vec::new(),
                 senders: ServerSet::EMPTY,
-                fetch: Fetch::default(),
             });
         }
-        if let Some(RangeRepair { missing_range, fetch, .. }) = &mut self.current {
-            sources.send_request(DataRequest::Entries(*missing_range), fetch, effects);
+        if let Some(RangeRepair { missing_range, .. }) = &mut self.current {
+            sources.request_data(DataRequest::Entries(*missing_range));
         }
         Ok(())
     }
