@@ -24,7 +24,12 @@ fn create_history(body_bytes: usize) -> (TestFederation, usize) {
         log_bytes += events.iter().map(|event| event.as_bytes().len()).sum::<usize>();
         federation.commit(&events);
     }
-    federation.network.servers[JOINER].config = LedgerConfig::default();
+    federation
+        .network
+        .servers
+        .iter_mut()
+        .for_each(|server| server.config = LedgerConfig::default());
+    (0..JOINER).for_each(|source| federation.network.restart(source));
     federation.network.link_model = Box::new(|_, _, _| Some(ROUND_TRIP / 2));
     (federation, log_bytes)
 }
