@@ -162,3 +162,22 @@ A *handover* stopped the download at the commits that order the paused batches, 
 It ended the duplicate download, but left too little of the link to drain the queue, and it delays the fetch of a withheld batch.
 The commit "Try a handover from the download to live batches" has it, and the next removes it. The scenario now has a link of
 750 KB/s, where `8029094` still fails after 90 s and `dd137d1` needs 13 to 20 s. The manual states the limit.
+
+## A quarter of the federation returns
+
+At `920c0be`, 73 of 400 servers that returned together did not catch up, and distant ones downloaded 7,000 entries/s. The window fell
+by one for each reply that took 0.5 s longer than its round trip. That cannot tell a full downlink from a busy source or a cold
+connection, and with many returning servers every source is busy, so it stayed at four.
+
+| Option | Result |
+|---|---|
+| Request at the configured link rate | Rejected on paper: the tests with a link narrower than its setting would collapse |
+| Keep the delay signal for each source | Rejected on paper: it adds state for each peer, and a liar controls it |
+| The window is what arrived in the last 0.5 s plus two round trips. Chosen | Within 1.3 times the ideal time and 1.2 times the bytes in all nine cases of `tests/ledger/congestion.rs` |
+
+With that window a reply takes one period when the link is full, whatever its rate, so the timeout can be fixed. Latency samples,
+penalties, restarted timeouts and the rule for falling round trips went. Chunks shrink with the window, which the section on congestion
+had rejected for a signal of latency; a signal of throughput does not collapse when the CPU is the limit.
+
+The first version allowed more requests than its sources could take. The excess then waited half a timeout, and a download with one lost
+reply took 842 ms, where the test allows 600.
