@@ -1,11 +1,43 @@
 // The server's dashboard in a real browser.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
-import { openPage, runRampart, startCluster, TEST_OPTIONS } from "./support.js";
+import type { Page } from "playwright-core";
+import type { EventEntry } from "../src/index.js";
+import { openPage, startCluster, startTlsProxy, submitEvent, TEST_OPTIONS } from "./support.js";
 
 const MARKUP = `<img src=x onerror="document.title='injected'"><script>document.title='injected'</script> é`;
+const RIGHT_TO_LEFT_TEXT = `התחלה ${"של טקסט ארוך ".repeat(40)}סוף`;
+
+/** Replaces `fields` in the server's replies to `GET /v1/<name>`. */
+async function overrideFields(page: Page, name: string, fields: object) {
+  let json: object | undefined;
+  await page.route(`**/v1/${name}*`, async (route) => {
+    json ??= { ...((await (await route.fetch()).json()) as object), ...fields };
+    await route.fulfill({ json });
+  });
+}
+
+async function submitLookup(page: Page, query: string) {
+  await page.getByRole("searchbox").fill(query);
+  await page.getByRole("button", { name: "Look up" }).click();
+}
+
+/** Waits for a lookup whose summary matches `summary`, and returns its fields. */
+async function readLookup(page: Page, summary: RegExp) {
+  await page.locator("#lookup-summary", { hasText: summary }).waitFor();
+  const values = await page.locator("dd").allTextContents();
+  return Object.fromEntries((await page.locator("dt").allTextContents()).map((name, index) => [name, values[index]]));
+}
+
+/** Hides or shows the page, which a headless browser never does. Returns the state that it shows immediately afterwards. */
+function setHidden(page: Page, isHidden: boolean) {
+  return page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+    return document.getElementById("state")!.textContent;
+  }, isHidden);
+}
 
 test("dashboard follows a live server and keeps markup as text", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context, 3600);
@@ -21,13 +53,11 @@ test("dashboard follows a live server and keeps markup as text", TEST_OPTIONS, a
   await page.locator("#state.current").waitFor();
   await page.locator("#dag .leader").first().waitFor();
 
-  const keyPath = join(cluster.directory, "account.key");
-  await runRampart("keygen", "--output", keyPath, "--test-account", "0");
-  await runRampart("submit", "--server", url, "--key", keyPath, "--kind", "post", "--body", MARKUP);
+  await submitEvent(cluster, 0, "post", MARKUP);
   await page.locator("#position", { hasText: /^1$/ }).waitFor();
-  const [position, day, kind, , verdict, body] = await page.locator("#entries td").allTextContents();
+  const [position, day, kind, verdict, , , body] = await page.locator("#entries td").allTextContents();
   assert.deepEqual([position, day, kind, verdict, body], ["1", "0", "post", "accepted", MARKUP]);
-  assert.equal(await page.locator("#entries td *").count(), 0);
+  assert.equal(await page.locator("#entries td.body *").count(), 0);
   assert.equal(await page.title(), "Rampart");
   await page.locator("#latency", { hasText: /ms$/ }).waitFor();
 
@@ -35,6 +65,7 @@ test("dashboard follows a live server and keeps markup as text", TEST_OPTIONS, a
   await page.getByText("Disconnected: 3").waitFor();
   cluster.sendSignal(2, "SIGKILL");
   await page.locator("#state.no_quorum").waitFor();
+  await page.locator("#causes", { hasText: /too_few_peers for [1-9]\d* s: .* unreachable servers: 2, 3/ }).waitFor();
   assert.deepEqual(errors, []);
   assert.deepEqual([...origins], [url]);
   cluster.sendSignal(0, "SIGKILL");
@@ -54,6 +85,7 @@ test("dashboard shows 400 servers and a proof of misbehaviour", TEST_OPTIONS, as
     equivocations: [{ author: 7, round: 8, digests: ["aa", "bb"], vertices: ["0c", "0d"] }],
   };
   await page.route("**/v1/diagnostics", (route) => route.fulfill({ json: diagnostics }));
+  await overrideFields(page, "status", { round: 9, equivocators: [7] });
   await page.goto(cluster.urls[0]);
 
   await page.getByText(`7: ${MARKUP}, round 8`).click();
@@ -61,6 +93,88 @@ test("dashboard shows 400 servers and a proof of misbehaviour", TEST_OPTIONS, as
   assert.deepEqual(await page.locator("#dag .leader").allTextContents(), ["5", "399"]);
   // The absent server splits the round's bar in two.
   assert.equal(await page.locator("#dag .vertex").count(), 2);
-  assert.equal(await page.locator("#peers.compact .connected").count(), 398);
+  assert.equal(await page.locator("#peers.compact .connected").count(), 397);
+  assert.deepEqual(await page.locator("#peers .equivocator").allTextContents(), [`7: ${MARKUP}`]);
   assert.equal(await page.title(), "Rampart");
+});
+
+test("dashboard looks up entries and accounts behind a TLS proxy with a path prefix", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const post = await submitEvent(cluster, 0, "post", RIGHT_TO_LEFT_TEXT);
+  const registration = await submitEvent(cluster, 1, "registration", "a");
+  const page = await openPage(context);
+  await page.goto(`${await startTlsProxy(context, cluster)}#${post.id}`);
+  const { Position, ID, Verdict, Body, Signature } = await readLookup(page, /^Entry/);
+  assert.deepEqual([Position, ID, Verdict, Body, Signature], ["1", post.id, "accepted", RIGHT_TO_LEFT_TEXT, post.event.signature]);
+  await page.locator("dd a").click();
+  assert.equal((await readLookup(page, /^Account/)).Age, "90 days on day 0");
+  await submitLookup(page, ` ${registration.event.account.toUpperCase()} `);
+  const { Age, Votes, Posts } = await readLookup(page, /^Account/);
+  assert.deepEqual([Age, Votes, Posts], ["0 days on day 0", "unlocked", "locked until day 3"]);
+  await page.locator("#entries .position a", { hasText: "2" }).click();
+  assert.equal((await readLookup(page, /^Entry/)).ID, registration.id);
+  for (const [query, summary] of [
+    ["1,000", /^No entry has this position, read at position 2/],
+    ["ab".repeat(32), /^No event has this ID/],
+    ["../metrics", /expected a position from 1/],
+    ["0", /expected a position from 1/],
+  ] as const) {
+    await submitLookup(page, query);
+    assert.deepEqual(await readLookup(page, summary), {});
+  }
+
+  await page.locator("#state.current").waitFor();
+  cluster.sendSignal(0, "SIGKILL");
+  await page.locator("#status-alert", { hasText: "HTTP status 502 from a proxy" }).waitFor();
+  assert.equal(await page.locator("#state").textContent(), "unreachable");
+});
+
+test("dashboard never shows an old state, and blames only the request that failed", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const page = await openPage(context);
+  await page.route("**/v1/entries*", (route) => route.fulfill({ status: 503, json: { message: "the disk fails" } }));
+  await page.goto(cluster.urls[0]);
+  await page.locator("#entries-alert", { hasText: "v1/entries failed: the disk fails" }).waitFor();
+  await page.locator("body:has(#status-alert:empty) #state.current").waitFor();
+  await page.unroute("**/v1/entries*");
+  await page.locator("[data-source=entries]:not(.stale)").waitFor();
+
+  assert.equal(await setHidden(page, true), "unknown");
+  cluster.sendSignal(0, "SIGSTOP");
+  await page.locator("#status-alert", { hasText: /values are ([4-9]|\d\d) s old/ }).waitFor();
+  assert.match((await setHidden(page, false)) ?? "", /^(unknown|unreachable)$/);
+  cluster.sendSignal(0, "SIGCONT");
+  await page.locator("#state.current").waitFor();
+  // A visible page withdraws the state before its request has timed out.
+  cluster.sendSignal(0, "SIGSTOP");
+  await page.locator("#state.unknown").waitFor();
+});
+
+test("dashboard shows whole values and the newest rounds on a phone", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const [position, round] = [9_876_543_210, 1_234_567_890];
+  const post = await submitEvent(cluster, 0, "post", RIGHT_TO_LEFT_TEXT);
+  const entry: EventEntry = { ...post, position, kind: "registration", verdict: "already_registered" };
+  const rounds = Array.from({ length: 14 }, (_, index) => ({ round: round - index, authors: [0, 1, 2], committed_leaders: [] }));
+  const page = await openPage(context);
+  await overrideFields(page, "status", { state: "catching_up", committed_position: position, round });
+  await overrideFields(page, "diagnostics", { recent_rounds: rounds });
+  await overrideFields(page, "entries", { entries: [entry], next: position + 1 });
+  await page.goto(`${cluster.urls[0]}/#${position}`);
+  for (const width of [390, 600, 900, 1120]) {
+    await page.setViewportSize({ width, height: 844 });
+    await page.reload();
+    await readLookup(page, /^Entry/);
+    await page.locator("#entries .position", { hasText: "9,876,543,210" }).waitFor();
+    await page.locator("#dag .round-label", { hasText: String(round) }).waitFor();
+    const clippedTexts = await page.evaluate(() => {
+      const isClipped = (element: Element) =>
+        element.scrollWidth > element.clientWidth + 1 || element.getBoundingClientRect().right > window.innerWidth;
+      const clipped = [...document.querySelectorAll("html, section, td, dd, .value, svg")].filter(isClipped);
+      const wrapped = [...document.querySelectorAll(".value")].filter((element) => element.clientHeight > 50);
+      return [...clipped, ...wrapped].map((element) => element.textContent);
+    });
+    assert.deepEqual(clippedTexts, [], `at a width of ${width} px`);
+  }
+  assert.equal(await page.locator("td.body").evaluate((cell) => getComputedStyle(cell).direction), "rtl");
 });

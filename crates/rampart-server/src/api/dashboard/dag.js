@@ -1,6 +1,7 @@
 // Draws the recent rounds of the DAG: one column for each round, one row for each server.
 
-const WIDTH = 1120;
+const DIGIT_WIDTH = 8;
+const MIN_COLUMN_WIDTH = 44;
 const LEFT_MARGIN = 44;
 const TOP_MARGIN = 32;
 const BOTTOM_MARGIN = 12;
@@ -48,10 +49,14 @@ function drawLeader(index, x, y) {
   return createShape("g", { class: "leader" }, [createShape("rect", box), createShape("text", { x, y }, [index])]);
 }
 
-/** Replaces the content of the element `svg` with the rounds of a diagnostics reply. */
-export function renderDag(svg, { servers, recent_rounds: rounds }) {
+/** Replaces the content of the element `svg` with the newest rounds of a diagnostics reply that fit its width. */
+export function renderDag(svg, { servers, recent_rounds: allRounds }) {
+  const width = svg.clientWidth;
+  const digitCount = String(Math.max(0, ...allRounds.map(({ round }) => round))).length;
+  const maxColumnCount = Math.max(1, Math.floor((width - LEFT_MARGIN) / Math.max(MIN_COLUMN_WIDTH, DIGIT_WIDTH * (digitCount + 1))));
+  const rounds = allRounds.toSorted((left, right) => left.round - right.round).slice(-maxColumnCount);
   const rowHeight = Math.min(MAX_ROW_HEIGHT, MAX_PLOT_HEIGHT / servers.length);
-  const columnWidth = (WIDTH - LEFT_MARGIN) / Math.max(rounds.length, 8);
+  const columnWidth = (width - LEFT_MARGIN) / Math.max(rounds.length, Math.min(8, maxColumnCount));
   const getY = (index) => TOP_MARGIN + (index + 0.5) * rowHeight;
   const layout = { rowHeight, columnWidth, getY };
   const allIndexes = servers.map(({ index }) => index);
@@ -62,19 +67,17 @@ export function renderDag(svg, { servers, recent_rounds: rounds }) {
     .map((index) => createShape("text", { class: "server-label", x: LEFT_MARGIN - 8, y: getY(index) }, [index]));
   labels.push(createShape("text", { class: "server-label", x: LEFT_MARGIN - 8, y: 10 }, ["round"]));
 
-  const columns = rounds
-    .toSorted((left, right) => left.round - right.round)
-    .map(({ round, authors, committed_leaders: leaders }, columnIndex) => {
-      const x = LEFT_MARGIN + (columnIndex + 0.5) * columnWidth;
-      // In low rows, the labels of nearby leaders would cover each other.
-      const leaderOffset = rowHeight < LEADER_HEIGHT && leaders.length > 1 ? columnWidth / 4 : 0;
-      return createShape("g", {}, [
-        createShape("text", { x, y: 10 }, [round]),
-        ...drawVertices("absent", allIndexes, x, layout),
-        ...drawVertices("vertex", authors, x, layout),
-        ...leaders.map((index, slot) => drawLeader(index, x + (slot % 2 ? leaderOffset : -leaderOffset), getY(index))),
-      ]);
-    });
-  svg.setAttribute("viewBox", `0 0 ${WIDTH} ${TOP_MARGIN + servers.length * rowHeight + BOTTOM_MARGIN}`);
+  const columns = rounds.map(({ round, authors, committed_leaders: leaders }, columnIndex) => {
+    const x = LEFT_MARGIN + (columnIndex + 0.5) * columnWidth;
+    // In low rows, the labels of nearby leaders would cover each other.
+    const leaderOffset = rowHeight < LEADER_HEIGHT && leaders.length > 1 ? columnWidth / 4 : 0;
+    return createShape("g", {}, [
+      createShape("text", { class: "round-label", x, y: 10 }, [round]),
+      ...drawVertices("absent", allIndexes, x, layout),
+      ...drawVertices("vertex", authors, x, layout),
+      ...leaders.map((index, slot) => drawLeader(index, x + (slot % 2 ? leaderOffset : -leaderOffset), getY(index))),
+    ]);
+  });
+  svg.setAttribute("viewBox", `0 0 ${width} ${TOP_MARGIN + servers.length * rowHeight + BOTTOM_MARGIN}`);
   svg.replaceChildren(...labels, ...columns);
 }

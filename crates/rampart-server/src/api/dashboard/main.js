@@ -1,46 +1,80 @@
-// Polls the server's API and hands the replies to the panels.
+// Polls the server's API and hands the replies to the panels. Each request fails by itself.
 
+import { fetchJson } from "./api.js";
 import { renderDag } from "./dag.js";
-import { renderEntries, renderEquivocations, renderFailure, renderPeers, renderStatus } from "./panels.js";
+import { formatDuration, getElement, setText } from "./dom.js";
+import { renderEntries } from "./entries.js";
+import { installLookup } from "./lookup.js";
+import { renderEquivocations, renderPeers, renderState, renderStatus } from "./panels.js";
+import { Poller } from "./poller.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
 const ENTRY_COUNT = 10;
+const FRESHNESS_CHECK_INTERVAL_MS = 250;
 
-/** The previous status and its arrival time, from which the entry rate follows. */
+/** The previous position and its arrival time, from which the entry rate follows. */
 let previous;
 
-async function fetchJson(path) {
-  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const reply = await response.json();
-  if (!response.ok) throw new Error(`${path}: ${reply.message}`);
-  return reply;
+const status = new Poller(
+  () => fetchJson("v1/status"),
+  (reply) => {
+    const sample = reply && { position: reply.committed_position, timeMs: performance.now() };
+    if (reply) {
+      const entriesPerSecond = previous && (1000 * (sample.position - previous.position)) / (sample.timeMs - previous.timeMs);
+      renderStatus(reply, diagnostics.reply, entriesPerSecond);
+      diagnostics.pollServer();
+      entries.pollServer();
+    }
+    previous = sample;
+    renderFreshness();
+  },
+);
+
+const diagnostics = new Poller(
+  () => fetchJson("v1/diagnostics"),
+  (reply) => {
+    if (reply) {
+      renderDag(getElement("dag"), reply);
+      renderPeers(status.reply, reply);
+      renderEquivocations(reply);
+    }
+    renderFreshness();
+  },
+);
+
+const entries = new Poller(
+  async () => {
+    const position = status.reply.committed_position;
+    if (entries.reply?.next === position + 1) return entries.reply;
+    const reply = await fetchJson(`v1/entries?from=${Math.max(1, position - ENTRY_COUNT + 1)}&limit=${ENTRY_COUNT}`);
+    renderEntries(reply.entries);
+    return reply;
+  },
+  () => renderFreshness(),
+);
+
+function describeFailure(path, poller) {
+  const failure = poller.error ? `The request for ${path} failed: ${poller.error.message}.` : `Waiting for ${path}.`;
+  return poller.reply ? `${failure} The dimmed values are ${formatDuration(poller.getAgeMs())} old.` : failure;
 }
 
-async function refreshPanels() {
-  const [status, diagnostics] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/diagnostics")]);
-  const position = status.committed_position;
-  const timeMs = performance.now();
-  if (position !== previous?.position) {
-    const from = Math.max(1, position - ENTRY_COUNT + 1);
-    renderEntries((await fetchJson(`v1/entries?from=${from}&limit=${ENTRY_COUNT}`)).entries);
+/** Dims each panel whose reply is outdated, and withdraws the state, so that an old `current` is never shown. */
+function renderFreshness() {
+  for (const [name, poller] of Object.entries({ status, diagnostics, entries })) {
+    const isFresh = poller.isFresh() && status.isFresh();
+    const isExplained = isFresh || (poller !== status && !status.isFresh());
+    setText(`${name}-alert`, isExplained ? "" : describeFailure(`v1/${name}`, poller));
+    document.querySelectorAll(`[data-source=${name}]`).forEach((panel) => panel.classList.toggle("stale", !isFresh));
   }
-  const entriesPerSecond = previous && (1000 * (position - previous.position)) / (timeMs - previous.timeMs);
-  previous = { position, timeMs };
-  renderStatus(status, diagnostics, entriesPerSecond);
-  renderDag(document.getElementById("dag"), diagnostics);
-  renderPeers(status, diagnostics);
-  renderEquivocations(diagnostics);
+  if (status.isFresh()) renderState(status.reply);
+  else renderState({ state: status.error && !status.error.reply ? "unreachable" : "unknown", causes: [] });
 }
 
-async function pollServer() {
-  try {
-    if (!document.hidden) await refreshPanels();
-  } catch (error) {
-    previous = undefined;
-    renderFailure(error);
-  }
-  setTimeout(pollServer, POLL_INTERVAL_MS);
-}
-
-await pollServer();
+installLookup();
+setInterval(renderFreshness, FRESHNESS_CHECK_INTERVAL_MS);
+setInterval(() => status.pollServer(), POLL_INTERVAL_MS);
+document.addEventListener("visibilitychange", () => {
+  renderFreshness();
+  status.pollServer();
+});
+await status.pollServer();

@@ -9,13 +9,18 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, media type and content of each file.
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/dashboard/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/dashboard/main.js", JAVASCRIPT, include_str!("main.js")),
     ("/dashboard/panels.js", JAVASCRIPT, include_str!("panels.js")),
     ("/dashboard/dag.js", JAVASCRIPT, include_str!("dag.js")),
+    ("/dashboard/api.js", JAVASCRIPT, include_str!("api.js")),
+    ("/dashboard/dom.js", JAVASCRIPT, include_str!("dom.js")),
+    ("/dashboard/entries.js", JAVASCRIPT, include_str!("entries.js")),
+    ("/dashboard/lookup.js", JAVASCRIPT, include_str!("lookup.js")),
+    ("/dashboard/poller.js", JAVASCRIPT, include_str!("poller.js")),
 ];
 
 /// Returns the routes of the dashboard's files.

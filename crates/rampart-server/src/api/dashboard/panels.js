@@ -1,52 +1,53 @@
-// Renders API replies. Every string enters the document as text, never as markup.
+// Renders the status and the diagnostics.
+
+import { createElement, formatDuration, formatNumber, getElement, setText } from "./dom.js";
 
 const MAX_NAMED_PEER_COUNT = 24;
-const MAX_BODY_BYTES = 256;
+/** A connected server whose latest vertex is further behind does not take part in the rounds. */
+const MAX_ROUND_LAG = 16;
+/** The caption of each condition of a server that needs attention. */
+const PEER_PROBLEMS = {
+  equivocator: "Signed two vertices of one round",
+  incompatible: "Another peer protocol",
+  disconnected: "Disconnected",
+  behind: "No recent vertex",
+};
 
-const getElement = (id) => document.getElementById(id);
-const formatNumber = (value) => Math.round(value).toLocaleString("en");
 const describeServer = (server) => `${server.index}: ${server.name}`;
 
-function setText(id, text) {
-  const element = getElement(id);
-  // An unchanged text keeps the user's selection, and is not announced again by a screen reader.
-  if (element.textContent !== text) element.textContent = text;
+function describeFreshness({ staleness_ms: stalenessMs }) {
+  if (stalenessMs === undefined) return "no recent reply";
+  if (stalenessMs === null) return "no proof of freshness since the start";
+  return `has all that was saved ${stalenessMs < 10_000 ? `${formatNumber(stalenessMs)} ms` : formatDuration(stalenessMs)} ago`;
 }
 
-function createElement(tagName, properties, children = []) {
-  const element = Object.assign(document.createElement(tagName), properties);
-  element.append(...children);
-  return element;
-}
-
-function setState(state, alertText) {
+/** Renders the state and its causes. */
+export function renderState(status) {
+  const { state, causes } = status;
   setText("state", state);
-  setText("alert", alertText ?? "");
-  getElement("state").className = `value ${state}`;
-  getElement("alert").hidden = !alertText;
-  document.querySelector("main").classList.toggle("stale", state === "unreachable");
-}
-
-/** Marks all panels as out of date, so that an old `current` is never shown. */
-export function renderFailure(error) {
-  setState("unreachable", `The server does not answer (${error.message}). The panels show its last reply.`);
-  setText("state-detail", "retrying");
-}
-
-function describeFreshness(status) {
-  if (status.is_recovering) return "recovering its disk from peers";
-  if (status.staleness_ms === null) return "no proof of freshness since the start";
-  return `has all that was saved ${formatNumber(status.staleness_ms)} ms ago`;
-}
-
-/** Renders the header and the tiles. `entriesPerSecond` is undefined after the first poll. */
-export function renderStatus(status, diagnostics, entriesPerSecond) {
-  const { day_progress: day, submit_latency_ms: latency } = status;
-  const { name } = diagnostics.servers[status.server_index];
-  const federation = `federation ${status.federation_id.slice(0, 12)} of ${status.server_count} servers`;
-  setText("identity", `${name} (index ${status.server_index}) · ${federation} · version ${status.version}`);
-  setState(status.state, status.halt_reason && `The server has halted: ${status.halt_reason}`);
   setText("state-detail", describeFreshness(status));
+  getElement("state").className = ["value", state, ...causes.map(({ severity }) => severity)].join(" ");
+  const list = getElement("causes");
+  const codes = causes.map(({ code }) => code).join();
+  if (list.dataset.codes !== codes) {
+    const createItem = ({ code, severity }) =>
+      createElement("li", { className: severity }, [createElement("b", {}, [code]), createElement("span", { id: `cause-${code}` })]);
+    list.dataset.codes = codes;
+    list.replaceChildren(...causes.map(createItem));
+  }
+  for (const { code, message, age_ms: ageMs } of causes) setText(`cause-${code}`, ` for ${formatDuration(ageMs)}: ${message}`);
+}
+
+/** Renders the header and the other tiles. `diagnostics` and `entriesPerSecond` are undefined after the first poll. */
+export function renderStatus(status, diagnostics, entriesPerSecond) {
+  const { day_progress: day, submit_latency_ms: latency, disk } = status;
+  const identity = [
+    `${diagnostics?.servers[status.server_index]?.name ?? "server"} (index ${status.server_index})`,
+    `federation ${status.federation_id.slice(0, 12)} of ${status.server_count} servers`,
+    `version ${status.version}`,
+    ...(disk ? [`${(disk.free_bytes / 1e9).toFixed(1)} GB free`] : []),
+  ];
+  setText("identity", identity.join(" · "));
 
   setText("position", formatNumber(status.committed_position));
   const rate = entriesPerSecond >= 0 ? `${formatNumber(entriesPerSecond)} entries/s · ` : "";
@@ -67,16 +68,18 @@ export function renderStatus(status, diagnostics, entriesPerSecond) {
 }
 
 /** Renders one item for each server: its name, or a small square in a large federation. */
-export function renderPeers({ peers, server_index: ownIndex }, { servers }) {
-  const getLinkState = (server) => {
+export function renderPeers({ peers, round, equivocators, server_index: ownIndex }, { servers }) {
+  const getCondition = (server) => {
+    if (equivocators.includes(server.index)) return "equivocator";
     if (server.index === ownIndex) return "own";
-    return server.is_connected ? "connected" : "disconnected";
+    if (!server.is_connected) return Number.isInteger(server.mismatched_protocol_version) ? "incompatible" : "disconnected";
+    return server.latest_round + MAX_ROUND_LAG < round ? "behind" : "connected";
   };
   const items = servers.map((server) =>
     createElement("li", {
-      className: getLinkState(server),
+      className: getCondition(server),
       textContent: describeServer(server),
-      title: `${describeServer(server)} (${getLinkState(server)}, latest round ${server.latest_round})`,
+      title: `${describeServer(server)} (${getCondition(server)}, latest round ${server.latest_round})`,
     }),
   );
   getElement("peers").classList.toggle("compact", servers.length > MAX_NAMED_PEER_COUNT);
@@ -84,10 +87,12 @@ export function renderPeers({ peers, server_index: ownIndex }, { servers }) {
   const { connected_count: connected, total_count: total, required_count: required } = peers;
   setText("peer-summary", `${connected} of ${total} connected · a quorum needs ${required}`);
 
-  const indexes = servers.filter((server) => getLinkState(server) === "disconnected").map(({ index }) => index);
-  const ellipsis = indexes.length > MAX_NAMED_PEER_COUNT ? ", …" : "";
-  const list = indexes.slice(0, MAX_NAMED_PEER_COUNT).join(", ") + ellipsis;
-  setText("disconnected-peers", list && `Disconnected: ${list}`);
+  const lines = Object.entries(PEER_PROBLEMS).flatMap(([condition, caption]) => {
+    const indexes = servers.filter((server) => getCondition(server) === condition).map(({ index }) => index);
+    const omitted = indexes.length > MAX_NAMED_PEER_COUNT ? ` and ${indexes.length - MAX_NAMED_PEER_COUNT} more` : "";
+    return indexes.length > 0 ? [`${caption}: ${indexes.slice(0, MAX_NAMED_PEER_COUNT).join(", ")}${omitted}`] : [];
+  });
+  setText("peer-problems", lines.join("\n"));
 }
 
 /** Renders each pair of conflicting vertices with its signed bytes. */
@@ -108,30 +113,4 @@ export function renderEquivocations({ equivocations, servers }) {
     ]),
   );
   container.replaceChildren(...items);
-}
-
-/** Returns the start of a body as text, or its size if it is not UTF-8. */
-function describeBody(hex) {
-  const pairs = hex.slice(0, 2 * MAX_BODY_BYTES).match(/../g) ?? [];
-  const isTruncated = hex.length > 2 * MAX_BODY_BYTES;
-  const bytes = Uint8Array.from(pairs, (pair) => parseInt(pair, 16));
-  try {
-    const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes, { stream: isTruncated });
-    return isTruncated ? `${text}…` : text;
-  } catch {
-    return `(${formatNumber(hex.length / 2)} bytes of binary data)`;
-  }
-}
-
-/** Renders `entries`, newest first. */
-export function renderEntries(entries) {
-  const rows = entries.toReversed().map(({ position, day, kind, event, verdict = "" }) => {
-    const account = event?.account.slice(0, 12) ?? "";
-    const cells = [formatNumber(position), formatNumber(day), kind, account, verdict, describeBody(event?.body ?? "")];
-    const row = createElement("tr", {}, cells.map((text) => createElement("td", {}, [text])));
-    row.classList.toggle("day-end", !event);
-    row.classList.toggle("rejected", Boolean(event) && verdict !== "accepted");
-    return row;
-  });
-  getElement("entries").replaceChildren(...rows);
 }

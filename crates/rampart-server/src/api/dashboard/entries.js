@@ -1,0 +1,48 @@
+// Renders the latest entries.
+
+import { createElement, formatNumber, getElement } from "./dom.js";
+
+const MAX_PREVIEW_BYTES = 256;
+const PREFIX_LENGTH = 12;
+
+/** Returns a link to the lookup of `query`. */
+export function createLookupLink(query, text = query) {
+  return createElement("a", { href: `#${query}`, title: query }, [text]);
+}
+
+/** Returns up to `maxByteCount` bytes of a body as text, or undefined if they are not UTF-8. */
+export function decodeBody(hex, maxByteCount = Infinity) {
+  const pairs = hex.slice(0, 2 * maxByteCount).match(/../g) ?? [];
+  const isTruncated = hex.length > 2 * maxByteCount;
+  const bytes = Uint8Array.from(pairs, (pair) => parseInt(pair, 16));
+  try {
+    const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes, { stream: isTruncated });
+    return isTruncated ? `${text}…` : text;
+  } catch {
+    return undefined;
+  }
+}
+
+function createRow({ position, day, kind, id, event, verdict = "" }) {
+  const createPrefixLink = (hex) => createLookupLink(hex, `${hex.slice(0, PREFIX_LENGTH)}…`);
+  const body = event?.body ?? "";
+  const cells = {
+    position: createLookupLink(position, formatNumber(position)),
+    day: formatNumber(day),
+    kind,
+    verdict,
+    id: createPrefixLink(id),
+    account: event ? createPrefixLink(event.account) : "",
+    body: decodeBody(body, MAX_PREVIEW_BYTES) ?? `(${formatNumber(body.length / 2)} bytes of binary data)`,
+  };
+  const createCell = ([className, content]) => createElement("td", { className, dir: "auto" }, content ? [content] : []);
+  const row = createElement("tr", {}, Object.entries(cells).map(createCell));
+  row.classList.toggle("day-end", !event);
+  row.classList.toggle("rejected", Boolean(event) && verdict !== "accepted");
+  return row;
+}
+
+/** Renders `entries`, newest first. */
+export function renderEntries(entries) {
+  getElement("entries").replaceChildren(...entries.toReversed().map(createRow));
+}
