@@ -193,7 +193,7 @@ paths:
   /livez:
     get:
       operationId: getLiveness
-      summary: Check that the server answers
+      summary: Check that the server needs no restart
       responses:
         "200":
           description: The result
@@ -436,9 +436,12 @@ components:
       required: [version, federation_id, server_index, server_count, round, commit_index, log_root,
         verified_day, staleness_ms, suggested_expiry_position, is_accepting_events, is_recovering,
         catch_up_target, halt_reason, pending_event_count, peers, equivocators, day_progress,
-        submit_latency_ms, limits]
+        submit_latency_ms, limits, peer_protocol_version, causes, disk]
       properties:
         version: { type: string }
+        peer_protocol_version: { $ref: "#/components/schemas/Count" }
+        causes: { type: array, items: { $ref: "#/components/schemas/Cause" } }
+        disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
         federation_id: { $ref: "#/components/schemas/Hex32" }
         server_index: { $ref: "#/components/schemas/Count" }
         server_count: { $ref: "#/components/schemas/Count" }
@@ -510,6 +513,21 @@ components:
       properties:
         digest: { $ref: "#/components/schemas/Hex32" }
         count: { $ref: "#/components/schemas/Count" }
+    Cause:
+      type: object
+      required: [code, severity, message, age_ms]
+      properties:
+        code: { type: string, description: One of the causes in operations.md }
+        severity: { type: string, enum: [error, warning, info] }
+        message: { type: string }
+        age_ms: { $ref: "#/components/schemas/Count" }
+    DiskSpace:
+      type: object
+      required: [free_bytes, total_bytes, growth_bytes_per_day]
+      properties:
+        free_bytes: { $ref: "#/components/schemas/Count" }
+        total_bytes: { $ref: "#/components/schemas/Count" }
+        growth_bytes_per_day: { $ref: "#/components/schemas/Count" }
     PeerCounts:
       type: object
       required: [connected_count, total_count, required_count]
@@ -519,8 +537,10 @@ components:
         required_count: { $ref: "#/components/schemas/Count" }
     DayProgress:
       type: object
-      required: [completed_iterations, day_iterations, elapsed_ms, day_min_duration_ms]
+      required: [completed_iterations, day_iterations, elapsed_ms, day_min_duration_ms,
+        chain_duration_ms]
       properties:
+        chain_duration_ms: { $ref: "#/components/schemas/Count" }
         completed_iterations: { $ref: "#/components/schemas/Count" }
         day_iterations: { $ref: "#/components/schemas/Count" }
         elapsed_ms: { $ref: "#/components/schemas/Count" }
@@ -553,8 +573,10 @@ components:
         max_subscriber_count: { $ref: "#/components/schemas/Count" }
     ServerDiagnostics:
       type: object
-      required: [index, name, is_connected, latest_round]
+      required: [index, name, is_connected, mismatched_protocol_version, latest_round]
       properties:
+        mismatched_protocol_version:
+          { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         index: { $ref: "#/components/schemas/Count" }
         name: { type: string }
         is_connected: { type: boolean }

@@ -1,10 +1,11 @@
 // The client against real servers, in Node.js and in a browser.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Account, Client, type Entry, type EventContent, Federation, verifyReceipt } from "../src/index.js";
+import { Account, type Certificate, Client, type Entry, type EventContent, Federation, verifyReceipt } from "../src/index.js";
 import { openPage, PACKAGE_DIRECTORY, runRampart, startCluster, startHttpServer, TEST_OPTIONS } from "./support.js";
 
 const SUBMIT_OPTIONS = { timeoutMs: TEST_OPTIONS.timeout / 2 };
@@ -49,6 +50,20 @@ test("an account registers, posts and survives its server's death", TEST_OPTIONS
   const receiptPath = join(cluster.directory, "receipt.json");
   await writeFile(receiptPath, JSON.stringify(result.receipt));
   assert.match(await runRampart("verify", "--genesis", join(cluster.directory, "genesis.json"), receiptPath), /^Valid/);
+});
+
+test("test accounts and checkpoints are as docs/formats.md defines them", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 0.5);
+  const keyPath = join(cluster.directory, "account.key");
+  await runRampart("keygen", "--output", keyPath, "--test-account", "258");
+  const seed = createHash("sha256").update("rampart/test_account/v1\x02\x01\0\0\0\0\0\0").digest("hex");
+  assert.equal((JSON.parse(await readFile(keyPath, "utf8")) as { secret_seed: string }).secret_seed, seed);
+
+  // The log has only `day_end` entries.
+  await (await fetch(`${cluster.urls[0]}/v1/entries?from=2&wait_ms=60000`)).arrayBuffer();
+  const { certificate } = (await (await fetch(`${cluster.urls[0]}/v1/checkpoint`)).json()) as { certificate: Certificate };
+  assert.ok(certificate.checkpoint.log_size >= 2);
+  assert.equal(certificate.checkpoint.day, certificate.checkpoint.log_size);
 });
 
 test("outcomes distinguish expired, refused and unknown", TEST_OPTIONS, async (context) => {

@@ -425,6 +425,27 @@ async fn a_member_with_another_genesis_file_is_refused() {
 }
 
 #[tokio::test]
+async fn a_peer_with_another_protocol_is_reported_until_it_is_upgraded() {
+    use tokio::io::AsyncWriteExt;
+    let fixture = Fixture::new(2);
+    let seed = fixture.secrets[1].get_identity_seed();
+    let (_, config) = tls::build_tls_configs(&fixture.federation, seed).unwrap();
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+    let listener = fixture.listeners[1].try_clone().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let server = fixture.start_server(0);
+    let get_mismatch = || server.peers.list_statuses().nth(1).unwrap().mismatch;
+
+    let (socket, _) = TcpListener::from_std(listener).unwrap().accept().await.unwrap();
+    let mut stream = acceptor.accept(socket).await.unwrap();
+    stream.write_u32_le(3).await.unwrap();
+    stream.flush().await.unwrap();
+    wait_until(|| get_mismatch() == Some(PeerMismatch::Protocol(3))).await;
+    let _upgraded_peer = fixture.start_server(1);
+    wait_until(|| get_mismatch().is_none() && server.peers.get_responsive_count() == 1).await;
+}
+
+#[tokio::test]
 async fn malformed_and_oversized_frames_close_the_link() {
     let fixture = Fixture::new(2);
     let mut setup = fixture.build_setup(0);
