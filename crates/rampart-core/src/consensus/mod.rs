@@ -30,9 +30,10 @@ pub use checkpoint::MAX_UNEXECUTED_COMMITS;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 pub use common::{
     Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
-    ConsensusStatus, RoundSummary, VerificationJob, VerificationResult,
+    ConsensusStatus, ResumeCause, RoundSummary, VerificationJob, VerificationResult,
 };
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;
 pub use mempool::MAX_QUEUED_BYTES;
+pub use recovery::RECOVERY_GRACE_PERIOD;
 pub use synchronizer::PENDING_WINDOW_ROUNDS;

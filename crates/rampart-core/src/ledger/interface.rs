@@ -90,6 +90,12 @@ pub enum HaltReason {
     CheckpointMismatch(CommitIndex),
     #[error("this server's entry at position {0} differs from the certified entry")]
     EntryMismatch(Position),
+    #[error(
+        "the log has forked: the valid certificate of commit {commit_index} \
+         contradicts this server's entries at or before position {position}; more than f servers \
+         have lost disks or are Byzantine, see docs/resume.md"
+    )]
+    Fork { commit_index: CommitIndex, position: Position },
     #[error("the certified proof of day {0} differs from the hash chain of that day's seed")]
     InvalidDayProof(Day),
 }

@@ -239,7 +239,10 @@ impl Log {
     /// Appends the executed commits up to a verified `certificate`. Does nothing unless its
     /// commit is executed and not stored yet.
     pub fn certify(&mut self, certificate: &CommitCertificate) -> Result<(), HaltReason> {
-        let commit_index = certificate.checkpoint.commit_index;
+        let Checkpoint { commit_index, log_size, .. } = certificate.checkpoint;
+        if commit_index > self.head.commit_index && log_size < self.head.log_size {
+            return Err(HaltReason::Fork { commit_index, position: log_size + 1 });
+        }
         if commit_index <= self.head.commit_index || commit_index > self.get_executed_index() {
             return Ok(());
         }

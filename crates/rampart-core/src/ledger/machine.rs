@@ -2,6 +2,7 @@
 
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder};
 use super::effects::Effects;
+use super::fork_detector::ForkDetector;
 use super::job::WorkResult;
 use super::log::Log;
 use super::sync::{CatchUp, Repair, Serving, Sources};
@@ -32,6 +33,7 @@ pub struct Ledger {
     sources: Sources,
     catch_up: CatchUp,
     repair: Repair,
+    fork_detector: ForkDetector,
     serving: Serving,
     effects: Effects,
     is_halted: bool,
@@ -75,6 +77,7 @@ impl Ledger {
             progress_recorder,
             sources: Sources::new(federation.committee, &config, source_seed),
             repair: Repair::default(),
+            fork_detector: ForkDetector::default(),
             serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
             effects: Effects { now, deadline: now, ..Effects::default() },
@@ -93,6 +96,7 @@ impl Ledger {
                 self.sources.handle_link(peer, event);
                 if event == LinkEvent::Connected {
                     self.day_shares.handle_connection(peer, effects);
+                    self.fork_detector.handle_connection(&self.log, peer, effects);
                 }
             }
             LedgerInput::Request(LedgerRequest::Execute(commit)) => self.log.enqueue_commit(commit),
@@ -152,6 +156,13 @@ impl Ledger {
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
+            LedgerMessage::LogRoot(peer_log) => {
+                self.fork_detector.handle_root(&self.log, sender, peer_log, effects)?;
+            }
+            LedgerMessage::PrefixProof(proof) => {
+                let (context, now) = (&self.context, effects.now);
+                self.fork_detector.handle_proof(context, &self.log, sender, &proof, now)?;
+            }
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 sources.handle_refusal(request, sender, effects.now)
             }
@@ -160,6 +171,9 @@ impl Ledger {
     }
 
     fn poll_components(&mut self) -> Result<(), HaltReason> {
+        if self.fork_detector.check_fork(&mut self.effects)? {
+            return Ok(());
+        }
         let Self { log, sources, effects, .. } = self;
         // A day's clock starts only once its first position is durable.
         if log.get_served_day() > self.current_day.get_day() {

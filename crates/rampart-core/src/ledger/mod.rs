@@ -5,6 +5,7 @@ mod application;
 mod day;
 mod effects;
 mod executor;
+mod fork_detector;
 mod interface;
 mod job;
 mod log;

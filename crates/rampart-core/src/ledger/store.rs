@@ -84,6 +84,9 @@ pub trait LedgerStore: Send {
         max_bytes: usize,
     ) -> Result<(Bytes, u64), StoreError>;
 
+    /// Returns the Merkle root of the first `size` entries, for `1 <= size <= log size`.
+    fn read_root(&self, size: Position) -> Result<Digest, StoreError>;
+
     /// Returns the RFC 6962 consistency proof between two sizes, for `1 <= old_size <= new_size`.
     fn prove_consistency(
         &self,

@@ -36,6 +36,18 @@ impl ConsensusMessage {
     }
 }
 
+/// What a server knows of a starting peer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryReply {
+    pub nonce: u64,
+    /// The round of the sender's last proposal.
+    pub round: Round,
+    /// The requester's latest vertex known to the sender.
+    pub latest_vertex: Option<Arc<Vertex>>,
+    /// Whether the sender has completed its own start-up handshake.
+    pub is_signing: bool,
+}
+
 /// A message between consensus machines.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ConsensusMessage {
@@ -75,8 +87,10 @@ pub enum ConsensusMessage {
     ForwardRefused { forward_id: u64 },
     /// Asks, after a start, what the recipient knows of the sender's earlier vertices.
     RecoveryRequest { nonce: u64 },
-    /// The round of the sender's last proposal, and the requester's latest vertex known to it.
-    RecoveryReply { nonce: u64, round: Round, latest_vertex: Option<Arc<Vertex>> },
+    /// Answers a `RecoveryRequest`, unless the sender's own disk is stale.
+    RecoveryReply(RecoveryReply),
+    /// A disk loss keeps the sender from signing the next round.
+    DiskLost,
     /// Two signed versions of one (round, author).
     Equivocation([Arc<Vertex>; 2]),
     /// Asks for the proofs against equivocators other than `excluded`.

@@ -1,6 +1,7 @@
 //! The messages between ledger machines.
 
 use super::consensus_message::Payload;
+use super::{LogPrefix, PrefixProof};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{CertifiedState, Day, Digest, Position, SignatureShare};
 
@@ -59,6 +60,10 @@ pub enum LedgerMessage {
     Unavailable(DataRequest),
     /// The sender has not queued the request, because its queue is full.
     Refusal(DataRequest),
+    /// The sender's whole stored log, once on each link.
+    LogRoot(LogPrefix),
+    /// Answers a `LogRoot` that is not a prefix of the sender's log.
+    PrefixProof(Box<PrefixProof>),
 }
 
 impl LedgerMessage {

@@ -4,10 +4,12 @@ mod consensus_message;
 mod handoff;
 mod ledger_message;
 mod message;
+mod prefix_proof;
 mod wal_record;
 
 pub use consensus_message::*;
 pub use handoff::*;
 pub use ledger_message::*;
 pub use message::*;
+pub use prefix_proof::*;
 pub use wal_record::*;

@@ -3,7 +3,7 @@
 use super::consensus_message::Payload;
 use super::message::Envelope;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{Round, Vertex, VertexId};
+use rampart_types::{Epoch, Round, Vertex, VertexId};
 use std::sync::Arc;
 
 /// Two signed versions of one (round, author).
@@ -32,6 +32,8 @@ pub enum WalRecord {
     /// This server signs no vertex at or below `floor`, and none at all while `is_recovering`.
     /// Repeated in every segment; the last record holds.
     SigningState { floor: Round, is_recovering: bool },
+    /// The epoch of all records, repeated in every segment. Logs of the legacy rules have none.
+    Epoch(Epoch),
 }
 
 impl WalRecord {
@@ -40,7 +42,10 @@ impl WalRecord {
         match self {
             Self::Vertex { vertex, .. } => vertex.round,
             Self::Batch { round, .. } => *round,
-            Self::LatestVertex(_) | Self::Equivocation(_) | Self::SigningState { .. } => Round(0),
+            Self::LatestVertex(_)
+            | Self::Equivocation(_)
+            | Self::SigningState { .. }
+            | Self::Epoch(_) => Round(0),
         }
     }
 }
@@ -89,4 +94,30 @@ pub struct WalContents {
     /// Whether durable records may be missing: the data directory was lost, or a record other
     /// than the torn tail is corrupt. False for a new server.
     pub is_incomplete: bool,
+}
+
+impl WalContents {
+    /// Returns the epoch that the records name.
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        self.records.iter().find_map(|record| match record {
+            WalRecord::Epoch(epoch) => Some(*epoch),
+            _ => None,
+        })
+    }
+
+    /// Returns whether the vertices were accepted under the legacy commit rules.
+    pub fn is_legacy(&self) -> bool {
+        self.get_epoch().is_none()
+            && self.records.iter().any(|record| matches!(record, WalRecord::Vertex { .. }))
+    }
+
+    /// Returns the signing floor, and whether the disk may lack vertices that this server has signed.
+    pub fn get_signing_state(&self) -> (Round, bool) {
+        let stored_state = self.records.iter().rev().find_map(|record| match record {
+            WalRecord::SigningState { floor, is_recovering } => Some((*floor, *is_recovering)),
+            _ => None,
+        });
+        let (floor, is_recovering) = stored_state.unwrap_or_default();
+        (floor, is_recovering || self.is_incomplete)
+    }
 }

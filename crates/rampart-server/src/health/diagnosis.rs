@@ -3,7 +3,10 @@
 use super::disk_space;
 use crate::network::PeerMismatch;
 use crate::{PEER_PROTOCOL_VERSION, ServerHandle};
-use rampart_core::{Timestamp, consensus::Admission};
+use rampart_core::{
+    Timestamp,
+    consensus::{Admission, ResumeCause},
+};
 use rampart_types::api::{CauseCode, ServerState};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,6 +27,7 @@ pub(super) fn diagnose_server(
         diagnosis.add_cause(*code, format!("{reason}; {effect}"));
     } else {
         diagnosis.check_consensus();
+        diagnosis.check_resume();
         diagnosis.check_peers();
         diagnosis.check_day();
         diagnosis.explain_state(state);
@@ -103,6 +107,33 @@ impl Diagnosis<'_> {
             let message = format!("submissions are refused while {queued_bytes} bytes are queued");
             self.add_cause(CauseCode::Overloaded, message);
         }
+    }
+
+    fn check_resume(&mut self) {
+        let federation = self.handle.get_federation();
+        let (code, message) = match self.handle.get_consensus_status().resume_cause {
+            None => return,
+            Some(ResumeCause::LegacyData) => (
+                CauseCode::UpgradeRequired,
+                "the log follows the commit rules of release 0.1.0, so this server only serves reads"
+                    .into(),
+            ),
+            Some(ResumeCause::LostDisks(servers)) => {
+                let servers: Vec<_> = servers.iter().map(|server| server.to_string()).collect();
+                let message = format!(
+                    "servers {} report lost or old disks, and the federation tolerates {}, so \
+                     commits have stopped",
+                    format_list(&servers),
+                    federation.committee.get_max_faulty()
+                );
+                (CauseCode::TooManyLostDisks, message)
+            }
+            Some(ResumeCause::EpochNotStarted) => (
+                CauseCode::EpochNotStarted,
+                format!("this server's log has not reached the start of epoch {}", federation.epoch),
+            ),
+        };
+        self.add_cause(code, format!("{message}; see `rampart resume --help` and docs/resume.md"));
     }
 
     fn check_peers(&mut self) {

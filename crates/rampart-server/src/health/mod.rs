@@ -49,6 +49,7 @@ impl Health {
                 | HaltReason::EntryMismatch(_)
                 | HaltReason::InvalidDayProof(_),
             ) => CauseCode::CheckpointMismatch,
+            Some(HaltReason::Fork { .. }) => CauseCode::ForkedLog,
             None if error.is::<StoreError>() || error.is::<std::io::Error>() => {
                 CauseCode::StorageError
             }

@@ -319,6 +319,10 @@ impl LedgerStore for LogStore {
         Ok(self.log.read_encoded_entries(&self.tip, positions, max_bytes)?)
     }
 
+    fn read_root(&self, size: Position) -> Result<Digest, StoreError> {
+        NodeReader::new(&self.log, &self.tip).read_subtree_hash(0..size.0)
+    }
+
     fn prove_consistency(
         &self,
         old_size: Position,

@@ -2,7 +2,7 @@
 
 use super::{Behaviour, LiarPlan, archive::Archive};
 use rampart_core::consensus::compute_max_forward_bytes;
-use rampart_core::protocol::{ConsensusMessage, Payload};
+use rampart_core::protocol::{ConsensusMessage, Payload, RecoveryReply};
 use rampart_types::{
     CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex, VertexBody,
 };
@@ -102,7 +102,7 @@ pub(super) fn build_recovery_reply(
         3 => (Round(HUGE_NUMBER), Some(invent_vertex(plan, requester, Round(HUGE_NUMBER)))),
         _ => (Round(0), Some(invent_vertex(plan, plan.context.own_index, Round(HUGE_NUMBER)))),
     };
-    ConsensusMessage::RecoveryReply { nonce, round, latest_vertex }
+    ConsensusMessage::RecoveryReply(RecoveryReply { nonce, round, latest_vertex, is_signing: true })
 }
 
 /// Returns the latest certificate after [`inflate_certificate`]. Its recipient bans the sender.

@@ -58,6 +58,21 @@ impl Simulation {
         self.replace_disk(server, MemoryDisk::new());
     }
 
+    /// Copies a server's disk for [`Simulation::restore_backup`].
+    pub fn back_up_disk(&mut self, server: ServerIndex) {
+        let state = &mut self.servers[server.as_usize()];
+        state.backup = Some((state.disk.copy(), self.checker.get_sent_round(server)));
+    }
+
+    /// Ends a server's process and replaces its disk with the last copy.
+    pub fn restore_backup(&mut self, server: ServerIndex) {
+        let (disk, round) = self.servers[server.as_usize()].backup.take().expect("a copy exists");
+        if self.scenario.planted_bug != Some(PlantedBug::RollBackDisk) {
+            self.checker.observe_disk_loss(server, Some(round));
+        }
+        self.replace_disk(server, disk);
+    }
+
     /// Tells the checker that a script has removed stored entries of a stopped server. Its signed
     /// vertices still count.
     pub fn report_log_loss(&mut self, server: ServerIndex) {
@@ -143,10 +158,7 @@ impl Simulation {
                 }
                 self.servers[server.as_usize()].outage_count += 1;
             }
-            FaultKind::RestoredDisk(server) => {
-                let state = &mut self.servers[server.as_usize()];
-                state.backup = Some((state.disk.copy(), self.checker.get_sent_round(server)));
-            }
+            FaultKind::RestoredDisk(server) => self.back_up_disk(server),
         }
         self.queue.push(self.get_time() + duration, Action::EndFault(index, rule_id));
         Ok(())
@@ -232,16 +244,14 @@ impl Simulation {
     }
 
     fn restore_disk(&mut self, server: ServerIndex) -> Result<(), Violation> {
-        let Some((disk, round)) = self.servers[server.as_usize()].backup.take() else {
+        let is_allowed = self.scenario.planted_bug == Some(PlantedBug::RollBackDisk)
+            || self.can_lose_disk(server);
+        let backup = &mut self.servers[server.as_usize()].backup;
+        if !is_allowed || backup.is_none() {
+            *backup = None;
             return Ok(());
-        };
-        if self.scenario.planted_bug != Some(PlantedBug::RollBackDisk) {
-            if !self.can_lose_disk(server) {
-                return Ok(());
-            }
-            self.checker.observe_disk_loss(server, Some(round));
         }
-        self.replace_disk(server, disk);
+        self.restore_backup(server);
         self.start_server(server)
     }
 

@@ -1,7 +1,7 @@
 //! Power loss, joining at a certificate, and recovery of a lost disk.
 
 use crate::support::*;
-use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_core::protocol::{ConsensusMessage, Message, RecoveryReply};
 use rampart_storage::Disk;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, ROUND_INTERVAL, Simulation};
@@ -93,7 +93,7 @@ fn old_own_vertex_and_huge_round_do_not_disturb_a_restart() -> TestResult {
         assert!(!get_view(&simulation, 0).has_recovered_disk);
     }
     let has_both_lies = iter_messages(&simulation, build_set([3])).any(|(sent, message)| {
-        matches!(message, ConsensusMessage::RecoveryReply { round, latest_vertex: Some(vertex), .. }
+        matches!(message, ConsensusMessage::RecoveryReply(RecoveryReply { round, latest_vertex: Some(vertex), .. })
             if sent.time > started_at && *round == Round(1 << 60) && vertex.round == Round(1))
     });
     assert!(has_both_lies);

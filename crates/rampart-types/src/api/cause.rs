@@ -54,6 +54,12 @@ define_cause_codes! {
     InternalError = "internal_error", Error;
     /// The server has halted because its own result differs from a certified one.
     CheckpointMismatch = "checkpoint_mismatch", Error;
+    /// The server has halted because a valid certificate contradicts its stored log.
+    ForkedLog = "forked_log", Error;
+    /// The stored data follows earlier commit rules, and needs a resume.
+    UpgradeRequired = "upgrade_required", Error;
+    /// More than `f` servers have lost their disks, so commits need a resume.
+    TooManyLostDisks = "too_many_lost_disks", Error;
     /// A write or an fsync does not return.
     DiskStalled = "disk_stalled", Error;
     /// A step of a state machine does not return.
@@ -66,6 +72,8 @@ define_cause_codes! {
     PeerIdentityMismatch = "peer_identity_mismatch", Warning;
     /// The reachable peers and this server are fewer than a quorum.
     TooFewPeers = "too_few_peers", Warning;
+    /// The stored log lacks the certificate that starts this server's epoch.
+    EpochNotStarted = "epoch_not_started", Info;
     /// The server rebuilds a lost or stale data directory, and signs nothing meanwhile.
     RecoveringDisk = "recovering_disk", Info;
     /// The server downloads entries that it has missed.

@@ -166,14 +166,17 @@ impl Certifier {
         }
     }
 
-    /// Verifies a peer's certificate if it is above every known one.
+    /// Verifies a peer's certificate if it is of this epoch and above every known one.
     pub fn receive_certificate(
         &mut self,
         environment: &mut Environment,
         sender: ServerIndex,
         certificate: CommitCertificate,
     ) {
-        if certificate.checkpoint.commit_index > self.get_highest_index() {
+        let index = certificate.checkpoint.commit_index;
+        if index > self.get_highest_index()
+            && index.get_epoch() == environment.view.context.federation.epoch
+        {
             match environment
                 .view
                 .context

@@ -118,6 +118,17 @@ pub enum Admission {
     Unavailable,
 }
 
+/// Why commits cannot continue before operators complete a resume (R6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ResumeCause {
+    /// The stored data follows the legacy commit rules.
+    LegacyData,
+    /// These servers, which are more than `f`, report that a disk loss keeps them from signing.
+    LostDisks(ServerSet),
+    /// The stored log lacks the certificate that starts this server's epoch.
+    EpochNotStarted,
+}
+
 /// One round of the DAG, for display.
 #[derive(Clone, Debug)]
 pub struct RoundSummary {
@@ -150,6 +161,7 @@ pub struct ConsensusStatus {
     pub admission: Admission,
     /// Whether the server is rebuilding a lost or stale disk, and therefore signs nothing.
     pub is_recovering: bool,
+    pub resume_cause: Option<ResumeCause>,
     /// The highest round with a quorum of accepted vertices.
     pub round: Round,
     /// When `round` last increased.

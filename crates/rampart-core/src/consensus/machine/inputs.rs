@@ -6,14 +6,13 @@ use crate::consensus::availability::{is_oversized_forward, is_single_event};
 use crate::consensus::common::{Admission, ConsensusInput, PayloadPurpose, VerificationResult};
 use crate::consensus::relay::ForwardHeader;
 use crate::protocol::{ConsensusMessage, LedgerReport, Payload};
-use rampart_types::{CertifiedState, Round, ServerIndex, Vertex};
-use std::sync::Arc;
+use rampart_types::{CertifiedState, ServerIndex};
 
 impl Consensus {
     pub(super) fn route_input(&mut self, input: ConsensusInput) {
         match input {
             ConsensusInput::Message { sender, message } => {
-                if !self.environment.view.peers.is_banned(sender) {
+                if !self.environment.view.peers.is_banned(sender) && self.can_handle(&message) {
                     self.route_message(sender, message);
                 }
             }
@@ -121,19 +120,24 @@ impl Consensus {
             ConsensusMessage::ForwardRefused { forward_id } => {
                 self.forwarder.handle_refusal(environment, &mut self.mempool, sender, forward_id)
             }
-            ConsensusMessage::RecoveryReply { nonce, round, latest_vertex } => {
-                if self.recovery.expects_reply(sender, nonce) {
-                    self.handle_recovery_reply(sender, round, latest_vertex);
-                }
+            ConsensusMessage::RecoveryRequest { nonce } => {
+                self.intake.proofs.observe_restart(sender);
+                self.recovery.answer_request(
+                    &environment.view,
+                    &mut environment.effects,
+                    sender,
+                    nonce,
+                )
             }
+            ConsensusMessage::RecoveryReply(reply) => self.handle_recovery_reply(sender, reply),
+            ConsensusMessage::DiskLost => self.recovery.add_lost_disk(&environment.view, sender),
             request @ (ConsensusMessage::VerticesRequest { .. }
             | ConsensusMessage::VersionRequest(_)
             | ConsensusMessage::ParentsRequest { .. }
             | ConsensusMessage::AncestryRequest(_)
             | ConsensusMessage::ProofsRequest { .. }
             | ConsensusMessage::BatchRequest(_)
-            | ConsensusMessage::CertificateRequest { .. }
-            | ConsensusMessage::RecoveryRequest { .. }) => self.handle_request(sender, &request),
+            | ConsensusMessage::CertificateRequest { .. }) => self.handle_request(sender, &request),
         }
     }
 
@@ -148,9 +152,6 @@ impl Consensus {
             && authors.len() <= environment.get_committee().get_max_faulty()
         {
             self.proposer.reputation.observe_request(environment, *round, sender, **authors);
-        }
-        if matches!(request, ConsensusMessage::RecoveryRequest { .. }) {
-            self.intake.proofs.observe_restart(sender);
         }
         let reply_bytes = self.responder.answer_request(
             environment,
@@ -174,8 +175,11 @@ impl Consensus {
         if event == LinkEvent::Connected {
             self.batch_pauses.set_paused(peer, false);
             self.mempool.waste_budget.handle_connection(peer);
-            self.recovery
-                .send_requests([peer].into_iter().collect(), &mut self.environment.effects);
+            self.recovery.handle_connection(
+                &self.environment.view,
+                &mut self.environment.effects,
+                peer,
+            );
             for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
             {
                 self.environment.effects.send(peer, message);
@@ -213,35 +217,6 @@ impl Consensus {
         }
     }
 
-    fn handle_recovery_reply(
-        &mut self,
-        sender: ServerIndex,
-        round: Round,
-        latest_vertex: Option<Arc<Vertex>>,
-    ) {
-        let environment = &mut self.environment;
-        let known_vertex =
-            environment.view.authors.get_latest_vertex(environment.view.context.own_index);
-        if let Some(vertex) = latest_vertex.filter(|vertex| known_vertex != Some(vertex)) {
-            if vertex.author != environment.view.context.own_index
-                || !environment.view.context.verifier.find_invalid_vertices(&[&vertex]).is_empty()
-            {
-                return environment.view.peers.ban(
-                    sender,
-                    &"forged vertex in a recovery reply",
-                    environment.view.now,
-                );
-            }
-            environment.view.authors.observe_vertex(&vertex);
-            self.recovery.check_own_vertex(
-                vertex.get_id(),
-                &mut environment.effects,
-                environment.view.now,
-            );
-        }
-        self.recovery.add_report(sender, round);
-    }
-
     fn handle_verification(&mut self, result: VerificationResult) {
         self.batches.pool.complete_job(&self.environment, result.deferred_batches);
         for (purpose, batch) in result.batches {
@@ -272,6 +247,11 @@ impl Consensus {
     /// Memory keeps another `gc_depth` rounds, so that a peer that joins at a recent checkpoint can
     /// still fetch the rounds above it.
     pub(super) fn advance_to_stored(&mut self, state: &CertifiedState) {
+        self.certifier.advance_to(&state.certificate);
+        self.recovery.observe_head(state);
+        if self.recovery.is_suspended() {
+            return;
+        }
         let checkpoint = &state.certificate.checkpoint;
         if checkpoint.commit_index > self.committer.get_index() {
             self.committer.resume(checkpoint, &state.resume_state);
@@ -279,7 +259,6 @@ impl Consensus {
         }
         self.delivery.skip_to(checkpoint);
         self.batch_fetcher.skip_to(checkpoint.commit_index);
-        self.certifier.advance_to(&state.certificate);
         self.certified_round = state.resume_state.round;
         self.schedule.certified_at = self.environment.view.now;
         let prune_round = checkpoint.gc_round - self.environment.get_parameters().gc_depth;

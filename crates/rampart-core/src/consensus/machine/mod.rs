@@ -3,6 +3,7 @@
 
 mod inputs;
 mod poll;
+mod recovery;
 mod startup;
 mod status;
 #[cfg(test)]

@@ -32,13 +32,7 @@ impl Consensus {
             self.mempool.waste_budget.expire_ignored(&mut self.environment);
             self.batches.store_acknowledged(&mut self.environment);
         }
-        let committee = self.environment.get_committee();
-        self.recovery.try_finish(
-            committee,
-            &self.environment.view.dag,
-            &mut self.environment.effects,
-            self.environment.view.now,
-        );
+        self.recovery.try_finish(&self.environment.view, &mut self.environment.effects);
         // The vertex that completes a quorum also completes a commit and a certificate. Every peer
         // waits for the proposal, so the driver gets it before that work starts.
         let is_continuation = std::mem::take(&mut self.schedule.is_poll_unfinished);
@@ -47,7 +41,9 @@ impl Consensus {
             self.schedule.deadline = self.environment.view.now;
             return;
         }
-        self.order_commits();
+        if !self.recovery.is_suspended() {
+            self.order_commits();
+        }
         self.certifier.certify_checkpoints(&mut self.environment);
         self.environment.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
@@ -101,15 +97,7 @@ impl Consensus {
         self.intake.verify_vertices(environment, max_round);
         self.network_round =
             environment.view.authors.compute_network_round(environment.get_committee());
-        if let Some(vertex) =
-            environment.view.authors.get_latest_vertex(environment.view.context.own_index)
-        {
-            self.recovery.check_own_vertex(
-                vertex.get_id(),
-                &mut environment.effects,
-                environment.view.now,
-            );
-        }
+        self.recovery.check_latest_vertex(&environment.view, &mut environment.effects);
         let (mut accepted, excluded) = (Vec::new(), environment.get_excluded());
         self.intake.pending.accept_ready(
             &mut environment.view.dag,
@@ -269,7 +257,7 @@ impl Consensus {
             && environment.view.now >= segment_started_at + MIN_SEGMENT_DURATION;
         if starts_segment {
             self.schedule.segment_start = (floor, environment.view.now);
-            for record in environment.view.authors.to_records().chain([self.recovery.to_record()]) {
+            for record in environment.view.authors.to_records().chain(self.recovery.to_records()) {
                 environment.effects.append_record(record);
             }
         }
@@ -338,7 +326,11 @@ impl Consensus {
         }
         self.schedule.last_stall_check_at = now;
         let reachable = self.environment.view.peers.get_reachable();
-        self.recovery.send_requests(reachable, &mut self.environment.effects);
+        self.recovery.send_requests(
+            &self.environment.view,
+            &mut self.environment.effects,
+            reachable,
+        );
         let mut messages = Vec::new();
         if self.environment.view.timing.is_stalled(now)
             && !self.certifier.is_dag_out_of_reach(&self.environment)
@@ -387,6 +379,7 @@ impl Consensus {
         let deadlines = [
             needs_repair.then_some(self.schedule.next_repair_at),
             proposal_due_at,
+            self.recovery.get_deadline(),
             environment.effects.get_write_deadline(),
             self.batches.pool.get_deadline(),
         ];

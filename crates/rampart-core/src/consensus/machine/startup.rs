@@ -20,14 +20,14 @@ impl Consensus {
         now: Timestamp,
     ) -> Self {
         let committee = context.federation.committee;
-        let (authors, signing_floor, was_recovering) = restore_authors(committee, &wal.records);
+        let authors = restore_authors(committee, &wal.records);
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
         let own_round = authors.get_latest_round(context.own_index);
         let mut peers = PeerTable::new(committee, seed);
         let effects = Effects::new(peers.draw_nonce());
         let responder = Responder { durable_own_round: own_round };
         let mut consensus = Self {
-            recovery: Recovery::new(signing_floor, own_vertex, peers.draw_nonce()),
+            recovery: Recovery::new(context.federation.epoch, &wal, own_vertex, peers.draw_nonce()),
             intake: Intake::new(committee),
             repair: Repair::default(),
             batches: BatchStore::new(&config, peers.draw_nonce()),
@@ -68,13 +68,20 @@ impl Consensus {
                 effects,
             },
         };
-        if wal.is_incomplete || was_recovering {
-            consensus.recovery.start_recovering(&mut consensus.environment.effects, now);
+        if consensus.recovery.is_recovering() {
+            let Environment { view, effects } = &mut consensus.environment;
+            consensus.recovery.start_recovering(view, effects);
         }
         if let Some(head) = head {
             consensus.advance_to_stored(&head);
         }
-        consensus.replay_records(wal.records);
+        if !consensus.recovery.is_suspended() && wal.get_epoch().is_none() {
+            let [epoch, _] = consensus.recovery.to_records();
+            consensus.environment.effects.append_record(epoch);
+        }
+        if !(consensus.recovery.is_suspended() && wal.is_legacy()) {
+            consensus.replay_records(wal.records);
+        }
         consensus
     }
 
@@ -114,10 +121,9 @@ impl Consensus {
     }
 }
 
-/// Returns the authors' state in `records`, the signing floor, and whether the server was recovering.
-fn restore_authors(committee: Committee, records: &[WalRecord]) -> (Authors, Round, bool) {
+/// Returns the authors' state in `records`.
+fn restore_authors(committee: Committee, records: &[WalRecord]) -> Authors {
     let mut authors = Authors::new(committee);
-    let (mut signing_floor, mut was_recovering) = (Round(0), false);
     for record in records {
         match record {
             WalRecord::Vertex { vertex, .. } | WalRecord::LatestVertex(vertex) => {
@@ -126,11 +132,8 @@ fn restore_authors(committee: Committee, records: &[WalRecord]) -> (Authors, Rou
             WalRecord::Equivocation(equivocation) => {
                 authors.restore_equivocation(equivocation.clone())
             }
-            WalRecord::SigningState { floor, is_recovering } => {
-                (signing_floor, was_recovering) = (*floor, *is_recovering)
-            }
-            WalRecord::Batch { .. } => {}
+            WalRecord::SigningState { .. } | WalRecord::Epoch(_) | WalRecord::Batch { .. } => {}
         }
     }
-    (authors, signing_floor, was_recovering)
+    authors
 }

@@ -12,7 +12,10 @@ impl Consensus {
         // No peer references the batches of a server whose key has signed twins.
         let excluded =
             self.environment.view.authors.get_excluded(self.environment.get_base_round());
-        if !self.may_propose() || excluded.contains(self.environment.view.context.own_index) {
+        if !self.may_propose()
+            || self.recovery.find_resume_cause(&self.environment.view).is_some()
+            || excluded.contains(self.environment.view.context.own_index)
+        {
             Admission::Unavailable
         } else if self.mempool.is_overloaded(&self.environment) {
             Admission::Overloaded
@@ -46,6 +49,7 @@ impl Consensus {
         let status = ConsensusStatus {
             admission,
             is_recovering: self.recovery.is_recovering(),
+            resume_cause: self.recovery.find_resume_cause(&environment.view),
             round: dag.get_quorum_round(),
             round_advanced_at: environment.view.timing.get_round_advanced_at(),
             commit_index: self.committer.get_index(),

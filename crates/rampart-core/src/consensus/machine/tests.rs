@@ -60,6 +60,7 @@ impl Fixture {
     fn start_server(&self, records: Vec<WalRecord>) -> Consensus {
         let context = self.contexts[0].clone();
         let config = ConsensusConfig::for_committee(context.federation.committee);
+        let records = [vec![WalRecord::Epoch(Default::default())], records].concat();
         let wal = WalContents { records, is_incomplete: false };
         let mut server = Consensus::new(context, config, wal, None, [0; 32], Timestamp::ZERO);
         for peer in (1..self.contexts.len() as u16).map(ServerIndex) {
@@ -145,8 +146,12 @@ fn answer_recovery_request(server: &mut Consensus, latest_vertex: Option<Arc<Ver
         ConsensusMessage::RecoveryRequest { nonce } => Some(*nonce),
         _ => None,
     });
-    let reply =
-        ConsensusMessage::RecoveryReply { nonce: nonce.unwrap(), round: Round(1), latest_vertex };
+    let reply = ConsensusMessage::RecoveryReply(crate::protocol::RecoveryReply {
+        nonce: nonce.unwrap(),
+        round: Round(1),
+        latest_vertex,
+        is_signing: true,
+    });
     for sender in [1, 2] {
         receive_message(server, Timestamp::ZERO, sender, reply.clone());
     }

@@ -1,16 +1,21 @@
 //! Decides after a start whether, and from which round, this server may sign (R2).
 
 use crate::Timestamp;
-use crate::consensus::common::Effects;
-use crate::consensus::dag::Dag;
-use crate::protocol::{ConsensusMessage, WalRecord};
-use rampart_types::{Committee, Round, ServerIndex, ServerSet, VertexId};
-use std::collections::BTreeMap;
+use crate::consensus::common::{Effects, ResumeCause, View};
+use crate::protocol::{ConsensusMessage, RecoveryReply, TrafficClass, WalContents, WalRecord};
+use rampart_types::{CertifiedState, Epoch, Round, ServerIndex, ServerSet, VertexId};
+use std::{collections::BTreeMap, time::Duration};
+
+/// How long servers that start together wait for further replies after the first `q - 1`. A link
+/// and a reply take five round trips, so this covers a round trip of 400 ms.
+pub const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     /// The disk looks intact; peers have yet to confirm it.
-    Probing,
+    Probing {
+        grace_deadline: Option<Timestamp>,
+    },
     /// The disk may lack vertices that this server has signed.
     Recovering,
     Signing,
@@ -18,6 +23,9 @@ enum Phase {
 
 /// The start-up handshake and the signing floor.
 pub struct Recovery {
+    epoch: Epoch,
+    /// Whether the stored log ends before this epoch's DAG, or under the legacy rules (R6).
+    is_suspended: bool,
     phase: Phase,
     /// No vertex is signed at or below this round.
     signing_floor: Round,
@@ -26,23 +34,48 @@ pub struct Recovery {
     /// Binds replies to this process, so that none predates the loss of the disk.
     nonce: u64,
     reported_rounds: BTreeMap<ServerIndex, Round>,
+    /// The reporters that had completed their own handshake.
+    signing_reporters: ServerSet,
+    /// The servers that cannot sign after a disk loss, and the quorum round at their reports.
+    lost_disks: (ServerSet, Round),
 }
 
 impl Recovery {
     /// Starts the handshake from the stored state.
-    pub fn new(signing_floor: Round, stored_vertex: Option<VertexId>, nonce: u64) -> Self {
+    pub fn new(
+        epoch: Epoch,
+        wal: &WalContents,
+        stored_vertex: Option<VertexId>,
+        nonce: u64,
+    ) -> Self {
+        let (signing_floor, is_recovering) = wal.get_signing_state();
+        let probing = Phase::Probing { grace_deadline: None };
         Self {
-            phase: Phase::Probing,
+            epoch,
+            is_suspended: epoch > Epoch(0) || wal.is_legacy(),
+            phase: if is_recovering { Phase::Recovering } else { probing },
             signing_floor,
             stored_vertex,
             nonce,
             reported_rounds: BTreeMap::new(),
+            signing_reporters: ServerSet::EMPTY,
+            lost_disks: Default::default(),
         }
+    }
+
+    /// Takes the state at which the stored log ends.
+    pub fn observe_head(&mut self, head: &CertifiedState) {
+        self.is_suspended = !head.is_live_in(self.epoch);
+    }
+
+    /// Returns whether this server has no DAG to extend, and only exchanges certificates.
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended
     }
 
     /// Returns whether this server may sign vertices and checkpoints.
     pub fn may_sign(&self) -> bool {
-        self.phase == Phase::Signing
+        self.phase == Phase::Signing && !self.is_suspended
     }
 
     /// Returns whether the disk is known to be stale.
@@ -55,87 +88,173 @@ impl Recovery {
         self.signing_floor
     }
 
-    /// Returns the record that restores this state.
-    pub fn to_record(&self) -> WalRecord {
-        WalRecord::SigningState { floor: self.signing_floor, is_recovering: self.is_recovering() }
-    }
-
-    /// Stores the recovering marker, ahead of any own vertex that peers supply.
-    pub fn start_recovering(&mut self, effects: &mut Effects, now: Timestamp) {
-        tracing::warn!(
-            "the data directory is missing, stale or damaged; recovering from peers before signing"
-        );
-        self.phase = Phase::Recovering;
-        effects.append_record(self.to_record());
-        effects.schedule_write(now);
-    }
-
-    /// Starts recovering if a correctly signed own vertex is above or conflicts with the stored one.
-    /// An older vertex proves nothing, since any liar can replay it, and an earlier recovery has
-    /// accounted for one at or below the signing floor.
-    pub fn check_own_vertex(&mut self, id: VertexId, effects: &mut Effects, now: Timestamp) {
-        let is_unknown =
-            self.stored_vertex.is_none_or(|stored| id.round >= stored.round && id != stored);
-        if self.phase == Phase::Probing && is_unknown && id.round > self.signing_floor {
-            self.start_recovering(effects, now);
+    /// Returns the end of the grace period, while it runs.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        match self.phase {
+            Phase::Probing { grace_deadline } => grace_deadline,
+            Phase::Recovering | Phase::Signing => None,
         }
     }
 
-    /// Asks those of `peers` that have not replied.
-    pub fn send_requests(&self, peers: ServerSet, effects: &mut Effects) {
-        if !self.may_sign() {
+    /// Returns why commits cannot continue without a resume, if that is so.
+    pub fn find_resume_cause(&self, view: &View) -> Option<ResumeCause> {
+        let (servers, round) = self.lost_disks;
+        if self.is_suspended && self.epoch == Epoch(0) {
+            Some(ResumeCause::LegacyData)
+        } else if servers.len() > view.get_committee().get_max_faulty()
+            && round == view.dag.get_quorum_round()
+            && view.timing.is_stalled(view.now)
+        {
+            Some(ResumeCause::LostDisks(servers))
+        } else {
+            self.is_suspended.then_some(ResumeCause::EpochNotStarted)
+        }
+    }
+
+    /// Returns the records that restore this state.
+    pub fn to_records(&self) -> [WalRecord; 2] {
+        let (floor, is_recovering) = (self.signing_floor, self.is_recovering());
+        [WalRecord::Epoch(self.epoch), WalRecord::SigningState { floor, is_recovering }]
+    }
+
+    /// Stores the recovering marker, ahead of any own vertex that peers supply.
+    pub fn start_recovering(&mut self, view: &View, effects: &mut Effects) {
+        tracing::warn!(
+            "the data directory is missing, stale or damaged; recovering from peers before signing"
+        );
+        self.store_phase(Phase::Recovering, view, effects);
+    }
+
+    /// Starts recovering if the highest known own vertex is above or conflicts with the stored one.
+    pub fn check_latest_vertex(&mut self, view: &View, effects: &mut Effects) {
+        if self.phase != Phase::Signing
+            && let Some(vertex) = view.authors.get_latest_vertex(view.context.own_index)
+        {
+            self.check_own_vertex(view, effects, vertex.get_id());
+        }
+    }
+
+    /// Starts recovering if a correctly signed own vertex is neither on the disk nor from this
+    /// process. One below the stored vertex proves nothing, since any peer can replay it, and an
+    /// earlier recovery has accounted for one at or below the signing floor.
+    pub fn check_own_vertex(&mut self, view: &View, effects: &mut Effects, id: VertexId) {
+        let is_unstored = id.round > self.signing_floor
+            && self.stored_vertex.is_none_or(|stored| id.round >= stored.round && id != stored);
+        let accepted = view.dag.get_first_version(id.round, id.author);
+        let may_be_new = self.phase == Phase::Signing
+            && accepted.map_or(id.round <= view.dag.get_floor(), |vertex| vertex.get_id() == id);
+        if is_unstored && !may_be_new && !self.is_recovering() {
+            self.start_recovering(view, effects);
+        }
+    }
+
+    /// Asks those of `peers` that have not replied, however late, and tells all of them while a
+    /// disk loss keeps this server from signing.
+    pub fn send_requests(&mut self, view: &View, effects: &mut Effects, peers: ServerSet) {
+        if self.is_recovering() || self.signing_floor > view.get_base_round() {
+            self.add_lost_disk(view, view.context.own_index);
+            effects.multicast(peers, vec![ConsensusMessage::DiskLost]);
+        }
+        if !self.is_suspended {
             let recipients = peers - self.reported_rounds.keys().copied().collect();
-            effects.multicast(
-                recipients,
-                vec![ConsensusMessage::RecoveryRequest { nonce: self.nonce }],
-            );
+            let request = ConsensusMessage::RecoveryRequest { nonce: self.nonce };
+            effects.multicast(recipients, vec![request]);
+        }
+    }
+
+    /// Starts over with a peer that may be a new process.
+    pub fn handle_connection(&mut self, view: &View, effects: &mut Effects, peer: ServerIndex) {
+        self.lost_disks.0.remove(peer);
+        self.send_requests(view, effects, ServerSet::from_iter([peer]));
+    }
+
+    /// Records that `server` cannot sign. The report lasts until the quorum round rises.
+    pub fn add_lost_disk(&mut self, view: &View, server: ServerIndex) {
+        if self.lost_disks.1 != view.dag.get_quorum_round() {
+            self.lost_disks = (ServerSet::EMPTY, view.dag.get_quorum_round());
+        }
+        self.lost_disks.0.insert(server);
+    }
+
+    /// Tells `peer` its latest vertex. A stale disk confirms no other disk, so it gives no answer.
+    pub fn answer_request(
+        &self,
+        view: &View,
+        effects: &mut Effects,
+        peer: ServerIndex,
+        nonce: u64,
+    ) {
+        if !self.is_recovering() {
+            let reply = ConsensusMessage::RecoveryReply(RecoveryReply {
+                nonce,
+                round: view.get_own_round(),
+                latest_vertex: view.authors.get_latest_vertex(peer).cloned(),
+                is_signing: self.may_sign(),
+            });
+            effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
         }
     }
 
     /// Returns whether a reply of `sender` with `nonce` is awaited.
     pub fn expects_reply(&self, sender: ServerIndex, nonce: u64) -> bool {
-        !self.may_sign() && nonce == self.nonce && !self.reported_rounds.contains_key(&sender)
+        nonce == self.nonce && !self.reported_rounds.contains_key(&sender)
     }
 
-    /// Records the round of the last proposal of `sender`.
-    pub fn add_report(&mut self, sender: ServerIndex, round: Round) {
+    /// Records the round of the last proposal of `sender`, and whether it `is_signing`.
+    pub fn add_report(&mut self, sender: ServerIndex, round: Round, is_signing: bool) {
         self.reported_rounds.insert(sender, round);
+        if is_signing {
+            self.signing_reporters.insert(sender);
+        }
     }
 
     /// Allows signing once enough peers have replied.
-    ///
+    pub fn try_finish(&mut self, view: &View, effects: &mut Effects) {
+        match self.phase {
+            Phase::Probing { grace_deadline } => self.try_finish_probing(view, grace_deadline),
+            Phase::Recovering => self.try_finish_recovering(view, effects),
+            Phase::Signing => {}
+        }
+    }
+
+    /// Servers that start together may all be old copies, so they wait for the other peers. A
+    /// server that joins `q - 1` signing ones does not.
+    fn try_finish_probing(&mut self, view: &View, grace_deadline: Option<Timestamp>) {
+        let (committee, confirmed_count) = (view.get_committee(), self.reported_rounds.len() + 1);
+        if confirmed_count >= committee.get_quorum() {
+            let deadline = grace_deadline.unwrap_or(view.now + RECOVERY_GRACE_PERIOD);
+            let signing_peers = self.reported_rounds.iter().filter(|(peer, round)| {
+                self.signing_reporters.contains(**peer)
+                    || view.authors.get_latest_round(**peer) > **round
+            });
+            let is_finished = view.now >= deadline
+                || confirmed_count == committee.get_size()
+                || signing_peers.count() + 1 >= committee.get_quorum();
+            let probing = Phase::Probing { grace_deadline: Some(deadline) };
+            self.phase = if is_finished { Phase::Signing } else { probing };
+        }
+    }
+
     /// A lost vertex of round `r` had a quorum of parents, one of which belongs to an honest
     /// reporter among any `q` others. So `r` is at most the highest report plus 1. A report counts
     /// only once the DAG reaches it, which makes an invented round harmless.
-    pub fn try_finish(
-        &mut self,
-        committee: Committee,
-        dag: &Dag,
-        effects: &mut Effects,
-        now: Timestamp,
-    ) {
-        match self.phase {
-            Phase::Probing if self.reported_rounds.len() + 1 >= committee.get_quorum() => {
-                self.phase = Phase::Signing
-            }
-            Phase::Recovering => {
-                let reached = self
-                    .reported_rounds
-                    .values()
-                    .filter(|round| **round <= dag.get_highest_round());
-                // A sole server has no peer to recover from, and must not start a second log.
-                let required_count = committee.get_quorum().min(committee.get_size() - 1).max(1);
-                if reached.clone().count() >= required_count {
-                    self.signing_floor =
-                        self.signing_floor.max(reached.max().map_or(Round(0), |round| *round + 1));
-                    self.phase = Phase::Signing;
-                    tracing::info!(signing_floor = %self.signing_floor, "recovery is complete");
-                    // Every later signature waits for a group commit at or after this record.
-                    effects.append_record(self.to_record());
-                    effects.schedule_write(now);
-                }
-            }
-            Phase::Probing | Phase::Signing => {}
+    fn try_finish_recovering(&mut self, view: &View, effects: &mut Effects) {
+        let (committee, highest_round) = (view.get_committee(), view.dag.get_highest_round());
+        let reached = self.reported_rounds.values().filter(|round| **round <= highest_round);
+        // A sole server has no peer to recover from, and must not start a second log.
+        let required_count = committee.get_quorum().min(committee.get_size() - 1).max(1);
+        if reached.clone().count() >= required_count {
+            self.signing_floor = reached.map(|round| *round + 1).fold(self.signing_floor, Ord::max);
+            tracing::info!(signing_floor = %self.signing_floor, "recovery is complete");
+            // Every later signature waits for a group commit at or after this record.
+            self.store_phase(Phase::Signing, view, effects);
         }
+    }
+
+    fn store_phase(&mut self, phase: Phase, view: &View, effects: &mut Effects) {
+        self.phase = phase;
+        let [_, signing_state] = self.to_records();
+        effects.append_record(signing_state);
+        effects.schedule_write(view.now);
     }
 }

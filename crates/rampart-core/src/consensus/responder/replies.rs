@@ -46,7 +46,7 @@ impl Responder {
     ) -> usize {
         let Some(class) = request.get_reply_class() else { return 0 };
         let max_bytes = compute_max_burst_bytes(environment);
-        let replies = self.build_replies(environment, batches, certifier, peer, request, max_bytes);
+        let replies = self.build_replies(environment, batches, certifier, request, max_bytes);
         let byte_count = replies.iter().map(estimate_size).sum();
         environment.effects.send_replies(peer, class, replies);
         byte_count
@@ -57,7 +57,6 @@ impl Responder {
         environment: &Environment,
         batches: &BatchStore,
         certifier: &Certifier,
-        peer: ServerIndex,
         request: &ConsensusMessage,
         balance: usize,
     ) -> Vec<ConsensusMessage> {
@@ -112,14 +111,6 @@ impl Responder {
                 .collect(),
             ConsensusMessage::CertificateRequest { certified_index } => {
                 certifier.build_reply(*certified_index)
-            }
-            &ConsensusMessage::RecoveryRequest { nonce } => {
-                let latest_vertex = environment.view.authors.get_latest_vertex(peer).cloned();
-                vec![ConsensusMessage::RecoveryReply {
-                    nonce,
-                    round: environment.get_own_round(),
-                    latest_vertex,
-                }]
             }
             _ => Vec::new(),
         }

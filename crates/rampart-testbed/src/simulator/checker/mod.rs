@@ -14,7 +14,7 @@ use agreement::AgreementChecker;
 use day::DayChecker;
 use log::LogChecker;
 use rampart_core::ledger::{CertifiedBlock, StoreError};
-use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message};
+use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message, RecoveryReply};
 use rampart_storage::LogReader;
 use rampart_types::crypto::Verifier;
 use rampart_types::{
@@ -195,7 +195,8 @@ impl Checker {
         recipient: ServerIndex,
         message: &ConsensusMessage,
     ) {
-        if let ConsensusMessage::RecoveryReply { nonce, latest_vertex, .. } = message {
+        if let ConsensusMessage::RecoveryReply(RecoveryReply { nonce, latest_vertex, .. }) = message
+        {
             let shown_vertex = latest_vertex.as_ref().filter(|_| !self.liars.contains(sender));
             let shown_round = shown_vertex.map_or(Round(0), |vertex| vertex.round);
             self.signing.observe_recovery_reply(recipient, sender, *nonce, shown_round);

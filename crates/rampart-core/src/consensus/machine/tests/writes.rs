@@ -9,7 +9,12 @@ fn start_proposing_server(fixture: &Fixture) -> Consensus {
     for (peer, message) in poll_messages(&mut server, Timestamp::ZERO) {
         if let ConsensusMessage::RecoveryRequest { nonce } = message {
             let (round, latest_vertex) = (Round(0), None);
-            let reply = ConsensusMessage::RecoveryReply { nonce, round, latest_vertex };
+            let reply = ConsensusMessage::RecoveryReply(crate::protocol::RecoveryReply {
+                nonce,
+                round,
+                latest_vertex,
+                is_signing: true,
+            });
             receive_message(&mut server, Timestamp::ZERO, peer, reply);
         }
     }

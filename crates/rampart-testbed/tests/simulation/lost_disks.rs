@@ -1,0 +1,56 @@
+//! More than `f` servers lose their disks or start on old copies.
+
+use crate::support::*;
+use rampart_core::consensus::{Admission, RECOVERY_GRACE_PERIOD, ResumeCause};
+use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
+use rampart_types::{ServerIndex, ServerSet};
+use std::time::Duration;
+
+/// Restarts `servers` on copies of their disks that lack one saved event.
+fn roll_back_disks(simulation: &mut Simulation, servers: ServerSet) -> TestResult {
+    servers.iter().for_each(|server| simulation.back_up_disk(server));
+    save_event(simulation, 3)?;
+    run_rounds(simulation, 10)?;
+    servers.iter().for_each(|server| simulation.restore_backup(server));
+    Ok(servers.iter().try_for_each(|server| simulation.start_server(server))?)
+}
+
+/// Checks that all of 4 servers name `lost` and refuse submissions, and that no commit follows.
+fn expect_stop(simulation: &mut Simulation, lost: ServerSet) -> TestResult {
+    simulation.run_for(RECOVERY_GRACE_PERIOD * 3)?;
+    let checkpoint = simulation.get_checker().get_latest_checkpoint();
+    simulation.run_for(RECOVERY_GRACE_PERIOD * 3)?;
+    assert_eq!(simulation.get_checker().get_latest_checkpoint(), checkpoint);
+    for status in (0..4).map(|server| &get_view(simulation, server).consensus) {
+        assert_eq!(status.resume_cause, Some(ResumeCause::LostDisks(lost)));
+        assert_eq!(status.admission, Admission::Unavailable);
+    }
+    Ok(())
+}
+
+#[test]
+fn old_copies_and_an_absent_server_wait_for_a_distant_server_and_do_not_fork() -> TestResult {
+    let mut simulation = start_simulation(create_scenario(4))?;
+    simulation.crash_server(ServerIndex(2), CrashKind::Kill);
+    let delay = LinkEffect::Delay(Duration::from_millis(500));
+    let rule = LinkRule::new(build_set([3]), build_set(0..3), delay);
+    roll_back_disks(&mut simulation, build_set(0..2))?;
+    simulation.add_rule(rule);
+    simulation.start_server(ServerIndex(2))?;
+    expect_stop(&mut simulation, build_set(0..2))?;
+    let served = get_view(&simulation, 3).served;
+    assert!((0..3).all(|server| get_view(&simulation, server).served == served));
+    Ok(())
+}
+
+#[test]
+fn more_than_f_wiped_servers_stop_commits_with_a_cause_and_start_no_second_log() -> TestResult {
+    for lost in [build_set(0..2), build_set(0..4)] {
+        let mut simulation = start_simulation(create_scenario(4))?;
+        save_event(&mut simulation, 3)?;
+        lost.iter().for_each(|server| simulation.wipe_disk(server));
+        lost.iter().try_for_each(|server| simulation.start_server(server))?;
+        expect_stop(&mut simulation, lost)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! More than `f` lost disks, forks and upgrades, on clusters of real processes.
+
+mod lost_disks;
+#[path = "../support/mod.rs"]
+mod support;
+
+use serde_json::Value;
+use std::{fs, path::Path};
+use support::command::{CommandResult, run_rampart};
+use support::{TestCluster, wait_until};
+
+impl TestCluster {
+    fn run_command(&self, arguments: &str) -> CommandResult {
+        run_rampart(self.get_directory(), arguments)
+    }
+
+    /// Returns the status of a server, or null if it does not answer.
+    fn fetch_status(&self, index: usize) -> Value {
+        let result = self.run_command(&format!("status --json --server {}", self.get_url(index)));
+        if result.exit_code == Some(0) { result.expect_json(0) } else { Value::Null }
+    }
+
+    fn has_cause(&self, index: usize, code: &str) -> bool {
+        let status = self.fetch_status(index);
+        status["causes"].as_array().into_iter().flatten().any(|cause| cause["code"] == code)
+    }
+
+    fn wait_for_cause(&self, index: usize, code: &str) {
+        wait_until(&format!("server {index} reports {code}"), || self.has_cause(index, code));
+    }
+
+    fn submit_vote(&self, index: usize) -> CommandResult {
+        if !self.get_directory().join("account.json").exists() {
+            self.run_command("keygen --output account.json --test-account 0").expect_success();
+        }
+        let url = self.get_url(index);
+        self.run_command(&format!("submit --json --server {url} --key account.json --kind vote"))
+    }
+
+    /// Returns the receipt of a new event.
+    fn save_vote(&self, index: usize) -> Value {
+        self.submit_vote(index).expect_json(0)
+    }
+
+    /// Waits until a server serves the position of `receipt`, and compares the verified entry.
+    #[track_caller]
+    fn expect_entry(&self, index: usize, receipt: &Value) {
+        let (url, position) = (self.get_url(index), &receipt["entry"]["position"]);
+        wait_until(&format!("server {index} serves position {position}"), || {
+            self.fetch_status(index)["committed_position"].as_u64() >= position.as_u64()
+        });
+        let command = format!("tail --json --server {url} --from {position} --count 1");
+        assert_eq!(self.run_command(&command).expect_json(0), receipt["entry"], "server {index}");
+    }
+
+    /// Copies the data directories of `indexes` at one instant.
+    fn back_up_data(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|index| self.pause(*index));
+        for home in indexes.iter().map(|index| self.get_home(*index)) {
+            copy_directory(&home.join("data"), &home.join("backup"));
+        }
+        indexes.iter().for_each(|index| self.resume(*index));
+    }
+
+    /// Kills a server and replaces its data directory with the copy.
+    fn restore_data(&mut self, index: usize) {
+        self.wipe(index);
+        copy_directory(&self.get_home(index).join("backup"), &self.get_home(index).join("data"));
+    }
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
