@@ -25,7 +25,6 @@ mod relay;
 mod responder;
 mod synchronizer;
 
-pub use availability::compute_max_forward_bytes;
 pub use checkpoint::MAX_UNEXECUTED_COMMITS;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 pub use common::{

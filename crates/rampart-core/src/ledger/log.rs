@@ -3,7 +3,6 @@
 use super::effects::Effects;
 use super::executor::PREFETCHED_EVENT_COUNT;
 use super::job::Work;
-use super::waste::WasteMeter;
 use super::{
     Application, CertifiedBlock, EventOutcome, Executor, HaltReason, LedgerOutput, LedgerStore,
     ServedBlock, StoreError,
@@ -53,7 +52,6 @@ pub(super) struct Log {
     /// The day of the last synced block.
     served_day: Day,
     executor: Executor,
-    waste_meter: WasteMeter,
     /// The Merkle frontier after the last executed commit.
     frontier: MerkleFrontier,
     /// Commits that wait for execution. Consensus bounds their number.
@@ -82,10 +80,6 @@ impl Log {
         executor.advance_to(head.log_size, head.day);
         Ok(Self {
             committee_digest: context.federation.compute_committee_digest(),
-            waste_meter: WasteMeter::new(
-                context.federation.get_author_bytes_per_round(),
-                hash_seed,
-            ),
             context,
             frontier: read_frontier(&*store, head.log_size)?,
             store,
@@ -185,18 +179,12 @@ impl Log {
         let mut leaf_hashes = Vec::with_capacity(entries.capacity());
         let get_registration_day = |account: &_| self.store.get_registration_day(account);
         let events: Vec<_> = commit.batches.iter().flat_map(|batch| &batch.events).collect();
-        let previous_log_size = self.executor.get_log_size();
-        let mut batch_indexes = (commit.batches.iter().enumerate())
-            .flat_map(|(index, batch)| std::iter::repeat_n(index, batch.events.len()));
         for chunk in events.chunks(PREFETCHED_EVENT_COUNT) {
             Event::prefetch_headers(chunk.iter().copied());
             self.executor.prefetch_ids(chunk);
             self.store.prefetch_accounts(chunk);
-            for (event, batch_index) in chunk.iter().zip(&mut batch_indexes) {
+            for event in chunk {
                 let outcome = self.executor.execute_event(event, &get_registration_day)?;
-                if !matches!(outcome, EventOutcome::Appended(_)) {
-                    self.waste_meter.add_rejection(batch_index, event, &outcome);
-                }
                 match outcome {
                     EventOutcome::Appended(entry) => entries.push(entry),
                     EventOutcome::Duplicate => effects.counters.duplicate_event_count += 1,
@@ -204,12 +192,6 @@ impl Log {
                 }
             }
             leaf_hashes.extend(Entry::compute_leaf_hashes(&entries[leaf_hashes.len()..]));
-        }
-        let (commit_index, batch_count) = (commit.index, commit.batches.len());
-        if let Some(sizes) =
-            self.waste_meter.finish_commit(commit_index, previous_log_size, &entries, batch_count)
-        {
-            effects.send_report(LedgerReport::Wasted { commit_index, sizes });
         }
         effects.counters.executed_event_count += entries.len() as u64;
         // D4: the first valid certificate of the current day ends it, after the commit's events.

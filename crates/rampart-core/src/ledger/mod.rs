@@ -13,7 +13,6 @@ mod machine;
 mod replay_set;
 mod store;
 mod sync;
-mod waste;
 
 pub use application::*;
 pub use executor::*;
@@ -21,4 +20,3 @@ pub use interface::*;
 pub use job::*;
 pub use machine::Ledger;
 pub use store::*;
-pub(crate) use waste::compute_id_prefix;

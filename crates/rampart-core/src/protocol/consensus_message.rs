@@ -99,8 +99,6 @@ pub enum ConsensusMessage {
     PauseBatches { is_paused: bool },
     /// The threshold signature that the coin shares of `round` form.
     Coin { round: Round, signature: BlsSignature },
-    /// The sender ignores the recipient's batches above the restricted budget, at most up to `until`.
-    Restricted { until: Round },
     /// The authors whose batches the sender has lately had to fetch. It replaces the last complaint.
     /// The sender requests up to `reply_bytes_per_second` of each peer.
     Complaint { authors: Box<ServerSet>, reply_bytes_per_second: u32 },

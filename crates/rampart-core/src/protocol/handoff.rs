@@ -43,11 +43,6 @@ pub enum LedgerRequest {
 /// From the ledger to consensus.
 #[derive(Debug)]
 pub enum LedgerReport {
-    /// The weighted size of the repeated and stale events in each batch of a commit that has any. It
-    /// precedes that commit's `Executed`.
-    Wasted { commit_index: CommitIndex, sizes: Vec<usize> },
-    /// A reply with this much history has been sent. It takes uplink time from batches.
-    Served { byte_count: usize },
     /// The checkpoint of the next commit. Its entries are in memory until it is certified.
     Executed(Checkpoint),
     /// The log is durable up to this state, through `Certify` or catch-up. Consensus may now

@@ -1,7 +1,6 @@
 //! The false and superfluous consensus messages of liars.
 
 use super::{Behaviour, LiarPlan, archive::Archive};
-use rampart_core::consensus::compute_max_forward_bytes;
 use rampart_core::protocol::{ConsensusMessage, Payload, RecoveryReply};
 use rampart_types::{
     CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex, VertexBody,
@@ -41,11 +40,8 @@ pub(super) fn build_round_messages(
             messages.push(ConsensusMessage::Batch(events.clone()));
             messages.push(ConsensusMessage::Forward { forward_id: vertex.round.0, events });
         }
-    } else if plan.has_behaviour(Behaviour::FloodWithinRules)
-        && (plan.has_behaviour(Behaviour::ExceedLimits)
-            || (vertex.round.0 + u64::from(vertex.author.0)).is_multiple_of(3))
-    {
-        let max_bytes = compute_max_forward_bytes(&plan.context.federation);
+    } else if plan.has_behaviour(Behaviour::FloodWithinRules) {
+        let max_bytes = plan.context.federation.get_author_bytes_per_round() / 3;
         let events = archive.fill_payload(number >> 8, max_bytes).map(Payload);
         let forward_id = vertex.round.0;
         messages.extend(events.map(|events| ConsensusMessage::Forward { forward_id, events }));

@@ -268,7 +268,6 @@ impl Network {
             LedgerOutput::Report(LedgerReport::Executed(checkpoint)) => {
                 process.checkpoints.push(checkpoint)
             }
-            LedgerOutput::Report(LedgerReport::Wasted { .. } | LedgerReport::Served { .. }) => {}
             LedgerOutput::Report(LedgerReport::Certified(state)) => {
                 assert_eq!(process.log.get_head().as_deref(), Some(&*state));
             }

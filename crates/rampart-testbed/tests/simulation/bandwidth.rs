@@ -78,7 +78,7 @@ fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_c
 
 #[test]
 fn bursts_above_the_link_capacity_cause_no_refusal() {
-    let report = run_model("--rate 2400 --burst-factor 2 --seconds 3");
+    let report = run_model("--rate 2400 --burst-factor 2 --seconds 3 --round-payload-bytes 256000");
     assert!(report.refused_count == 0 && report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
 

@@ -14,5 +14,4 @@ mod restarts;
 mod seeds;
 mod support;
 mod undecided_slots;
-mod waste;
 mod withheld_vertices;

@@ -4,7 +4,7 @@ use crate::puppet::{ScriptedLiars, collect_ids};
 use crate::support::*;
 use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
-use rampart_types::{Round, ServerIndex, ServerSet, Vertex};
+use rampart_types::{Round, ServerIndex, ServerSet, VerifiedEvent, Vertex};
 use std::sync::Arc;
 
 const LIAR: ServerIndex = ServerIndex(3);
@@ -161,11 +161,19 @@ fn a_fallback_anchor_decides_a_chain_of_waves_after_a_power_loss() -> TestResult
     let honest = build_set(0..3);
     simulation
         .run_until("the chain is next", |it| have_proposed(it, honest, Round(first_round - 4)))?;
-    let mut event_ids = Vec::new();
+    let mut events = Vec::new();
     for (leader, round, wave_length) in list_chain(&simulation, first_round) {
-        event_ids.extend(simulation.submit_event(ServerIndex(0)).map(|event| event.get_id()));
+        events.extend(simulation.submit_event(ServerIndex(0)));
         hide_leader(&mut simulation, &mut liars, leader, round, wave_length)?;
     }
+    // A server holds events back while its commits are overdue, and a power loss drops its queue.
+    let is_proposed = |event: &&VerifiedEvent| {
+        iter_messages(&simulation, honest).any(|(_, message)| {
+            matches!(message, ConsensusMessage::Batch(payload)
+                if payload.0.windows(event.as_bytes().len()).any(|it| it == event.as_bytes()))
+        })
+    };
+    let event_ids: Vec<_> = events.iter().filter(is_proposed).map(|event| event.get_id()).collect();
     let gc_depth = simulation.get_scenario().parameters.gc_depth;
     let checkpoint = simulation.get_checker().get_latest_checkpoint().unwrap();
     assert_eq!(checkpoint.gc_round + gc_depth, Round(first_round - 1));

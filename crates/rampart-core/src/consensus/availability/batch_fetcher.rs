@@ -92,11 +92,6 @@ impl BatchFetcher {
         !self.fetches.is_empty()
     }
 
-    /// Returns whether a commit waited for a missing batch at the last [`Self::request_missing`].
-    pub fn is_delaying_commit(&self) -> bool {
-        self.is_delaying_commit
-    }
-
     /// Notes that `sender` has sent the batch `header`.
     pub fn observe_batch(&mut self, sender: ServerIndex, header: BatchHeader) {
         self.sources.observe_batch(sender, header);

@@ -120,11 +120,6 @@ impl BatchStore {
         self.slots.get(header).is_some_and(|slot| matches!(slot.state, State::Missing))
     }
 
-    /// Returns whether the batch with `header` has arrived and awaits its verification.
-    pub fn is_verifying(&self, header: &BatchHeader) -> bool {
-        self.slots.get(header).is_some_and(|slot| matches!(slot.state, State::Verifying))
-    }
-
     /// Returns the authors whose batch of `round` this server may acknowledge.
     pub fn get_available(&self, round: Round) -> ServerSet {
         self.available.get(&round).copied().unwrap_or_default()

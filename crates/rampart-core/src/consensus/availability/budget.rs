@@ -1,12 +1,10 @@
 //! An author's payload budget (B5), which receivers enforce by withholding acknowledgements.
 
 use crate::consensus::common::Environment;
-use rampart_types::{Event, Federation, MAX_EVENT_BYTES, Round, ServerIndex};
+use rampart_types::{MAX_EVENT_BYTES, Round, ServerIndex};
 
 /// The number of consecutive rounds over which an author's batches are summed.
 const WINDOW_ROUNDS: u64 = 8;
-/// The number of full `Forward` messages that fill a batch. Relays ban the sender of a larger one.
-pub const FORWARDS_PER_BATCH: usize = 3;
 
 /// Returns the size of the largest batch that `author` may propose in `round`.
 ///
@@ -47,19 +45,4 @@ pub fn exceeds_budget_repeatedly(
             header.size as usize > compute_allowance(environment, round, author)
         })
     })
-}
-
-/// Returns the size limit of a `Forward` message with more than one event.
-pub fn compute_max_forward_bytes(federation: &Federation) -> usize {
-    federation.get_author_bytes_per_round() / FORWARDS_PER_BATCH
-}
-
-/// Returns whether `events` are larger than any honest server's `Forward` message.
-pub fn is_oversized_forward(federation: &Federation, events: &[u8]) -> bool {
-    events.len() > compute_max_forward_bytes(federation) && !is_single_event(events)
-}
-
-/// Returns whether `events` are exactly one event.
-pub fn is_single_event(events: &[u8]) -> bool {
-    Event::get_encoded_length(events).ok() == Some(events.len())
 }

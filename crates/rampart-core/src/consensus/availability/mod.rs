@@ -9,15 +9,10 @@ mod complaints;
 mod verification_offload;
 mod verification_pool;
 mod verification_share;
-mod waste_budget;
 mod withholding_budget;
 
 pub use batch_fetcher::BatchFetcher;
 pub use batch_pauses::BatchPauses;
 pub use batch_store::BatchStore;
-pub use budget::{
-    FORWARDS_PER_BATCH, compute_allowance, compute_max_forward_bytes, compute_window_allowance,
-    exceeds_budget_repeatedly, is_oversized_forward, is_single_event,
-};
-pub use waste_budget::WasteBudget;
+pub use budget::{compute_allowance, exceeds_budget_repeatedly};
 pub use withholding_budget::WithholdingBudget;

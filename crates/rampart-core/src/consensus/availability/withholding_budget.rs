@@ -49,21 +49,6 @@ pub struct WithholdingBudget {
 }
 
 impl WithholdingBudget {
-    /// Returns the mean size of this server's batches, if it is limited.
-    pub fn get_own_limit(&self) -> Option<usize> {
-        self.own_limit_bytes
-    }
-
-    /// Returns the size of the largest batch that this server may propose.
-    pub fn get_own_allowance(&self) -> usize {
-        self.own_limit_bytes.map_or(usize::MAX, |_| self.own_credit_bytes)
-    }
-
-    /// Charges an own batch.
-    pub fn charge_own_batch(&mut self, byte_count: usize) {
-        self.own_credit_bytes = self.own_credit_bytes.saturating_sub(byte_count);
-    }
-
     /// Records the limit that `sender` has set for this server.
     pub fn receive_notice(&mut self, environment: &Environment, sender: ServerIndex, bytes: u32) {
         self.notices.insert(sender, (bytes as usize, environment.get_base_round()));

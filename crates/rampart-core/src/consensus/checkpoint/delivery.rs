@@ -4,9 +4,9 @@ use crate::Timestamp;
 use crate::consensus::availability::BatchStore;
 use crate::consensus::committer::OrderedCommit;
 use crate::consensus::common::{ConsensusOutput, Environment};
-use crate::consensus::relay::Forwarder;
+
 use crate::protocol::{Commit, LedgerRequest};
-use rampart_types::{Checkpoint, CommitIndex, Round};
+use rampart_types::{Batch, Checkpoint, CommitIndex, ServerIndex};
 use std::collections::VecDeque;
 
 /// The number of commits that the ledger may have queued.
@@ -17,7 +17,6 @@ pub const MAX_UNEXECUTED_COMMITS: u64 = 16;
 pub struct Delivery {
     /// Each commit with the creation time of the latest own vertex in its history.
     commits: VecDeque<(OrderedCommit, Option<Timestamp>)>,
-    gc_round: Round,
     /// The batch index at which the last check of a commit failed. The next one starts there.
     missing_index: usize,
 }
@@ -28,15 +27,9 @@ impl Delivery {
         self.commits.push_back((commit, own_vertex_created_at));
     }
 
-    /// Returns the GC round of the last commit that was delivered or that catch-up has passed.
-    pub fn get_gc_round(&self) -> Round {
-        self.gc_round
-    }
-
     /// Drops the commits up to a checkpoint that the ledger has stored.
     pub fn skip_to(&mut self, checkpoint: &Checkpoint) {
         self.commits.retain(|(commit, _)| commit.index > checkpoint.commit_index);
-        self.gc_round = self.gc_round.max(checkpoint.gc_round);
     }
 
     /// Delivers the leading commits whose batches are all stored.
@@ -44,7 +37,7 @@ impl Delivery {
         &mut self,
         environment: &mut Environment,
         store: &BatchStore,
-        forwarder: &mut Forwarder,
+        mut observe_delivery: impl FnMut(ServerIndex, &Batch),
         executed_index: CommitIndex,
     ) {
         let mut is_ready = |(commit, _): &mut (OrderedCommit, _)| {
@@ -71,9 +64,8 @@ impl Delivery {
                 .filter_map(|ordered| store.get_batch(&ordered.header).cloned())
                 .collect();
             for (ordered, batch) in ordered.iter().zip(&batches) {
-                forwarder.observe_delivery(ordered.author, batch);
+                observe_delivery(ordered.author, batch);
             }
-            self.gc_round = gc_round;
             let commit = Commit {
                 index,
                 gc_round,

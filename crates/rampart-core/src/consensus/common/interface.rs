@@ -1,7 +1,7 @@
 //! The configuration, inputs and outputs of the consensus machine.
 
 use super::verification_job::{VerificationJob, VerificationResult};
-use crate::consensus::relay::ForwardHeader;
+
 use crate::protocol::{
     ConsensusMessage, Envelope, Equivocation, LedgerReport, LedgerRequest, PendingWrite, WalRecord,
 };
@@ -26,6 +26,8 @@ pub struct ConsensusConfig {
     pub max_round_interval: Duration,
     /// The capacity of this server's uplink. Events that do not fit it are forwarded to peers.
     pub upload_bytes_per_second: u64,
+    /// The link rate from which the author rate follows, in place of the one that genesis implies.
+    pub federation_link_bytes_per_second: Option<u64>,
     /// The number of verification jobs that the driver runs in parallel.
     pub verification_job_count: usize,
     /// The mean number of running verification jobs, in percent, above which the server leaves
@@ -47,6 +49,7 @@ impl ConsensusConfig {
             idle_round_interval: round_interval.max(Duration::from_millis(200)),
             max_round_interval: Duration::ZERO,
             upload_bytes_per_second: 25_000_000,
+            federation_link_bytes_per_second: None,
             verification_job_count: 1,
             verification_load_percent: 50,
             retained_batch_bytes: 16 << 20,
@@ -98,6 +101,14 @@ pub enum ConsensusOutput {
     Ledger(LedgerRequest),
     /// The current state for the API and metrics, about once a round and when `admission` changes.
     Status(Box<ConsensusStatus>),
+}
+
+/// Identifies one `Forward` message.
+#[derive(Clone, Copy, Debug)]
+pub struct ForwardHeader {
+    pub origin: ServerIndex,
+    pub forward_id: u64,
+    pub size: usize,
 }
 
 /// Why a payload is verified.
@@ -169,6 +180,8 @@ pub struct ConsensusStatus {
     /// The last commit that consensus has ordered.
     pub commit_index: CommitIndex,
     pub queued_event_bytes: usize,
+    /// Whether the own events exceed half of the size at which `admission` becomes `Overloaded`.
+    pub is_queue_half_full: bool,
     pub pending_vertex_count: usize,
     /// The round of each server's latest accepted vertex.
     pub latest_rounds: Vec<Round>,

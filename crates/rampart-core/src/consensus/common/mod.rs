@@ -11,7 +11,7 @@ pub use effects::Effects;
 pub use environment::Environment;
 pub use interface::{
     Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
-    ConsensusStatus, PayloadPurpose, ResumeCause, RoundSummary,
+    ConsensusStatus, ForwardHeader, PayloadPurpose, ResumeCause, RoundSummary,
 };
 pub use timing::Timing;
 pub use verification_job::{VerificationJob, VerificationResult};

@@ -110,6 +110,11 @@ impl Timing {
         self.round_duration
     }
 
+    /// Returns the duration of a round that only pacing and the distances between servers limit.
+    pub fn get_unloaded_round_duration(&self) -> Duration {
+        self.config.round_interval.max(self.longest_round_trip.min(MAX_PACED_ROUND_TRIP) / 2)
+    }
+
     /// Returns the period of repair, and the time for which missing data counts as in flight.
     pub fn get_repair_interval(&self) -> Duration {
         (self.round_duration / 6).max(MIN_REPAIR_INTERVAL)

@@ -2,10 +2,8 @@
 
 use super::Consensus;
 use crate::LinkEvent;
-use crate::consensus::availability::{is_oversized_forward, is_single_event};
-use crate::consensus::common::{Admission, ConsensusInput, PayloadPurpose, VerificationResult};
-use crate::consensus::relay::ForwardHeader;
-use crate::protocol::{ConsensusMessage, LedgerReport, Payload};
+use crate::consensus::common::{ConsensusInput, PayloadPurpose, VerificationResult};
+use crate::protocol::{ConsensusMessage, LedgerReport};
 use rampart_types::{CertifiedState, ServerIndex};
 
 impl Consensus {
@@ -21,7 +19,7 @@ impl Consensus {
             ConsensusInput::Submit(events) => {
                 let byte_count = events.iter().map(|event| event.as_bytes().len()).sum();
                 self.batches.pool.offload.observe_submission(byte_count);
-                self.mempool.submit(&self.environment, events)
+                self.mempool.submit_events(&self.environment.view, events)
             }
             ConsensusInput::WriteCompleted => {
                 self.environment.effects.complete_write();
@@ -29,12 +27,6 @@ impl Consensus {
                 self.certifier.complete_write(&mut self.environment);
             }
             ConsensusInput::Verified(result) => self.handle_verification(result),
-            ConsensusInput::Ledger(LedgerReport::Wasted { commit_index, sizes }) => {
-                self.mempool.waste_budget.observe_waste(&self.environment, commit_index, &sizes)
-            }
-            ConsensusInput::Ledger(LedgerReport::Served { byte_count }) => {
-                self.mempool.link_budget.add_history(byte_count)
-            }
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.certifier.add_checkpoint(&self.environment, checkpoint)
             }
@@ -69,7 +61,7 @@ impl Consensus {
                 .complaints
                 .receive_complaint(environment, sender, *authors, reply_bytes_per_second),
             ConsensusMessage::BatchLimit(bytes) => {
-                self.mempool.withholding_budget.receive_notice(environment, sender, bytes)
+                self.withholding_budget.receive_notice(environment, sender, bytes)
             }
             ConsensusMessage::PauseBatches { is_paused } => {
                 self.batch_pauses.set_paused(sender, is_paused)
@@ -82,9 +74,6 @@ impl Consensus {
             }
             ConsensusMessage::Coin { round, signature } => {
                 self.coins.receive_signature(environment, sender, round, signature)
-            }
-            ConsensusMessage::Restricted { until } => {
-                self.mempool.waste_budget.receive_notice(environment, sender, until)
             }
             ConsensusMessage::Certificate(certificate) => {
                 self.certifier.receive_certificate(environment, sender, *certificate)
@@ -117,9 +106,11 @@ impl Consensus {
             ConsensusMessage::Forward { forward_id, events } => {
                 self.handle_forward(sender, forward_id, events)
             }
-            ConsensusMessage::ForwardRefused { forward_id } => {
-                self.forwarder.handle_refusal(environment, &mut self.mempool, sender, forward_id)
-            }
+            ConsensusMessage::ForwardRefused { forward_id } => self.forwarder.handle_refusal(
+                &environment.view,
+                &mut self.mempool,
+                (sender, forward_id),
+            ),
             ConsensusMessage::RecoveryRequest { nonce } => {
                 self.intake.proofs.observe_restart(sender);
                 self.recovery.answer_request(
@@ -153,14 +144,7 @@ impl Consensus {
         {
             self.proposer.reputation.observe_request(environment, *round, sender, **authors);
         }
-        let reply_bytes = self.responder.answer_request(
-            environment,
-            &self.batches,
-            &self.certifier,
-            sender,
-            request,
-        );
-        self.mempool.link_budget.add_overhead(reply_bytes);
+        self.responder.answer_request(environment, &self.batches, &self.certifier, sender, request);
     }
 
     /// Repeats on a new connection what the peer may have missed.
@@ -169,12 +153,8 @@ impl Consensus {
         let round_trip = self.environment.view.peers.find_longest_round_trip();
         let gc_depth = self.environment.view.context.federation.get_parameters().gc_depth;
         self.environment.view.timing.set_longest_round_trip(round_trip, gc_depth);
-        if event == LinkEvent::Disconnected {
-            self.forwarder.handle_disconnect(&self.environment, &mut self.mempool, peer);
-        }
         if event == LinkEvent::Connected {
             self.batch_pauses.set_paused(peer, false);
-            self.mempool.waste_budget.handle_connection(peer);
             self.recovery.handle_connection(
                 &self.environment.view,
                 &mut self.environment.effects,
@@ -197,26 +177,6 @@ impl Consensus {
         Some(ConsensusMessage::Tips(vec![vertex.get_id()]))
     }
 
-    fn handle_forward(&mut self, sender: ServerIndex, forward_id: u64, events: Payload) {
-        if is_oversized_forward(&self.environment.view.context.federation, &events.0) {
-            return self.environment.view.peers.ban(
-                sender,
-                &"oversized forward",
-                self.environment.view.now,
-            );
-        }
-        let header = ForwardHeader { origin: sender, forward_id, size: events.0.len() };
-        let is_eligible = self.get_admission() == Admission::Open;
-        if self.mempool.try_accept_forward(
-            &mut self.environment,
-            header,
-            is_single_event(&events.0),
-            is_eligible,
-        ) {
-            self.batches.pool.push(&self.environment, PayloadPurpose::Forward(header), events.0);
-        }
-    }
-
     fn handle_verification(&mut self, result: VerificationResult) {
         self.batches.pool.complete_job(&self.environment, result.deferred_batches);
         for (purpose, batch) in result.batches {
@@ -224,20 +184,7 @@ impl Consensus {
                 PayloadPurpose::Batch(header) => {
                     self.batches.complete_verification(&mut self.environment, header, batch)
                 }
-                PayloadPurpose::Forward(header) => {
-                    if batch.is_none() {
-                        self.environment.view.peers.ban(
-                            header.origin,
-                            &"invalid forwarded event",
-                            self.environment.view.now,
-                        );
-                    }
-                    self.mempool.relayed.complete_verification(
-                        &mut self.environment,
-                        header,
-                        batch,
-                    );
-                }
+                PayloadPurpose::Forward(header) => self.complete_forward(header, batch),
             }
         }
     }
@@ -257,6 +204,7 @@ impl Consensus {
             self.committer.resume(checkpoint, &state.resume_state);
             self.mempool.expire_batches(checkpoint.gc_round);
         }
+        self.mempool.observe_stored(checkpoint.commit_index);
         self.delivery.skip_to(checkpoint);
         self.batch_fetcher.skip_to(checkpoint.commit_index);
         self.certified_round = state.resume_state.round;

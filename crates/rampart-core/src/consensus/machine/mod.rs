@@ -1,6 +1,7 @@
 //! Connects the components of consensus: `startup` builds them from the write-ahead log, `inputs`
 //! routes each input to one of them, and `poll` runs them in order.
 
+mod forwarding;
 mod inputs;
 mod poll;
 mod recovery;
@@ -11,6 +12,7 @@ mod tests;
 
 use super::committer::Committer;
 use crate::consensus::availability::{BatchFetcher, BatchPauses, BatchStore};
+use crate::consensus::availability::{WithholdingBudget, compute_allowance};
 use crate::consensus::checkpoint::{Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Environment};
@@ -18,7 +20,7 @@ use crate::consensus::dag::Dag;
 use crate::consensus::mempool::Mempool;
 use crate::consensus::proposer::Proposer;
 use crate::consensus::recovery::Recovery;
-use crate::consensus::relay::Forwarder;
+use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::responder::Responder;
 use crate::consensus::synchronizer::{Intake, Repair};
 use crate::{Machine, Timestamp};
@@ -50,6 +52,8 @@ pub struct Consensus {
     batch_pauses: BatchPauses,
     mempool: Mempool,
     forwarder: Forwarder,
+    relay: Relay,
+    withholding_budget: WithholdingBudget,
     proposer: Proposer,
     coins: CoinExchange,
     committer: Committer,
@@ -91,7 +95,7 @@ impl Consensus {
     /// Returns the size of the largest own batch that peers acknowledge in `round` (B5).
     pub fn compute_batch_allowance(&self, round: Round) -> usize {
         let own_index = self.environment.view.context.own_index;
-        self.mempool.waste_budget.compute_allowance(&self.environment, round, own_index)
+        compute_allowance(&self.environment, round, own_index)
     }
 }
 

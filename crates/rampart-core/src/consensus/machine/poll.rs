@@ -22,14 +22,12 @@ impl Consensus {
         self.environment.view.peers.decay_penalties(self.environment.view.now);
         self.accept_vertices();
         if self.batches.pool.is_review_due(self.environment.view.now) {
-            let budget = &mut self.mempool.withholding_budget;
+            let budget = &mut self.withholding_budget;
             budget.update_limits(&mut self.environment, &self.batch_fetcher.complaints);
-            let mut proposals = budget.take_released(&self.environment);
-            proposals.extend(self.mempool.waste_budget.take_acknowledged(&self.environment));
+            let proposals = budget.take_released(&self.environment);
             for (round, author, header) in proposals {
                 self.add_proposal(round, author, header);
             }
-            self.mempool.waste_budget.expire_ignored(&mut self.environment);
             self.batches.store_acknowledged(&mut self.environment);
         }
         self.recovery.try_finish(&self.environment.view, &mut self.environment.effects);
@@ -47,16 +45,8 @@ impl Consensus {
         self.certifier.certify_checkpoints(&mut self.environment);
         self.environment.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
-        let distrusted =
-            self.proposer.reputation.get_distrusted() | self.environment.get_excluded();
-        self.forwarder.forward_excess(&mut self.environment, &mut self.mempool, distrusted);
+        self.forward_excess();
         self.batches.pool.set_proposal_time(&self.environment, self.get_proposal_time());
-        self.mempool.observe_executed(self.certifier.get_executed_index());
-        self.mempool.adjust_limits(
-            &self.environment,
-            self.batches.pool.get_byte_count(),
-            self.batch_fetcher.is_delaying_commit(),
-        );
         self.batches.start_jobs(&mut self.environment);
         self.resolve_stall();
         let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
@@ -128,15 +118,13 @@ impl Consensus {
         }
         let proposal = (round, author, header);
         if environment.view.peers.is_banned(author) {
-            self.mempool.withholding_budget.ignore_batch(proposal);
+            self.withholding_budget.ignore_batch(proposal);
         } else if header.size as usize <= compute_allowance(environment, round, author) {
-            if !self.mempool.waste_budget.try_ignore(environment, proposal)
-                && !self.mempool.withholding_budget.try_delay(environment, proposal)
-            {
+            if !self.withholding_budget.try_delay(environment, proposal) {
                 self.add_proposal(round, author, header);
             }
         } else if author != environment.view.context.own_index {
-            self.mempool.withholding_budget.ignore_batch(proposal);
+            self.withholding_budget.ignore_batch(proposal);
             if exceeds_budget_repeatedly(environment, round, author) {
                 environment.view.peers.ban(
                     author,
@@ -160,12 +148,14 @@ impl Consensus {
     fn order_commits(&mut self) {
         let environment = &mut self.environment;
         for (round, author, batch) in self.batches.take_newly_available() {
-            self.forwarder.observe_proposal(environment, round, author, &batch);
+            self.forwarder.observe_proposal(
+                &environment.view,
+                &mut self.mempool,
+                round,
+                author,
+                &batch,
+            );
             self.batch_fetcher.observe_arrival(round, author, environment.view.now);
-            self.mempool.backlog_limit.observe_verified(batch.bytes.len());
-            if author != environment.view.context.own_index {
-                self.mempool.link_budget.charge_received_batch(environment, batch.bytes.len());
-            }
         }
         let federation = environment.view.context.federation.clone();
         while let Some(commit) = self.committer.pop_commit(
@@ -175,6 +165,9 @@ impl Consensus {
             |round| self.coins.find_coin(&environment.view.context, &environment.view.dag, round),
         ) {
             for batch in &commit.batches {
+                if batch.author == environment.view.context.own_index {
+                    self.mempool.release_batch(commit.index, batch.header);
+                }
                 self.batches.require_batch(environment, batch.round, batch.author, batch.header);
                 self.batches
                     .observe_ordering(commit.index, (batch.round, batch.author, batch.header));
@@ -182,7 +175,6 @@ impl Consensus {
                     self.batch_fetcher.fetch_ordered(environment, commit.index, batch);
                 }
             }
-            self.mempool.release_ordered(environment, &commit);
             self.mempool.expire_batches(commit.gc_round);
             let own_round = self.committer.find_latest_round(environment.view.context.own_index);
             self.delivery
@@ -192,7 +184,7 @@ impl Consensus {
         self.delivery.deliver_commits(
             environment,
             &self.batches,
-            &mut self.forwarder,
+            |author, batch| self.forwarder.observe_delivery(author, batch),
             self.certifier.get_executed_index(),
         );
     }
@@ -287,12 +279,6 @@ impl Consensus {
         let parameters = environment.get_parameters();
         let is_lagging = network_round > self.certified_round + 3 * parameters.wave_length;
         self.certifier.request_overdue(environment, is_lagging);
-        self.forwarder.requeue_late(
-            environment,
-            &mut self.mempool,
-            &self.batches,
-            self.delivery.get_gc_round(),
-        );
         let has_proposed = |round| self.proposer.get_creation_time(round).is_some();
         for proposal in self.batch_fetcher.request_missing(
             environment,
@@ -301,10 +287,9 @@ impl Consensus {
             has_proposed,
         ) {
             if self.batches.withdraw_proposal(proposal) {
-                self.mempool.withholding_budget.ignore_batch(proposal);
+                self.withholding_budget.ignore_batch(proposal);
             }
         }
-        self.mempool.waste_budget.send_notices(environment);
         self.intake.proofs.request_missed(environment);
         if !self.certifier.is_dag_out_of_reach(environment) {
             self.repair.request_missing(environment, &mut self.intake, network_round);
@@ -314,6 +299,7 @@ impl Consensus {
         {
             self.repair.request_overdue(environment, &mut self.intake, *since, **avoided);
         }
+        self.retry_late_forwards();
     }
 
     /// Repeats to all peers what a lost message may have kept from them. Liveness rests on this

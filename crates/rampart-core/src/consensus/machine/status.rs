@@ -17,7 +17,9 @@ impl Consensus {
             || excluded.contains(self.environment.view.context.own_index)
         {
             Admission::Unavailable
-        } else if self.mempool.is_overloaded(&self.environment) {
+        } else if self.mempool.get_own_bytes()
+            > self.mempool.get_admission_limit(&self.environment.view)
+        {
             Admission::Overloaded
         } else {
             Admission::Open
@@ -54,6 +56,8 @@ impl Consensus {
             round_advanced_at: environment.view.timing.get_round_advanced_at(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
+            is_queue_half_full: 2 * self.mempool.get_own_bytes()
+                > self.mempool.get_admission_limit(&environment.view),
             pending_vertex_count: self.intake.pending.get_count(),
             latest_rounds: environment
                 .get_committee()

@@ -11,13 +11,11 @@ use rampart_types::*;
 use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
-mod admission;
 mod batch_pauses;
 mod coins;
 mod equivocation;
 mod flooding;
 mod parent_selection;
-mod relaying;
 mod repair;
 mod reputation;
 mod verification;
@@ -221,32 +219,6 @@ fn stores_an_own_batch_for_the_highest_round_that_proposes_it() {
 }
 
 #[test]
-fn stops_forwarding_an_event_that_relays_keep_refusing() {
-    let fixture = Fixture::new();
-    // The server lacks recovery replies, so only a relay can take the event.
-    let mut server = fixture.start_server(Vec::new());
-    server.handle_input(Timestamp::ZERO, ConsensusInput::Submit(vec![fixture.sign_event()]));
-    let (mut parents, mut forward_times) = (Vec::new(), Vec::new());
-    for now in (0..40).map(|step| Duration::from_millis(100) * step) {
-        parents = fixture.sign_round(&parents);
-        for vertex in &parents {
-            let message = ConsensusMessage::Vertex(vertex.clone());
-            receive_message(&mut server, now, vertex.author.0, message);
-        }
-        for (relay, message) in poll_messages(&mut server, now) {
-            if let ConsensusMessage::Forward { forward_id, .. } = message {
-                forward_times.push(now);
-                let refusal = ConsensusMessage::ForwardRefused { forward_id };
-                receive_message(&mut server, now, relay, refusal);
-            }
-        }
-    }
-    assert!(forward_times.len() > 4, "{forward_times:?}");
-    assert!(forward_times.iter().all(|time| *time < Duration::from_secs(3)), "{forward_times:?}");
-    assert!(server.mempool.take_batch(&mut server.environment, Round(41)).is_some());
-}
-
-#[test]
 fn forwards_the_events_of_a_batch_that_expires_twice() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());
@@ -255,7 +227,10 @@ fn forwards_the_events_of_a_batch_that_expires_twice() {
     let (mut parents, mut forwards) = (Vec::new(), Vec::new());
     for round in 1..=4 {
         let now = Duration::from_secs(round);
-        server.mempool.take_batch(&mut server.environment, Round(round)).unwrap();
+        server
+            .mempool
+            .take_batch(&server.environment.view, &mut server.environment.effects, Round(round))
+            .unwrap();
         server.mempool.expire_batches(Round(round));
         parents = fixture.sign_round(&parents);
         for vertex in &parents {

@@ -1,14 +1,274 @@
-//! The events that this server has admitted, and its own batches.
+//! Admits events, builds this server's batches and proposes them until they are ordered (B1, B4).
 
-mod backlog;
-mod congestion;
+mod batch_controller;
 mod event_queue;
-mod link_budget;
 mod own_batches;
-mod queue_limit;
+mod recent_bytes;
+mod round_clock;
+mod verification_backlog;
+mod window;
 
-#[cfg(test)]
-pub use event_queue::EventQueue;
 pub use event_queue::QueuedEvent;
-pub use own_batches::Mempool;
-pub use queue_limit::MAX_QUEUED_BYTES;
+
+use crate::Timestamp;
+use crate::consensus::common::{ConsensusConfig, Effects, View};
+use batch_controller::BatchController;
+use bytes::Bytes;
+use event_queue::EventQueue;
+use own_batches::OwnBatches;
+use rampart_types::{Batch, BatchHeader, CommitIndex, Federation, Round, VerifiedEvent};
+use recent_bytes::RecentBytes;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+/// The size of queued events at which submissions are always refused.
+pub const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// Submissions are refused while the queue exceeds what has left it within this time.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// The rounds that a server may skip before its overdue events all go to relays.
+const MAX_SKIPPED_ROUNDS: u64 = 2;
+
+/// A batch for the next vertex.
+pub struct ProposedBatch {
+    pub batch: Arc<Batch>,
+    /// False if an earlier vertex proposed the batch, so that peers hold it or will ask for it.
+    pub is_new: bool,
+}
+
+/// Selects one of the two queues of own events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attempt {
+    /// Events that a relay has refused or failed. They go first in own batches.
+    Retry,
+    /// Events that have not left this server.
+    First,
+}
+
+/// The events and batches for which this server is responsible.
+pub struct Mempool {
+    /// Indexed by [`Attempt`].
+    queues: [EventQueue; 2],
+    /// The bytes that have left the queues, or taken their capacity, within the allowed delay.
+    drained: RecentBytes,
+    /// Other servers' verified forwards. Their origins remain responsible for them.
+    relayed: VecDeque<Bytes>,
+    /// The size of `relayed` and of the accepted forwards that await verification.
+    relayed_bytes: usize,
+    own_batches: OwnBatches,
+    controller: BatchController,
+}
+
+impl Mempool {
+    /// Returns an empty mempool.
+    pub fn new(config: &ConsensusConfig, federation: &Federation) -> Self {
+        Self {
+            queues: Default::default(),
+            drained: RecentBytes::default(),
+            relayed: VecDeque::new(),
+            relayed_bytes: 0,
+            own_batches: OwnBatches::default(),
+            controller: BatchController::new(config, federation),
+        }
+    }
+
+    /// Queues events from clients.
+    pub fn submit_events(&mut self, view: &View, events: Vec<VerifiedEvent>) {
+        let to_queued =
+            |event: VerifiedEvent| QueuedEvent { event: (*event).clone(), admitted_at: view.now };
+        self.queues[Attempt::First as usize].insert_all(events.into_iter().map(to_queued));
+    }
+
+    /// Returns the oldest event of one queue behind at least `skipped_bytes` of others, and its index.
+    pub fn find_event(
+        &self,
+        attempt: Attempt,
+        skipped_bytes: usize,
+    ) -> Option<(usize, &QueuedEvent)> {
+        self.queues[attempt as usize].find_event(skipped_bytes)
+    }
+
+    /// Removes events of one queue for a relay: that at `index`, and the next ones up to `max_bytes`.
+    pub fn take_events(
+        &mut self,
+        attempt: Attempt,
+        index: usize,
+        max_bytes: usize,
+    ) -> Vec<QueuedEvent> {
+        self.queues[attempt as usize].take_events(index, max_bytes, usize::MAX)
+    }
+
+    /// Takes back events that a relay has refused or failed.
+    pub fn requeue_events(&mut self, events: Vec<QueuedEvent>) {
+        self.queues[Attempt::Retry as usize].insert_all(events);
+    }
+
+    /// Counts a verified batch of `size` bytes, of which `forwarded_bytes` are this server's events.
+    pub fn observe_batch(&mut self, size: usize, forwarded_bytes: usize) {
+        self.controller.observe_verified(size);
+        self.drained.add_bytes(forwarded_bytes, self.controller.get_time());
+    }
+
+    /// Returns the size of the admitted events that wait for a batch or a relay.
+    pub fn get_own_bytes(&self) -> usize {
+        self.queues.iter().map(EventQueue::get_byte_count).sum()
+    }
+
+    /// Returns the size of the own and relayed events that are in no batch yet.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.get_own_bytes() + self.relayed_bytes
+    }
+
+    /// Returns the size of own events above which submissions must be refused.
+    pub fn get_admission_limit(&self, view: &View) -> usize {
+        (self.drained.get_byte_count() + self.controller.get_batch_bytes(view))
+            .min(MAX_QUEUED_BYTES)
+    }
+
+    /// Returns the size of the own events that the next batch gets ordered, which is none while
+    /// this server skips rounds or its batches pass the GC round.
+    pub fn get_next_batch_bytes(&self, view: &View) -> usize {
+        let is_effective = view.get_own_round() + MAX_SKIPPED_ROUNDS >= view.get_base_round()
+            && self.iter_expired_batches().next().is_none();
+        let batch_bytes = if is_effective { self.controller.get_batch_bytes(view) } else { 0 };
+        batch_bytes.saturating_sub(self.relayed_bytes)
+    }
+
+    /// Returns whether the next vertex would propose a batch.
+    pub fn has_work(&self) -> bool {
+        self.get_queued_bytes() > 0 || self.own_batches.needs_reproposal()
+    }
+
+    /// Returns the rate of own batches that the author rate, the uplink and any congestion allow.
+    pub fn get_bytes_per_second(&self) -> f64 {
+        self.controller.get_bytes_per_second()
+    }
+
+    /// Reserves `size` bytes of the next batch for a forward, if they fit `share` of its limits
+    /// behind all queued events.
+    pub fn try_reserve_relayed(&mut self, view: &View, size: usize, share: f64) -> bool {
+        let queued_bytes = self.get_queued_bytes();
+        let fits = queued_bytes + size <= self.controller.get_balance(view, share)
+            && queued_bytes < self.controller.get_window_bytes(view, share)
+            && !self.own_batches.needs_reproposal();
+        self.relayed_bytes += if fits { size } else { 0 };
+        fits
+    }
+
+    /// Fills a reservation of `size` bytes with verified `events`, or cancels it.
+    pub fn complete_relayed(&mut self, size: usize, events: Option<Bytes>) {
+        match events {
+            Some(events) => self.relayed.push_back(events),
+            None => self.relayed_bytes -= size,
+        }
+    }
+
+    /// Updates the limits of batches and of admission. `unverified_bytes` wait for verification.
+    pub fn adjust_limits(&mut self, view: &View, unverified_bytes: usize) {
+        self.adjust_batch_limits(view);
+        if self.controller.detect_backlog(view, unverified_bytes) {
+            // The queue has drained into that backlog, at a rate that cannot last.
+            self.drained = RecentBytes::default();
+        }
+        let period = compute_max_queue_delay(view);
+        self.drained.expire_samples(self.controller.get_time().saturating_sub(period));
+    }
+
+    fn adjust_batch_limits(&mut self, view: &View) {
+        let (own_index, quorum) = (view.context.own_index, view.get_committee().get_quorum());
+        let is_acknowledged =
+            |(round, _): &(Round, _)| view.dag.count_acknowledgers(*round, own_index) >= quorum;
+        if let Some((_, header)) = self.own_batches.iter_proposals().rfind(is_acknowledged) {
+            self.controller.observe_acknowledged(header);
+        }
+        self.controller.adjust_limits(view);
+    }
+
+    /// Returns the batch for this server's vertex of `round`.
+    pub fn take_batch(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        round: Round,
+    ) -> Option<ProposedBatch> {
+        self.adjust_batch_limits(view);
+        let max_bytes = self.controller.get_balance(view, 1.0);
+        let is_new = !self.own_batches.needs_reproposal();
+        let batch = if is_new {
+            let batch = self.build_batch(view, max_bytes)?;
+            self.own_batches.add_batch(round, batch.clone());
+            batch
+        } else {
+            let batch = self.own_batches.repropose_batch(round, max_bytes)?;
+            effects.counters.reproposed_batch_count += 1;
+            batch
+        };
+        self.controller.charge_batch(view, batch.header, is_new);
+        Some(ProposedBatch { batch, is_new })
+    }
+
+    /// Accepted forwards go first, because they fitted behind the own events of that time.
+    fn build_batch(&mut self, view: &View, max_bytes: usize) -> Option<Arc<Batch>> {
+        let mut bytes = Vec::with_capacity(self.get_queued_bytes().min(max_bytes));
+        while let Some(events) = self.relayed.pop_front_if(|it| bytes.len() + it.len() <= max_bytes)
+        {
+            bytes.extend_from_slice(&events);
+        }
+        self.relayed_bytes -= bytes.len();
+        // A window can shrink tenfold after an admission. The work is due anyway, so overdue events
+        // exceed it, and later submissions are refused in their place.
+        let cutoff = view.now.saturating_sub(compute_max_queue_delay(view));
+        let overdue_bytes: usize = self.queues.iter().map(|it| it.count_bytes_before(cutoff)).sum();
+        let allowed_bytes = self.controller.get_batch_bytes(view);
+        let target_bytes = allowed_bytes.max(bytes.len() + overdue_bytes).min(max_bytes);
+        for queue in &mut self.queues {
+            if bytes.len() < target_bytes {
+                for queued in
+                    queue.take_events(0, target_bytes - bytes.len(), max_bytes - bytes.len())
+                {
+                    bytes.extend_from_slice(queued.event.as_bytes());
+                }
+            }
+            // Smaller events must not spend the balance for which a large one waits.
+            if queue.get_byte_count() > 0 {
+                break;
+            }
+        }
+        if bytes.is_empty() {
+            return None;
+        }
+        self.drained.add_bytes(bytes.len().min(allowed_bytes), self.controller.get_time());
+        let batch = Batch::decode(&view.context.federation.id, bytes.into());
+        Some(Arc::new(batch.expect("the bytes are a concatenation of events")))
+    }
+
+    /// Releases an own batch that the commit at `commit_index` orders.
+    pub fn release_batch(&mut self, commit_index: CommitIndex, header: BatchHeader) {
+        self.own_batches.remove_batch(header);
+        self.controller.observe_ordered(commit_index, header);
+    }
+
+    /// Records that the ledger has stored the commits up to `stored_index`.
+    pub fn observe_stored(&mut self, stored_index: CommitIndex) {
+        self.controller.observe_stored(stored_index);
+    }
+
+    /// Schedules the unordered batches at or below `gc_round` for another proposal.
+    ///
+    /// If this server's vertices always arrive below the GC round, no proposal succeeds. So the
+    /// events are also queued once more, as overdue ones, which go to relays.
+    pub fn expire_batches(&mut self, gc_round: Round) {
+        for batch in self.own_batches.expire_proposals(gc_round) {
+            let to_queued = |event| QueuedEvent { event, admitted_at: Timestamp::ZERO };
+            let events = batch.events.iter().cloned().map(to_queued);
+            self.queues[Attempt::Retry as usize].insert_all(events);
+        }
+    }
+
+    /// Iterates over the unordered own batches that have passed the GC round, oldest first.
+    pub fn iter_expired_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.own_batches.iter_expired()
+    }
+}
+
+fn compute_max_queue_delay(view: &View) -> Duration {
+    MAX_QUEUE_DELAY.max(view.timing.get_active_round_duration() * 2)
+}

@@ -89,7 +89,7 @@ impl Proposer {
         self.wait = ProposalWait::Input;
 
         batches.store_acknowledged(environment);
-        let proposed = mempool.take_batch(environment, round);
+        let proposed = mempool.take_batch(&environment.view, &mut environment.effects, round);
         let body = VertexBody {
             round,
             author: environment.view.context.own_index,

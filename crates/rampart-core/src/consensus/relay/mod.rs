@@ -1,11 +1,60 @@
-//! Forwarding of events between an origin and its relays.
+//! Forwarding of events between an origin, whose clients exceed its batches, and its relays (B6).
 
+mod forward;
 mod forwarder;
-mod relay_queue;
 mod relay_table;
-mod relay_usage;
+mod reservations;
+
+use crate::consensus::common::{Effects, ForwardHeader, View};
+use crate::consensus::mempool::Mempool;
+use crate::protocol::ConsensusMessage;
+use rampart_types::{Committee, EVENT_OVERHEAD_BYTES};
+use reservations::Reservations;
 
 pub use forwarder::Forwarder;
-#[cfg(test)]
-pub use relay_queue::RefusalDebt;
-pub use relay_queue::{ForwardHeader, RelayQueue};
+
+/// The share of a relay's batch limits that forwards beyond their origin's reservation may fill.
+/// They still get all the rate that the others leave.
+const UNRESERVED_SHARE: f64 = 0.6;
+
+/// Decides which of its peers' forwards this server proposes.
+pub struct Relay {
+    reservations: Reservations,
+}
+
+impl Relay {
+    /// Starts with equal reservations.
+    pub fn new(committee: Committee) -> Self {
+        Self { reservations: Reservations::new(committee) }
+    }
+
+    /// Reserves a part of the next batch for a forward, or refuses it at once. Neither costs its
+    /// origin anything later.
+    pub fn try_accept_forward(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        mempool: &mut Mempool,
+        header: ForwardHeader,
+        may_propose: bool,
+    ) -> bool {
+        let ForwardHeader { origin, forward_id, size } = header;
+        let bytes_per_second = mempool.get_bytes_per_second();
+        let try_accept = |is_reserved| {
+            let share = if is_reserved { 1.0 } else { UNRESERVED_SHARE };
+            mempool.try_reserve_relayed(view, size, share)
+        };
+        let is_accepted = may_propose
+            && size >= EVENT_OVERHEAD_BYTES
+            && self.reservations.offer_forward(
+                view.now,
+                bytes_per_second,
+                (origin, size),
+                try_accept,
+            );
+        if !is_accepted {
+            effects.send(origin, ConsensusMessage::ForwardRefused { forward_id });
+        }
+        is_accepted
+    }
+}

@@ -1,159 +1,196 @@
-//! What an origin knows of each relay, and the order in which it uses them (B5).
+//! What an origin knows of each relay, and which one gets the next forward (journal/hot-servers.md).
 
-use super::relay_queue::RefusalDebt;
-use crate::Timestamp;
-use crate::consensus::availability::FORWARDS_PER_BATCH;
-use crate::consensus::common::Environment;
-use rampart_types::{Committee, Round, ServerIndex, ServerSet};
+use crate::consensus::{common::View, mempool::Attempt};
+use crate::{Timestamp, link::TokenBucket};
+use rampart_types::{Committee, ServerIndex, ServerSet};
 use std::time::Duration;
 
-/// The rounds for which a relay is avoided after its first failure. Each further one doubles them.
-const AVOIDANCE_ROUNDS: u64 = 4;
-/// The number of deliveries that cancel one failure.
-const DELIVERIES_PER_FAILURE: u32 = 16;
-/// The number of failures at which the avoidance stops growing.
-const MAX_FAILURE_COUNT: u32 = 12;
-/// The cost of each of a relay's failures.
-const FAILURE_COST: Duration = Duration::from_millis(30);
-/// The random part of a relay's cost, which keeps origins from all choosing the same relays.
-const RELAY_COST_SPREAD: Duration = Duration::from_millis(20);
-/// The steps by which a refusal shrinks the forwards to a relay. A proposal undoes one.
-const STEPS_PER_REFUSAL: u32 = 2;
-/// The steps from the largest forward to the smallest.
-const MAX_SHRINKAGE: u32 = 10;
-/// The cost of each step, because a relay that has refused will probably refuse again.
-const SHRINKAGE_COST: Duration = Duration::from_millis(10);
+/// A relay is used again after this many rounds, in preference to a further one. So the number of
+/// an origin's relays follows its load, and it holds a reservation at each of them.
+const REUSE_ROUNDS: u32 = 4;
+/// The number of full forwards in a round of a relay's rate. Small ones spread the load evenly.
+const FORWARDS_PER_ROUND: usize = 5;
+/// The longest pause after consecutive refusals, in rounds.
+const MAX_PAUSE_ROUNDS: u32 = 8;
+/// The rounds for which a failure is recent.
+const RECENT_FAILURE_ROUNDS: u32 = 256;
 
-#[derive(Clone, Copy, Default)]
-struct Relay {
+#[derive(Clone, Copy)]
+struct RelayRecord {
+    /// The position in this origin's random order of relays.
+    rank: u64,
+    /// Mirrors the relay's own bucket, from the batch sizes in its vertices.
+    bucket: TokenBucket,
+    unproposed_bytes: usize,
+    /// The limit of `unproposed_bytes` since the first refusal. At zero the relay gets one event.
+    window_bytes: Option<usize>,
+    /// The last pause after a refusal, until the relay proposes a forward.
+    pause_rounds: u32,
+    reusable_at: Timestamp,
+    /// The end of the pause after a refusal.
     available_at: Timestamp,
-    avoided_until: Round,
-    failure_count: u32,
-    /// The deliveries since the last failure.
-    delivery_count: u32,
-    is_proven: bool,
-    debt: RefusalDebt,
-    /// The steps by which refusals have shrunk the forwards to this relay.
-    shrinkage: u32,
+    /// The send time of the latest forward that a quorum has acknowledged, unless the relay has
+    /// refused or failed one since.
+    confirmed_at: Timestamp,
+    /// Until when its last failure is recent.
+    distrusted_until: Timestamp,
 }
 
 /// The record of every peer as a relay.
-pub struct RelayTable {
-    relays: Vec<Relay>,
+pub(super) struct RelayTable {
+    records: Vec<RelayRecord>,
+    /// The relays that get only probes: at most `f`, those that have failed last.
+    suspects: ServerSet,
+    /// The rate of this server's batches, which every relay is presumed to share.
+    bytes_per_second: f64,
+    /// The bytes of one round at that rate.
+    round_bytes: usize,
 }
 
 impl RelayTable {
-    /// Starts with no proven relay.
-    pub fn new(committee: Committee) -> Self {
-        Self { relays: vec![Relay::default(); committee.get_size()] }
-    }
-
-    /// Returns whether forwarded events have gained a majority in a batch of `relay` since its
-    /// last failure.
-    pub fn is_proven(&self, relay: ServerIndex) -> bool {
-        self.relays[relay.as_usize()].is_proven
-    }
-
-    /// Returns whether `relay` has a failure that no deliveries have cancelled.
-    pub fn has_failed(&self, relay: ServerIndex) -> bool {
-        self.relays[relay.as_usize()].failure_count > 0
-    }
-
-    /// Returns the size of the next forward to `relay`, from `min_bytes` to `max_bytes`.
-    pub fn get_forward_bytes(
-        &self,
-        relay: ServerIndex,
-        [min_bytes, max_bytes]: [usize; 2],
-    ) -> usize {
-        let shrinkage = self.relays[relay.as_usize()].shrinkage;
-        let ratio = min_bytes as f64 / max_bytes.max(1) as f64;
-        (max_bytes as f64 * ratio.powf(f64::from(shrinkage) / f64::from(MAX_SHRINKAGE))) as usize
-    }
-
-    /// Records a message to `relay`, which gets at most a full batch in a round.
-    pub fn observe_forward(&mut self, environment: &Environment, relay: ServerIndex) {
-        self.relays[relay.as_usize()].available_at = environment.view.now
-            + environment.view.timing.get_active_round_duration() / FORWARDS_PER_BATCH as u32;
-    }
-
-    /// Records that `relay` had no capacity.
-    pub fn observe_refusal(&mut self, environment: &Environment, relay: ServerIndex) {
-        let relay = &mut self.relays[relay.as_usize()];
-        relay.available_at =
-            environment.view.now + environment.view.timing.get_active_round_duration() / 2;
-        relay.shrinkage = (relay.shrinkage + STEPS_PER_REFUSAL).min(MAX_SHRINKAGE);
-        relay.debt.add_refusal(environment.get_base_round());
-    }
-
-    /// Records that a batch of `relay` holds a forward of `size` bytes.
-    pub fn observe_proposal(&mut self, environment: &Environment, relay: ServerIndex, size: usize) {
-        let relay = &mut self.relays[relay.as_usize()];
-        relay.shrinkage = relay.shrinkage.saturating_sub(1);
-        relay.debt.add_proposal(environment, size);
-    }
-
-    /// Records that forwarded events have gained a majority in a batch of `relay`.
-    pub fn observe_majority(&mut self, relay: ServerIndex) {
-        self.relays[relay.as_usize()].is_proven = true;
-    }
-
-    /// Records that a commit has ordered forwarded events in a batch of `relay`.
-    pub fn observe_delivery(&mut self, relay: ServerIndex) {
-        let relay = &mut self.relays[relay.as_usize()];
-        (relay.is_proven, relay.delivery_count) = (true, relay.delivery_count.saturating_add(1));
-        if relay.delivery_count.is_multiple_of(DELIVERIES_PER_FAILURE) {
-            relay.failure_count = relay.failure_count.saturating_sub(1);
+    /// Orders the relays by `draw_rank`.
+    pub fn new(committee: Committee, mut draw_rank: impl FnMut() -> u64) -> Self {
+        let create_record = |_| RelayRecord {
+            rank: draw_rank(),
+            bucket: TokenBucket::new(0.0),
+            unproposed_bytes: 0,
+            window_bytes: None,
+            pause_rounds: 0,
+            reusable_at: Timestamp::ZERO,
+            available_at: Timestamp::ZERO,
+            confirmed_at: Timestamp::ZERO,
+            distrusted_until: Timestamp::ZERO,
+        };
+        Self {
+            records: committee.iter().map(create_record).collect(),
+            suspects: ServerSet::EMPTY,
+            bytes_per_second: 0.0,
+            round_bytes: 1,
         }
     }
 
-    /// Records that `relay` was late. Failures while it is avoided already count as one.
-    pub fn observe_failure(&mut self, environment: &Environment, relay: ServerIndex) {
-        let (relay, round) = (&mut self.relays[relay.as_usize()], environment.get_base_round());
-        if relay.avoided_until <= round {
-            relay.avoided_until = round + (AVOIDANCE_ROUNDS << relay.failure_count);
-            relay.failure_count = (relay.failure_count + 1).min(MAX_FAILURE_COUNT);
-            (relay.delivery_count, relay.is_proven) = (0, false);
+    /// Sets the rate of this server's batches.
+    pub fn set_rate(&mut self, view: &View, bytes_per_second: f64) {
+        let round_bytes = (bytes_per_second * get_forwarding_round(view).as_secs_f64()) as usize;
+        self.round_bytes = round_bytes.min(view.context.federation.get_max_batch_bytes()).max(1);
+        self.bytes_per_second = bytes_per_second;
+    }
+
+    /// Returns the bytes of one round at that rate.
+    pub fn get_round_bytes(&self) -> usize {
+        self.round_bytes
+    }
+
+    /// Counts a batch of `relay` with `size` bytes.
+    pub fn observe_batch(&mut self, view: &View, relay: ServerIndex, size: usize) {
+        let bucket = &mut self.records[relay.as_usize()].bucket;
+        bucket.set_bytes_per_second(self.bytes_per_second, view.now);
+        let balance = bucket.get_balance(view.context.federation.get_max_batch_bytes(), view.now);
+        bucket.spend(size.min(balance), view.now);
+    }
+
+    /// Counts a forward of `size` bytes to `relay`.
+    pub fn add_unproposed(&mut self, view: &View, relay: ServerIndex, size: usize) {
+        let record = &mut self.records[relay.as_usize()];
+        record.unproposed_bytes += size;
+        record.reusable_at = view.now + get_forwarding_round(view) * REUSE_ROUNDS;
+    }
+
+    /// Records that a batch of `relay` holds a forward of `size` bytes, and widens its window.
+    pub fn observe_proposal(&mut self, relay: ServerIndex, size: usize) {
+        let record = &mut self.records[relay.as_usize()];
+        let widened_bytes = record.window_bytes.unwrap_or(self.round_bytes) + size / 2;
+        let max_bytes = self.round_bytes + 2 * record.unproposed_bytes;
+        record.window_bytes =
+            Some(widened_bytes.clamp(self.round_bytes / FORWARDS_PER_ROUND, max_bytes));
+        record.unproposed_bytes -= size;
+        record.pause_rounds = 0;
+    }
+
+    /// Records that `relay` has not taken a forward of `size` bytes. Its window shrinks to the
+    /// forwards that it still has, because a refused forward wastes both links.
+    pub fn observe_refusal(&mut self, view: &View, relay: ServerIndex, size: usize) {
+        let record = &mut self.records[relay.as_usize()];
+        record.unproposed_bytes -= size;
+        record.window_bytes = Some(record.unproposed_bytes);
+        record.confirmed_at = Timestamp::ZERO;
+        if record.unproposed_bytes == 0 {
+            record.pause_rounds = (record.pause_rounds * 2).clamp(1, MAX_PAUSE_ROUNDS);
+            record.available_at = view.now + get_forwarding_round(view) * record.pause_rounds;
         }
     }
 
-    /// Returns the usable relays, cheapest first. `target_bytes` is the size of a full batch.
-    pub fn rank_relays(
+    /// Records that a quorum acknowledges the events that `relay` got at `sent_at`.
+    pub fn observe_confirmation(&mut self, relay: ServerIndex, sent_at: Timestamp, is_probe: bool) {
+        let record = &mut self.records[relay.as_usize()];
+        record.confirmed_at = record.confirmed_at.max(sent_at);
+        if is_probe {
+            self.suspects.remove(relay);
+        }
+    }
+
+    /// Records that `relay` has let a forward time out.
+    pub fn observe_failure(&mut self, view: &View, relay: ServerIndex) {
+        self.records[relay.as_usize()].confirmed_at = Timestamp::ZERO;
+        self.records[relay.as_usize()].distrusted_until =
+            view.now + get_forwarding_round(view) * RECENT_FAILURE_ROUNDS;
+        self.suspects.insert(relay);
+        if self.suspects.len() > view.get_committee().get_max_faulty() {
+            let get_time = |relay: &ServerIndex| self.records[relay.as_usize()].distrusted_until;
+            self.suspects.remove(self.suspects.iter().min_by_key(get_time).unwrap_or(relay));
+        }
+    }
+
+    /// Returns the best of `candidates` for a forward that starts with an event of `event_bytes`,
+    /// and the size limit of that forward.
+    ///
+    /// First attempts rotate over the least loaded relays regardless of their distance, so that no
+    /// placement of faulty servers attracts them. A retry goes to the relay that has proven itself last.
+    pub fn select_relay(
         &self,
-        environment: &mut Environment,
-        distrusted: ServerSet,
-        target_bytes: usize,
-    ) -> Vec<ServerIndex> {
-        let round = environment.get_base_round();
-        let live = (environment.view.dag.get_authors(round)
-            | environment.view.dag.get_authors(round - 1))
-            & environment.view.peers.get_reachable();
-        let mut costs = Vec::new();
-        for peer in (live - distrusted).iter() {
-            let relay = &self.relays[peer.as_usize()];
-            if relay.available_at > environment.view.now
-                || relay.avoided_until > round
-                || relay.debt.requires_backoff(round)
-            {
-                continue;
+        now: Timestamp,
+        candidates: ServerSet,
+        attempt: Attempt,
+        event_bytes: usize,
+    ) -> Option<(ServerIndex, usize)> {
+        let full_bytes = self.round_bytes / FORWARDS_PER_ROUND;
+        let get_cost = |relay: ServerIndex| {
+            let record = &self.records[relay.as_usize()];
+            let window_bytes = record.window_bytes.unwrap_or(self.round_bytes);
+            if record.available_at > now || record.unproposed_bytes >= window_bytes.max(1) {
+                return None;
             }
-            // A relay whose last batch was full will probably refuse, which costs a round trip.
-            let last_batch =
-                environment.view.authors.get_latest_vertex(peer).and_then(|vertex| vertex.batch);
-            let fullness = last_batch
-                .map_or(0.0, |header| f64::from(header.size) / target_bytes as f64)
-                .min(2.0);
-            let load_cost = environment
-                .view
-                .timing
-                .get_active_round_duration()
-                .mul_f64(fullness * fullness / 3.0);
-            let distance_cost = environment.view.peers.get_round_trip(peer) / 2
-                + environment.view.peers.draw_duration(RELAY_COST_SPREAD);
-            let history_cost =
-                SHRINKAGE_COST * relay.shrinkage + FAILURE_COST * relay.failure_count;
-            costs.push((load_cost + history_cost + distance_cost, peer));
-        }
-        costs.sort_unstable();
-        costs.into_iter().map(|(_, peer)| peer).collect()
+            let backlog_bytes =
+                usize::MAX - record.bucket.get_balance(usize::MAX, now) + record.unproposed_bytes;
+            let cost = match attempt {
+                _ if event_bytes > self.round_bytes => {
+                    (record.distrusted_until > now, backlog_bytes, record.reusable_at)
+                }
+                Attempt::First => {
+                    (false, backlog_bytes / self.round_bytes, record.reusable_at.max(now))
+                }
+                Attempt::Retry => {
+                    (record.distrusted_until > now, 0, now.saturating_sub(record.confirmed_at))
+                }
+            };
+            Some((cost, record.rank, relay, window_bytes.min(full_bytes)))
+        };
+        let best = (candidates - self.suspects).iter().filter_map(get_cost).min();
+        best.map(|(.., relay, max_bytes)| (relay, max_bytes))
     }
+
+    /// Returns the suspects to probe: all if this origin `is_short` of relays, and otherwise those
+    /// without a recent failure.
+    pub fn get_probed(&self, now: Timestamp, is_short: bool) -> ServerSet {
+        let is_due = |relay: &ServerIndex| {
+            let record = &self.records[relay.as_usize()];
+            record.available_at <= now && (is_short || record.distrusted_until <= now)
+        };
+        self.suspects.iter().filter(is_due).collect()
+    }
+}
+
+/// Returns the time unit of forwarding. Rounds can be shorter than the scheduling delays of a peer.
+pub(super) fn get_forwarding_round(view: &View) -> Duration {
+    view.timing.get_active_round_duration().max(Duration::from_millis(100))
 }

@@ -4,7 +4,7 @@ use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, ignore_corruption};
 use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
 use crate::protocol::{
-    DataRequest, LedgerMessage, LedgerReport, LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange,
+    DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange,
 };
 use rampart_types::{Position, ServerIndex};
 
@@ -35,9 +35,6 @@ impl Serving {
             _ => 0,
         };
         effects.counters.served_bytes += byte_count as u64;
-        if byte_count > 0 {
-            effects.send_report(LedgerReport::Served { byte_count });
-        }
         effects.send_reply(peer, reply.unwrap_or(LedgerMessage::Unavailable(request)));
         Ok(())
     }

@@ -192,21 +192,6 @@ fn the_batch_of_a_banned_author_is_fetched_on_f_plus_1_acknowledgements() {
 }
 
 #[test]
-fn an_author_obeys_a_limit_only_from_f_plus_1_peers() {
-    let mut harness = Harness::new();
-    [1, 2].into_iter().for_each(|liar| harness.receive(liar, ConsensusMessage::BatchLimit(0)));
-    harness.run_empty_rounds(1);
-    assert_eq!(harness.server.mempool.withholding_budget.get_own_limit(), None);
-    harness.receive(3, ConsensusMessage::BatchLimit(8000));
-    harness.run_empty_rounds(1);
-    assert_eq!(harness.server.mempool.withholding_budget.get_own_limit(), Some(7000));
-    // The credit accrues, so the largest batch can still be proposed again.
-    harness.run_empty_rounds(5);
-    let max_bytes = harness.fixture.contexts[0].federation.get_max_batch_bytes();
-    assert_eq!(harness.server.mempool.withholding_budget.get_own_allowance(), max_bytes);
-}
-
-#[test]
 fn a_peer_that_has_not_answered_is_not_asked_while_another_answers() {
     let mut harness = Harness::new();
     let (silent_peer, holder) = (1, 2);

@@ -1,0 +1,176 @@
+//! Decides how many bytes this server proposes (docs/policy.md, journal/overload.md).
+//!
+//! A token bucket applies the known limits: the author rate and the configured uplink. Two
+//! [`Window`]s apply the unknown ones, because a shortage of CPU time, disk or link capacity delays
+//! either the acknowledgements of a batch or the storage of its commit.
+
+use super::{round_clock::RoundClock, verification_backlog::VerificationBacklog, window::Window};
+use crate::consensus::common::{ConsensusConfig, View};
+use crate::{Timestamp, link::TokenBucket};
+use rampart_types::{AuthorRate, BatchHeader, CommitIndex, Federation, MAX_EVENT_BYTES};
+use std::{collections::VecDeque, time::Duration};
+
+/// The share of the uplink for own batches and forwards.
+const PAYLOAD_SHARE_OF_UPLINK: f64 = 0.78;
+/// The time for which unused rate accrues, if two rounds are shorter.
+const MIN_BURST_DURATION: Duration = Duration::from_millis(500);
+/// The target delay from a proposal to a quorum of acknowledgements, in unloaded rounds. The usual
+/// delay is two.
+const ACKNOWLEDGEMENT_ROUNDS: u32 = 6;
+/// The range of that target. Its end keeps an admitted event within the 5 s of P4.
+const ACKNOWLEDGEMENT_DELAYS: [Duration; 2] =
+    [Duration::from_millis(600), Duration::from_millis(1200)];
+/// The target delay from a proposal to the storage of its commit, as a multiple of that target.
+const STORAGE_DELAY_FACTOR: u32 = 3;
+/// The smallest windows of all authors total `round_payload_bytes` divided by this.
+const MIN_WINDOW_DIVISOR: usize = 16;
+
+/// The limits on the next own batch.
+pub(super) struct BatchController {
+    author_rate: AuthorRate,
+    upload_bytes_per_second: f64,
+    bucket: TokenBucket,
+    clock: RoundClock,
+    unacknowledged: Window,
+    unstored: Window,
+    verification: VerificationBacklog,
+    /// The own batches in commits that the ledger has not stored.
+    ordered: VecDeque<(CommitIndex, BatchHeader)>,
+    /// The size of `unacknowledged` while its capacity is unknown.
+    initial_window_bytes: usize,
+    min_window_bytes: usize,
+}
+
+impl BatchController {
+    /// Starts with a full bucket and empty windows.
+    pub fn new(config: &ConsensusConfig, federation: &Federation) -> Self {
+        let author_rate =
+            AuthorRate::for_author(federation, config.federation_link_bytes_per_second);
+        let min_window_bytes = federation.get_author_bytes_per_round().div_ceil(MIN_WINDOW_DIVISOR);
+        Self {
+            author_rate,
+            upload_bytes_per_second: config.upload_bytes_per_second as f64,
+            bucket: TokenBucket::new(author_rate.bytes_per_second),
+            clock: RoundClock::default(),
+            unacknowledged: Window::default(),
+            unstored: Window::default(),
+            verification: VerificationBacklog::default(),
+            ordered: VecDeque::new(),
+            initial_window_bytes: min_window_bytes,
+            min_window_bytes,
+        }
+    }
+
+    /// Returns the time on the [`RoundClock`].
+    pub fn get_time(&self) -> Timestamp {
+        self.clock.get_time()
+    }
+
+    /// Returns the rate that the author rate, the uplink and any congestion allow.
+    pub fn get_bytes_per_second(&self) -> f64 {
+        let capacity = self.unacknowledged.get_capacity(self.min_window_bytes);
+        self.bucket.get_bytes_per_second().min(capacity.unwrap_or(f64::MAX))
+    }
+
+    /// Returns the capacity of the bucket.
+    pub fn get_burst_bytes(&self, view: &View) -> usize {
+        let duration = (view.timing.get_active_round_duration() * 2).max(MIN_BURST_DURATION);
+        let byte_count = (self.bucket.get_bytes_per_second() * duration.as_secs_f64()) as usize;
+        (byte_count + MAX_EVENT_BYTES).min(self.author_rate.burst_bytes)
+    }
+
+    /// Returns the balance of the bucket, if `share` of its capacity is usable. No batch exceeds it.
+    pub fn get_balance(&self, view: &View, share: f64) -> usize {
+        self.bucket.get_balance((self.get_burst_bytes(view) as f64 * share) as usize, view.now)
+    }
+
+    /// Returns the free bytes in `share` of both windows. A batch may exceed them by one item.
+    pub fn get_window_bytes(&self, view: &View, share: f64) -> usize {
+        let batch_period = view.timing.get_active_round_duration() * 3 / 2;
+        let get_free_bytes = |window: &Window, factor: u32| {
+            let min_bytes = match window.is_congested() {
+                true => self.min_window_bytes,
+                false => self.initial_window_bytes,
+            };
+            window.get_free_bytes(min_bytes * factor as usize, share, batch_period)
+        };
+        get_free_bytes(&self.unacknowledged, 1)
+            .min(get_free_bytes(&self.unstored, STORAGE_DELAY_FACTOR))
+    }
+
+    /// Returns the size at which the next batch is full.
+    pub fn get_batch_bytes(&self, view: &View) -> usize {
+        self.get_balance(view, 1.0).min(self.get_window_bytes(view, 1.0))
+    }
+
+    /// Updates the rate and the windows.
+    pub fn adjust_limits(&mut self, view: &View) {
+        let uplink_rate =
+            self.upload_bytes_per_second * PAYLOAD_SHARE_OF_UPLINK / count_recipients(view) as f64;
+        self.bucket
+            .set_bytes_per_second(uplink_rate.min(self.author_rate.bytes_per_second), view.now);
+
+        self.clock.advance_time(view);
+        let target_delay = compute_target_delay(view);
+        self.unacknowledged.advance_to(self.get_time(), target_delay);
+        self.unstored.advance_to(self.get_time(), target_delay * STORAGE_DELAY_FACTOR);
+
+        let genesis_rate = AuthorRate::for_author(&view.context.federation, None).bytes_per_second;
+        let round_duration = view.timing.get_unloaded_round_duration();
+        let initial_bytes = genesis_rate
+            * (round_duration * ACKNOWLEDGEMENT_ROUNDS).min(target_delay).as_secs_f64();
+        self.initial_window_bytes = self.min_window_bytes.max(initial_bytes as usize);
+    }
+
+    /// Counts any author's verified batch.
+    pub fn observe_verified(&mut self, byte_count: usize) {
+        self.verification.add_verified(byte_count);
+    }
+
+    /// Returns whether a verification queue of `queued_bytes` is the first evidence of congestion.
+    pub fn detect_backlog(&mut self, view: &View, queued_bytes: usize) -> bool {
+        self.verification.detect_backlog(view.now, queued_bytes, compute_target_delay(view) / 2)
+            && self.unacknowledged.set_congested()
+    }
+
+    /// Charges a proposal. Receivers count a repeated one against the author rate too.
+    pub fn charge_batch(&mut self, view: &View, header: BatchHeader, is_new: bool) {
+        self.bucket.spend(header.size as usize, view.now);
+        if is_new {
+            self.unacknowledged.add_batch(header, self.get_time());
+            self.unstored.add_batch(header, self.get_time());
+        }
+    }
+
+    /// Records that a quorum acknowledges an own batch.
+    pub fn observe_acknowledged(&mut self, header: BatchHeader) {
+        self.unacknowledged.complete_batch(header, self.get_time());
+    }
+
+    /// Records that the commit at `commit_index` orders an own batch.
+    pub fn observe_ordered(&mut self, commit_index: CommitIndex, header: BatchHeader) {
+        self.observe_acknowledged(header);
+        self.ordered.push_back((commit_index, header));
+    }
+
+    /// Records that the ledger has stored the commits up to `stored_index`.
+    pub fn observe_stored(&mut self, stored_index: CommitIndex) {
+        while let Some((_, header)) = self.ordered.pop_front_if(|(index, _)| *index <= stored_index)
+        {
+            self.unstored.complete_batch(header, self.get_time());
+        }
+    }
+}
+
+/// Returns the target delay of acknowledgements. The measured round duration grows under overload,
+/// so it does not follow that.
+fn compute_target_delay(view: &View) -> Duration {
+    let delay = view.timing.get_unloaded_round_duration() * ACKNOWLEDGEMENT_ROUNDS;
+    let [min_delay, max_delay] = ACKNOWLEDGEMENT_DELAYS;
+    delay.clamp(min_delay, max_delay).max(delay / 2)
+}
+
+/// Returns the number of copies of a batch.
+fn count_recipients(view: &View) -> usize {
+    view.peers.get_reachable().len().max(view.get_committee().get_quorum() - 1).max(1)
+}

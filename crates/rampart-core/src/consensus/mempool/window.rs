@@ -1,0 +1,71 @@
+//! Bounds the delay of a stage by bounding the own bytes in it (Little's law).
+
+use super::recent_bytes::RecentBytes;
+use crate::Timestamp;
+use rampart_types::BatchHeader;
+use std::{collections::VecDeque, time::Duration};
+
+/// The own batches that have not completed a stage. They may total what completed it within the
+/// last target delay, so the delay settles at that target whatever resource sets the throughput.
+#[derive(Default)]
+pub(super) struct Window {
+    in_flight: VecDeque<(BatchHeader, Timestamp)>,
+    in_flight_bytes: usize,
+    completed: RecentBytes,
+    target_delay: Duration,
+    /// Set when a batch exceeds `target_delay`, and cleared when one takes less than half of it.
+    is_congested: bool,
+}
+
+impl Window {
+    /// Returns whether the measured throughput is the capacity of the stage.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
+    /// Marks the stage as congested on other evidence, and returns whether it was not before.
+    pub fn set_congested(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_congested, true)
+    }
+
+    /// Returns the bytes that may enter if `share` of a window of at least `min_bytes` is usable.
+    /// Under congestion a batch gets the throughput of `batch_period`, so that no bursts build up.
+    pub fn get_free_bytes(&self, min_bytes: usize, share: f64, batch_period: Duration) -> usize {
+        let size = self.completed.get_byte_count().max(min_bytes) as f64;
+        let paced_bytes = size * batch_period.div_duration_f64(self.target_delay);
+        let free_bytes = ((size * share) as usize).saturating_sub(self.in_flight_bytes);
+        if self.is_congested { free_bytes.min(paced_bytes.ceil() as usize) } else { free_bytes }
+    }
+
+    /// Returns the rate that a window of at least `min_bytes` sustains, if the stage is congested.
+    pub fn get_capacity(&self, min_bytes: usize) -> Option<f64> {
+        let size = self.completed.get_byte_count().max(min_bytes);
+        self.is_congested.then(|| size as f64 / self.target_delay.as_secs_f64())
+    }
+
+    /// Moves the measured period to end at `now`.
+    pub fn advance_to(&mut self, now: Timestamp, target_delay: Duration) {
+        let cutoff = now.saturating_sub(target_delay);
+        self.target_delay = target_delay;
+        self.completed.expire_samples(cutoff);
+        self.is_congested |= self.in_flight.front().is_some_and(|(_, sent_at)| *sent_at < cutoff);
+    }
+
+    /// Counts the first proposal of a batch.
+    pub fn add_batch(&mut self, header: BatchHeader, now: Timestamp) {
+        self.in_flight.push_back((header, now));
+        self.in_flight_bytes += header.size as usize;
+    }
+
+    /// Removes a batch that has completed the stage, and all earlier ones: those wait in no queue.
+    pub fn complete_batch(&mut self, header: BatchHeader, now: Timestamp) {
+        let Some(index) = self.in_flight.iter().position(|(sent, _)| *sent == header) else {
+            return;
+        };
+        self.is_congested &= self.in_flight[index].1 + self.target_delay / 2 <= now;
+        for (completed, _) in self.in_flight.drain(..=index) {
+            self.in_flight_bytes -= completed.size as usize;
+            self.completed.add_bytes(completed.size as usize, now);
+        }
+    }
+}
