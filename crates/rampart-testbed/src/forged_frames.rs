@@ -1,23 +1,14 @@
 //! Event bodies that imitate the headers of stored frames, built from `docs/storage.md`.
 
 use rampart_types::encode;
-use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SEAL_VERSION: u8 = 2;
 
-/// Returns one state header for each of `body_offsets`, which is valid if the body starts at that
-/// log offset. Each claims that the whole log was durable.
-pub fn forge_log_headers(body_offsets: Range<u64>, salt: [u8; 16]) -> Vec<u8> {
-    let mut body = Vec::new();
-    for body_offset in body_offsets {
-        let offset = body_offset + body.len() as u64;
-        body.extend(append_checksum(
-            encode(&(SEAL_VERSION, offset, u64::MAX, [0u8; 20], salt)),
-            offset,
-        ));
-    }
-    body
+/// Returns a state header that is valid at log offset `offset`, and claims that the whole log was
+/// durable.
+pub fn forge_state_header(offset: u64, salt: [u8; 16]) -> Vec<u8> {
+    append_checksum(encode(&(SEAL_VERSION, offset, u64::MAX, [0u8; 20], salt)), offset)
 }
 
 /// Returns `header_count` headers of the write-ahead log, with a period of 55 bytes. Each claims

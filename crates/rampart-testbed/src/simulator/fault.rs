@@ -69,6 +69,10 @@ pub enum FaultKind {
     CorruptDisk(ServerIndex),
     /// The server's disk is copied at the start. At the end it restarts on that copy.
     RestoredDisk(ServerIndex),
+    /// The servers are down, and return with a corrupt, short or missing log segment.
+    DamagedLogs(ServerSet),
+    /// The servers are down, and return with a torn event body that imitates stored headers.
+    ForgedFrames(ServerSet),
 }
 
 /// A fault that lasts from `start` for `duration`.

@@ -6,7 +6,7 @@ use super::scenario::choose;
 use super::simulation::Action;
 use super::{CrashKind, Fault, FaultKind, LinkRule, PlantedBug, RuleId, Simulation};
 use crate::memory_disk::MemoryDisk;
-use rampart_types::{ServerIndex, crypto::Signer};
+use rampart_types::{ServerIndex, ServerSet, crypto::Signer};
 use rand::RngExt;
 use std::sync::Arc;
 
@@ -159,6 +159,14 @@ impl Simulation {
                 self.servers[server.as_usize()].outage_count += 1;
             }
             FaultKind::RestoredDisk(server) => self.back_up_disk(server),
+            FaultKind::DamagedLogs(servers) => {
+                self.damage_logs(servers);
+                self.begin_outages(servers);
+            }
+            FaultKind::ForgedFrames(servers) => {
+                self.tear_forged_writes(servers);
+                self.begin_outages(servers);
+            }
         }
         self.queue.push(self.get_time() + duration, Action::EndFault(index, rule_id));
         Ok(())
@@ -193,9 +201,16 @@ impl Simulation {
             FaultKind::WipedDisk(server) | FaultKind::CorruptDisk(server) => {
                 self.end_outage(server)?
             }
+            FaultKind::DamagedLogs(servers) | FaultKind::ForgedFrames(servers) => {
+                servers.iter().try_for_each(|server| self.end_outage(server))?
+            }
             FaultKind::RestoredDisk(server) => self.restore_disk(server)?,
         }
         Ok(())
+    }
+
+    fn begin_outages(&mut self, servers: ServerSet) {
+        servers.iter().for_each(|server| self.servers[server.as_usize()].outage_count += 1);
     }
 
     fn end_outage(&mut self, server: ServerIndex) -> Result<(), Violation> {
@@ -227,11 +242,12 @@ impl Simulation {
         state.disk.set_capacity(capacity);
     }
 
-    /// Returns whether at most `f` servers are faulty if `server` loses its disk.
+    /// Returns whether at most `f` servers are faulty, and no entry is lost, if `server` loses its disk.
     fn can_lose_disk(&self, server: ServerIndex) -> bool {
         let mut faulty = self.checker.get_faulty_servers() | self.scenario.stopped_servers;
         faulty.insert(server);
         faulty.len() <= self.scenario.committee.get_max_faulty()
+            && self.intact_server != Some(server)
     }
 
     /// Damage to the last record looks like a torn write if its marker is lost, so it can roll the server back.

@@ -13,6 +13,7 @@ mod fault;
 mod injection;
 mod keys;
 mod latency;
+mod log_faults;
 mod model_crypto;
 mod network;
 mod scenario;

@@ -1,6 +1,6 @@
 //! Everything that defines a run, and how a seed draws it.
 
-use super::{Fault, NetworkModel, fault::draw_faults};
+use super::{Fault, NetworkModel, fault::draw_faults, log_faults::draw_log_faults};
 use crate::byzantine::Behaviour;
 use rampart_core::{consensus::ConsensusConfig, ledger::LedgerConfig};
 use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
@@ -195,6 +195,7 @@ impl Scenario {
         scenario.draw_hardware(random);
         scenario.draw_faulty_servers(random);
         scenario.faults = draw_faults(&scenario, random);
+        scenario.faults.extend(draw_log_faults(&scenario));
         scenario
     }
 

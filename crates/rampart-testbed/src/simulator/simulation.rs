@@ -76,6 +76,8 @@ pub struct Simulation {
     pub(super) sent_messages: Option<Vec<SentMessage>>,
     /// Whether the scenario's faults are over.
     pub(super) is_healed: bool,
+    /// The server that may hold the only copy of entries, so that no fault may change its disk.
+    pub(super) intact_server: Option<ServerIndex>,
     pub(super) action_count: u64,
     pub(super) traffic: super::traffic::Traffic,
 }
@@ -103,6 +105,7 @@ impl Simulation {
             checker: Checker::new(&scenario, keys.federation.clone(), keys.verifier.clone()),
             sent_messages: None,
             is_healed: false,
+            intact_server: None,
             action_count: 0,
             traffic: Default::default(),
             keys,

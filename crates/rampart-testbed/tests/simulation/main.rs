@@ -7,6 +7,7 @@ mod days;
 mod delays;
 mod forks;
 mod lies;
+mod log_damage;
 mod lost_disks;
 mod partial_batches;
 mod puppet;

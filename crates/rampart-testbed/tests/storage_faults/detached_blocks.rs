@@ -8,7 +8,7 @@ use crate::{
 use rampart_core::ledger::{LedgerStore, StoreError};
 use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_storage::{Disk, Storage};
-use rampart_testbed::forged_frames::{forge_group_headers, forge_log_headers};
+use rampart_testbed::forged_frames::{forge_group_headers, forge_state_header};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::Round;
 
@@ -108,7 +108,7 @@ fn forged_headers_in_a_torn_log_tail_are_no_frames() {
         // The first block is empty, so the segment starts with a state header.
         let salt = if knows_salt { *segment[37..].first_chunk().unwrap() } else { [0; 16] };
         let body_offset = (segment.len() + SECTOR_BYTES) as u64;
-        let body = forge_log_headers(body_offset..body_offset + 1, salt);
+        let body = forge_state_header(body_offset, salt);
         disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(body_offset, &body).unwrap();
         assert_eq!(is_damage_reported(&disk), knows_salt);
         assert!(!open_disk(&disk).unwrap().wal_contents.is_incomplete);

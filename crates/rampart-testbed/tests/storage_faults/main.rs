@@ -8,4 +8,5 @@ mod log_crashes;
 mod log_model;
 mod measurement;
 mod shared_payloads;
+mod version_2;
 mod wal;

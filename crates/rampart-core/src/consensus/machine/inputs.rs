@@ -216,5 +216,6 @@ impl Consensus {
         self.batches.release_stored(checkpoint.commit_index, |author| {
             self.batch_fetcher.complaints.get_count(author) > 0
         });
+        self.replay_vertices();
     }
 }

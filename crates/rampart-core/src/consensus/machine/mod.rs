@@ -24,7 +24,8 @@ use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::responder::Responder;
 use crate::consensus::synchronizer::{Intake, Repair};
 use crate::{Machine, Timestamp};
-use rampart_types::{Digest, Round};
+use rampart_types::{Digest, Round, Vertex, VertexId};
+use std::sync::Arc;
 
 /// When the periodic work last ran or next runs.
 #[derive(Default)]
@@ -61,6 +62,8 @@ pub struct Consensus {
     certifier: Certifier,
     responder: Responder,
     schedule: Schedule,
+    /// Vertices of the write-ahead log that lack a parent in the DAG, with their twin parents.
+    unreplayed_vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,
     /// The commit round of the latest checkpoint that the ledger has stored.
     certified_round: Round,
     /// The highest round that `f + 1` authors have reached.

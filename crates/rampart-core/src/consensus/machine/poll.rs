@@ -311,6 +311,7 @@ impl Consensus {
             return;
         }
         self.schedule.last_stall_check_at = now;
+        self.replay_vertices();
         let reachable = self.environment.view.peers.get_reachable();
         self.recovery.send_requests(
             &self.environment.view,

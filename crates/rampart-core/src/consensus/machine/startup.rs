@@ -52,6 +52,7 @@ impl Consensus {
                 certified_at: now,
                 ..Schedule::default()
             },
+            unreplayed_vertices: Vec::new(),
             certified_round: Round(0),
             network_round: Round(0),
             active_until: Round(0),
@@ -89,7 +90,6 @@ impl Consensus {
 
     fn replay_records(&mut self, records: Vec<WalRecord>) {
         let floor = self.environment.view.dag.get_floor();
-        let mut vertices = Vec::new();
         for record in records.into_iter().filter(|record| record.get_round() > floor) {
             match record {
                 WalRecord::Batch { round, payload } => {
@@ -99,15 +99,28 @@ impl Consensus {
                         self.batches.restore_batch(Arc::new(batch), round);
                     }
                 }
-                WalRecord::Vertex { vertex, twin_parents } => vertices.push((vertex, twin_parents)),
+                WalRecord::Vertex { vertex, twin_parents } => {
+                    self.unreplayed_vertices.push((vertex, twin_parents))
+                }
                 _ => {}
             }
         }
-        for (vertex, twin_parents) in vertices {
-            // After damage to the disk a parent may be lost. Peers then supply its descendants again.
+        self.replay_vertices();
+    }
+
+    /// Accepts the vertices of the write-ahead log whose parents are accepted or collected. The
+    /// others wait, because a damaged log ends before their rounds and no peer may have them.
+    pub(super) fn replay_vertices(&mut self) {
+        let floor = self.environment.view.dag.get_floor();
+        let vertices = std::mem::take(&mut self.unreplayed_vertices).into_iter();
+        for (vertex, twin_parents) in vertices.filter(|(vertex, _)| vertex.round > floor) {
             if self.is_replayable(&vertex, &twin_parents) {
                 self.environment.view.dag.insert(vertex.clone(), &twin_parents);
+                self.intake.pending.remove(&vertex.get_id());
+                self.intake.pending.observe_acceptance(vertex.round, vertex.author);
                 self.register_batch(&vertex);
+            } else {
+                self.unreplayed_vertices.push((vertex, twin_parents));
             }
         }
     }

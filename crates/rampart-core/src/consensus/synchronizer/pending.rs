@@ -307,7 +307,8 @@ impl PendingSet {
         self.triggered_ids.extend(released.into_iter().map(|(_, id)| id));
     }
 
-    fn remove(&mut self, id: &VertexId) {
+    /// Forgets the pending vertex `id`, if it exists.
+    pub fn remove(&mut self, id: &VertexId) {
         self.vertices.remove(id);
         self.changed_ids.remove(id);
     }

@@ -84,6 +84,11 @@ impl Checker {
         self.latest_checkpoint
     }
 
+    /// Returns the index of the last commit that `server` has served from its current log.
+    pub fn get_served_index(&self, server: ServerIndex) -> Option<CommitIndex> {
+        self.served[server.as_usize()].checkpoint.map(|checkpoint| checkpoint.commit_index)
+    }
+
     /// Returns the highest index for which the liars could have assembled a certificate.
     pub fn get_certifiable_index(&self) -> CommitIndex {
         self.agreement.get_certifiable_index(Duration::MAX)

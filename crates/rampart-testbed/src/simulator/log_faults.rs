@@ -1,0 +1,113 @@
+//! Faults of stored data that lose no signing state, and may therefore hit more than `f` servers.
+
+use super::network::draw_uniform;
+use super::scenario::{choose, create_random};
+use super::{CrashKind, Fault, FaultKind, ROUND_INTERVAL, Scenario, Simulation};
+use crate::forged_frames::{forge_group_headers, forge_state_header};
+use crate::memory_disk::MemoryDisk;
+use rampart_storage::Disk;
+use rampart_types::{ServerIndex, ServerSet};
+use rand::{RngExt, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use std::io;
+
+const SECTOR_BYTES: u64 = 512;
+const PAGE_BYTES: u64 = 4096;
+
+/// Draws the log faults of `scenario` from a random stream of their own.
+pub(super) fn draw_log_faults(scenario: &Scenario) -> Vec<Fault> {
+    let random = &mut create_random(!scenario.seed, 1);
+    let (size, max_faulty) = (scenario.committee.get_size(), scenario.committee.get_max_faulty());
+    let fault_count = choose(random, &[0, 0, 0, 0, 1, 3]);
+    let draw_fault = |_| {
+        let count = choose(random, &[1, max_faulty + 1, size]);
+        let servers = scenario.get_honest_set().iter().sample(random, count).into_iter().collect();
+        Fault {
+            start: draw_uniform(random, scenario.fault_duration),
+            duration: draw_uniform(random, ROUND_INTERVAL * 5),
+            kind: match random.random_bool(0.7) {
+                true => FaultKind::DamagedLogs(servers),
+                false => FaultKind::ForgedFrames(servers),
+            },
+        }
+    };
+    (0..fault_count).map(draw_fault).collect()
+}
+
+impl Simulation {
+    /// Cuts the power of `servers` and damages their logs. No protocol restores an entry of which
+    /// no copy is left, so one honest server stays intact, as does each server that is ahead of it.
+    pub fn damage_logs(&mut self, servers: ServerSet) {
+        let get_index = |server| self.checker.get_served_index(server);
+        let candidates = self.scenario.committee.to_set()
+            - self.checker.get_faulty_servers()
+            - self.checker.corrupted_servers
+            - self.scenario.stopped_servers;
+        let intact_server =
+            self.intact_server.or(candidates.iter().max_by_key(|it| get_index(*it)));
+        let is_covered = |server: &_| {
+            intact_server.is_some_and(|it| it != *server && get_index(it) >= get_index(*server))
+        };
+        let damaged_servers: ServerSet = servers.iter().filter(is_covered).collect();
+        self.intact_server = intact_server;
+        servers.iter().for_each(|server| self.crash_server(server, CrashKind::PowerLoss));
+        for server in damaged_servers.iter() {
+            self.modify_disk(server, damage_log);
+            self.checker.corrupted_servers.insert(server);
+            self.report_log_loss(server);
+        }
+    }
+
+    /// Cuts the power of `servers` while they write an event whose author knows the offsets of its
+    /// body in both logs. The body reaches the disk, and the headers before it do not.
+    pub fn tear_forged_writes(&mut self, servers: ServerSet) {
+        for server in servers.iter() {
+            self.crash_server(server, CrashKind::PowerLoss);
+            self.modify_disk(server, append_forged_bodies);
+        }
+    }
+
+    fn modify_disk(
+        &mut self,
+        server: ServerIndex,
+        modify: fn(&MemoryDisk, &mut ChaCha8Rng) -> io::Result<()>,
+    ) {
+        if let Err(error) = modify(&self.get_disk(server), &mut self.random) {
+            assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+        }
+    }
+}
+
+fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
+    let files = disk.list_files()?;
+    let segments = files.iter().filter(|(name, length)| name.starts_with("log-") && **length > 0);
+    let Some((name, length)) = segments.choose(random) else { return Ok(()) };
+    let (file, offset) = (disk.open_file(name)?, random.random_range(0..*length));
+    match random.random_range(0..5) {
+        0 => disk.remove_file(name)?,
+        1 => file.set_length(offset)?,
+        2 => file.write_at(offset, &vec![0; SECTOR_BYTES.min(length - offset) as usize])?,
+        _ => disk.flip_bit(name, 8 * offset),
+    }
+    if files.contains_key("snapshot") && random.random() {
+        disk.remove_file("snapshot")?;
+    }
+    file.sync().and(disk.sync_directory())
+}
+
+fn append_forged_bodies(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
+    let files = disk.list_files()?;
+    let parse_segment = |(name, length): (&String, &u64)| {
+        Some((name.strip_prefix("log-")?.parse::<u64>().ok()?, name.clone(), *length))
+    };
+    if let Some((start_offset, name, length)) = files.iter().filter_map(parse_segment).max() {
+        let offset = start_offset + length + random.random_range(100..SECTOR_BYTES);
+        let body = forge_state_header(offset, [0; 16]);
+        disk.open_file(&name)?.write_at(offset - start_offset, &body)?;
+    }
+    for (name, length) in files.iter().filter(|(name, _)| name.starts_with("wal-")) {
+        let offset = length.next_multiple_of(PAGE_BYTES) + PAGE_BYTES;
+        disk.open_file(name)?.write_at(offset, &forge_group_headers(1, [0; 8]))?;
+    }
+    Ok(())
+}
