@@ -117,10 +117,10 @@ export class Client {
     const init = { signal, headers: { Accept: "application/vnd.rampart.entries.v1" } };
     const slicer = new TimeSlicer();
     let position = firstPosition;
+    let limit = MIN_PAGE_ENTRY_COUNT;
     for (let turn = 0; !signal?.aborted; turn++) {
       const url = urls[turn % urls.length]!;
       const startTime = performance.now();
-      let limit = MIN_PAGE_ENTRY_COUNT;
       for (let shouldStay = true; shouldStay; ) {
         let entries: Entry[] = [];
         try {
@@ -133,6 +133,7 @@ export class Client {
           shouldStay = reply.isCurrent && performance.now() < startTime + FEED_ROTATION_INTERVAL_MS;
         } catch (error) {
           if (signal?.aborted) return;
+          limit = MIN_PAGE_ENTRY_COUNT;
           onError?.(error as Error, url);
         }
         for (const entry of entries) {
