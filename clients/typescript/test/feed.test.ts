@@ -11,11 +11,7 @@ const log = new SyntheticLog(400, ENTRY_COUNT);
 
 test("a busy feed grows its pages, and lets other tasks run while it verifies and yields", TEST_OPTIONS, async (context) => {
   const limits: number[] = [];
-  const url = await startHttpServer(context, (request, response) => {
-    const query = new URL(request.url!, "http://127.0.0.1").searchParams;
-    limits.push(Number(query.get("limit")));
-    response.setHeader("Rampart-State", "current").end(log.buildPage(Number(query.get("from")), limits.at(-1)!));
-  });
+  const url = await startHttpServer(context, (request, response) => limits.push(log.servePage(request, response)));
   // Each step and each entry reads the clock once, so this clock counts work instead of time.
   let [timeMs, lastTaskTimeMs, maxDelayMs] = [0, 0, 0];
   context.mock.method(performance, "now", () => (timeMs += 0.125));

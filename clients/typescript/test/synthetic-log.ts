@@ -2,6 +2,7 @@
 
 import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
+import type { IncomingMessage, ServerResponse } from "node:http";
 import { join } from "node:path";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { Federation, type Genesis } from "../src/index.js";
@@ -31,6 +32,14 @@ export class SyntheticLog {
     this.federation = new Federation({ ...genesis, servers });
     for (let position = 1; position <= entryCount; position++) this.appendVote(position);
     this.certificate = this.signCheckpoint(serverCount);
+  }
+
+  /** Answers `GET /v1/entries`, and returns the request's `limit`. */
+  servePage(request: IncomingMessage, response: ServerResponse): number {
+    const query = new URL(request.url!, "http://127.0.0.1").searchParams;
+    const limit = Number(query.get("limit"));
+    response.setHeader("Rampart-State", "current").end(this.buildPage(Number(query.get("from")), limit));
+    return limit;
   }
 
   buildPage(firstPosition: number, limit: number): Buffer {

@@ -32,7 +32,9 @@ fn a_healthy_server_reports_metrics_and_stops_without_warnings() {
         find_process(&cluster, index).send_signal(signal).unwrap();
         wait_until("the server has stopped", || cluster.read_log(index).ends_with("stopped\n"));
         let log = cluster.read_log(index);
-        assert!(!log.contains("WARN") && !log.contains("ERROR"), "{log}");
+        // The free space is a property of the test's machine.
+        let mut lines = log.lines().filter(|line| !line.contains("low_disk_space"));
+        assert!(!lines.any(|line| line.contains("WARN") || line.contains("ERROR")), "{log}");
     }
 }
 
