@@ -101,6 +101,8 @@ pub struct Genesis {
 pub enum GenesisError {
     #[error("invalid genesis JSON: {0}")]
     Json(serde_json::Error),
+    #[error("invalid genesis JSON: {0}")]
+    Field(serde_path_to_error::Error<serde_json::Error>),
     #[error("genesis version is {0}, but this release reads version {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("genesis lists {0} servers; expected 1 to {MAX_SERVER_COUNT}")]
@@ -159,7 +161,8 @@ impl Federation {
             serde_json::from_str(text.trim_start_matches('\u{feff}'))
                 .map_err(GenesisError::Json)?;
         fields.retain(|name, _| !crate::api::Label::FIELD_NAMES.contains(&name.as_str()));
-        Self::new(serde_json::from_value(fields.into()).map_err(GenesisError::Json)?)
+        let genesis = serde_path_to_error::deserialize(serde_json::Value::from(fields));
+        Self::new(genesis.map_err(GenesisError::Field)?)
     }
 
     /// Returns the protocol parameters.

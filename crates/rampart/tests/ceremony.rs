@@ -284,3 +284,16 @@ fn no_command_writes_through_a_link_or_replaces_keys() {
     assert_refusal("ada/data/format.tmp", target, "run --home ada");
     assert_refusal("ada/data/frames", target, "run --home ada");
 }
+
+#[test]
+fn verify_names_the_altered_field_of_a_genesis_file() {
+    let operators = Operators::new();
+    operators.run_step("deal", "first", &NAMES);
+    operators.run_step("review", "first", &NAMES);
+    operators.run("genesis status --dir first --output genesis.json");
+    let text = fs::read_to_string(operators.get_path("genesis.json")).unwrap();
+    for (name, expected_cause) in [(r#""bo\u0000""#, "server 1 in"), ("null", "servers[1].name")] {
+        fs::write(operators.get_path("altered.json"), text.replace(r#""bo""#, name)).unwrap();
+        operators.assert_failure("genesis verify altered.json", expected_cause);
+    }
+}

@@ -153,7 +153,7 @@ fn parse_age(text: &str) -> Result<u32> {
     digits.parse().ok().filter(|age| *age <= MAX_AGE_DAYS).with_context(|| {
         format!(
             "age_days is {text:.80?}; expected a whole number from 0 to {MAX_AGE_DAYS}, without \
-             thousands separators"
+             thousands separators or an exponent"
         )
     })
 }

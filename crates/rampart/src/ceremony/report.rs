@@ -5,7 +5,7 @@ use crate::{cluster::read_federation, output::Output};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use rampart_types::crypto::{
-    ceremony::{Ceremony, CeremonyError, Faults},
+    ceremony::{Ceremony, CeremonyError, Faults, validate_name},
     verify_genesis_keys,
 };
 use serde_json::{Value, json};
@@ -54,11 +54,17 @@ pub(super) fn run_status(arguments: StatusArguments, output: Output) -> Result<(
 pub(super) fn run_verify(path: &Path, output: Output) -> Result<()> {
     let federation = read_federation(path)?;
     verify_genesis_keys(&federation).with_context(|| format!("{} is invalid", path.display()))?;
+    for (index, member) in federation.genesis.servers.iter().enumerate() {
+        validate_name(&member.name).with_context(|| {
+            format!("server {index} in {} has the name {:?}", path.display(), member.name)
+        })?;
+    }
     let server_count = federation.committee.get_size();
     output.print_result(
         &json!({ "federation_id": federation.id, "server_count": server_count }),
         format_args!(
-            "The keys of all {server_count} servers are valid.\nFederation ID: {}",
+            "The keys of all {server_count} servers are valid.\nFederation ID: {}\n\
+             Compare it with the published ID: any edit, even of a name, changes it.",
             federation.id
         ),
     )

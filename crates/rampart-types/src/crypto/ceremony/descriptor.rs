@@ -95,7 +95,8 @@ fn build_identity_message(identity_key: IdentityKey) -> Vec<u8> {
     build_server_message(b"rampart/identity/v1", &NO_PLAN_ID, &identity_key)
 }
 
-fn validate_name(name: &str) -> Result<(), DescriptorError> {
+/// Checks the length and the characters of a server's name.
+pub fn validate_name(name: &str) -> Result<(), DescriptorError> {
     let is_valid = !name.trim().is_empty()
         && name.chars().count() <= MAX_NAME_LENGTH
         && !name.contains(char::is_control);

@@ -19,7 +19,7 @@ mod signed;
 mod tests;
 
 pub use dealing::{Dealing, Dealings};
-pub use descriptor::{Descriptor, DescriptorError, MAX_NAME_LENGTH};
+pub use descriptor::{Descriptor, DescriptorError, MAX_NAME_LENGTH, validate_name};
 pub use plan::{Ceremony, Plan, PlanError};
 pub use review::{Complaint, Outcome, Review};
 pub use signed::{Message, Signed};
