@@ -74,6 +74,8 @@ pub struct Config {
     pub max_round_interval_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::upload_bytes_per_second`].
     pub upload_bytes_per_second: Option<u64>,
+    /// Sets [`ConsensusConfig::federation_link_bytes_per_second`].
+    pub federation_link_bytes_per_second: Option<u64>,
     /// The size limit of each worker pool. The default is the core count.
     pub worker_thread_count: Option<u64>,
     /// See [`ConsensusConfig::verification_load_percent`].
@@ -149,6 +151,7 @@ impl Config {
             idle_round_interval_ms: None,
             max_round_interval_ms: None,
             upload_bytes_per_second: None,
+            federation_link_bytes_per_second: None,
             worker_thread_count: None,
             verification_load_percent: None,
             api_max_pending_event_count: None,
@@ -177,6 +180,11 @@ impl Config {
             ("idle_round_interval_ms", config.idle_round_interval_ms, 1..=60_000),
             ("max_round_interval_ms", config.max_round_interval_ms, 1..=180_000),
             ("upload_bytes_per_second", config.upload_bytes_per_second, 100_000..=1 << 40),
+            (
+                "federation_link_bytes_per_second",
+                config.federation_link_bytes_per_second,
+                100_000..=1 << 40,
+            ),
             ("worker_thread_count", config.worker_thread_count, 1..=1024),
             ("verification_load_percent", config.verification_load_percent, 1..=102_400),
             ("api_max_pending_event_count", config.api_max_pending_event_count, 1..=10_000_000),
@@ -239,6 +247,7 @@ impl Config {
             self.max_round_interval_ms.map_or(config.max_round_interval, Duration::from_millis);
         config.upload_bytes_per_second =
             self.upload_bytes_per_second.unwrap_or(config.upload_bytes_per_second);
+        config.federation_link_bytes_per_second = self.federation_link_bytes_per_second;
         config.verification_job_count = self.get_worker_thread_count();
         let scale = config.verification_job_count.max(VERIFICATION_REFERENCE_CORE_COUNT);
         let default_percent = config.verification_load_percent * scale as u32

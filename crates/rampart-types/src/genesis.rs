@@ -187,6 +187,11 @@ impl Federation {
 }
 
 impl Parameters {
+    /// Returns whether an acknowledgement in an edge of `depth` is an endorsement (B6).
+    pub fn is_endorsement_depth(&self, depth: u16) -> bool {
+        u64::from(depth) >= self.gc_depth * 3 / 4
+    }
+
     /// Checks that every parameter is within its supported range.
     pub fn validate(&self) -> Result<(), GenesisError> {
         let limits = [

@@ -4,10 +4,10 @@ use super::TrafficClass;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_types::{
-    BlsSignature, CommitCertificate, CommitIndex, Digest, QuorumSignature, Round, ServerSet,
-    SignatureShare, Vertex, VertexId,
+    BatchHeader, BlsSignature, CommitCertificate, CommitIndex, Digest, QuorumSignature, Round,
+    ServerIndex, ServerSet, SignatureShare, Vertex, VertexId,
 };
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Concatenated events. Its `Debug` output omits them, because they contain bodies.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,7 +30,8 @@ impl ConsensusMessage {
             | Self::ProofsRequest { .. }
             | Self::CertificateRequest { .. }
             | Self::RecoveryRequest { .. } => Some(TrafficClass::Repair),
-            Self::BatchRequest(_) => Some(TrafficClass::OrderedBatch),
+            Self::BatchRequest { is_urgent: true, .. } => Some(TrafficClass::OrderedBatch),
+            Self::BatchRequest { is_urgent: false, .. } => Some(TrafficClass::Spare),
             _ => None,
         }
     }
@@ -46,6 +47,22 @@ pub struct RecoveryReply {
     pub latest_vertex: Option<Arc<Vertex>>,
     /// Whether the sender has completed its own start-up handshake.
     pub is_signing: bool,
+}
+
+/// The expired batches that a server holds at their authors' request (B6).
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PinReport {
+    /// The server's own batches that its peers should hold.
+    pub own_list: Vec<BatchHeader>,
+    /// The hash of each author's list of which the server holds all batches.
+    pub held_lists: BTreeMap<ServerIndex, Digest>,
+}
+
+impl PinReport {
+    /// Returns the value that stands for `list` in [`Self::held_lists`].
+    pub fn hash_list(list: &[BatchHeader]) -> Digest {
+        Digest::compute_blake3(&rampart_types::encode(&list))
+    }
 }
 
 /// A message between consensus machines.
@@ -75,8 +92,10 @@ pub enum ConsensusMessage {
     AncestryRequest(Box<AncestryRequest>),
     /// The versions that a vertex references.
     ParentHint(Box<ParentHint>),
-    /// Asks for the batch with this digest.
-    BatchRequest(Digest),
+    /// Asks for a batch. It `is_urgent` if it is ordered or a quorum acknowledges it.
+    BatchRequest { header: BatchHeader, is_urgent: bool },
+    /// The expired batches that the sender holds. It replaces the sender's previous report.
+    PinReport(Box<PinReport>),
     /// Vertices that the sender has accepted and not referenced, sent while it cannot propose.
     Tips(Vec<VertexId>),
     /// Vertices that the sender will reference after a hold (V7) and that the recipient may lack.
@@ -99,11 +118,6 @@ pub enum ConsensusMessage {
     PauseBatches { is_paused: bool },
     /// The threshold signature that the coin shares of `round` form.
     Coin { round: Round, signature: BlsSignature },
-    /// The authors whose batches the sender has lately had to fetch. It replaces the last complaint.
-    /// The sender requests up to `reply_bytes_per_second` of each peer.
-    Complaint { authors: Box<ServerSet>, reply_bytes_per_second: u32 },
-    /// The bytes a round at which the sender acknowledges the recipient's batches.
-    BatchLimit(u32),
 }
 
 /// The number of rounds below a vertex that one request covers.

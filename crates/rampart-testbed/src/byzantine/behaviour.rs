@@ -70,18 +70,19 @@ pub enum Behaviour {
     BatchForQuorum,
     /// Like `batch-for-two`, to all honest servers but one.
     BatchForAllButOne,
-    /// Makes `batch-for-two` and its variants choose other recipients for each batch, and gives
-    /// each liar of `false-complaints` other authors.
+    /// Makes `batch-for-two` and its variants choose other recipients for each batch.
     RotateTargets,
-    /// Makes `batch-for-two` and its variants disregard the limits that complaints cause, and
-    /// `flood-within-rules` its restriction and the limit on discarded forwards.
+    /// Makes `batch-for-two`, its variants and `flood-within-rules` exceed the author rate.
     ExceedLimits,
     /// Makes `batch-for-two` and its variants acknowledge the liars' batches of 32 rounds together.
     DelayAcks,
     /// Makes `batch-for-two` and its variants send the batches of 32 rounds together.
     DelayBatches,
-    /// Complains of `f` honest authors that send all their batches.
-    FalseComplaints,
+    /// Makes `batch-for-two` and its variants answer the requests for seven of eight batches, so that
+    /// the liars keep their rank as sources.
+    AnswerMostRequests,
+    /// Asks all peers to pin its newest batch in every round, and claims to hold it.
+    FalsePins,
     /// Like `equivocate`, but each liar draws its own halves, and none passes on a proof.
     EquivocateRandomly,
     /// Like `equivocate`, with a separate version for each honest server.
@@ -116,7 +117,13 @@ impl Behaviour {
         let is_modifier = |it: &Self| {
             matches!(
                 it,
-                RotateTargets | ExceedLimits | DelayAcks | DelayBatches | Intermittent | Staggered
+                RotateTargets
+                    | ExceedLimits
+                    | DelayAcks
+                    | DelayBatches
+                    | AnswerMostRequests
+                    | Intermittent
+                    | Staggered
             )
         };
         Self::list_concrete().iter().copied().filter(|it| !is_modifier(it)).collect()

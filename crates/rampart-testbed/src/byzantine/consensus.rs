@@ -1,7 +1,7 @@
 //! A consensus machine that lies.
 
 use super::forgery::{build_recovery_reply, build_round_messages, forge_certificate};
-use super::partial_batches::{EventSigner, build_false_complaint, choose_holders};
+use super::partial_batches::{EventSigner, build_false_pin_report, ignores_batch_request};
 use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
 use super::{delay_queue::DelayQueue, proposer::Proposer};
 use rampart_core::consensus::{Consensus, ConsensusConfig, ConsensusInput, ConsensusOutput};
@@ -45,8 +45,7 @@ impl LyingConsensus {
         sign_event: EventSigner,
     ) -> Self {
         let needs_proposer = plan.get_behaviours().iter().any(|lie| lie.needs_own_proposer());
-        let create_proposer =
-            || Proposer::new(plan.clone(), context.clone(), config.round_interval, sign_event);
+        let create_proposer = || Proposer::new(plan.clone(), context.clone(), config, sign_event);
         Self {
             proposer: needs_proposer.then(create_proposer),
             plan,
@@ -84,10 +83,6 @@ impl LyingConsensus {
                 proposer.store_forwarded_events(&events.0);
                 return false;
             }
-            (BatchLimit(bytes), Some(proposer)) if is_honest => {
-                proposer.partial_batches.limits.insert(sender, *bytes as usize);
-                None
-            }
             (Forward { .. }, _) if has_behaviour(Behaviour::DropForwards) => return false,
             (RecoveryRequest { nonce }, _) if has_behaviour(Behaviour::FalseRecovery) => {
                 Some(build_recovery_reply(&self.plan, &self.archive, sender, *nonce))
@@ -101,12 +96,12 @@ impl LyingConsensus {
                 | ParentsRequest { .. }
                 | AncestryRequest(_)
                 | ProofsRequest { .. }
-                | BatchRequest(_)
+                | BatchRequest { .. }
                 | CertificateRequest { .. },
                 _,
             ) if has_behaviour(Behaviour::IgnoreRequests) => return false,
-            (BatchRequest(_), _)
-                if is_honest && choose_holders(&self.plan, self.round).is_some() =>
+            (BatchRequest { header, .. }, _)
+                if is_honest && ignores_batch_request(&self.plan, self.round, sender, header) =>
             {
                 return false;
             }
@@ -169,8 +164,8 @@ impl LyingConsensus {
                     ConsensusMessage::CheckpointShare { .. }
                     | ConsensusMessage::CheckpointAggregate { .. },
                 ) if self.plan.has_behaviour(Behaviour::NoShares) => {}
-                Message::Consensus(ConsensusMessage::Complaint { .. })
-                    if self.plan.has_behaviour(Behaviour::FalseComplaints) => {}
+                Message::Consensus(ConsensusMessage::PinReport(_))
+                    if self.plan.has_behaviour(Behaviour::FalsePins) => {}
                 Message::Consensus(ConsensusMessage::RecoveryRequest { .. })
                     if self.proposer.is_some() => {}
                 Message::Consensus(ConsensusMessage::Equivocation(_))
@@ -212,7 +207,7 @@ impl LyingConsensus {
         Some([
             build_envelope(self.plan.honest - self.plan.get_cut_off_servers(self.round), messages),
             build_envelope(self.plan.get_provoked_servers(self.round), forgery),
-            build_false_complaint(&self.plan, vertex.round),
+            build_false_pin_report(&self.plan, vertex),
         ])
     }
 

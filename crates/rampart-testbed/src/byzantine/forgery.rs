@@ -3,7 +3,8 @@
 use super::{Behaviour, LiarPlan, archive::Archive};
 use rampart_core::protocol::{ConsensusMessage, Payload, RecoveryReply};
 use rampart_types::{
-    CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex, VertexBody,
+    BatchHeader, CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex,
+    VertexBody,
 };
 use std::sync::Arc;
 
@@ -52,9 +53,10 @@ pub(super) fn build_round_messages(
             messages
                 .push(ConsensusMessage::VerticesRequest { round: vertex.round - depth, authors });
             let payload = archive.choose_payload(number + depth as usize);
-            messages.extend(
-                payload.map(|bytes| ConsensusMessage::BatchRequest(Digest::compute_blake3(&bytes))),
-            );
+            messages.extend(payload.map(|bytes| ConsensusMessage::BatchRequest {
+                header: BatchHeader::compute(&bytes),
+                is_urgent: true,
+            }));
         }
         messages.push(ConsensusMessage::CertificateRequest { certified_index: CommitIndex(0) });
         messages.push(ConsensusMessage::RecoveryRequest { nonce: number as u64 });

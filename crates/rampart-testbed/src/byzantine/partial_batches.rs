@@ -4,21 +4,18 @@ use super::{Behaviour, LiarPlan, build_envelope};
 use bytes::Bytes;
 use rampart_core::consensus::Dag;
 use rampart_core::protocol::{ConsensusMessage, Envelope, Message};
+use rampart_core::{Timestamp, link::TokenBucket, protocol::PinReport};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{
-    EVENT_OVERHEAD_BYTES, EdgeGroup, Event, EventKind, FederationId, MAX_EVENT_BYTES, Nonce,
-    Position, Round, ServerIndex, ServerSet, VertexBody, hash_parents,
+    AuthorRate, BatchHeader, EVENT_OVERHEAD_BYTES, EdgeGroup, Event, EventKind, FederationId,
+    Nonce, Position, Round, ServerIndex, ServerSet, Vertex, VertexBody, hash_parents,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The test account that signs the liars' events. No workload uses it.
 pub const LIAR_ACCOUNT_INDEX: u64 = u64::MAX;
-/// The first round with a batch. In the wide-area model it follows the default warm-up.
-const FIRST_ROUND: Round = Round(24);
-/// The number of rounds over which receivers sum an author's batches (B5).
-const WINDOW_ROUNDS: u64 = 8;
-/// The rounds for which a false complaint names the same authors.
-const ACCUSATION_ROUNDS: u64 = 24;
+/// The default of the first round with a batch. In the wide-area model it follows the warm-up.
+const DEFAULT_ONSET_ROUND: Round = Round(24);
 /// The period of [`Behaviour::DelayAcks`] and [`Behaviour::DelayBatches`].
 const DELAY_ROUNDS: u64 = 32;
 /// The vertices that carry the acknowledgements of one period, within the limit of edges (V2).
@@ -42,37 +39,46 @@ pub fn create_event_signer(federation_id: FederationId) -> EventSigner {
 /// Builds the largest batches that receivers acknowledge.
 pub(super) struct PartialBatches {
     sign_event: EventSigner,
-    /// The sizes of the batches in the current window.
-    sizes: BTreeMap<Round, usize>,
+    rate: AuthorRate,
+    /// A copy of the receivers' bucket for this author.
+    bucket: TokenBucket,
     /// The batches that [`Behaviour::DelayBatches`] has not sent yet.
     delayed: Vec<Envelope>,
-    /// The latest limit that each honest server has set (B6).
-    pub limits: BTreeMap<ServerIndex, usize>,
 }
 
 impl PartialBatches {
-    pub fn new(sign_event: EventSigner) -> Self {
-        Self { sign_event, sizes: BTreeMap::new(), delayed: Vec::new(), limits: BTreeMap::new() }
+    pub fn new(sign_event: EventSigner, rate: AuthorRate) -> Self {
+        Self {
+            sign_event,
+            rate,
+            bucket: TokenBucket::new(rate.bytes_per_second),
+            delayed: Vec::new(),
+        }
+    }
+
+    /// Returns the size of the batch to propose at `now`.
+    pub fn get_allowance(&self, plan: &LiarPlan, now: Timestamp) -> usize {
+        let max_bytes = plan.context.federation.get_max_batch_bytes();
+        match plan.has_behaviour(Behaviour::ExceedLimits) {
+            true => max_bytes,
+            false => max_bytes.min(self.bucket.get_balance(self.rate.burst_bytes, now)),
+        }
+    }
+
+    /// Counts a proposed batch against the author rate.
+    pub fn charge_batch(&mut self, header: BatchHeader, now: Timestamp) {
+        self.bucket.spend(header.size as usize, now);
     }
 
     /// Returns the batch of `round`, whose events are valid after a log of `log_size` entries.
     pub fn build_batch(
-        &mut self,
+        &self,
         plan: &LiarPlan,
         round: Round,
         log_size: Position,
+        max_bytes: usize,
     ) -> Option<Bytes> {
-        if round < FIRST_ROUND {
-            return None;
-        }
         let federation = &plan.context.federation;
-        self.sizes = self.sizes.split_off(&(round - (WINDOW_ROUNDS - 1)));
-        let window_bytes =
-            WINDOW_ROUNDS as usize * federation.get_author_bytes_per_round() + MAX_EVENT_BYTES;
-        let max_bytes = window_bytes
-            .saturating_sub(self.sizes.values().sum())
-            .min(federation.get_max_batch_bytes())
-            .min(self.find_limit(plan));
         let expiry_position = log_size + federation.get_parameters().replay_window;
         let author = u64::from(plan.context.own_index.0);
         let mut bytes = Vec::with_capacity(max_bytes);
@@ -81,7 +87,6 @@ impl PartialBatches {
             let body = [0; EVENT_BYTES - EVENT_OVERHEAD_BYTES];
             bytes.extend_from_slice((self.sign_event)(expiry_position, nonce, &body).as_bytes());
         }
-        self.sizes.insert(round, bytes.len());
         (!bytes.is_empty()).then(|| bytes.into())
     }
 
@@ -105,26 +110,15 @@ impl PartialBatches {
             result.push(Envelope::new(recipients & excluded, others));
             result.push(Envelope::new(recipients - excluded, messages));
         }
-        if (round.0 + ACKNOWLEDGING_ROUNDS) % DELAY_ROUNDS == FIRST_ROUND.0 {
+        if (round.0 + ACKNOWLEDGING_ROUNDS - get_onset_round(plan).0).is_multiple_of(DELAY_ROUNDS) {
             result.append(&mut self.delayed);
         }
         result
     }
-
-    /// Returns the median of the honest servers' limits, if it is below the author budget.
-    fn find_limit(&self, plan: &LiarPlan) -> usize {
-        let budget_bytes = plan.context.federation.get_author_bytes_per_round();
-        let mut limits: Vec<_> = self.limits.values().copied().collect();
-        limits.sort_unstable();
-        let limit = limits.get(plan.honest.len() / 2).copied();
-        limit
-            .filter(|bytes| *bytes < budget_bytes && !plan.has_behaviour(Behaviour::ExceedLimits))
-            .map_or(usize::MAX, |bytes| bytes.max(EVENT_BYTES))
-    }
 }
 
-/// Returns the honest servers that get this liar's batch of `round`, or `None` if it has none of
-/// the behaviours that send partial batches.
+/// Returns the honest servers that get this liar's batch of `round`, or `None` if it sends no
+/// partial batch in that round.
 pub(super) fn choose_holders(plan: &LiarPlan, round: Round) -> Option<ServerSet> {
     let (committee, honest_count) = (plan.context.federation.committee, plan.honest.len());
     let count = plan.get_behaviours().iter().find_map(|behaviour| match behaviour {
@@ -136,16 +130,29 @@ pub(super) fn choose_holders(plan: &LiarPlan, round: Round) -> Option<ServerSet>
         Behaviour::BatchForAllButOne => Some(honest_count - 1),
         _ => None,
     })?;
-    Some(choose_honest(plan, if is_rotating(plan) { round.0 } else { 0 }, count))
+    let period = if is_rotating(plan) { round.0 } else { 0 };
+    (round >= get_onset_round(plan)).then(|| choose_honest(plan, period, count))
+}
+
+/// Returns whether `requester` gets no reply. All liars withhold the same batches from it.
+pub(super) fn ignores_batch_request(
+    plan: &LiarPlan,
+    round: Round,
+    requester: ServerIndex,
+    header: &BatchHeader,
+) -> bool {
+    let is_selected = (usize::from(header.digest.0[0]) + requester.as_usize()).is_multiple_of(8);
+    choose_holders(plan, round).is_some()
+        && (is_selected || !plan.has_behaviour(Behaviour::AnswerMostRequests))
 }
 
 /// Under [`Behaviour::DelayAcks`], moves the acknowledgements of the liars' batches to the first
-/// vertices of the next period. Old batches are then ordered at once (B3).
+/// vertices of the next period. The batches of a period are then ordered together.
 pub(super) fn delay_acknowledgements(plan: &LiarPlan, dag: &Dag, body: &mut VertexBody) {
-    if !plan.has_behaviour(Behaviour::DelayAcks) || body.round <= FIRST_ROUND {
+    if !plan.has_behaviour(Behaviour::DelayAcks) || body.round <= get_onset_round(plan) {
         return;
     }
-    let phase = (body.round.0 - FIRST_ROUND.0) % DELAY_ROUNDS;
+    let phase = (body.round.0 - get_onset_round(plan).0) % DELAY_ROUNDS;
     for group in &mut body.edges {
         let authors = dag.get_round(body.round - 1).map_or(ServerSet::EMPTY, |it| it.batch_authors);
         group.unacknowledged |= group.parents & authors & plan.liars;
@@ -170,19 +177,22 @@ pub(super) fn delay_acknowledgements(plan: &LiarPlan, dag: &Dag, body: &mut Vert
     }
 }
 
-/// Returns the complaint of [`Behaviour::FalseComplaints`], or an envelope without recipients. The
-/// accused change every [`ACCUSATION_ROUNDS`] rounds, so that each limit finds batches in flight.
-pub(super) fn build_false_complaint(plan: &LiarPlan, round: Round) -> Envelope {
-    if !plan.has_behaviour(Behaviour::FalseComplaints) {
+/// Returns the report of [`Behaviour::FalsePins`], or an envelope without recipients.
+pub(super) fn build_false_pin_report(plan: &LiarPlan, vertex: &Vertex) -> Envelope {
+    if !plan.has_behaviour(Behaviour::FalsePins) {
         return build_envelope(ServerSet::EMPTY, []);
     }
-    let max_faulty = plan.context.federation.committee.get_max_faulty();
-    let accused = choose_honest(plan, round.0 / ACCUSATION_ROUNDS, max_faulty);
-    let authors = Box::new(accused);
+    let own_list =
+        vec![vertex.batch.unwrap_or(BatchHeader { digest: *vertex.get_digest(), size: 1 })];
+    let held_lists = BTreeMap::from([(vertex.author, PinReport::hash_list(&own_list))]);
     build_envelope(
         plan.honest,
-        [ConsensusMessage::Complaint { authors, reply_bytes_per_second: 0 }],
+        [ConsensusMessage::PinReport(Box::new(PinReport { own_list, held_lists }))],
     )
+}
+
+fn get_onset_round(plan: &LiarPlan) -> Round {
+    plan.onset_round.unwrap_or(DEFAULT_ONSET_ROUND)
 }
 
 fn is_rotating(plan: &LiarPlan) -> bool {

@@ -3,12 +3,12 @@
 use super::partial_batches::{EventSigner, PartialBatches, choose_holders, delay_acknowledgements};
 use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
 use bytes::Bytes;
-use rampart_core::consensus::{Consensus, Dag, DagRound};
+use rampart_core::consensus::{Consensus, ConsensusConfig, Dag, DagRound};
 use rampart_core::protocol::{ConsensusMessage, Envelope, Payload};
 use rampart_core::{Context, Timestamp};
 use rampart_types::{
-    BatchHeader, Digest, EdgeGroup, Federation, MAX_EDGES_PER_SERVER, Round, ServerIndex,
-    ServerSet, Vertex, VertexBody, VertexId, hash_parents,
+    AuthorRate, BatchHeader, Digest, EdgeGroup, Federation, MAX_EDGES_PER_SERVER, Round,
+    ServerIndex, ServerSet, Vertex, VertexBody, VertexId, hash_parents,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -40,12 +40,12 @@ pub(super) struct Proposer {
     round_interval: Duration,
     round: Round,
     proposed_at: Timestamp,
-    /// The size of the largest batch that earns no ban in `round`.
+    /// The size of the largest batch that receivers acknowledge at once in `round`.
     batch_allowance: usize,
     records: BTreeMap<Round, RoundRecord>,
     /// Forwarded events for the next batch under [`Behaviour::BatchForAccomplices`].
     forwarded_events: Vec<u8>,
-    pub partial_batches: PartialBatches,
+    partial_batches: PartialBatches,
     /// Messages that leave with the next vertex.
     pub attachments: Vec<ConsensusMessage>,
 }
@@ -54,19 +54,21 @@ impl Proposer {
     pub fn new(
         plan: LiarPlan,
         context: Context,
-        round_interval: Duration,
+        config: &ConsensusConfig,
         sign_event: EventSigner,
     ) -> Self {
+        let rate =
+            AuthorRate::for_receiver(&context.federation, config.federation_link_bytes_per_second);
         Self {
             plan,
             context,
-            round_interval,
+            round_interval: config.round_interval,
             round: Round(0),
             proposed_at: Timestamp::ZERO,
             batch_allowance: 0,
             records: BTreeMap::new(),
             forwarded_events: Vec::new(),
-            partial_batches: PartialBatches::new(sign_event),
+            partial_batches: PartialBatches::new(sign_event, rate),
             attachments: Vec::new(),
         }
     }
@@ -103,9 +105,9 @@ impl Proposer {
                     self.records.get(&vertex.round)?.parent_digests.get(&vertex.digest)?;
                 Some(ConsensusMessage::Parents { vertex, depth, digests: digests.clone() })
             }
-            ConsensusMessage::BatchRequest(digest) => {
+            ConsensusMessage::BatchRequest { header, .. } => {
                 let bytes =
-                    self.records.values().find_map(|record| record.payloads.get(&digest))?;
+                    self.records.values().find_map(|record| record.payloads.get(&header.digest))?;
                 Some(ConsensusMessage::Batch(Payload(bytes.clone())))
             }
             _ => None,
@@ -137,7 +139,7 @@ impl Proposer {
             return None;
         }
         (self.round, self.proposed_at) = (round, now);
-        self.batch_allowance = consensus.compute_batch_allowance(round);
+        self.batch_allowance = self.partial_batches.get_allowance(&self.plan, now);
         self.records = self.records.split_off(&(round - 2 * federation.get_parameters().gc_depth));
 
         let previous = dag.get_round(round - 1);
@@ -199,7 +201,7 @@ impl Proposer {
         }
         let lacks_batch = |author: &ServerIndex| {
             let batch = previous.get_versions(*author)[0].vertex.batch;
-            batch.is_some_and(|batch| !consensus.has_batch(&batch.digest))
+            batch.is_some_and(|batch| !consensus.has_batch(&batch))
         };
         (parents & previous.batch_authors & self.plan.honest).iter().filter(lacks_batch).collect()
     }
@@ -237,7 +239,15 @@ impl Proposer {
         } else if choose_holders(&self.plan, self.round).is_some() {
             let certificate = archive.certificate.as_ref();
             let log_size = certificate.map(|it| it.checkpoint.log_size).unwrap_or_default();
-            (self.partial_batches.build_batch(&self.plan, self.round, log_size)?, true)
+            (
+                self.partial_batches.build_batch(
+                    &self.plan,
+                    self.round,
+                    log_size,
+                    self.batch_allowance,
+                )?,
+                true,
+            )
         } else if self.plan.has_behaviour(Behaviour::WithholdBatches) {
             (number.to_le_bytes().repeat(32).into(), false)
         } else if self.plan.has_behaviour(Behaviour::ForgeBatches) {
@@ -245,12 +255,7 @@ impl Proposer {
         } else if self.plan.has_behaviour(Behaviour::Flood) {
             (archive.fill_payload(number, max_bytes)?, true)
         } else if self.plan.has_behaviour(Behaviour::FloodWithinRules) {
-            let budget_bytes = self.context.federation.get_author_bytes_per_round();
-            let size = match self.plan.has_behaviour(Behaviour::ExceedLimits) {
-                true => budget_bytes,
-                false => budget_bytes.min(self.batch_allowance),
-            };
-            (archive.fill_payload(number, size)?, true)
+            (archive.fill_payload(number, self.batch_allowance)?, true)
         } else if self.plan.has_behaviour(Behaviour::Replay) || version == 1 {
             (archive.choose_payload(number)?, true)
         } else {
@@ -269,6 +274,9 @@ impl Proposer {
     ) -> Vec<ConsensusMessage> {
         let batch = self.choose_batch(version, archive);
         body.batch = batch.as_ref().map(|batch| BatchHeader::compute(&batch.bytes));
+        if let Some(header) = body.batch.filter(|_| version == 0) {
+            self.partial_batches.charge_batch(header, self.proposed_at);
+        }
         // The bits of the version number make the bodies differ.
         if version > 0 {
             body.deferred = ServerSet::from_words([version as u64].into_iter());

@@ -144,6 +144,7 @@ impl Scenario {
                 round_interval: ROUND_INTERVAL,
                 idle_round_interval: ROUND_INTERVAL * 2,
                 write_ahead_bytes: 256,
+                federation_link_bytes_per_second: Some(25_000_000),
                 ..ConsensusConfig::for_committee(committee)
             },
             ledger_config: LedgerConfig {
@@ -236,6 +237,8 @@ impl Scenario {
         config.retained_batch_bytes = choose(random, &[0, 2048, config.retained_batch_bytes]);
         config.verification_load_percent = choose(random, &[0, config.verification_load_percent]);
         config.max_round_interval = ROUND_INTERVAL * choose(random, &[0, 0, 3]);
+        // Without the override, the author rate is about one event a round.
+        config.federation_link_bytes_per_second.take_if(|_| random.random_bool(0.2));
     }
 
     fn draw_hardware(&mut self, random: &mut ChaCha8Rng) {

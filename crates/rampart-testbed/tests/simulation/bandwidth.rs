@@ -24,7 +24,7 @@ pub fn run_model(arguments: &str) -> LatencyReport {
 
 #[test]
 fn commits_take_under_5_seconds_while_liars_flood_within_the_rules() {
-    for modifier in ["", ",exceed-limits", ",false-complaints"] {
+    for modifier in ["", ",exceed-limits", ",false-pins"] {
         let report = run_model(&format!("--rate 900 --behaviour flood-within-rules{modifier}"));
         assert!(report.worst_server_p99 < MAX_LATENCY, "{modifier}: {report:?}");
     }

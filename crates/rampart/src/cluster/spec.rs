@@ -162,6 +162,10 @@ impl FederationSpec {
             resolve_listen_address(&addresses.api)?,
             self.addresses.iter().map(|server| server.peer.parse()).collect::<Result<_, _>>()?,
         ))?;
+        // All servers get the same overrides, so this uplink is the federation's link.
+        if let Some(rate) = self.config_overrides.get("upload_bytes_per_second") {
+            table.insert("federation_link_bytes_per_second".to_owned(), rate.clone());
+        }
         table.extend(self.config_overrides.clone());
         Config::from_toml(&table.to_string()).context("invalid server configuration")
     }

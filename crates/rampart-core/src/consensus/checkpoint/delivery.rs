@@ -1,7 +1,7 @@
 //! Hands commits to the ledger in order, once their batches have arrived.
 
 use crate::Timestamp;
-use crate::consensus::availability::BatchStore;
+use crate::consensus::availability::Availability;
 use crate::consensus::committer::OrderedCommit;
 use crate::consensus::common::{ConsensusOutput, Environment};
 
@@ -36,7 +36,7 @@ impl Delivery {
     pub fn deliver_commits(
         &mut self,
         environment: &mut Environment,
-        store: &BatchStore,
+        store: &Availability,
         mut observe_delivery: impl FnMut(ServerIndex, &Batch),
         executed_index: CommitIndex,
     ) {

@@ -5,7 +5,9 @@
 
 use super::candidate_set::find_misses;
 use crate::consensus::dag::{Dag, NodeKey, NodeSet, ServerMatrix};
-use rampart_types::{BatchHeader, Committee, Federation, Round, ServerIndex, ServerSet};
+use rampart_types::{
+    BatchHeader, CommitRules, Federation, ResumeState, Round, ServerIndex, ServerSet,
+};
 use std::collections::BTreeMap;
 
 /// A batch that a commit orders.
@@ -18,14 +20,47 @@ pub struct OrderedBatch {
     pub acknowledgers: ServerSet,
 }
 
+/// Who acknowledges the batches of one round.
+#[derive(Default)]
+struct Tally {
+    /// A row for each acknowledger, and a column for the batch of each first version.
+    first_versions: ServerMatrix,
+    twins: BTreeMap<NodeKey, ServerSet>,
+}
+
+impl Tally {
+    fn insert(&mut self, server_count: usize, acknowledger: ServerIndex, nodes: &NodeSet) {
+        self.first_versions.insert(server_count, acknowledger, &nodes.first_versions);
+        for key in &nodes.twins {
+            self.twins.entry(*key).or_default().insert(acknowledger);
+        }
+    }
+
+    /// Iterates over the twins and the first versions of `authors` that reach `threshold`, each with
+    /// its acknowledgers.
+    fn iter_eligible(
+        &self,
+        authors: ServerSet,
+        threshold: usize,
+    ) -> impl Iterator<Item = (NodeKey, ServerSet)> {
+        let first_versions = (authors.iter())
+            .filter(move |author| self.first_versions.count_column(*author) >= threshold)
+            .map(|it| (NodeKey::for_first_version(it), self.first_versions.get_column(it)));
+        let twins = (self.twins.iter())
+            .filter(move |(_, acknowledgers)| acknowledgers.len() >= threshold)
+            .map(|(key, acknowledgers)| (*key, *acknowledgers));
+        first_versions.chain(twins)
+    }
+}
+
 #[derive(Default)]
 struct HistoryRound {
     members: NodeSet,
     /// The authors of which one version's batch is ordered.
     ordered: ServerSet,
-    /// A row for each acknowledger, and a column for the batch of each first version.
-    first_acknowledgers: ServerMatrix,
-    twin_acknowledgers: BTreeMap<NodeKey, ServerSet>,
+    acknowledgements: Tally,
+    /// The acknowledgements in deep edges (B6).
+    endorsements: Tally,
 }
 
 /// The union of the committed leaders' causal histories above the GC round.
@@ -65,10 +100,11 @@ impl History {
     pub fn add_leader(
         &mut self,
         dag: &Dag,
-        committee: Committee,
+        federation: &Federation,
         round: Round,
         leader: NodeKey,
     ) -> ServerSet {
+        let committee = federation.committee;
         let (server_count, mut misses) = (committee.get_size(), ServerSet::EMPTY);
         let mut frontier = BTreeMap::<Round, NodeSet>::new();
         frontier.entry(round).or_default().insert(leader);
@@ -88,16 +124,12 @@ impl History {
                     let history = self.rounds.entry(parent_round).or_default();
                     let acknowledged = group.parents - group.unacknowledged - history.ordered;
                     let batch_authors = dag.get_referenced_round(parent_round).batch_authors;
-                    let authors = parents.first_versions & acknowledged & batch_authors;
-                    history.first_acknowledgers.insert(server_count, node.vertex.author, &authors);
-                    for key in
-                        parents.twins.into_iter().filter(|key| acknowledged.contains(key.author))
-                    {
-                        history
-                            .twin_acknowledgers
-                            .entry(key)
-                            .or_default()
-                            .insert(node.vertex.author);
+                    let mut nodes = parents;
+                    nodes.first_versions = nodes.first_versions & acknowledged & batch_authors;
+                    nodes.twins.retain(|key| acknowledged.contains(key.author));
+                    history.acknowledgements.insert(server_count, node.vertex.author, &nodes);
+                    if federation.get_parameters().is_endorsement_depth(group.depth) {
+                        history.endorsements.insert(server_count, node.vertex.author, &nodes);
                     }
                 }
             }
@@ -105,38 +137,32 @@ impl History {
         misses
     }
 
-    /// Marks and returns, in ascending round, the batches that have enough acknowledgements at a
-    /// commit of `commit_round`.
-    ///
-    /// A majority suffices at once. An old batch needs `f + 1`, so that liars who acknowledge
-    /// nothing cannot stop the log together with slow honest servers.
+    /// Marks and returns, in ascending round, the batches that a quorum acknowledges or that `f + 1`
+    /// servers endorse. Either shows that `f + 1` honest servers hold the batch.
     pub fn order_batches(
         &mut self,
         federation: &Federation,
         dag: &Dag,
-        commit_round: Round,
+        state: &ResumeState,
     ) -> Vec<OrderedBatch> {
         let committee = federation.committee;
         let mut batches = Vec::new();
         for (&round, history) in &mut self.rounds {
-            let is_old = round + federation.get_parameters().gc_depth / 2 <= commit_round;
-            let threshold =
-                if is_old { committee.get_weak_quorum() } else { committee.get_majority() };
+            let is_old = round + federation.get_parameters().gc_depth / 2 <= state.round;
+            let threshold = match state.rules {
+                CommitRules::Legacy if is_old => committee.get_weak_quorum(),
+                CommitRules::Legacy => committee.get_majority(),
+                CommitRules::Current => committee.get_quorum(),
+            };
             let vertices = dag.get_referenced_round(round);
-            let matrix = &history.first_acknowledgers;
-            let first_versions = (vertices.batch_authors - history.ordered)
-                .iter()
-                .filter(|author| matrix.count_column(*author) >= threshold)
-                .map(|it| (NodeKey::for_first_version(it), matrix.get_column(it)));
-            let twins = (history.twin_acknowledgers.iter())
-                .filter(|(_, acknowledgers)| acknowledgers.len() >= threshold)
-                .map(|(key, acknowledgers)| (*key, *acknowledgers));
-            let mut eligible: Vec<_> = first_versions
-                .chain(twins)
+            let authors = vertices.batch_authors - history.ordered;
+            // An endorsed batch is old, so endorsements add nothing under the legacy rules.
+            let mut eligible: Vec<_> = (history.acknowledgements.iter_eligible(authors, threshold))
+                .chain(history.endorsements.iter_eligible(authors, committee.get_weak_quorum()))
                 .map(|(key, acknowledgers)| (&vertices.get_node(key).vertex, acknowledgers))
                 .collect();
             // Version numbers are local, so the lowest digest breaks a tie between twins.
-            eligible.sort_unstable_by_key(|(vertex, _)| vertex.get_id());
+            eligible.sort_by_key(|(vertex, _)| vertex.get_id());
             for (vertex, acknowledgers) in eligible {
                 if let Some(header) = vertex.batch
                     && history.ordered.insert(vertex.author)

@@ -137,7 +137,7 @@ impl Committer {
         self.resume_state.round = round;
         let (mut day_certificates, mut misses) = (Vec::new(), ServerSet::EMPTY);
         for leader in leaders {
-            misses |= self.history.add_leader(dag, federation.committee, round, leader);
+            misses |= self.history.add_leader(dag, federation, round, leader);
             let node = dag.get_referenced_round(round).get_node(leader);
             self.resume_state.leaders.push(node.vertex.get_id());
             day_certificates.extend(node.vertex.day_certificate.as_deref().cloned());
@@ -153,7 +153,7 @@ impl Committer {
         for (rank, author) in author_order.iter().enumerate() {
             ranks[author.as_usize()] = rank;
         }
-        let mut batches = self.history.order_batches(federation, dag, round);
+        let mut batches = self.history.order_batches(federation, dag, &self.resume_state);
         batches.sort_unstable_by_key(|batch| (batch.round, ranks[batch.author.as_usize()]));
         let gc_round = round - parameters.gc_depth;
         self.history.set_gc_round(gc_round);
@@ -179,9 +179,9 @@ impl Committer {
                 self.resume_state.leaders.iter().map(|id| Some((id.round, dag.find_node(id)?.0)));
             let Some(leaders) = leaders.collect::<Option<Vec<_>>>() else { return false };
             for (round, leader) in leaders {
-                self.history.add_leader(dag, federation.committee, round, leader);
+                self.history.add_leader(dag, federation, round, leader);
             }
-            self.history.order_batches(federation, dag, self.resume_state.round);
+            self.history.order_batches(federation, dag, &self.resume_state);
             self.is_restored = true;
         }
         true

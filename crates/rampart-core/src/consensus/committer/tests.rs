@@ -117,22 +117,37 @@ fn twin_certifying_vertices_count_as_one_author() {
 }
 
 #[test]
-fn orders_a_batch_when_the_history_holds_a_majority_of_acknowledgements() {
+fn orders_a_batch_on_a_quorum_of_acknowledgements_and_never_on_fewer() {
     let text =
-        "1: A+ B+ C D \n 2: A<ABCD B<ABCD C<AbCD D<AbCD \n 3: A B C<ABCD/1:B D \n 4-9: A B C D";
-    assert_eq!(commit_text(4, "A", text).1, "1A@3 1B@4");
+        "1: A+ B+ C+ D E \n 2: A B C D<AbcDE E<AbcDE \n 3: A B C D<ABCDE/1:B E \n 4-30: A B C D E";
+    assert_eq!(commit_text(5, "A", text).1, "1A@3 1B@4");
 }
 
 #[test]
-fn orders_an_old_batch_on_f_plus_one_acknowledgements_and_never_on_fewer() {
-    let text = "1: A+ B+ C D \n 2: A<AbCD B<ABCD C<abCD D<abCD \n 3-30: A B C D";
-    assert_eq!(commit_text(4, "A", text).1, "1A@7");
+fn orders_a_batch_on_f_plus_one_endorsements_and_never_on_fewer() {
+    // Edges endorse from depth 9 on, so the batch of B has only one endorsement.
+    let text = "1: A+ B+ C D \n 2: A B C<abCD D<abCD \n 3-8: A B C D \n 9: A<ABCD/1:B B C D
+        10: A<ABCD/1:A B<ABCD/1:AB C D \n 11-30: A B C D";
+    assert_eq!(commit_text(4, "A", text).1, "1A@11");
+}
+
+#[test]
+fn legacy_rules_order_a_batch_on_a_majority_or_an_old_one_on_f_plus_one_acknowledgements() {
+    let text = "1: A+ B+ C+ D E \n 2: A B<ABcDE C<AbcDE D<abcDE E<abcDE \n 3-30: A B C D E";
+    let federation = create_federation(5, 6, 1);
+    let dag = TextDag::parse(&federation, text);
+    let observer = Observer::new(&federation, &dag, "A").with_rules(CommitRules::Legacy);
+    let commits = observer.receive_all(&dag.vertices).commits;
+    let ordered = commits.iter().flat_map(|commit| {
+        commit.batches.iter().map(|batch| (batch.author.0, commit.resume_state.round.0))
+    });
+    assert_eq!(ordered.collect::<Vec<_>>(), [(0, 3), (1, 7)]);
 }
 
 #[test]
 fn repeated_acknowledgements_of_one_author_count_once() {
     let text =
-        "1: A+ B C D \n 2: A<ABCD B<aBCD C<aBCD D<aBCD \n 3-4: A<ABCD/1:A B C D \n 5-30: A B C D";
+        "1: A+ B C D \n 2: A<ABCD B<ABCD C<aBCD D<aBCD \n 3-4: A<ABCD/1:A B C D \n 5-30: A B C D";
     assert_eq!(commit_text(4, "B", text).1, "");
 }
 
@@ -142,12 +157,12 @@ fn orders_the_same_single_version_of_a_twinned_batch_in_any_arrival_order() {
         commit_text(
             4,
             "A",
-            &format!("{first_round} \n 2: A<ABD B<ABD' C<ACD D<ACD' \n 3-30: A B C D"),
+            &format!("{first_round} \n 2: A<ABD B<ABD' C<ACD D<ACD' \n 3: A B<ABCD/1:D C<ABCD/1:D' D \n 4-30: A B C D"),
         )
         .1
     };
     let batches = order_twins("1: A B C D+ D'+");
-    assert!(["1D@7", "1D'@7"].contains(&batches.as_str()), "{batches}");
+    assert!(["1D@4", "1D'@4"].contains(&batches.as_str()), "{batches}");
     assert_eq!(order_twins("1: A B C D'+ D+"), batches);
 }
 

@@ -1,7 +1,7 @@
 //! Connects the mempool, the forwarder and the relay to the other components.
 
 use super::Consensus;
-use crate::consensus::common::{Admission, Environment, ForwardHeader, PayloadPurpose};
+use crate::consensus::common::{Admission, Environment, ForwardHeader};
 use crate::protocol::Payload;
 use rampart_types::{Batch, ServerIndex};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ impl Consensus {
         let may_propose = self.get_admission() != Admission::Unavailable;
         let Environment { view, effects } = &mut self.environment;
         if self.relay.try_accept_forward(view, effects, &mut self.mempool, header, may_propose) {
-            self.batches.pool.push(&self.environment, PayloadPurpose::Forward(header), events.0);
+            self.batches.verify_forward(view, header, events.0);
         }
     }
 
@@ -26,7 +26,7 @@ impl Consensus {
 
     pub(super) fn forward_excess(&mut self) {
         let Environment { view, effects } = &mut self.environment;
-        self.mempool.adjust_limits(view, self.batches.pool.get_byte_count());
+        self.mempool.adjust_limits(view, self.batches.get_unverified_bytes());
         let avoided = self.proposer.reputation.get_distrusted() | view.get_excluded();
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
     }

@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::LinkEvent;
-use crate::consensus::common::{ConsensusInput, PayloadPurpose, VerificationResult};
+use crate::consensus::common::{ConsensusInput, Environment, PayloadPurpose, VerificationResult};
 use crate::protocol::{ConsensusMessage, LedgerReport};
 use rampart_types::{CertifiedState, ServerIndex};
 
@@ -17,8 +17,6 @@ impl Consensus {
             ConsensusInput::Refusal { sender, request } => self.handle_refusal(sender, &request),
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
             ConsensusInput::Submit(events) => {
-                let byte_count = events.iter().map(|event| event.as_bytes().len()).sum();
-                self.batches.pool.offload.observe_submission(byte_count);
                 self.mempool.submit_events(&self.environment.view, events)
             }
             ConsensusInput::WriteCompleted => {
@@ -46,22 +44,16 @@ impl Consensus {
                 if vertex.author == sender {
                     self.batch_pauses.set_paused(sender, false);
                     self.proposer.observe_direct_vertex(environment, &vertex);
-                } else {
-                    self.batch_fetcher.sources.observe_vertex_reply(sender, environment.view.now);
                 }
                 self.intake.receive_vertex(environment, sender, vertex);
             }
             ConsensusMessage::Batch(payload) => {
-                if let Some(header) = self.batches.receive_batch(environment, sender, payload.0) {
-                    self.batch_fetcher.observe_batch(sender, header);
-                }
+                let Environment { view, effects } = environment;
+                self.batches.receive_batch(view, effects, sender, payload.0)
             }
-            ConsensusMessage::Complaint { authors, reply_bytes_per_second } => self
-                .batch_fetcher
-                .complaints
-                .receive_complaint(environment, sender, *authors, reply_bytes_per_second),
-            ConsensusMessage::BatchLimit(bytes) => {
-                self.withholding_budget.receive_notice(environment, sender, bytes)
+            ConsensusMessage::PinReport(report) => {
+                let Environment { view, effects } = environment;
+                self.batches.receive_pin_report(view, effects, sender, *report)
             }
             ConsensusMessage::PauseBatches { is_paused } => {
                 self.batch_pauses.set_paused(sender, is_paused)
@@ -127,7 +119,7 @@ impl Consensus {
             | ConsensusMessage::ParentsRequest { .. }
             | ConsensusMessage::AncestryRequest(_)
             | ConsensusMessage::ProofsRequest { .. }
-            | ConsensusMessage::BatchRequest(_)
+            | ConsensusMessage::BatchRequest { .. }
             | ConsensusMessage::CertificateRequest { .. }) => self.handle_request(sender, &request),
         }
     }
@@ -135,6 +127,9 @@ impl Consensus {
     /// Lets the component that sent `request` ask another peer at once.
     fn handle_refusal(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
         tracing::debug!(%sender, ?request, "a peer refused a request");
+        if let ConsensusMessage::BatchRequest { header, .. } = request {
+            self.batches.handle_refusal(&self.environment.view, sender, *header);
+        }
     }
 
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
@@ -153,6 +148,9 @@ impl Consensus {
         let round_trip = self.environment.view.peers.find_longest_round_trip();
         let gc_depth = self.environment.view.context.federation.get_parameters().gc_depth;
         self.environment.view.timing.set_longest_round_trip(round_trip, gc_depth);
+        if matches!(event, LinkEvent::Connected | LinkEvent::Disconnected) {
+            self.batches.forget_pins(peer);
+        }
         if event == LinkEvent::Connected {
             self.batch_pauses.set_paused(peer, false);
             self.recovery.handle_connection(
@@ -178,11 +176,16 @@ impl Consensus {
     }
 
     fn handle_verification(&mut self, result: VerificationResult) {
-        self.batches.pool.complete_job(&self.environment, result.deferred_batches);
+        self.batches.complete_job(
+            &self.environment.view,
+            &mut self.environment.effects,
+            result.deferred_batches,
+        );
         for (purpose, batch) in result.batches {
             match purpose {
                 PayloadPurpose::Batch(header) => {
-                    self.batches.complete_verification(&mut self.environment, header, batch)
+                    let Environment { view, effects } = &mut self.environment;
+                    self.batches.complete_verification(view, effects, header, batch)
                 }
                 PayloadPurpose::Forward(header) => self.complete_forward(header, batch),
             }
@@ -206,16 +209,12 @@ impl Consensus {
         }
         self.mempool.observe_stored(checkpoint.commit_index);
         self.delivery.skip_to(checkpoint);
-        self.batch_fetcher.skip_to(checkpoint.commit_index);
         self.certified_round = state.resume_state.round;
         self.schedule.certified_at = self.environment.view.now;
         let prune_round = checkpoint.gc_round - self.environment.get_parameters().gc_depth;
         self.environment.view.dag.raise_floor(checkpoint.gc_round, prune_round);
         self.intake.raise_floor(checkpoint.gc_round);
-        self.batches.prune(prune_round);
-        self.batches.release_stored(checkpoint.commit_index, |author| {
-            self.batch_fetcher.complaints.get_count(author) > 0
-        });
+        self.batches.prune(&self.environment.view, checkpoint.commit_index, prune_round);
         self.replay_vertices();
     }
 }

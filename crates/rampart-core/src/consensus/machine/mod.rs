@@ -11,8 +11,7 @@ mod status;
 mod tests;
 
 use super::committer::Committer;
-use crate::consensus::availability::{BatchFetcher, BatchPauses, BatchStore};
-use crate::consensus::availability::{WithholdingBudget, compute_allowance};
+use crate::consensus::availability::{Availability, BatchPauses};
 use crate::consensus::checkpoint::{Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Environment};
@@ -24,7 +23,7 @@ use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::responder::Responder;
 use crate::consensus::synchronizer::{Intake, Repair};
 use crate::{Machine, Timestamp};
-use rampart_types::{Digest, Round, Vertex, VertexId};
+use rampart_types::{BatchHeader, Round, Vertex, VertexId};
 use std::sync::Arc;
 
 /// When the periodic work last ran or next runs.
@@ -48,13 +47,11 @@ pub struct Consensus {
     recovery: Recovery,
     intake: Intake,
     repair: Repair,
-    batches: BatchStore,
-    batch_fetcher: BatchFetcher,
+    batches: Availability,
     batch_pauses: BatchPauses,
     mempool: Mempool,
     forwarder: Forwarder,
     relay: Relay,
-    withholding_budget: WithholdingBudget,
     proposer: Proposer,
     coins: CoinExchange,
     committer: Committer,
@@ -90,15 +87,9 @@ impl Consensus {
         &self.environment.view.dag
     }
 
-    /// Returns whether the batch with `digest` is verified and stored.
-    pub fn has_batch(&self, digest: &Digest) -> bool {
-        self.batches.find_batch(*digest).is_some()
-    }
-
-    /// Returns the size of the largest own batch that peers acknowledge in `round` (B5).
-    pub fn compute_batch_allowance(&self, round: Round) -> usize {
-        let own_index = self.environment.view.context.own_index;
-        compute_allowance(&self.environment, round, own_index)
+    /// Returns whether the batch with `header` is verified and stored.
+    pub fn has_batch(&self, header: &BatchHeader) -> bool {
+        self.batches.get_batch(header).is_some()
     }
 }
 

@@ -2,11 +2,11 @@
 
 use super::Consensus;
 use crate::Timestamp;
-use crate::consensus::availability::{compute_allowance, exceeds_budget_repeatedly};
+use crate::consensus::common::Environment;
 use crate::consensus::proposer::ProposalWait;
 use crate::consensus::synchronizer::{PENDING_WINDOW_ROUNDS, compute_window_end};
 use crate::protocol::{ConsensusMessage, WalRecord};
-use rampart_types::{BatchHeader, Round, ServerIndex, Vertex, VertexId};
+use rampart_types::{Round, Vertex, VertexId};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,15 +21,6 @@ impl Consensus {
     pub(super) fn run_components(&mut self) {
         self.environment.view.peers.decay_penalties(self.environment.view.now);
         self.accept_vertices();
-        if self.batches.pool.is_review_due(self.environment.view.now) {
-            let budget = &mut self.withholding_budget;
-            budget.update_limits(&mut self.environment, &self.batch_fetcher.complaints);
-            let proposals = budget.take_released(&self.environment);
-            for (round, author, header) in proposals {
-                self.add_proposal(round, author, header);
-            }
-            self.batches.store_acknowledged(&mut self.environment);
-        }
         self.recovery.try_finish(&self.environment.view, &mut self.environment.effects);
         // The vertex that completes a quorum also completes a commit and a certificate. Every peer
         // waits for the proposal, so the driver gets it before that work starts.
@@ -46,8 +37,7 @@ impl Consensus {
         self.environment.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
         self.forward_excess();
-        self.batches.pool.set_proposal_time(&self.environment, self.get_proposal_time());
-        self.batches.start_jobs(&mut self.environment);
+        self.run_availability();
         self.resolve_stall();
         let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
         self.batch_pauses.send_requests(&mut self.environment, is_dag_out_of_reach);
@@ -100,49 +90,21 @@ impl Consensus {
     }
 
     fn record_vertex(&mut self, vertex: Arc<Vertex>, twin_parents: Vec<VertexId>) {
-        self.register_batch(&vertex);
+        let Environment { view, effects } = &mut self.environment;
+        self.batches.add_vertex(view, effects, &vertex);
+        if vertex.batch.is_some() {
+            let commit_round = vertex.round + 3 * view.get_parameters().wave_length;
+            self.active_until = self.active_until.max(commit_round);
+        }
         self.environment.effects.append_record(WalRecord::Vertex { vertex, twin_parents });
     }
 
-    /// Makes the batch of an accepted first version a candidate for acknowledgement (B2, B5).
-    pub(super) fn register_batch(&mut self, vertex: &Vertex) {
-        let (environment, round, author) = (&mut self.environment, vertex.round, vertex.author);
-        let Some(header) = vertex.batch else { return };
-        let is_first_version = environment
-            .view
-            .dag
-            .find_node(&vertex.get_id())
-            .is_some_and(|(key, _)| key.version == 0);
-        if !is_first_version {
-            return;
-        }
-        let proposal = (round, author, header);
-        if environment.view.peers.is_banned(author) {
-            self.withholding_budget.ignore_batch(proposal);
-        } else if header.size as usize <= compute_allowance(environment, round, author) {
-            if !self.withholding_budget.try_delay(environment, proposal) {
-                self.add_proposal(round, author, header);
-            }
-        } else if author != environment.view.context.own_index {
-            self.withholding_budget.ignore_batch(proposal);
-            if exceeds_budget_repeatedly(environment, round, author) {
-                environment.view.peers.ban(
-                    author,
-                    &"batches above the author budget",
-                    environment.view.now,
-                );
-            }
-        }
-    }
-
-    fn add_proposal(&mut self, round: Round, author: ServerIndex, header: BatchHeader) {
-        let environment = &mut self.environment;
-        self.active_until =
-            self.active_until.max(round + 3 * environment.get_parameters().wave_length);
-        self.batches.add_proposal(environment, round, author, header);
-        if self.batches.is_missing(&header) {
-            self.batch_fetcher.watch_proposal(environment, round, author, header);
-        }
+    fn run_availability(&mut self) {
+        let proposal_due_at = self.get_proposal_time();
+        let Environment { view, effects } = &mut self.environment;
+        self.batches.review_batches(view, effects, &self.committer);
+        self.batches.start_jobs(view, effects, proposal_due_at);
+        self.batches.send_pin_report(view, effects, self.mempool.iter_expired_batches());
     }
 
     fn order_commits(&mut self) {
@@ -155,7 +117,6 @@ impl Consensus {
                 author,
                 &batch,
             );
-            self.batch_fetcher.observe_arrival(round, author, environment.view.now);
         }
         let federation = environment.view.context.federation.clone();
         while let Some(commit) = self.committer.pop_commit(
@@ -164,15 +125,10 @@ impl Consensus {
             &mut environment.effects.counters,
             |round| self.coins.find_coin(&environment.view.context, &environment.view.dag, round),
         ) {
+            self.batches.require_batches(&environment.view, &mut environment.effects, &commit);
             for batch in &commit.batches {
                 if batch.author == environment.view.context.own_index {
                     self.mempool.release_batch(commit.index, batch.header);
-                }
-                self.batches.require_batch(environment, batch.round, batch.author, batch.header);
-                self.batches
-                    .observe_ordering(commit.index, (batch.round, batch.author, batch.header));
-                if self.batches.is_missing(&batch.header) {
-                    self.batch_fetcher.fetch_ordered(environment, commit.index, batch);
                 }
             }
             self.mempool.expire_batches(commit.gc_round);
@@ -237,7 +193,6 @@ impl Consensus {
             self.environment.view.dag.insert(vertex.clone(), &[]);
             self.intake.pending.observe_acceptance(vertex.round, vertex.author);
             self.record_vertex(vertex, Vec::new());
-            self.batch_fetcher.complaints.broadcast_complaint(&mut self.environment);
         }
     }
 
@@ -279,17 +234,6 @@ impl Consensus {
         let parameters = environment.get_parameters();
         let is_lagging = network_round > self.certified_round + 3 * parameters.wave_length;
         self.certifier.request_overdue(environment, is_lagging);
-        let has_proposed = |round| self.proposer.get_creation_time(round).is_some();
-        for proposal in self.batch_fetcher.request_missing(
-            environment,
-            &self.batches,
-            &self.committer,
-            has_proposed,
-        ) {
-            if self.batches.withdraw_proposal(proposal) {
-                self.withholding_budget.ignore_batch(proposal);
-            }
-        }
         self.intake.proofs.request_missed(environment);
         if !self.certifier.is_dag_out_of_reach(environment) {
             self.repair.request_missing(environment, &mut self.intake, network_round);
@@ -354,7 +298,6 @@ impl Consensus {
         let environment = &self.environment;
         let needs_repair = self.intake.pending.get_count() > 0
             || self.repair.is_busy()
-            || self.batch_fetcher.is_busy()
             || self.forwarder.is_busy()
             || (matches!(self.proposer.wait, ProposalWait::Quorum { .. })
                 && !environment.view.timing.is_stalled(environment.view.now));
@@ -368,7 +311,7 @@ impl Consensus {
             proposal_due_at,
             self.recovery.get_deadline(),
             environment.effects.get_write_deadline(),
-            self.batches.pool.get_deadline(),
+            self.batches.get_deadline(),
         ];
         let stall_check_at =
             self.schedule.last_stall_check_at + environment.view.timing.get_stall_timeout();

@@ -30,17 +30,11 @@ impl Consensus {
             recovery: Recovery::new(context.federation.epoch, &wal, own_vertex, peers.draw_nonce()),
             intake: Intake::new(committee),
             repair: Repair::default(),
-            batches: BatchStore::new(&config, peers.draw_nonce()),
-            batch_fetcher: BatchFetcher::new(
-                &config,
-                committee,
-                crate::consensus::responder::ReplyLimits::new(&config, committee),
-            ),
+            batches: Availability::new(&config, &context.federation, || peers.draw_nonce()),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config, &context.federation),
             forwarder: Forwarder::new(committee, || peers.draw_nonce()),
             relay: Relay::new(committee),
-            withholding_budget: Default::default(),
             proposer: Proposer::new(committee),
             coins: CoinExchange::default(),
             committer: Committer::new(),
@@ -118,7 +112,8 @@ impl Consensus {
                 self.environment.view.dag.insert(vertex.clone(), &twin_parents);
                 self.intake.pending.remove(&vertex.get_id());
                 self.intake.pending.observe_acceptance(vertex.round, vertex.author);
-                self.register_batch(&vertex);
+                let Environment { view, effects } = &mut self.environment;
+                self.batches.restore_vertex(view, effects, &vertex);
             } else {
                 self.unreplayed_vertices.push((vertex, twin_parents));
             }

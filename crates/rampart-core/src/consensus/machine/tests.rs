@@ -11,15 +11,13 @@ use rampart_types::*;
 use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
+mod availability;
 mod batch_pauses;
 mod coins;
 mod equivocation;
-mod flooding;
 mod parent_selection;
 mod repair;
 mod reputation;
-mod verification;
-mod withholding;
 mod writes;
 
 /// The keys of a federation, by default of four servers. Server 0 is under test.
@@ -183,39 +181,6 @@ fn recovers_again_only_for_an_own_vertex_above_the_signing_floor() {
         assert_eq!(server.recovery.is_recovering(), is_recovering, "floor {floor}");
         assert_eq!(server.recovery.may_sign(), !is_recovering, "floor {floor}");
     }
-}
-
-#[test]
-fn stores_an_own_batch_for_the_highest_round_that_proposes_it() {
-    let fixture = Fixture::new();
-    let event = fixture.sign_event();
-    let header = BatchHeader::compute(event.as_bytes());
-    let first_round = fixture.sign_round(&[]);
-    let second_round = fixture.sign_round(&first_round);
-    let copying_vertex = fixture.sign_vertex(3, &second_round, |body| body.batch = Some(header));
-    let vertices = first_round.iter().chain(&second_round).chain([&copying_vertex]);
-    let mut server = fixture.start_server(build_records(vertices));
-    let Consensus { environment, batches, .. } = &mut server;
-    let batch = Batch::decode(&environment.view.context.federation.id, event.as_bytes().clone());
-
-    batches.store_batch(environment, Arc::new(batch.unwrap()));
-    batches.add_proposal(environment, Round(2), ServerIndex(0), header);
-    batches.prune(Round(2));
-
-    assert!(batches.get_available(Round(3)).contains(ServerIndex(3)));
-    assert!(batches.get_batch(&header).is_some());
-    environment.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
-    let mut stored_rounds = Vec::new();
-    for output in environment.effects.take_outputs() {
-        if let ConsensusOutput::Write(write) = output {
-            let result = write.complete(|write| {
-                stored_rounds.extend(write.records.iter().map(WalRecord::get_round));
-                Ok::<_, ()>(())
-            });
-            result.unwrap();
-        }
-    }
-    assert_eq!(stored_rounds, [Round(3)]);
 }
 
 #[test]

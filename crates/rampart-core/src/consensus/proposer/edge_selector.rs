@@ -5,7 +5,7 @@ use super::fork_exposure::ForkExposure;
 use super::own_history::OwnHistory;
 use super::pacer::Suspects;
 use super::reputation::Reputation;
-use crate::consensus::availability::BatchStore;
+use crate::consensus::availability::Availability;
 use crate::consensus::committer::Committer;
 use crate::consensus::common::Environment;
 use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerSet, hash_parents};
@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 /// The edges that this server's earlier vertices hold. It references first versions only.
 #[derive(Default)]
 pub struct EdgeSelector {
-    /// For each round, the authors whose batches this server has acknowledged.
-    acknowledged: BTreeMap<Round, ServerSet>,
+    /// For each round, the authors whose batches this server has acknowledged, and endorsed (B6).
+    acknowledged: BTreeMap<Round, [ServerSet; 2]>,
     history: OwnHistory,
     pub announcer: Announcer,
 }
@@ -85,7 +85,7 @@ impl EdgeSelector {
         &mut self,
         environment: &mut Environment,
         reputation: &Reputation,
-        batches: &BatchStore,
+        batches: &Availability,
         committer: &Committer,
         round: Round,
         strong_parents: ServerSet,
@@ -108,9 +108,11 @@ impl EdgeSelector {
         let mut spare_edge_count = MAX_EDGES_PER_SERVER * environment.get_committee().get_size();
         for parent_round in (lowest_round.0..round.0).rev().map(Round) {
             let Some(vertices) = environment.view.dag.get_round(parent_round) else { continue };
-            let acknowledged = self.acknowledged.entry(parent_round).or_default();
-            let available = batches.get_available(parent_round);
             let depth = (round.0 - parent_round.0) as u16;
+            let is_endorsement = environment.get_parameters().is_endorsement_depth(depth);
+            let acknowledged = &mut self.acknowledged.entry(parent_round).or_default()
+                [usize::from(is_endorsement)];
+            let available = batches.get_acknowledgeable(environment, parent_round, depth);
             let mut parents = strong_parents;
             if depth > 1 {
                 // Acknowledging an ordered batch tells the servers that lack it of another source.

@@ -4,7 +4,7 @@ use super::edge_selector::EdgeSelector;
 use super::pacer::{Pacer, ProposalWait};
 use super::reputation::Reputation;
 use crate::Timestamp;
-use crate::consensus::availability::BatchStore;
+use crate::consensus::availability::Availability;
 use crate::consensus::committer::Committer;
 use crate::consensus::common::Environment;
 use crate::consensus::mempool::Mempool;
@@ -61,7 +61,7 @@ impl Proposer {
         &mut self,
         environment: &mut Environment,
         mempool: &mut Mempool,
-        batches: &mut BatchStore,
+        batches: &mut Availability,
         committer: &Committer,
     ) -> Option<Arc<Vertex>> {
         let now = environment.view.now;
@@ -69,7 +69,7 @@ impl Proposer {
             |round| self.edge_selector.find_suspects(environment, &self.reputation, round);
         let schedule = self.pacer.schedule_proposal(
             environment,
-            batches.pool.get_backlog_deadline(),
+            batches.get_backlog_deadline(),
             find_suspects,
         );
         let round = schedule.map_err(|wait| self.wait = wait).ok()?;
@@ -88,7 +88,7 @@ impl Proposer {
         )?;
         self.wait = ProposalWait::Input;
 
-        batches.store_acknowledged(environment);
+        batches.store_deferred(&environment.view, &mut environment.effects);
         let proposed = mempool.take_batch(&environment.view, &mut environment.effects, round);
         let body = VertexBody {
             round,
@@ -114,19 +114,23 @@ impl Proposer {
             environment.view.context.signer.sign_vertex(digest)
         }));
         environment.effects.broadcast_after_write(ConsensusMessage::Vertex(vertex.clone()));
-        if let Some(proposed) = proposed {
-            if proposed.is_new {
-                environment.effects.broadcast_after_write(ConsensusMessage::Batch(Payload(
-                    proposed.batch.bytes.clone(),
-                )));
-            }
-            batches.store_batch(environment, proposed.batch);
+        if let Some(proposed) = &proposed
+            && proposed.is_new
+        {
+            environment.effects.broadcast_after_write(ConsensusMessage::Batch(Payload(
+                proposed.batch.bytes.clone(),
+            )));
         }
+        batches.add_own_batch(
+            &environment.view,
+            &mut environment.effects,
+            round,
+            proposed.map(|it| it.batch),
+        );
         environment.effects.schedule_write(now);
         environment.effects.counters.proposed_vertex_count += 1;
         environment.effects.counters.proposed_vertex_bytes += encode(&vertex).len() as u64;
         self.pacer.observe_proposal(now);
-        batches.pool.observe_proposal(round, now);
         self.creation_times = self.creation_times.split_off(&committer.get_gc_round());
         self.creation_times.insert(round, now);
         Some(vertex)

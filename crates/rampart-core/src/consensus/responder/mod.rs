@@ -2,4 +2,4 @@
 
 mod replies;
 
-pub use replies::{NOMINAL_VERTEX_BYTES, ReplyLimits, Responder, estimate_size};
+pub use replies::{NOMINAL_VERTEX_BYTES, Responder, estimate_size};

@@ -1,32 +1,17 @@
 //! Builds the replies to a request. The uplink scheduler decides when a request gets here (S1).
 
-use crate::consensus::availability::BatchStore;
+use crate::consensus::availability::Availability;
 use crate::consensus::checkpoint::Certifier;
-use crate::consensus::common::{ConsensusConfig, Environment};
+use crate::consensus::common::Environment;
 use crate::consensus::synchronizer::list_proofs;
 use crate::protocol::{ConsensusMessage, Payload};
-use rampart_types::{Committee, Round, ServerIndex, Vertex};
+use rampart_types::{Round, ServerIndex, Vertex};
 use std::sync::Arc;
 
 /// The size that budgets assume for a vertex.
 pub const NOMINAL_VERTEX_BYTES: usize = 700;
 /// The size that budgets assume for a request and for a small reply.
 const NOMINAL_MESSAGE_BYTES: usize = 128;
-
-/// What one peer can expect of its budget for vertices and batches.
-#[derive(Clone, Copy)]
-pub struct ReplyLimits {
-    pub bytes_per_second: f64,
-    pub burst_bytes: usize,
-}
-
-impl ReplyLimits {
-    /// Returns the share that a peer with `config` guarantees to every requester.
-    pub fn new(config: &ConsensusConfig, committee: Committee) -> Self {
-        let share = config.upload_bytes_per_second as f64 * 0.4 / committee.get_size() as f64;
-        Self { bytes_per_second: share, burst_bytes: share as usize }
-    }
-}
 
 /// The limit of what this server may show of its own vertices.
 pub struct Responder {
@@ -39,7 +24,7 @@ impl Responder {
     pub fn answer_request(
         &self,
         environment: &mut Environment,
-        batches: &BatchStore,
+        batches: &Availability,
         certifier: &Certifier,
         peer: ServerIndex,
         request: &ConsensusMessage,
@@ -55,7 +40,7 @@ impl Responder {
     fn build_replies(
         &self,
         environment: &Environment,
-        batches: &BatchStore,
+        batches: &Availability,
         certifier: &Certifier,
         request: &ConsensusMessage,
         balance: usize,
@@ -104,9 +89,9 @@ impl Responder {
                 request.build_replies(dag, environment.get_committee(), balance, to_reply)
             }
             ConsensusMessage::ProofsRequest { excluded } => list_proofs(environment, excluded),
-            ConsensusMessage::BatchRequest(digest) => batches
-                .find_batch(*digest)
-                .map(|batch| ConsensusMessage::Batch(Payload(batch.bytes.clone())))
+            ConsensusMessage::BatchRequest { header, .. } => batches
+                .get_payload(header)
+                .map(|bytes| ConsensusMessage::Batch(Payload(bytes.clone())))
                 .into_iter()
                 .collect(),
             ConsensusMessage::CertificateRequest { certified_index } => {

@@ -1,7 +1,6 @@
 //! The requests, replies and memory that faulty or slow peers can cause.
 
 use super::*;
-use crate::consensus::committer::OrderedBatch;
 use crate::consensus::synchronizer::TwinBudget;
 
 const STEP: Duration = Duration::from_millis(5);
@@ -116,25 +115,6 @@ fn resolves_many_children_of_one_twin_with_few_lists_and_one_twin_request() {
 }
 
 #[test]
-fn asks_an_author_that_withholds_batches_once_in_eight_rounds() {
-    let fixture = Fixture::new();
-    let mut server = fixture.start_server(Vec::new());
-    let (mut parents, mut request_count) = (Vec::<Arc<Vertex>>::new(), 0);
-    for round in 1..=80u32 {
-        let edit = |body: &mut VertexBody| {
-            body.batch = (body.author.0 == 3).then(|| BatchHeader::compute(&round.to_le_bytes()));
-            body.edges.iter_mut().for_each(|group| group.unacknowledged = group.parents);
-        };
-        parents = (1..4).map(|author| fixture.sign_vertex(author, &parents, edit)).collect();
-        receive_from_authors(&mut server, STEP * round, &parents);
-        request_count += count_messages(&mut server, STEP * round, |message| {
-            matches!(message, ConsensusMessage::BatchRequest(_))
-        });
-    }
-    assert!((5..=10).contains(&request_count), "{request_count} requests");
-}
-
-#[test]
 fn lengthens_the_repair_interval_while_idle_rounds_are_slow() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());
@@ -192,27 +172,6 @@ fn bans_the_sender_of_a_false_proof_and_ignores_a_replayed_one() {
     authors.report_equivocation(&vertices[2], &twin, Round(2));
     assert!(authors.get_excluded(Round(5000)).is_empty());
     assert!(!authors.is_new_offence(&twin, Round(5000)));
-}
-
-#[test]
-fn asks_every_acknowledger_of_an_ordered_batch_within_a_few_timeouts() {
-    let fixture = Fixture::with_size(31);
-    let mut server = fixture.start_server(Vec::new());
-    let acknowledgers: ServerSet = (1..=20).map(ServerIndex).collect();
-    let (round, author, header) = (Round(1), ServerIndex(1), BatchHeader::compute(b"withheld"));
-    server.batches.require_batch(&mut server.environment, round, author, header);
-    let batch = OrderedBatch { round, author, header, acknowledgers };
-    server.batch_fetcher.fetch_ordered(&mut server.environment, CommitIndex(1), &batch);
-    let mut asked = ServerSet::EMPTY;
-    // An attempt times out after about 110 ms.
-    for step in 0..300 {
-        for (peer, message) in poll_messages(&mut server, STEP * step) {
-            if matches!(message, ConsensusMessage::BatchRequest(_)) {
-                asked.insert(ServerIndex(peer));
-            }
-        }
-    }
-    assert_eq!(asked, acknowledgers);
 }
 
 #[test]

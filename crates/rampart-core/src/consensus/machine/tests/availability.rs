@@ -1,0 +1,388 @@
+//! When a server acknowledges, verifies, fetches, pins and releases its peers' batches.
+
+use super::*;
+use crate::consensus::common::VerificationJob;
+use crate::consensus::{
+    availability::Availability,
+    committer::{OrderedBatch, OrderedCommit},
+};
+use crate::protocol::{Payload, PinReport};
+use bytes::Bytes;
+
+const AUTHOR: ServerIndex = ServerIndex(1);
+/// Gives receivers an author rate of 10,500 B/s.
+const LINK_BYTES_PER_SECOND: u64 = 100_000;
+const BATCH_BYTES: usize = 10_000;
+
+/// Server 0 of 7, whose DAG the harness extends. Only [`AUTHOR`] proposes batches.
+struct Harness {
+    fixture: Fixture,
+    server: Consensus,
+    last_round: Vec<Arc<Vertex>>,
+    now: Timestamp,
+    jobs: Vec<VerificationJob>,
+    /// The (peer, batch, urgency) of each request.
+    requests: Vec<(u16, BatchHeader, bool)>,
+    pin_reports: Vec<PinReport>,
+}
+
+impl Harness {
+    fn new(edit_config: impl FnOnce(&mut ConsensusConfig)) -> Self {
+        let parameters = Parameters { round_payload_bytes: 7 * 16_000, ..Parameters::default() };
+        let fixture = Fixture::with_parameters(7, parameters);
+        let federation = &fixture.contexts[0].federation;
+        let mut config = ConsensusConfig::for_committee(federation.committee);
+        config.federation_link_bytes_per_second = Some(LINK_BYTES_PER_SECOND);
+        edit_config(&mut config);
+        let last_round = fixture.sign_round(&[]);
+        let mut server = fixture.start_server(build_records(&last_round));
+        server.batches = Availability::new(&config, federation, || 0);
+        let (now, jobs, requests, pin_reports) = Default::default();
+        Self { fixture, server, last_round, now, jobs, requests, pin_reports }
+    }
+
+    fn sign_batch(&self, seed: u8) -> Bytes {
+        let id = &self.fixture.contexts[0].federation.id;
+        let body = [seed; BATCH_BYTES - EVENT_OVERHEAD_BYTES];
+        let signer = AccountSigner::for_test_account(0);
+        let event = signer.sign_event(id, EventKind::Post, Position(10), Nonce::default(), &body);
+        event.unwrap().as_bytes().clone()
+    }
+
+    /// Adds a round that proposes `batch`, and in which servers 1 to `acknowledger_count`
+    /// acknowledge the previous batch.
+    fn add_round(&mut self, batch: Option<&Bytes>, acknowledger_count: u16) -> Round {
+        let sign_vertex = |author| {
+            self.fixture.sign_vertex(author, &self.last_round, |body| {
+                body.batch =
+                    batch.filter(|_| author == AUTHOR.0).map(|it| BatchHeader::compute(it));
+                if author > acknowledger_count {
+                    body.edges[0].unacknowledged.insert(AUTHOR);
+                }
+            })
+        };
+        self.last_round = (1..7).map(sign_vertex).collect();
+        for vertex in self.last_round.clone() {
+            self.receive(vertex.author.0, ConsensusMessage::Vertex(vertex));
+        }
+        self.advance_time(0);
+        self.last_round[0].round
+    }
+
+    fn receive(&mut self, sender: u16, message: ConsensusMessage) {
+        receive_message(&mut self.server, self.now, sender, message);
+    }
+
+    fn send_batch(&mut self, batch: &Bytes) {
+        self.receive(AUTHOR.0, ConsensusMessage::Batch(Payload(batch.clone())));
+    }
+
+    /// Proposes and sends the batch of `seed`, and returns its round.
+    fn propose_batch(&mut self, seed: u8, acknowledger_count: u16) -> Round {
+        let batch = self.sign_batch(seed);
+        self.send_batch(&batch);
+        self.add_round(Some(&batch), acknowledger_count)
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        self.now += Duration::from_millis(duration_ms);
+        for output in self.server.poll_outputs(self.now) {
+            match output {
+                ConsensusOutput::Verify(job) => self.jobs.push(job),
+                ConsensusOutput::Send(envelope) => {
+                    let peer = envelope.recipients.iter().next().unwrap().0;
+                    envelope.messages.into_iter().for_each(|it| self.record_message(peer, it));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn record_message(&mut self, peer: u16, message: Message) {
+        match message {
+            Message::Consensus(ConsensusMessage::BatchRequest { header, is_urgent }) => {
+                self.requests.push((peer, header, is_urgent));
+            }
+            Message::Consensus(ConsensusMessage::PinReport(report)) => {
+                self.pin_reports.push(*report)
+            }
+            _ => {}
+        }
+    }
+
+    /// Runs the jobs that start within 1 ms, and returns the number of batches that they verify.
+    fn run_jobs(&mut self) -> usize {
+        self.advance_time(1);
+        let verified_count = self.jobs.iter().map(|job| job.payloads.len()).sum();
+        for job in std::mem::take(&mut self.jobs) {
+            let result = job.run(&self.fixture.contexts[0]);
+            self.server.handle_input(self.now, ConsensusInput::Verified(result));
+        }
+        verified_count
+    }
+
+    fn count_available(&self) -> usize {
+        let rounds = 1..=self.last_round[0].round.0;
+        rounds.map(|round| self.server.batches.get_available(Round(round)).len()).sum()
+    }
+
+    fn order_batch(&mut self, commit_index: u64, round: Round, seed: u8) {
+        let header = BatchHeader::compute(&self.sign_batch(seed));
+        let acknowledgers = (1..=5).map(ServerIndex).collect();
+        let commit = OrderedCommit {
+            index: CommitIndex(commit_index),
+            gc_round: Round(0),
+            coin: Coin::default(),
+            batches: vec![OrderedBatch { round, author: AUTHOR, header, acknowledgers }],
+            day_certificates: Vec::new(),
+            resume_state: ResumeState::default(),
+        };
+        let Consensus { environment, batches, .. } = &mut self.server;
+        batches.require_batches(&environment.view, &mut environment.effects, &commit);
+    }
+
+    /// Has `sender` report that it holds `list` for [`AUTHOR`].
+    fn report_pins(&mut self, sender: u16, list: &[BatchHeader]) {
+        let own_list = if sender == AUTHOR.0 { list.to_vec() } else { Vec::new() };
+        let held_lists = [(AUTHOR, PinReport::hash_list(list))].into();
+        self.receive(
+            sender,
+            ConsensusMessage::PinReport(Box::new(PinReport { own_list, held_lists })),
+        );
+    }
+}
+
+fn remove_rate_limit(config: &mut ConsensusConfig) {
+    config.federation_link_bytes_per_second = Some(1 << 40);
+}
+
+#[test]
+fn batches_above_the_author_rate_wait_and_earn_no_ban() {
+    let mut harness = Harness::new(|_| {});
+    let batches: Vec<_> = (0..20).map(|seed| harness.sign_batch(seed)).collect();
+    // The time for which the batches are withheld earns no credit beyond the burst.
+    for batch in &batches {
+        harness.add_round(Some(batch), 0);
+        harness.advance_time(1000);
+    }
+    batches.iter().for_each(|batch| harness.send_batch(batch));
+    assert_eq!((harness.run_jobs(), harness.count_available()), (3, 3));
+    for expected_count in 4..8 {
+        harness.advance_time(1000);
+        assert_eq!((harness.run_jobs(), harness.count_available()), (1, expected_count));
+    }
+    assert!(harness.server.environment.view.peers.get_banned().is_empty());
+}
+
+#[test]
+fn each_proposal_of_a_stored_batch_counts_against_the_rate() {
+    let mut harness = Harness::new(|_| {});
+    (0..10).for_each(|_| _ = harness.propose_batch(0, 0));
+    assert_eq!((harness.run_jobs(), harness.count_available()), (1, 3));
+}
+
+#[test]
+fn batches_that_a_quorum_acknowledges_never_wait_and_leave_a_bounded_debt() {
+    let mut harness = Harness::new(|_| {});
+    (0..21).for_each(|seed| _ = harness.propose_batch(seed, 5));
+    assert_eq!((harness.run_jobs(), harness.count_available()), (0, 20));
+    for (duration_ms, expected_count) in [(3000, 20), (1500, 21)] {
+        harness.advance_time(duration_ms);
+        harness.run_jobs();
+        assert_eq!(harness.count_available(), expected_count);
+    }
+}
+
+#[test]
+fn a_banned_author_has_no_batch_verified() {
+    let mut harness = Harness::new(|_| {});
+    harness.server.environment.view.peers.ban(AUTHOR, &"test", Timestamp::ZERO);
+    let batch = harness.sign_batch(0);
+    let header = BatchHeader::compute(&batch);
+    let vertex =
+        harness.fixture.sign_vertex(1, &harness.last_round, |body| body.batch = Some(header));
+    harness.receive(2, ConsensusMessage::Vertex(vertex));
+    harness.advance_time(0);
+    assert!(harness.server.get_dag().get_first_version(Round(2), AUTHOR).is_some());
+    harness.receive(2, ConsensusMessage::Batch(Payload(batch)));
+    assert_eq!((harness.run_jobs(), harness.count_available()), (0, 0));
+}
+
+#[test]
+fn the_acknowledgements_of_a_missing_batch_select_its_sources_and_its_urgency() {
+    for (acknowledger_count, source_count, is_urgent) in
+        [(2, 1, false), (4, 4, false), (5, 5, true)]
+    {
+        let mut harness = Harness::new(|_| {});
+        let batch = harness.sign_batch(0);
+        harness.add_round(Some(&batch), 0);
+        harness.add_round(None, acknowledger_count);
+        harness.advance_time(20);
+        assert_eq!(harness.requests.is_empty(), !is_urgent);
+        (0..20).for_each(|_| harness.advance_time(1000));
+        harness.requests.sort_unstable();
+        harness.requests.dedup();
+        let expected =
+            (1..=source_count).map(|peer| (peer, BatchHeader::compute(&batch), is_urgent));
+        assert_eq!(harness.requests, expected.collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn few_batches_of_one_author_are_requested_below_a_quorum() {
+    for (acknowledger_count, expected_count) in [(0, 1), (3, 3)] {
+        let mut harness = Harness::new(|_| {});
+        for seed in 0..10 {
+            harness.add_round(Some(&harness.sign_batch(seed)), acknowledger_count);
+        }
+        harness.add_round(None, acknowledger_count);
+        (0..20).for_each(|_| harness.advance_time(1000));
+        let headers: std::collections::BTreeSet<_> =
+            harness.requests.iter().map(|it| it.1).collect();
+        assert_eq!(headers.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_batch_is_endorsed_only_while_a_quorum_pins_it() {
+    let mut harness = Harness::new(|_| {});
+    let round = harness.propose_batch(0, 0);
+    harness.run_jobs();
+    let list = [BatchHeader::compute(&harness.sign_batch(0))];
+    let mut is_endorsed_after = |sender, list: &[BatchHeader]| {
+        harness.report_pins(sender, list);
+        harness.advance_time(1000);
+        let Consensus { environment, batches, .. } = &harness.server;
+        assert!(batches.get_acknowledgeable(&environment.view, round, 29).contains(AUTHOR));
+        batches.get_acknowledgeable(&environment.view, round, 30).contains(AUTHOR)
+    };
+    assert_eq!([1, 2, 3, 4].map(|it| is_endorsed_after(it, &list)), [false, false, false, true]);
+    assert!(!is_endorsed_after(4, &[]));
+}
+
+#[test]
+fn a_pinned_batch_is_fetched_and_served_until_some_periods_after_its_pin() {
+    let mut harness = Harness::new(|_| {});
+    let batch = harness.sign_batch(0);
+    let header = BatchHeader::compute(&batch);
+    harness.report_pins(AUTHOR.0, &[header]);
+    harness.advance_time(1000);
+    assert_eq!((&harness.requests[..], harness.pin_reports.len()), (&[(1, header, false)][..], 0));
+    harness.send_batch(&batch);
+    (0..10).for_each(|_| harness.advance_time(1000));
+    assert_eq!(harness.pin_reports[9].held_lists[&AUTHOR], PinReport::hash_list(&[header]));
+
+    harness.receive(AUTHOR.0, ConsensusMessage::PinReport(Box::default()));
+    let is_served = [(); 4].map(|()| {
+        harness.advance_time(1000);
+        harness.server.batches.get_payload(&header).is_some()
+    });
+    assert_eq!(is_served, [true, true, true, false]);
+    assert_eq!(harness.pin_reports[10..], [PinReport::default()]);
+}
+
+#[test]
+fn a_pin_list_above_the_maximum_batch_size_earns_a_ban() {
+    let mut harness = Harness::new(|_| {});
+    let list = [0, 1, 2, 3].map(|seed| BatchHeader::compute(&harness.sign_batch(seed)));
+    harness.report_pins(AUTHOR.0, &list);
+    harness.advance_time(1000);
+    assert!(harness.server.environment.view.peers.is_banned(AUTHOR));
+    assert_eq!(harness.requests, []);
+}
+
+#[test]
+fn a_server_above_its_time_budget_defers_unassigned_batches_until_they_are_overdue() {
+    for (job_duration_ms, expected_counts) in [(0, 30..=30), (2000, 15..=25)] {
+        let mut harness = Harness::new(remove_rate_limit);
+        harness.propose_batch(0, 0);
+        harness.advance_time(1);
+        harness.advance_time(job_duration_ms);
+        assert_eq!(harness.run_jobs(), 1);
+        (1..=30).for_each(|seed| _ = harness.propose_batch(seed, 0));
+        let verified_count = harness.run_jobs() + harness.run_jobs();
+        assert!(expected_counts.contains(&verified_count), "{verified_count}");
+        assert_eq!(harness.count_available(), 1 + verified_count);
+        harness.advance_time(1000);
+        assert_eq!((harness.run_jobs(), harness.count_available()), (30 - verified_count, 31));
+    }
+}
+
+#[test]
+fn signatures_are_skipped_only_on_f_plus_one_acknowledgements() {
+    for (acknowledger_count, verified_count) in [(2, 1), (3, 0)] {
+        let mut harness = Harness::new(|_| {});
+        harness.propose_batch(0, 0);
+        harness.add_round(None, acknowledger_count);
+        assert_eq!((harness.run_jobs(), harness.count_available()), (verified_count, 1));
+    }
+}
+
+#[test]
+fn a_batch_of_the_stored_log_stays_longer_while_a_peer_may_lack_it() {
+    let mut harness = Harness::new(|config| {
+        remove_rate_limit(config);
+        config.retained_batch_bytes = BATCH_BYTES;
+    });
+    // Server 0 never proposes, so a disconnected peer stands in for its acknowledgement.
+    let input = ConsensusInput::Link { peer: ServerIndex(6), event: LinkEvent::Disconnected };
+    harness.server.handle_input(Timestamp::ZERO, input);
+    for seed in 0..8 {
+        let round = harness.propose_batch(seed, if seed == 6 { 6 } else { 5 });
+        harness.order_batch(u64::from(seed) + 1, round, seed);
+    }
+    harness.propose_batch(0, 5);
+    harness.run_jobs();
+    let headers = [0, 1, 2, 3, 4, 5, 6, 7].map(|it| BatchHeader::compute(&harness.sign_batch(it)));
+    let Consensus { environment, batches, .. } = &mut harness.server;
+
+    batches.prune(&environment.view, CommitIndex(7), Round(0));
+
+    // Batch 0 has a second proposal, all servers acknowledge batch 5, and commit 8 is not stored.
+    let is_held = headers.map(|header| batches.get_batch(&header).is_some());
+    assert_eq!(is_held, [true, false, true, true, true, false, true, true]);
+}
+
+#[test]
+fn an_own_batch_gets_a_record_for_the_highest_round_that_proposes_it() {
+    let mut harness = Harness::new(|_| {});
+    let bytes = harness.sign_batch(0);
+    harness.add_round(None, 0);
+    assert_eq!(harness.add_round(Some(&bytes), 0), Round(3));
+    let batch = Arc::new(Batch::decode(&harness.fixture.contexts[0].federation.id, bytes).unwrap());
+    let Consensus { environment, batches, .. } = &mut harness.server;
+
+    batches.add_own_batch(
+        &environment.view,
+        &mut environment.effects,
+        Round(2),
+        Some(batch.clone()),
+    );
+    batches.prune(&environment.view, CommitIndex(0), Round(2));
+
+    assert!(batches.get_available(Round(3)).contains(AUTHOR));
+    assert!(batches.get_batch(&batch.header).is_some());
+    environment.effects.write_ahead(1);
+    let Some(ConsensusOutput::WriteAhead(records)) = environment.effects.take_outputs().pop()
+    else {
+        panic!("no records were written ahead");
+    };
+    let batch_records = records.iter().filter(|it| matches!(it, WalRecord::Batch { .. }));
+    assert_eq!(batch_records.map(WalRecord::get_round).collect::<Vec<_>>(), [Round(3)]);
+}
+
+#[test]
+fn a_proposal_waits_only_for_payloads_from_before_the_previous_one() {
+    let mut harness = Harness::new(|config| config.max_round_interval = Duration::from_secs(1));
+    let round = harness.propose_batch(0, 0);
+    let Consensus { environment, batches, .. } = &mut harness.server;
+    assert_eq!(batches.get_backlog_deadline(), Timestamp::ZERO);
+
+    batches.add_own_batch(&environment.view, &mut environment.effects, round, None);
+    harness.advance_time(1);
+    assert_eq!(harness.server.batches.get_backlog_deadline(), Duration::from_secs(1));
+
+    harness.propose_batch(1, 0);
+    assert_eq!(harness.run_jobs(), 1);
+    assert_eq!(harness.server.batches.get_backlog_deadline(), Timestamp::ZERO);
+}
