@@ -5,15 +5,30 @@
 //! | `config.toml` | [`Config`] |
 //! | `genesis.json` | the federation's keys and parameters |
 //! | `accounts.bin` | the imported accounts, if the genesis file names any |
+//! | `epoch.json` | the epoch in which the server signs, after a resume |
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
 use crate::{Config, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_storage::atomic_file::{create_directory, replace_file};
-use rampart_storage::{ACCOUNT_FILE_NAME, AccountFile, FileDisk, initialize_data_directory};
-use rampart_types::{Federation, Genesis, crypto::ServerSecrets};
+use rampart_storage::{
+    ACCOUNT_FILE_NAME, AccountFile, FileDisk, Storage, initialize_data_directory, open_storage,
+};
+use rampart_types::{Digest, Epoch, Federation, FederationId, Genesis, crypto::ServerSecrets};
 use std::path::{Path, PathBuf};
+
+/// The format version of `epoch.json`.
+const EPOCH_FILE_VERSION: u32 = 1;
+
+/// The contents of `epoch.json`. It is outside `data/`, so that it outlasts a lost disk.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EpochFile {
+    version: u32,
+    federation_id: FederationId,
+    epoch: Epoch,
+}
 
 /// The paths of one server's files.
 #[derive(Clone, Debug)]
@@ -58,6 +73,11 @@ impl Home {
         self.directory.join("genesis.json")
     }
 
+    /// Returns the path of `epoch.json`.
+    pub fn get_epoch_path(&self) -> PathBuf {
+        self.directory.join("epoch.json")
+    }
+
     /// Returns the path of `accounts.bin`.
     pub fn get_accounts_path(&self) -> PathBuf {
         self.directory.join(ACCOUNT_FILE_NAME)
@@ -88,9 +108,36 @@ impl Home {
         write_file(&self.get_config_path(), config.to_toml())
     }
 
-    /// Reads and validates `genesis.json`.
+    /// Reads and validates `genesis.json`, and `epoch.json` if it exists.
     pub fn read_federation(&self) -> Result<Federation> {
-        parse_file(&self.get_genesis_path(), |text| Ok(Federation::from_json(text)?))
+        let mut federation =
+            parse_file(&self.get_genesis_path(), |text| Ok(Federation::from_json(text)?))?;
+        if self.get_epoch_path().exists() {
+            federation.epoch =
+                parse_file(&self.get_epoch_path(), |text| parse_epoch(text, federation.id))?;
+        }
+        Ok(federation)
+    }
+
+    /// Replaces `epoch.json`.
+    pub fn write_epoch(&self, federation_id: FederationId, epoch: Epoch) -> Result<()> {
+        let file = EpochFile { version: EPOCH_FILE_VERSION, federation_id, epoch };
+        write_file(&self.get_epoch_path(), serde_json::to_string_pretty(&file)? + "\n")
+    }
+
+    /// Locks and recovers `data/`.
+    pub fn open_storage(
+        &self,
+        federation: &Federation,
+        secrets: &ServerSecrets,
+        config: &Config,
+    ) -> Result<Storage> {
+        let (path, accounts) = (self.get_data_directory(), self.open_accounts(federation)?);
+        let context = || format!("cannot open the data directory {}", path.display());
+        let disk = std::sync::Arc::new(FileDisk::open(&path).with_context(context)?);
+        let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
+        open_storage(disk, federation, accounts, &secret.0, config.build_storage_config())
+            .with_context(context)
     }
 
     /// Replaces `genesis.json`.
@@ -117,6 +164,17 @@ impl Home {
             None => Ok(AccountFile::default()),
         }
     }
+}
+
+fn parse_epoch(text: &str, expected_id: FederationId) -> Result<Epoch> {
+    let EpochFile { version, federation_id, epoch } = serde_json::from_str(text)?;
+    ensure!(version == EPOCH_FILE_VERSION, "version is {version}; expected {EPOCH_FILE_VERSION}");
+    ensure!(
+        federation_id == expected_id,
+        "federation_id is {federation_id}; expected {expected_id}"
+    );
+    ensure!(epoch <= Epoch::MAX, "epoch is {epoch}; expected at most {}", Epoch::MAX);
+    Ok(epoch)
 }
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {

@@ -29,7 +29,7 @@ pub use handle::{ServedHead, ServerHandle, ServerView};
 pub use home::Home;
 pub use network::{PeerMismatch, PeerStatus};
 pub use prover::measure_chain_speed;
-pub use server::run_server;
+pub use server::{build_context, run_server};
 pub use version::{PEER_PROTOCOL_VERSION, get_version};
 
 /// Returns a secret seed from the operating system.

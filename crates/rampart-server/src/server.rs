@@ -13,9 +13,9 @@ use futures::future::join3;
 use rampart_core::Context;
 use rampart_core::consensus::{Consensus, ConsensusConfig};
 use rampart_core::ledger::{AccountRules, Ledger, LedgerConfig, LedgerStore};
-use rampart_storage::{FileDisk, Storage, StorageConfig, open_storage};
+use rampart_storage::Storage;
+use rampart_types::Federation;
 use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner};
-use rampart_types::{Digest, Federation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::{pin::pin, sync::Arc, thread::JoinHandle, time::Duration};
@@ -142,30 +142,24 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     let api_descriptor_count = raise_descriptor_limit(&federation)?;
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
-    let storage = open_data_directory(home, &federation, &secrets, config.build_storage_config())?;
+    let storage = home.open_storage(&federation, &secrets, config)?;
+    anyhow::ensure!(
+        storage.get_epoch() == federation.epoch,
+        "data/ is of epoch {}, but {} is missing or older; repeat the last `rampart resume` step",
+        storage.get_epoch(),
+        home.get_epoch_path().display()
+    );
     Ok(OpenedHome { context, secrets, storage, api_descriptor_count })
 }
 
-fn build_context(federation: Arc<Federation>, secrets: &ServerSecrets) -> Result<Context> {
+/// Returns the index, signer and verifier of the member that has `secrets`.
+pub fn build_context(federation: Arc<Federation>, secrets: &ServerSecrets) -> Result<Context> {
     let signer = ServerSigner::new(&federation, secrets)
         .context("keys/server.json does not belong to genesis.json")?;
     let verifier =
         FederationVerifier::new(federation.clone()).context("genesis.json is invalid")?;
     let own_index = signer.get_server_index();
     Ok(Context { federation, own_index, signer: Arc::new(signer), verifier: Arc::new(verifier) })
-}
-
-fn open_data_directory(
-    home: &Home,
-    federation: &Federation,
-    secrets: &ServerSecrets,
-    config: StorageConfig,
-) -> Result<Storage> {
-    let (path, accounts) = (home.get_data_directory(), home.open_accounts(federation)?);
-    let context = || format!("cannot open the data directory {}", path.display());
-    let disk = Arc::new(FileDisk::open(&path).with_context(context)?);
-    let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
-    open_storage(disk, federation, accounts, &secret.0, config).with_context(context)
 }
 
 /// Returns the number of descriptors that files and peers leave for clients.

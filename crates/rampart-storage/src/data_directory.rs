@@ -8,7 +8,7 @@ use crate::{
 };
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::WalContents;
-use rampart_types::{Federation, FederationId, encode};
+use rampart_types::{Epoch, Federation, FederationId, encode};
 use std::{io, sync::Arc};
 
 /// The format version of a data directory.
@@ -46,6 +46,15 @@ pub struct Storage {
     pub log_store: LogStore,
     pub log_reader: LogReader,
     pub maintenance: LogMaintenance,
+}
+
+impl Storage {
+    /// Returns the latest epoch that either log has reached.
+    pub fn get_epoch(&self) -> Epoch {
+        let head = self.log_reader.get_head();
+        let log_epoch = head.map(|head| head.certificate.checkpoint.commit_index.get_epoch());
+        log_epoch.max(self.wal_contents.get_epoch()).unwrap_or_default()
+    }
 }
 
 /// Marks an empty data directory as that of a server that has never signed anything.
@@ -88,7 +97,12 @@ pub fn open_storage(
 
     let payloads = Arc::new(PayloadStore::open(disk.clone(), &files, config));
     payloads.sync_tail()?;
-    let (wal, wal_contents) = Wal::open(disk.clone(), payloads.clone(), &files, wal_salt, is_new)?;
+    let (mut wal, mut wal_contents) =
+        Wal::open(disk.clone(), payloads.clone(), &files, wal_salt, is_new)?;
+    if wal_contents.get_epoch().unwrap_or_default() < federation.epoch {
+        // The directory is empty or an old copy, so the server may have signed in its epoch.
+        wal_contents = wal.start_epoch(federation.epoch, true)?;
+    }
     let options = LogOptions {
         federation,
         accounts,

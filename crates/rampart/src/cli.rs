@@ -3,6 +3,7 @@
 use crate::ceremony;
 use crate::commands::{audit, cluster, demo, keygen, sign, status, submit, tail, verify};
 use crate::output::Output;
+use crate::resume;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rampart_server::{Extensions, Home, run_server};
@@ -31,6 +32,9 @@ enum Command {
     /// Found a federation with other operators
     #[command(subcommand)]
     Genesis(ceremony::GenesisCommand),
+    /// Continue the log in a new epoch, after an upgrade from 0.1.0 or more than f lost disks
+    #[command(subcommand)]
+    Resume(resume::ResumeCommand),
     /// Run one server in the foreground
     Run {
         /// The directory of config.toml, genesis.json, keys/ and data/
@@ -66,6 +70,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Cluster(command) => block_on(cluster::run_cluster_command(command, output))?,
         Command::Init(arguments) => ceremony::run_init(arguments, output)?,
         Command::Genesis(command) => ceremony::run_genesis(command, output)?,
+        Command::Resume(command) => resume::run_resume(command, output)?,
         Command::Run { home } => run_server(&Home::new(home), Extensions::default())?,
         Command::Keygen(arguments) => keygen::run_keygen(&arguments, output)?,
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,

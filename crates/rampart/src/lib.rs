@@ -5,6 +5,7 @@ pub mod cli;
 pub mod cluster;
 mod commands;
 pub mod output;
+pub mod resume;
 pub mod signal;
 
 pub use ceremony::read_accounts;

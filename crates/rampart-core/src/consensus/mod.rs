@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! machine
-//! responder
+//! responder       replay
 //! checkpoint      relay
 //! proposer        availability    mempool
 //! synchronizer    committer       recovery
@@ -22,6 +22,7 @@ mod mempool;
 mod proposer;
 mod recovery;
 mod relay;
+mod replay;
 mod responder;
 mod synchronizer;
 
@@ -35,4 +36,5 @@ pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;
 pub use mempool::MAX_QUEUED_BYTES;
 pub use recovery::RECOVERY_GRACE_PERIOD;
+pub use replay::{CommitReplay, DagExcerpt};
 pub use synchronizer::PENDING_WINDOW_ROUNDS;

@@ -11,8 +11,8 @@ use crate::protocol::{Commit, LedgerReport, MAX_CHUNK_BYTES, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayEnd, Digest, Entry, Event,
-    Position, ResumeState,
+    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayEnd, Digest, Entry, Epoch,
+    Event, Position, ResumeState,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -36,11 +36,11 @@ impl From<&CertifiedState> for LogHead {
     }
 }
 
-struct ExecutedCommit {
-    checkpoint: Checkpoint,
+pub(super) struct ExecutedCommit {
+    pub checkpoint: Checkpoint,
     resume_state: ResumeState,
-    entries: Vec<Entry>,
-    leaf_hashes: Vec<Digest>,
+    pub entries: Vec<Entry>,
+    pub leaf_hashes: Vec<Digest>,
     own_vertex_created_at: Option<Timestamp>,
 }
 
@@ -57,7 +57,7 @@ pub(super) struct Log {
     /// Commits that wait for execution. Consensus bounds their number.
     queued_commits: VecDeque<Box<Commit>>,
     /// The commits that follow `head`, without gaps. Consensus bounds their number.
-    executed_commits: VecDeque<ExecutedCommit>,
+    pub executed_commits: VecDeque<ExecutedCommit>,
     unsynced_blocks: Vec<ServedBlock>,
     /// The blocks before `unsynced_blocks` whose fsync is outstanding.
     syncing_blocks: Vec<ServedBlock>,
@@ -97,6 +97,10 @@ impl Log {
 
     pub fn get_head(&self) -> LogHead {
         self.head
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.context.federation.epoch
     }
 
     pub fn get_served_day(&self) -> Day {

@@ -4,6 +4,7 @@
 mod application;
 mod day;
 mod effects;
+mod epoch_start;
 mod executor;
 mod fork_detector;
 mod interface;
@@ -15,6 +16,7 @@ mod store;
 mod sync;
 
 pub use application::*;
+pub use epoch_start::EpochStart;
 pub use executor::*;
 pub use interface::*;
 pub use job::*;

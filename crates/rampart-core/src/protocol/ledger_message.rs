@@ -40,6 +40,8 @@ pub struct LogChunk {
     pub state: CertifiedState,
     /// The consistency proof from the log that ends with `entries` to the log of `state`.
     pub consistency_proof: Vec<Digest>,
+    /// If `state` is of an earlier epoch, the proof that the sender's epoch has not voided it.
+    pub epoch_proof: Option<PrefixProof>,
 }
 
 /// A message between ledger machines.

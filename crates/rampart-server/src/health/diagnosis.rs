@@ -137,7 +137,7 @@ impl Diagnosis<'_> {
     }
 
     fn check_peers(&mut self) {
-        let (mut protocols, mut identities) = (Vec::new(), Vec::new());
+        let (mut protocols, mut identities, mut epochs) = (Vec::new(), Vec::new(), Vec::new());
         for peer in self.handle.list_peers() {
             let index = peer.index;
             let address = &self.handle.get_config().peers[index.as_usize()];
@@ -147,6 +147,9 @@ impl Diagnosis<'_> {
                 }
                 Some(PeerMismatch::Federation) => {
                     identities.push(format!("server {index} has another genesis.json"));
+                }
+                Some(PeerMismatch::Epoch(epoch)) => {
+                    epochs.push(format!("server {index} is in {epoch}"));
                 }
                 Some(PeerMismatch::Key) => {
                     identities.push(format!("{address} lacks the key of server {index}"));
@@ -158,6 +161,11 @@ impl Diagnosis<'_> {
             let peers = format_list(&protocols);
             let message = format!("this server has peer protocol {PEER_PROTOCOL_VERSION}; {peers}");
             self.add_cause(CauseCode::PeerProtocolMismatch, message);
+        }
+        if !epochs.is_empty() {
+            let (epoch, peers) = (self.handle.get_federation().epoch, format_list(&epochs));
+            let message = format!("this server is in epoch {epoch}; {peers}; see docs/resume.md");
+            self.add_cause(CauseCode::PeerEpochMismatch, message);
         }
         if !identities.is_empty() {
             self.add_cause(CauseCode::PeerIdentityMismatch, format_list(&identities));

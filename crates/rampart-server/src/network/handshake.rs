@@ -3,7 +3,7 @@
 use super::{NetworkSetup, PeerMismatch, tls};
 use crate::PEER_PROTOCOL_VERSION;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{Federation, FederationId, ServerIndex, encode};
+use rampart_types::{Epoch, Federation, FederationId, ServerIndex, encode};
 use rustls::pki_types::ServerName;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-const HELLO_BYTES: usize = 52;
+const HELLO_BYTES: usize = 60;
 /// The kernel takes no more data while this much is unsent, so a slow link's backlog stays in the
 /// send queue, where other messages can overtake payload.
 #[cfg(target_os = "linux")]
@@ -21,6 +21,7 @@ const MAX_UNSENT_KERNEL_BYTES: u32 = 32 << 10;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
     federation_id: FederationId,
+    epoch: Epoch,
     /// Random for each process.
     incarnation: u64,
     /// Increases with each hello of a process.
@@ -41,6 +42,8 @@ pub(super) enum HandshakeError {
     Version { peer: ServerIndex, version: u32 },
     #[error("server {peer} has federation ID {federation_id}; its genesis.json differs")]
     Federation { peer: ServerIndex, federation_id: FederationId },
+    #[error("server {peer} is in epoch {epoch}, and this server in another")]
+    Epoch { peer: ServerIndex, epoch: Epoch },
 }
 
 impl HandshakeError {
@@ -51,6 +54,7 @@ impl HandshakeError {
             Self::UnknownKey | Self::UnexpectedPeer(_) => Some(PeerMismatch::Key),
             Self::Version { version, .. } => Some(PeerMismatch::Protocol(*version)),
             Self::Federation { .. } => Some(PeerMismatch::Federation),
+            Self::Epoch { epoch, .. } => Some(PeerMismatch::Epoch(*epoch)),
         }
     }
 }
@@ -169,6 +173,7 @@ impl Identity {
     ) -> Result<(Hello, Hello), HandshakeError> {
         let own_hello = Hello {
             federation_id: self.federation.id,
+            epoch: self.federation.epoch,
             incarnation: self.incarnation,
             sequence_number: self.hello_count.fetch_add(1, Relaxed),
             keepalive_interval_ms: self.keepalive_interval.as_millis() as u32,
@@ -184,6 +189,9 @@ impl Identity {
         let hello: Hello = borsh::from_slice(&bytes)?;
         if hello.federation_id != self.federation.id {
             return Err(HandshakeError::Federation { peer, federation_id: hello.federation_id });
+        }
+        if hello.epoch != self.federation.epoch {
+            return Err(HandshakeError::Epoch { peer, epoch: hello.epoch });
         }
         Ok((own_hello, hello))
     }

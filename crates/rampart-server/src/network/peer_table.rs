@@ -23,6 +23,8 @@ pub enum PeerMismatch {
     /// It has this version of the peer protocol.
     Protocol(u32),
     Federation,
+    /// It is in this epoch.
+    Epoch(rampart_types::Epoch),
     Key,
 }
 

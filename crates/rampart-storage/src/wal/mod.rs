@@ -11,8 +11,8 @@ mod shared_batches;
 use crate::{Disk, DiskFile, payload_store::PayloadStore};
 use group::{GroupHeader, encode_group, encode_marker};
 use rampart_core::ledger::StoreError;
-use rampart_core::protocol::{WalRecord, WalWrite};
-use rampart_types::Round;
+use rampart_core::protocol::{WalContents, WalRecord, WalWrite};
+use rampart_types::{Epoch, Round};
 use shared_batches::SharedBatches;
 use std::{borrow::Cow, collections::VecDeque, io, sync::Arc};
 
@@ -87,6 +87,18 @@ impl Wal {
             self.failure = Some(StoreError::Io(error.to_string()));
         }
         self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Atomically replaces all records with those of a server that enters `epoch`, and returns them.
+    pub fn start_epoch(
+        &mut self,
+        epoch: Epoch,
+        is_recovering: bool,
+    ) -> Result<WalContents, StoreError> {
+        let signing_state = WalRecord::SigningState { floor: Round(0), is_recovering };
+        let records = vec![WalRecord::Epoch(epoch), signing_state];
+        self.write(&WalWrite { records: records.clone(), prune_round: Some(Round(u64::MAX)) })?;
+        Ok(WalContents { records, is_incomplete: false })
     }
 
     fn write_and_prune(&mut self, write: &WalWrite) -> io::Result<()> {

@@ -70,6 +70,8 @@ define_cause_codes! {
     PeerProtocolMismatch = "peer_protocol_mismatch", Warning;
     /// Some peer addresses answer with another key or another genesis file.
     PeerIdentityMismatch = "peer_identity_mismatch", Warning;
+    /// Some peers are in another epoch.
+    PeerEpochMismatch = "peer_epoch_mismatch", Warning;
     /// The reachable peers and this server are fewer than a quorum.
     TooFewPeers = "too_few_peers", Warning;
     /// The stored log lacks the certificate that starts this server's epoch.

@@ -6,6 +6,7 @@ mod ports;
 mod process;
 mod spec;
 mod supervisor;
+mod upgrade;
 
 pub use create::*;
 pub use manifest::*;
@@ -13,3 +14,4 @@ pub use ports::*;
 pub use process::*;
 pub use spec::*;
 pub use supervisor::*;
+pub use upgrade::upgrade_cluster;

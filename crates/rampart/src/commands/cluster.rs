@@ -3,7 +3,7 @@
 use crate::{
     cluster::{
         Cluster, FederationSpec, MANIFEST_FILE_NAME, MAX_TEST_ACCOUNT_COUNT, PortRange, Supervisor,
-        create_federation, find_free_ports,
+        create_federation, find_free_ports, upgrade_cluster,
     },
     output::Output,
     signal::ShutdownSignals,
@@ -104,6 +104,9 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     let (cluster, _ports) = if directory.join(MANIFEST_FILE_NAME).exists() {
         let cluster = Cluster::read(directory)?;
         check_restart_arguments(arguments, &cluster)?;
+        if upgrade_cluster(&cluster).context("cannot upgrade the cluster from release 0.1.0")? {
+            output.print_note("Upgraded the cluster from release 0.1.0.")?;
+        }
         (cluster, None)
     } else {
         create_cluster(arguments)?

@@ -32,6 +32,18 @@ fn expect_stop(cluster: &TestCluster, receipt: &Value) {
     });
 }
 
+/// Resumes with servers 1 to 3, and returns a receipt of the new epoch.
+fn resume_without_server_0(cluster: &mut TestCluster) -> Value {
+    (1..4).for_each(|index| cluster.kill(index));
+    cluster.run_steps("export", 1..4);
+    cluster.run_steps("plan", [3]);
+    cluster.run_steps("sign", 1..4);
+    cluster.run_steps("finish", 1..4);
+    (1..4).for_each(|index| cluster.restart(index));
+    cluster.wait_until_current(&[1, 2, 3]);
+    cluster.save_vote(1)
+}
+
 #[test]
 fn old_copies_stop_signing_and_catch_up_on_a_late_reply() {
     let (mut cluster, receipt) = start_on_old_copies();
@@ -40,7 +52,7 @@ fn old_copies_stop_signing_and_catch_up_on_a_late_reply() {
 }
 
 #[test]
-fn a_fork_halts_both_sides_when_they_connect() {
+fn a_fork_halts_both_sides_until_operators_resume_one() {
     let (mut cluster, receipt) = start_on_old_copies();
     let conflicting_receipt = cluster.save_vote(0);
     assert_eq!(conflicting_receipt["entry"]["position"], receipt["entry"]["position"]);
@@ -50,13 +62,44 @@ fn a_fork_halts_both_sides_when_they_connect() {
     wait_until("the other side halts", || {
         (0..3).any(|index| cluster.has_cause(index, "forked_log"))
     });
+
+    (0..4).for_each(|index| cluster.kill(index));
+    (1..3).for_each(|index| cluster.wipe(index));
+    (1..4).for_each(|index| cluster.restart(index));
+    (1..4).for_each(|index| cluster.expect_entry(index, &receipt));
+    cluster.wait_for_equal_heads(1..4);
+    let new_receipt = resume_without_server_0(&mut cluster);
+    cluster.run_step("finish", 0).expect_failure(1, "the resume has voided");
+    cluster.wipe(0);
+    cluster.run_steps("finish", [0]);
+    cluster.restart(0);
+    [&receipt, &new_receipt].into_iter().for_each(|receipt| cluster.expect_entry(0, receipt));
 }
 
 #[test]
-fn two_wiped_servers_stop_commits_with_a_cause() {
+fn two_wiped_servers_stop_commits_until_a_resume() {
     let mut cluster = TestCluster::start(4, 1);
-    let receipt = cluster.save_vote(3);
-    (0..2).for_each(|index| cluster.wipe(index));
-    (0..2).for_each(|index| cluster.restart(index));
-    expect_stop(&cluster, &receipt);
+    let mut receipts = vec![cluster.save_vote(3)];
+    cluster.back_up_data(&[2]);
+    for _ in 0..2 {
+        (0..2).for_each(|index| cluster.wipe(index));
+        (0..2).for_each(|index| cluster.restart(index));
+        expect_stop(&cluster, receipts.last().unwrap());
+        cluster.wait_for_equal_heads(1..4);
+        receipts.push(resume_without_server_0(&mut cluster));
+        cluster.kill(0);
+        cluster.run_steps("finish", [0]);
+        cluster.restart(0);
+        cluster.wait_until_current(&[0]);
+        std::fs::remove_dir_all(cluster.get_directory().join("resume")).unwrap();
+    }
+    // One lost disk needs no operator, even if it is replaced with a copy from epoch 0.
+    for lose_disk in [TestCluster::wipe, TestCluster::restore_data] {
+        lose_disk(&mut cluster, 2);
+        cluster.restart(2);
+        cluster.wait_until_current(&[2]);
+        receipts.iter().for_each(|receipt| cluster.expect_entry(2, receipt));
+    }
+    cluster.run_command("audit --home server-2").expect_success();
+    assert_eq!(cluster.fetch_status(0)["equivocators"], serde_json::json!([]));
 }

@@ -3,15 +3,31 @@
 mod lost_disks;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrade;
 
 use serde_json::Value;
 use std::{fs, path::Path};
-use support::command::{CommandResult, run_rampart};
+use support::command::{CommandResult, RunningCommand};
 use support::{TestCluster, wait_until};
 
 impl TestCluster {
     fn run_command(&self, arguments: &str) -> CommandResult {
-        run_rampart(self.get_directory(), arguments)
+        self.start_command(arguments).wait_for_result()
+    }
+
+    fn start_command(&self, arguments: &str) -> RunningCommand {
+        RunningCommand::start(self.get_directory(), arguments)
+    }
+
+    fn run_step(&self, step: &str, index: usize) -> CommandResult {
+        self.run_command(&format!("resume {step} --json --home server-{index} --dir resume"))
+    }
+
+    #[track_caller]
+    fn run_steps(&self, step: &str, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            self.run_step(step, index).expect_json(0);
+        }
     }
 
     /// Returns the status of a server, or null if it does not answer.
@@ -27,6 +43,14 @@ impl TestCluster {
 
     fn wait_for_cause(&self, index: usize, code: &str) {
         wait_until(&format!("server {index} reports {code}"), || self.has_cause(index, code));
+    }
+
+    fn wait_for_equal_heads(&self, indexes: std::ops::Range<usize>) {
+        wait_until("the commit indexes are equal", || {
+            let heads: Vec<_> =
+                indexes.clone().map(|it| self.fetch_status(it)["commit_index"].as_u64()).collect();
+            heads.iter().all(|head| head.is_some() && *head == heads[0])
+        });
     }
 
     fn submit_vote(&self, index: usize) -> CommandResult {

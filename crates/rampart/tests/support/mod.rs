@@ -53,14 +53,51 @@ impl TestCluster {
         customize(&mut spec);
         let directory = TempDir::new().unwrap();
         let cluster = create_federation(directory.path(), &spec).unwrap();
-        let mut cluster = Self {
+        let mut cluster = Self::new(cluster, directory, ports);
+        block_on(|| cluster.supervisor.start_cluster(TIMEOUT)).unwrap();
+        cluster
+    }
+
+    /// Extracts the stopped cluster in an archive of `tests/fixtures`, and gives it free ports.
+    pub fn extract(archive_name: &str) -> Self {
+        cores::reserve_cores();
+        let archive =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(archive_name);
+        let directory = TempDir::new().unwrap();
+        let status = std::process::Command::new("tar")
+            .arg("xf")
+            .arg(archive)
+            .current_dir(&directory)
+            .status();
+        assert!(status.unwrap().success());
+        let mut cluster = Cluster::read(directory.path()).unwrap();
+        let ports = find_free_ports(2 * cluster.servers.len()).unwrap();
+        let format_address = |offset| format!("127.0.0.1:{}", ports.base_port + offset);
+        let peers: Vec<_> = cluster
+            .servers
+            .iter()
+            .map(|it| format_address(2 * it.index.0).parse().unwrap())
+            .collect();
+        for server in &mut cluster.servers {
+            let home = Home::new(&server.home);
+            let mut config = home.read_config().unwrap();
+            config.peer_listen_address = format_address(2 * server.index.0).parse().unwrap();
+            config.api_listen_address = format_address(2 * server.index.0 + 1).parse().unwrap();
+            config.peers.clone_from(&peers);
+            home.write_config(&config).unwrap();
+            server.api_url = format!("http://{}", config.api_listen_address);
+        }
+        cluster.write().unwrap();
+        Self::new(cluster, directory, ports)
+    }
+
+    fn new(cluster: Cluster, directory: TempDir, ports: PortRange) -> Self {
+        Self {
             federation: Arc::new(cluster.load_federation().unwrap()),
             supervisor: Supervisor::new(cluster, PROGRAM.into()),
             directory,
             _ports: ports,
-        };
-        block_on(|| cluster.supervisor.start_cluster(TIMEOUT)).unwrap();
-        cluster
+        }
     }
 
     /// Returns the manifest.
@@ -101,6 +138,11 @@ impl TestCluster {
     /// Kills a server if it runs, and starts it again. Does not wait for it to answer.
     pub fn restart(&mut self, index: usize) {
         self.kill(index);
+        self.start_server(index);
+    }
+
+    /// Starts a stopped server. Does not wait for it to answer.
+    pub fn start_server(&mut self, index: usize) {
         self.supervisor.start_servers([ServerIndex(index as u16)]).unwrap();
     }
 

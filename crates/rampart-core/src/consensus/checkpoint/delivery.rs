@@ -5,7 +5,7 @@ use crate::consensus::availability::Availability;
 use crate::consensus::committer::OrderedCommit;
 use crate::consensus::common::{ConsensusOutput, Environment};
 
-use crate::protocol::{Commit, LedgerRequest};
+use crate::protocol::LedgerRequest;
 use rampart_types::{Batch, Checkpoint, CommitIndex, ServerIndex};
 use std::collections::VecDeque;
 
@@ -51,14 +51,7 @@ impl Delivery {
                     .is_none()
         };
         while let Some((commit, own_vertex_created_at)) = self.commits.pop_front_if(&mut is_ready) {
-            let OrderedCommit {
-                index,
-                gc_round,
-                coin,
-                batches: ordered,
-                day_certificates,
-                resume_state,
-            } = commit;
+            let ordered = &commit.batches;
             let batches: Vec<_> = ordered
                 .iter()
                 .filter_map(|ordered| store.get_batch(&ordered.header).cloned())
@@ -66,15 +59,7 @@ impl Delivery {
             for (ordered, batch) in ordered.iter().zip(&batches) {
                 observe_delivery(ordered.author, batch);
             }
-            let commit = Commit {
-                index,
-                gc_round,
-                coin,
-                batches,
-                day_certificates,
-                resume_state,
-                own_vertex_created_at,
-            };
+            let commit = commit.into_commit(batches, own_vertex_created_at);
             environment
                 .effects
                 .push(ConsensusOutput::Ledger(LedgerRequest::Execute(Box::new(commit))));

@@ -27,13 +27,14 @@ pub use wave::{FALLBACK_WAVE_LENGTH, Wave};
 
 use crate::consensus::common::ConsensusCounters;
 use crate::consensus::dag::{Dag, Node};
+use crate::{Timestamp, protocol::Commit};
 use history::History;
 use rampart_types::{
-    Checkpoint, Coin, CommitIndex, CommitRules, Day, DayCertificate, Federation, ResumeState,
+    Batch, Checkpoint, Coin, CommitIndex, CommitRules, DayCertificate, Federation, ResumeState,
     Round, ServerIndex, ServerSet,
 };
 use sequencer::{CommittedRound, DecisionContext, Sequencer};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// A commit whose batches may not have arrived yet. All servers compute the same value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +45,26 @@ pub struct OrderedCommit {
     pub batches: Vec<OrderedBatch>,
     pub day_certificates: Vec<DayCertificate>,
     pub resume_state: ResumeState,
+}
+
+impl OrderedCommit {
+    /// Returns the commit that the ledger executes, given the contents of its `batches`.
+    pub fn into_commit(
+        self,
+        batches: Vec<Arc<Batch>>,
+        own_vertex_created_at: Option<Timestamp>,
+    ) -> Commit {
+        let Self { index, gc_round, coin, day_certificates, resume_state, .. } = self;
+        Commit {
+            index,
+            gc_round,
+            coin,
+            batches,
+            day_certificates,
+            resume_state,
+            own_vertex_created_at,
+        }
+    }
 }
 
 /// Computes the commits that follow a checkpoint.
@@ -70,14 +91,19 @@ impl Committer {
 
     /// Continues after `checkpoint`, whose resume state is `resume_state`.
     pub fn resume(&mut self, checkpoint: &Checkpoint, resume_state: &ResumeState) {
+        self.resume_at(checkpoint.commit_index, checkpoint.gc_round, resume_state);
+    }
+
+    /// Continues after the commit with `index`, `gc_round` and `resume_state`.
+    pub fn resume_at(&mut self, index: CommitIndex, gc_round: Round, resume_state: &ResumeState) {
         *self = Self {
             sequencer: Sequencer::new(resume_state.round),
             history: History::default(),
-            index: checkpoint.commit_index,
+            index,
             resume_state: resume_state.clone(),
             is_restored: false,
         };
-        self.history.set_gc_round(checkpoint.gc_round);
+        self.history.set_gc_round(gc_round);
     }
 
     /// Returns the index of the last commit.
@@ -140,9 +166,13 @@ impl Committer {
             misses |= self.history.add_leader(dag, federation, round, leader);
             let node = dag.get_referenced_round(round).get_node(leader);
             self.resume_state.leaders.push(node.vertex.get_id());
-            day_certificates.extend(node.vertex.day_certificate.as_deref().cloned());
-            if Wave::for_commit(parameters, round).is_short() {
-                day_certificates.extend(collect_parent_certificates(federation, dag, node));
+            let is_legacy = self.resume_state.rules == CommitRules::Legacy;
+            if is_legacy {
+                day_certificates.extend(node.vertex.day_certificate.as_deref().cloned());
+            }
+            if !is_legacy || Wave::for_commit(parameters, round).is_short() {
+                day_certificates
+                    .extend(collect_parent_certificates(federation, dag, node, is_legacy));
             }
         }
         if self.resume_state.rules == CommitRules::Current {
@@ -188,7 +218,9 @@ impl Committer {
     }
 }
 
-/// Returns the day certificates of the first `f + 1` strong parents of `leader` that name one day.
+/// Returns the day certificates of the first `f + 1` strong parents of `leader` that name one day
+/// and, unless `is_legacy`, one proof. An honest server has then computed that proof in this epoch,
+/// so the certificate of a history that a resume has voided ends no day.
 ///
 /// An adversary may win every short wave for a faulty leader, which can omit the certificate but
 /// not its honest parents. One of the result is valid, so the ledger verifies them once a day.
@@ -196,14 +228,16 @@ fn collect_parent_certificates(
     federation: &Federation,
     dag: &Dag,
     leader: &Node,
+    is_legacy: bool,
 ) -> Vec<DayCertificate> {
     let Some(vertices) = dag.get_round(leader.vertex.round - 1) else { return Vec::new() };
     let mut parents: Vec<_> = leader.get_strong_parents().iter().collect();
     parents.sort_unstable();
-    let mut by_day = BTreeMap::<Day, Vec<&DayCertificate>>::new();
+    let mut by_day = BTreeMap::<_, Vec<&DayCertificate>>::new();
     for key in parents {
         if let Some(certificate) = vertices.get_node(key).vertex.day_certificate.as_deref() {
-            by_day.entry(certificate.day).or_default().push(certificate);
+            let proof_digest = (!is_legacy).then_some(certificate.proof_digest);
+            by_day.entry((certificate.day, proof_digest)).or_default().push(certificate);
         }
     }
     let weak_quorum = federation.committee.get_weak_quorum();

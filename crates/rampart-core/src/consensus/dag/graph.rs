@@ -476,6 +476,20 @@ impl Dag {
         key
     }
 
+    /// Adds a stored vertex above the floor, unless it is present or lacks a parent. Returns whether it did.
+    pub fn try_restore(&mut self, vertex: &Arc<Vertex>, twin_parents: &[VertexId]) -> bool {
+        let is_insertable = self.find_node(&vertex.get_id()).is_none()
+            && self.get_live_groups(vertex).all(|(round, group)| {
+                let twins: Vec<_> =
+                    twin_parents.iter().filter(|id| id.round == round).copied().collect();
+                self.matches_group(round, group, &twins)
+            });
+        if is_insertable {
+            self.insert(vertex.clone(), twin_parents);
+        }
+        is_insertable
+    }
+
     /// Raises the floor and deletes the rounds at or below `prune_round` (C6).
     pub fn raise_floor(&mut self, floor: Round, prune_round: Round) {
         self.floor = self.floor.max(floor);

@@ -85,7 +85,7 @@ impl CatchUp {
         effects: &mut Effects,
     ) {
         let Some(target_index) = self.get_target_index() else { return };
-        if let Err(error) = verify_state(&self.context, &state) {
+        if let Err(error) = verify_state(&self.context, &state, None) {
             return sources.exclude_peer(sender, &error, effects);
         }
         // The next request is needed only if nobody serves the entries up to this head, and must

@@ -1,11 +1,12 @@
 //! Checks downloaded chunks and states against their certificates.
 
 use crate::Context;
-use crate::protocol::{LogChunk, MAX_CHUNK_BYTES, PositionRange};
+use crate::protocol::{LogChunk, MAX_CHUNK_BYTES, PositionRange, PrefixProof};
 use rampart_types::crypto::QuorumError;
 use rampart_types::merkle::{self, MerkleFrontier};
 use rampart_types::{
-    CertifiedState, Digest, Entry, EntryError, FederationId, MAX_EVENT_BYTES, Position, ServerIndex,
+    CertifiedState, CommitCertificate, CommitIndex, Digest, Entry, EntryError, FederationId,
+    MAX_EVENT_BYTES, Position, ServerIndex,
 };
 
 /// Why a peer's reply is invalid.
@@ -21,6 +22,8 @@ pub(in crate::ledger) enum ReplyError {
     Certificate(#[from] QuorumError),
     #[error("resume state does not match the certified resume_digest")]
     ResumeState,
+    #[error("commit {0} is of another epoch, without a proof that this epoch extends its log")]
+    OtherEpoch(CommitIndex),
     #[error("entries up to position {0} are inconsistent with the certified log_root")]
     Inconsistent(Position),
 }
@@ -56,7 +59,7 @@ impl ChunkJob {
     pub fn run(self, context: &Context) -> ChunkResult {
         let Self { sender, range, chunk } = self;
         let result = decode_entries(&context.federation.id, range, &chunk).and_then(|entries| {
-            verify_state(context, &chunk.state)?;
+            verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?;
             let leaf_hashes = Entry::compute_leaf_hashes(&entries);
             Ok(Box::new(DecodedChunk {
                 subtrees: compute_subtrees(range.first.0 - 1, &leaf_hashes),
@@ -124,9 +127,23 @@ pub(super) fn decode_entries(
     Ok(entries)
 }
 
-/// Checks that a quorum has certified `state`.
-pub(super) fn verify_state(context: &Context, state: &CertifiedState) -> Result<(), ReplyError> {
+/// Checks that a quorum has certified `state`, and that no resume has voided it (R6).
+pub(super) fn verify_state(
+    context: &Context,
+    state: &CertifiedState,
+    epoch_proof: Option<&PrefixProof>,
+) -> Result<(), ReplyError> {
     let certificate = &state.certificate;
+    let is_current =
+        |it: &CommitCertificate| it.checkpoint.commit_index.get_epoch() == context.federation.epoch;
+    let is_kept = |proof: &PrefixProof| {
+        proof.prefix == certificate.checkpoint.into()
+            && is_current(&proof.certificate)
+            && proof.is_valid(&*context.verifier)
+    };
+    if !is_current(certificate) && !epoch_proof.is_some_and(is_kept) {
+        return Err(ReplyError::OtherEpoch(certificate.checkpoint.commit_index));
+    }
     if state.resume_state.compute_digest() != certificate.checkpoint.resume_digest {
         return Err(ReplyError::ResumeState);
     }

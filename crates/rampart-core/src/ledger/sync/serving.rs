@@ -1,6 +1,7 @@
 //! Answers a peer's request for stored data. The uplink scheduler decides when (S1).
 
 use crate::ledger::effects::Effects;
+use crate::ledger::fork_detector::prove_prefix;
 use crate::ledger::log::{Log, ignore_corruption};
 use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
 use crate::protocol::{
@@ -46,6 +47,8 @@ fn read_reply(
     chunk_bytes: usize,
 ) -> Result<Option<LedgerMessage>, StoreError> {
     Ok(match request {
+        // Only a certificate of this epoch shows that a resume has kept the entries.
+        _ if log.get_head().commit_index < log.get_epoch().get_start_index() => None,
         DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
         DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
@@ -69,5 +72,7 @@ fn read_chunk(
     let Some(state) = log.store.find_state(chunk_end)? else { return Ok(None) };
     let state_size = state.certificate.checkpoint.log_size;
     let consistency_proof = log.store.prove_consistency(chunk_end, state_size)?;
-    Ok(Some(LogChunk { entries: Payload(entries), state, consistency_proof }))
+    let is_earlier_epoch = state.certificate.checkpoint.commit_index.get_epoch() < log.get_epoch();
+    let epoch_proof = if is_earlier_epoch { prove_prefix(&*log.store, state_size)? } else { None };
+    Ok(Some(LogChunk { entries: Payload(entries), state, consistency_proof, epoch_proof }))
 }

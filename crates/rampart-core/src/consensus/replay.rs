@@ -1,0 +1,138 @@
+//! Computes, without a network, the commits that stored parts of a DAG decide (R6).
+
+use super::committer::{CoinExchange, Committer};
+use super::{ConsensusCounters, Dag};
+use crate::Context;
+use crate::protocol::{Commit, Payload, WalContents, WalRecord};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::{
+    Batch, BatchHeader, CertifiedState, CommitIndex, CommitRules, Epoch, ResumeState, Round,
+    Vertex, VertexId,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Vertices and batches of one server. A replay verifies all that it uses of them.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct DagExcerpt {
+    epoch: Epoch,
+    /// Selects the rules of the first commit. Later ones follow the previous commit's.
+    is_legacy: bool,
+    /// Each vertex with its twin parents, in the order of acceptance.
+    vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,
+    batches: Vec<Payload>,
+}
+
+impl From<&WalContents> for DagExcerpt {
+    fn from(wal: &WalContents) -> Self {
+        let (epoch, is_legacy) = (wal.get_epoch().unwrap_or_default(), wal.is_legacy());
+        let mut excerpt = Self { epoch, is_legacy, ..Self::default() };
+        for record in wal.records.iter().cloned() {
+            match record {
+                WalRecord::Vertex { vertex, twin_parents } => {
+                    excerpt.vertices.push((vertex, twin_parents))
+                }
+                WalRecord::Batch { payload, .. } => excerpt.batches.push(payload),
+                _ => {}
+            }
+        }
+        excerpt
+    }
+}
+
+/// The commits that follow a stored log.
+pub struct CommitReplay {
+    context: Context,
+    /// The index, GC round and resume state of the last stored or replayed commit.
+    tip: Option<(CommitIndex, Round, ResumeState)>,
+    pub commits: Vec<Commit>,
+    /// The parts of the applied excerpts that produce `commits` again.
+    pub excerpts: Vec<DagExcerpt>,
+}
+
+impl CommitReplay {
+    /// Starts after `head`, whose epoch must be that of `context`.
+    pub fn new(context: Context, head: Option<CertifiedState>) -> Self {
+        let tip = head.map(|CertifiedState { certificate, resume_state }| {
+            (certificate.checkpoint.commit_index, certificate.checkpoint.gc_round, resume_state)
+        });
+        Self { context, tip, commits: Vec::new(), excerpts: Vec::new() }
+    }
+
+    /// Returns the index of the last stored or replayed commit.
+    pub fn get_index(&self) -> CommitIndex {
+        self.tip.as_ref().map_or(CommitIndex(0), |(index, ..)| *index)
+    }
+
+    /// Adds the further commits that `excerpt` decides and has all batches of.
+    pub fn apply_excerpt(&mut self, excerpt: &DagExcerpt) {
+        let federation = self.context.federation.clone();
+        if excerpt.epoch != federation.epoch {
+            return;
+        }
+        let (index, gc_round, resume_state) = self.tip.clone().unwrap_or_else(|| {
+            let rules = if excerpt.is_legacy { CommitRules::Legacy } else { CommitRules::Current };
+            (CommitIndex(0), Round(0), ResumeState { rules, ..ResumeState::default() })
+        });
+        let mut dag = Dag::new(federation.committee);
+        dag.raise_floor(gc_round, gc_round);
+        let vertices = insert_valid_vertices(&self.context, &mut dag, &excerpt.vertices);
+        let mut used = DagExcerpt { vertices, batches: Vec::new(), ..*excerpt };
+        let payloads: BTreeMap<_, _> = excerpt
+            .batches
+            .iter()
+            .map(|payload| (BatchHeader::compute(&payload.0), payload))
+            .collect();
+        let decode_batch = |header| {
+            Batch::decode(&federation.id, payloads.get(&header)?.0.clone()).ok().map(Arc::new)
+        };
+        let (mut committer, mut coins) = (Committer::new(), CoinExchange::default());
+        committer.resume_at(index, gc_round, &resume_state);
+        let counters = &mut ConsensusCounters::default();
+        while let Some(ordered) = committer.pop_commit(&federation, &dag, counters, |round| {
+            coins.find_coin(&self.context, &dag, round)
+        }) {
+            let batches = ordered.batches.iter().map(|batch| decode_batch(batch.header));
+            let Some(batches) = batches.collect::<Option<Vec<_>>>() else { break };
+            used.batches.extend(batches.iter().map(|batch| Payload(batch.bytes.clone())));
+            self.tip = Some((ordered.index, ordered.gc_round, ordered.resume_state.clone()));
+            self.commits.push(ordered.into_commit(batches, None));
+        }
+        if self.get_index() > index {
+            self.excerpts.push(used);
+        }
+    }
+}
+
+/// Inserts and returns those of `vertices` that are valid and whose parents precede them.
+fn insert_valid_vertices(
+    context: &Context,
+    dag: &mut Dag,
+    vertices: &[(Arc<Vertex>, Vec<VertexId>)],
+) -> Vec<(Arc<Vertex>, Vec<VertexId>)> {
+    let mut vertices = vertices.to_vec();
+    vertices.retain(|(vertex, twin_parents)| {
+        vertex.round > dag.get_floor()
+            && vertex.validate(&context.federation).is_ok()
+            && are_distinct_edges(vertex, twin_parents)
+    });
+    let signed: Vec<_> = vertices.iter().map(|(vertex, _)| &**vertex).collect();
+    if !context.verifier.find_invalid_vertices(&signed).is_empty() {
+        return Vec::new();
+    }
+    vertices.retain(|(vertex, twin_parents)| dag.try_restore(vertex, twin_parents));
+    vertices
+}
+
+/// The edge hashes cover a twin parent only if it is the only one of a referenced (round, author).
+fn are_distinct_edges(vertex: &Vertex, twin_parents: &[VertexId]) -> bool {
+    let mut slots = BTreeSet::new();
+    twin_parents.iter().all(|parent| {
+        let mut groups = vertex.edges.iter();
+        slots.insert((parent.round, parent.author))
+            && groups.any(|group| {
+                vertex.get_parent_round(group) == parent.round
+                    && group.parents.contains(parent.author)
+            })
+    })
+}

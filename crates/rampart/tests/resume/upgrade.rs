@@ -1,0 +1,127 @@
+//! Federations of release 0.1.0, whose last certificates only clients hold.
+//! `fixtures/write_legacy_cluster.py` has written them.
+
+use crate::support::{TestCluster, wait_until};
+use serde_json::Value;
+use std::fs;
+
+fn read_receipts(cluster: &TestCluster) -> Vec<Value> {
+    let files = fs::read_dir(cluster.get_directory().join("receipts")).unwrap();
+    let mut receipts: Vec<Value> = files
+        .map(|file| serde_json::from_slice(&fs::read(file.unwrap().path()).unwrap()).unwrap())
+        .collect();
+    receipts.sort_by_key(|receipt| receipt["entry"]["position"].as_u64());
+    assert_eq!(receipts.len(), 36);
+    receipts
+}
+
+/// Checks that every server has every receipted entry, and that events and days continue.
+fn expect_upgraded(cluster: &TestCluster) {
+    cluster.wait_until_current(&[0, 1, 2, 3, 4, 5]);
+    let (receipts, new_receipt) = (read_receipts(cluster), cluster.save_vote(0));
+    receipts.iter().for_each(|receipt| cluster.expect_entry(0, receipt));
+    for index in 0..6 {
+        cluster.expect_entry(index, &receipts[35]);
+        cluster.expect_entry(index, &new_receipt);
+        cluster.run_command(&format!("audit --home server-{index}")).expect_success();
+    }
+    cluster.run_command("verify --genesis genesis.json receipts/35.json").expect_success();
+    let day = new_receipt["entry"]["day"].as_u64();
+    wait_until("the day ends", || cluster.fetch_status(0)["day"].as_u64() > day);
+}
+
+#[test]
+fn cluster_up_upgrades_short_waves_and_keeps_every_receipt() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    let mut command = cluster.start_command("cluster up --dir .");
+    command.wait_for_output("Upgraded the cluster");
+    expect_upgraded(&cluster);
+}
+
+#[test]
+fn operators_upgrade_long_waves_and_an_absent_server_joins() {
+    let mut cluster = TestCluster::extract("legacy-wave-6.tar.xz");
+    let receipts = read_receipts(&cluster);
+    (0..6).for_each(|index| cluster.start_server(index));
+    (0..6).for_each(|index| cluster.wait_for_cause(index, "upgrade_required"));
+    cluster.expect_entry(0, &receipts[0]);
+    cluster.submit_vote(0).expect_failure(3, "unavailable");
+    assert!(cluster.fetch_status(0)["committed_position"].as_u64() < Some(18));
+    cluster.run_step("export", 0).expect_failure(1, "stopped server");
+
+    (0..5).for_each(|index| cluster.kill(index));
+    cluster.run_steps("export", 0..4);
+    cluster.run_step("plan", 0).expect_failure(1, "a quorum is 5 servers");
+    cluster.run_steps("export", [4]);
+    cluster.run_steps("plan", [0]);
+    cluster.run_steps("sign", 0..4);
+    cluster.run_step("finish", 0).expect_failure(1, "only servers {0, 1, 2, 3} have signed");
+    cluster.run_steps("sign", [4]);
+    (1..5).for_each(|index| cluster.restart(index));
+    cluster.wait_for_cause(1, "epoch_not_started");
+    cluster.run_steps("finish", [0]);
+    cluster.restart(0);
+    cluster.wait_until_current(&[0, 1, 2, 3, 4]);
+
+    cluster.wait_for_cause(5, "peer_epoch_mismatch");
+    cluster.kill(5);
+    cluster.run_steps("finish", [5]);
+    cluster.restart(5);
+    expect_upgraded(&cluster);
+}
+
+#[test]
+fn a_server_signs_no_plan_that_omits_its_uncertified_commits() {
+    let [cluster, damaged] = [(); 2].map(|()| TestCluster::extract("legacy-wave-4.tar.xz"));
+    (0..6).for_each(|index| fs::remove_file(damaged.get_home(index).join("data/wal-0")).unwrap());
+    damaged.run_steps("export", 0..6);
+    damaged.run_step("plan", 0).expect_failure(1, "this plan would void");
+    damaged.run_step("plan", 2).expect_failure(1, "servers {0, 1, 3, 4} must run until");
+    let copy_file =
+        |source: &TestCluster, name: &str, destination: &TestCluster, new_name: &str| {
+            let [source, destination] =
+                [source, destination].map(|it| it.get_directory().join("resume"));
+            fs::copy(source.join(name), destination.join(new_name)).unwrap();
+        };
+    [0, 1, 3, 4].into_iter().for_each(|index| {
+        copy_file(&damaged, "export-2.bin", &damaged, &format!("export-{index}.bin"))
+    });
+    damaged.run_steps("plan", [2]);
+    cluster.run_steps("export", [0]);
+    copy_file(&damaged, "plan.bin", &cluster, "plan.bin");
+    cluster.run_step("sign", 0).expect_failure(1, "a client may hold a receipt");
+    assert!(!cluster.get_home(0).join("epoch.json").exists());
+
+    // One intact export restores the entries for the servers without a write-ahead log.
+    copy_file(&cluster, "export-0.bin", &damaged, "export-0.bin");
+    let planned = damaged.run_step("plan", 2).expect_json(0);
+    assert!(planned["checkpoint"]["log_size"].as_u64() > Some(18));
+    damaged.run_steps("sign", [2]);
+    copy_file(&damaged, "plan.bin", &cluster, "plan.bin");
+    cluster.run_steps("sign", [0]);
+}
+
+#[test]
+fn an_abandoned_attempt_and_a_corrupt_file_lose_no_receipt() {
+    let mut cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    let directory = cluster.get_directory().join("resume");
+    cluster.run_steps("export", 0..6);
+    cluster.run_steps("plan", [0]);
+    cluster.run_steps("sign", 0..6);
+    cluster.run_step("plan", 0).expect_failure(1, "use a new --dir");
+    fs::remove_dir_all(&directory).unwrap();
+
+    cluster.run_steps("export", 0..6);
+    let export = fs::read(directory.join("export-5.bin")).unwrap();
+    fs::write(directory.join("export-5.bin"), &export[..export.len() - 1]).unwrap();
+    let result = cluster.run_step("plan", 0);
+    assert!(result.stderr.contains("export-5.bin: the checksum is incorrect"), "{result:?}");
+    assert_eq!(result.expect_json(0)["checkpoint"]["commit_index"], 2_000_000_000_000_u64);
+    cluster.run_steps("sign", (0..6).chain([0]));
+    cluster.run_steps("finish", (0..6).chain([0]));
+    fs::remove_file(cluster.get_home(0).join("epoch.json")).unwrap();
+    cluster.run_command("run --home server-0").expect_failure(1, "data/ is of epoch 2");
+    cluster.run_steps("finish", [0]);
+    (0..6).for_each(|index| cluster.start_server(index));
+    expect_upgraded(&cluster);
+}
