@@ -97,6 +97,13 @@ pub enum Behaviour {
     RandomDelays,
     /// Makes each peer measure a round trip between zero and an hour. Only the simulator has it.
     FalseRoundTrips,
+    /// Relays single events, which may be probes, and discards other forwards. A third of the
+    /// Byzantine servers starts at the onset, and each further third when the retries arrive.
+    DropRetries,
+    /// Refuses each forward just before its origin's timeout.
+    RefuseForwardsLate,
+    /// Forwards new valid events to every honest server in every round, whatever they refuse.
+    FloodForwards,
     /// Limits the `reveal` and `withhold` behaviours for vertices to 4 of every 48 rounds.
     Intermittent,
     /// Like `intermittent`, but each server has its own phase.

@@ -1,6 +1,7 @@
 //! A consensus machine that lies.
 
 use super::forgery::{build_recovery_reply, build_round_messages, forge_certificate};
+use super::forwards::{REFUSAL_DELAY_ROUNDS, build_forward_flood, drops_forward};
 use super::partial_batches::{EventSigner, build_false_pin_report, ignores_batch_request};
 use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
 use super::{delay_queue::DelayQueue, proposer::Proposer};
@@ -22,6 +23,7 @@ pub struct LyingConsensus {
     inner: Consensus,
     proposer: Option<Proposer>,
     archive: Archive,
+    sign_event: EventSigner,
     /// Envelopes that have not been through [`Self::tamper_with_envelope`].
     outgoing: Vec<Envelope>,
     delayed: DelayQueue,
@@ -45,13 +47,15 @@ impl LyingConsensus {
         sign_event: EventSigner,
     ) -> Self {
         let needs_proposer = plan.get_behaviours().iter().any(|lie| lie.needs_own_proposer());
-        let create_proposer = || Proposer::new(plan.clone(), context.clone(), config, sign_event);
+        let create_proposer =
+            || Proposer::new(plan.clone(), context.clone(), config, sign_event.clone());
         Self {
             proposer: needs_proposer.then(create_proposer),
             plan,
             context,
             inner,
             archive: Archive::default(),
+            sign_event,
             outgoing: Vec::new(),
             delayed: DelayQueue::default(),
             round: Round(0),
@@ -83,7 +87,22 @@ impl LyingConsensus {
                 proposer.store_forwarded_events(&events.0);
                 return false;
             }
-            (Forward { .. }, _) if has_behaviour(Behaviour::DropForwards) => return false,
+
+            (Forward { events, .. }, _)
+                if is_honest && drops_forward(&self.plan, self.round, &events.0) =>
+            {
+                return false;
+            }
+            (Forward { forward_id, .. }, _)
+                if is_honest
+                    && self.plan.is_withholding(Behaviour::RefuseForwardsLate, self.round) =>
+            {
+                let refusal = ForwardRefused { forward_id: *forward_id };
+                let due_at = self.polled_at + self.round_duration * REFUSAL_DELAY_ROUNDS;
+                self.delayed
+                    .push(due_at, build_envelope(ServerSet::from_iter([sender]), [refusal]));
+                return false;
+            }
             (RecoveryRequest { nonce }, _) if has_behaviour(Behaviour::FalseRecovery) => {
                 Some(build_recovery_reply(&self.plan, &self.archive, sender, *nonce))
             }
@@ -203,6 +222,11 @@ impl LyingConsensus {
         (self.round, self.round_started_at) = (vertex.round, now);
         self.drawn_servers = self.plan.draw_cut_off_servers(vertex.round);
         let messages = build_round_messages(&self.plan, &self.archive, vertex);
+        if let Some(flood) =
+            build_forward_flood(&self.plan, &self.archive, &self.sign_event, vertex.round)
+        {
+            self.delayed.push(now, flood);
+        }
         let forgery = forge_certificate(&self.archive);
         Some([
             build_envelope(self.plan.honest - self.plan.get_cut_off_servers(self.round), messages),

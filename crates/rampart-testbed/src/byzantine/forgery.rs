@@ -34,20 +34,20 @@ pub(super) fn build_round_messages(
         messages
             .extend([number, number >> 8].into_iter().filter_map(|n| archive.choose_message(n)));
     }
-    if plan.has_behaviour(Behaviour::Flood) {
+    if plan.is_withholding(Behaviour::Flood, vertex.round) {
         let max_bytes = plan.context.federation.get_max_batch_bytes();
         if let Some(payload) = archive.fill_payload(number >> 8, max_bytes) {
             let events = Payload(payload);
             messages.push(ConsensusMessage::Batch(events.clone()));
             messages.push(ConsensusMessage::Forward { forward_id: vertex.round.0, events });
         }
-    } else if plan.has_behaviour(Behaviour::FloodWithinRules) {
+    } else if plan.is_withholding(Behaviour::FloodWithinRules, vertex.round) {
         let max_bytes = plan.context.federation.get_author_bytes_per_round() / 3;
         let events = archive.fill_payload(number >> 8, max_bytes).map(Payload);
         let forward_id = vertex.round.0;
         messages.extend(events.map(|events| ConsensusMessage::Forward { forward_id, events }));
     }
-    if plan.is_flooding() {
+    if plan.is_flooding() && vertex.round >= plan.onset_round.unwrap_or_default() {
         for depth in 1..=FLOODED_ROUND_COUNT {
             let authors = Box::new(plan.context.federation.members);
             messages

@@ -8,6 +8,7 @@ mod command;
 mod consensus;
 mod delay_queue;
 mod forgery;
+mod forwards;
 mod ledger;
 mod partial_batches;
 mod plan;

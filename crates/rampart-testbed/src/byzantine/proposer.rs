@@ -235,7 +235,8 @@ impl Proposer {
             self.plan.derive_number(self.round.0) + self.context.own_index.as_usize() + version;
         let max_bytes = self.context.federation.get_max_batch_bytes();
         let (bytes, is_revealed) = if !self.forwarded_events.is_empty() {
-            (std::mem::take(&mut self.forwarded_events).into(), false)
+            let is_hidden = self.plan.is_withholding(Behaviour::BatchForAccomplices, self.round);
+            (std::mem::take(&mut self.forwarded_events).into(), !is_hidden)
         } else if choose_holders(&self.plan, self.round).is_some() {
             let certificate = archive.certificate.as_ref();
             let log_size = certificate.map(|it| it.checkpoint.log_size).unwrap_or_default();
@@ -252,9 +253,9 @@ impl Proposer {
             (number.to_le_bytes().repeat(32).into(), false)
         } else if self.plan.has_behaviour(Behaviour::ForgeBatches) {
             (archive.forge_payload(number)?, true)
-        } else if self.plan.has_behaviour(Behaviour::Flood) {
+        } else if self.plan.is_withholding(Behaviour::Flood, self.round) {
             (archive.fill_payload(number, max_bytes)?, true)
-        } else if self.plan.has_behaviour(Behaviour::FloodWithinRules) {
+        } else if self.plan.is_withholding(Behaviour::FloodWithinRules, self.round) {
             (archive.fill_payload(number, self.batch_allowance)?, true)
         } else if self.plan.has_behaviour(Behaviour::Replay) || version == 1 {
             (archive.choose_payload(number)?, true)
