@@ -30,6 +30,8 @@ enum Command {
     Simulate(simulator::SimulateArguments),
     /// Simulates a federation on five continents, and prints its latency.
     SimulateWideArea(simulator::WideAreaArguments),
+    /// Searches the wide-area model for the attacks with the highest latency.
+    SearchAttacks(simulator::SearchArguments),
     /// Runs one server that lies, in place of `rampart run`.
     Liar(byzantine::LiarArguments),
     /// Runs one honest server, as `rampart run` does.
@@ -60,6 +62,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Hosts(command) => hosts::run_hosts(command),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
         Command::SimulateWideArea(arguments) => simulator::run_wide_area(arguments),
+        Command::SearchAttacks(arguments) => simulator::run_search(arguments),
         Command::Liar(arguments) => byzantine::run_liar(arguments),
         Command::Run { home, opaque: true } => opaque::run_opaque_server(&Home::new(home)),
         Command::Run { home, opaque: false } => run_server(&Home::new(home), Extensions::default()),

@@ -30,7 +30,8 @@ pub use checkpoint::MAX_UNEXECUTED_COMMITS;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 pub use common::{
     Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
-    ConsensusStatus, ResumeCause, RoundSummary, VerificationJob, VerificationResult,
+    ConsensusStatus, PayloadPurpose, ResumeCause, RoundSummary, VerificationJob,
+    VerificationResult,
 };
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;

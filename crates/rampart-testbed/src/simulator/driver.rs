@@ -2,11 +2,14 @@
 
 use super::checker::Violation;
 use super::network::{draw_exponential, draw_uniform};
+use super::processor::{Processor, Work};
 use super::server::{Clock, MachineKind, MachineThread, Process, ProcessView};
 use super::simulation::{Action, Task};
 use super::{CrashKind, NetworkModel, PlantedBug, Simulation};
 use crate::byzantine::{LiarPlan, LyingConsensus, LyingLedger};
-use rampart_core::consensus::{Consensus, ConsensusInput, ConsensusOutput};
+use rampart_core::consensus::{
+    Consensus, ConsensusInput, ConsensusOutput, ConsensusStatus, VerificationJob,
+};
 use rampart_core::ledger::{
     AccountRules, HaltReason, JobKind, Ledger, LedgerInput, LedgerJob, LedgerOutput, LedgerStore,
     ServedBlock,
@@ -95,7 +98,10 @@ impl Simulation {
         let ledger = Ledger::new(
             context.clone(),
             scenario.ledger_config.clone(),
-            Box::new(log_store),
+            match &self.shared_data {
+                Some(shared_data) => shared_data.wrap_store(log_store),
+                None => Box::new(log_store),
+            },
             Box::new(AccountRules::new(&parameters)),
             ledger_seed,
             now,
@@ -126,6 +132,7 @@ impl Simulation {
                 config.round_interval,
             ),
             uplink_poll_at: None,
+            processor: Processor::new(state.hardware.cpu_cost_factor),
             clock,
             consensus,
             ledger,
@@ -142,7 +149,7 @@ impl Simulation {
 
     /// Schedules a poll of a machine that has a new input.
     pub(super) fn wake_machine(&mut self, server: ServerIndex, kind: MachineKind) {
-        let now = self.get_time();
+        let now = self.get_time().max(self.get_process(server).processor.get_busy_until());
         let max_delay = self.servers[server.as_usize()].hardware.max_poll_delay;
         let schedule = self.get_process(server).get_schedule(kind);
         let earliest = now.max(schedule.busy_until);
@@ -150,6 +157,12 @@ impl Simulation {
             let delay = draw_uniform(&mut self.random, max_delay);
             self.schedule_poll(server, kind, earliest + delay);
         }
+    }
+
+    /// Charges CPU time, for which later polls wait.
+    pub(super) fn add_work(&mut self, server: ServerIndex, work: Work) {
+        let now = self.get_time();
+        self.get_process(server).processor.add_work(now, work);
     }
 
     pub(super) fn push_consensus_input(&mut self, server: ServerIndex, input: ConsensusInput) {
@@ -183,8 +196,9 @@ impl Simulation {
                 }
             }
             Task::Write(pending) => {
+                let has_wal = !self.scenario.shares_data;
                 let wal = &mut self.get_process(server).wal;
-                match pending.complete(|write| wal.write(write)) {
+                match pending.complete(|write| if has_wal { wal.write(write) } else { Ok(()) }) {
                     Ok(envelopes) => self.schedule_operation(server, Task::Release(envelopes)),
                     Err(error) => self.handle_storage_error(server, error)?,
                 }
@@ -199,10 +213,8 @@ impl Simulation {
                 self.send_envelopes(server, envelopes)?;
                 self.push_consensus_input(server, ConsensusInput::WriteCompleted);
             }
-            Task::Verify(job) => {
-                self.get_process(server).outstanding_job_count -= 1;
-                let result = job.run(self.get_context(server));
-                self.push_consensus_input(server, ConsensusInput::Verified(result));
+            Task::Verify { job, idle_duration } => {
+                self.run_verification(server, job, idle_duration)
             }
             Task::RunLedgerJob(job) => {
                 self.get_process(server).outstanding_job_count -= 1;
@@ -218,49 +230,93 @@ impl Simulation {
         Ok(())
     }
 
+    fn start_verification(&mut self, server: ServerIndex, job: VerificationJob) {
+        let (now, hardware) = (self.get_time(), self.servers[server.as_usize()].hardware);
+        let duration = hardware.verification_byte_duration * job.get_byte_count() as u32;
+        let process = self.get_process(server);
+        process.outstanding_job_count += 1;
+        let idle_duration = process.processor.start_verification(now, duration);
+        let time = now + duration + self.draw_operation_duration(server);
+        self.schedule_task(server, time, Task::Verify { job, idle_duration });
+    }
+
+    fn run_verification(
+        &mut self,
+        server: ServerIndex,
+        job: VerificationJob,
+        idle_duration: Duration,
+    ) {
+        let now = self.get_time();
+        let process = self.get_process(server);
+        let remaining = idle_duration.saturating_sub(process.processor.compute_idle_duration(now));
+        if !remaining.is_zero() {
+            let time = process.processor.get_busy_until().max(now) + remaining;
+            return self.schedule_task(server, time, Task::Verify { job, idle_duration });
+        }
+        process.outstanding_job_count -= 1;
+        let context = &self.servers[server.as_usize()].context;
+        let result = match &mut self.shared_data {
+            Some(shared_data) => shared_data.run_verification(job, context),
+            None => job.run(context),
+        };
+        self.push_consensus_input(server, ConsensusInput::Verified(result));
+    }
+
     fn poll_consensus(&mut self, server: ServerIndex) -> Result<(), Violation> {
         let now = self.get_time();
         let process = self.get_process(server);
         let (outputs, deadline) = process.consensus.poll(process.clock.read(now));
         let deadline = process.clock.to_simulated_time(deadline);
+        self.add_work(server, Work::Poll);
         self.schedule_poll(server, MachineKind::Consensus, deadline.max(now) + POLL_DURATION);
         for output in outputs {
             match output {
                 ConsensusOutput::Send(envelope) => self.queue_envelope(server, envelope)?,
                 ConsensusOutput::Write(pending) => self.start_write(server, pending)?,
+                ConsensusOutput::WriteAhead(_) if self.scenario.shares_data => {}
                 ConsensusOutput::WriteAhead(records) => {
                     self.get_process(server).wal.append_records(records);
                     self.schedule_operation(server, Task::WriteAhead);
                 }
-                ConsensusOutput::Verify(job) => {
-                    self.get_process(server).outstanding_job_count += 1;
-                    let hardware = &self.servers[server.as_usize()].hardware;
-                    let duration =
-                        hardware.verification_byte_duration * job.get_byte_count() as u32;
-                    let time = self.get_time() + duration + self.draw_operation_duration(server);
-                    self.schedule_task(server, time, Task::Verify(job));
-                }
+                ConsensusOutput::Verify(job) => self.start_verification(server, job),
                 ConsensusOutput::Ledger(request) => {
                     tracing::trace!(?request);
                     if let LedgerRequest::CatchUp(certificate) = &request {
                         let view = &mut self.get_process(server).view;
                         view.catch_up_index = Some(certificate.checkpoint.commit_index);
                     }
+                    if let LedgerRequest::Execute(commit) = &request {
+                        let entry_count =
+                            commit.batches.iter().map(|batch| batch.events.len()).sum();
+                        self.add_work(server, Work::Entries { entry_count });
+                    }
                     self.push_ledger_input(server, LedgerInput::Request(request));
                 }
-                ConsensusOutput::Status(status) => {
-                    let view = &mut self.get_process(server).view;
-                    view.has_recovered_disk |= status.is_recovering;
-                    view.max_pending_vertex_count =
-                        view.max_pending_vertex_count.max(status.pending_vertex_count);
-                    view.consensus = *status;
-                    if let Some(process) = &self.servers[server.as_usize()].process {
-                        self.checker.observe_queues(server, process)?;
-                    }
-                }
+                ConsensusOutput::Status(status) => self.record_status(server, *status)?,
             }
         }
         self.complete_answers(server, MachineKind::Consensus);
+        Ok(())
+    }
+
+    fn record_status(
+        &mut self,
+        server: ServerIndex,
+        status: ConsensusStatus,
+    ) -> Result<(), Violation> {
+        let excluded_peers = status.equivocations.iter().map(|proof| proof.first.author).collect();
+        self.checker.observe_bans(server, status.banned_peers | excluded_peers)?;
+        let view = &mut self.get_process(server).view;
+        view.has_recovered_disk |= status.is_recovering;
+        view.max_pending_vertex_count =
+            view.max_pending_vertex_count.max(status.pending_vertex_count);
+        let banned_peers = status.banned_peers;
+        if std::mem::replace(&mut view.consensus, status).banned_peers != banned_peers {
+            self.update_links(server);
+        }
+        if let Some(process) = &self.servers[server.as_usize()].process {
+            self.checker.observe_queues(server, process)?;
+        }
         Ok(())
     }
 
@@ -290,6 +346,7 @@ impl Simulation {
             self.send_envelopes(server, envelopes)?;
             pending = PendingWrite::new(records, Vec::new());
         }
+        self.add_work(server, Work::GroupCommit);
         self.schedule_operation(server, Task::Write(Box::new(pending)));
         Ok(())
     }
@@ -356,6 +413,7 @@ impl Simulation {
         let fresh_at = if is_overstated { Some(now) } else { fresh_at };
         process.view.served = Some(served.block.state.certificate.checkpoint);
         process.view.fresh_at = process.view.fresh_at.max(fresh_at);
+        self.add_work(server, Work::Entries { entry_count: served.block.entries.len() });
         self.checker.observe_block(now, server, &served.block, fresh_at)
     }
 

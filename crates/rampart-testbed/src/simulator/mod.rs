@@ -4,6 +4,7 @@
 //! store on a [`crate::memory_disk::MemoryDisk`]. Every message passes through its wire encoding.
 //! Faults come first; then [`Simulation::converge`] requires progress. A seed reproduces a run.
 
+mod attack_search;
 mod checker;
 mod command;
 mod convergence;
@@ -16,22 +17,27 @@ mod latency;
 mod log_faults;
 mod model_crypto;
 mod network;
+mod processor;
 mod scenario;
 mod scheduler;
 mod server;
+mod shared_data;
 mod simulation;
 mod stages;
 mod traffic;
 mod transport;
 mod wide_area;
+mod wide_area_command;
 mod workload;
 
+pub use attack_search::{SearchArguments, run_search};
 pub use checker::{Checker, Violation};
 pub use command::{SimulateArguments, run_simulate};
 pub use convergence::{RunSummary, run_scenario};
 pub use fault::{CrashKind, Fault, FaultKind, MessageClass};
-pub use latency::{LatencyReport, WideAreaArguments, measure_latency, run_wide_area};
+pub use latency::{LatencyReport, measure_latency};
 pub use network::{LinkEffect, LinkRule, NetworkModel, RuleId, SlowDownlink};
 pub use scenario::{Hardware, Load, PlantedBug, ROUND_INTERVAL, Scenario};
 pub use server::ProcessView;
 pub use simulation::{SentMessage, Simulation};
+pub use wide_area_command::{WideAreaArguments, run_wide_area};

@@ -42,6 +42,8 @@ pub struct Hardware {
     pub mean_operation_duration: Duration,
     /// The time that a verification job takes in addition, for each payload byte.
     pub verification_byte_duration: Duration,
+    /// The multiple of the modelled CPU time that all other work takes.
+    pub cpu_cost_factor: f64,
 }
 
 /// The events that clients submit.
@@ -89,6 +91,9 @@ pub struct Scenario {
     pub consensus_config: ConsensusConfig,
     pub ledger_config: LedgerConfig,
     pub uses_real_cryptography: bool,
+    /// Whether all servers share one log and have no write-ahead log, and replies skip the wire
+    /// encoding. That saves memory and time, but no server may restart after it has signed.
+    pub shares_data: bool,
     pub network: NetworkModel,
     /// Whether the network learns each coin as early as liars could, and delays the leaders.
     pub has_adversarial_scheduler: bool,
@@ -126,6 +131,7 @@ impl Scenario {
             max_poll_delay: ROUND_INTERVAL / 10,
             mean_operation_duration: ROUND_INTERVAL / 50,
             verification_byte_duration: Duration::ZERO,
+            cpu_cost_factor: 0.0,
         };
         Self {
             seed,
@@ -153,6 +159,7 @@ impl Scenario {
                 ..LedgerConfig::default()
             },
             uses_real_cryptography: false,
+            shares_data: false,
             network: NetworkModel::Random {
                 max_link_delay: ROUND_INTERVAL / 5,
                 mean_jitter: ROUND_INTERVAL / 50,

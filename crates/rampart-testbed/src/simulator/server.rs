@@ -1,6 +1,6 @@
 //! The state of one simulated server: its disk, its clock and its process.
 
-use super::{CrashKind, Hardware, simulation::Action};
+use super::{CrashKind, Hardware, processor::Processor, simulation::Action};
 use crate::memory_disk::MemoryDisk;
 use rampart_core::consensus::{ConsensusInput, ConsensusOutput, ConsensusStatus};
 use rampart_core::ledger::{LedgerInput, LedgerOutput, LedgerStatus};
@@ -115,6 +115,7 @@ impl ProcessView {
 /// Everything that a crash destroys.
 pub struct Process {
     pub clock: Clock,
+    pub processor: Processor,
     pub consensus: MachineThread<ConsensusInput, ConsensusOutput>,
     pub ledger: MachineThread<LedgerInput, LedgerOutput>,
     pub wal: Wal,

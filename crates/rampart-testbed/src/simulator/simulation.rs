@@ -7,6 +7,7 @@ use super::network::{Network, Transmission};
 use super::scenario::create_random;
 use super::scheduler::AdversarialScheduler;
 use super::server::{MachineKind, ProcessView, Server};
+use super::shared_data::SharedData;
 use super::workload::Workload;
 use super::{ROUND_INTERVAL, RuleId, Scenario};
 use rampart_core::Context;
@@ -28,7 +29,11 @@ pub enum Task {
     WriteAhead,
     /// Sends the messages of a completed group commit.
     Release(Vec<Envelope>),
-    Verify(VerificationJob),
+    /// Completes once the processor has been idle for `idle_duration` in all.
+    Verify {
+        job: VerificationJob,
+        idle_duration: Duration,
+    },
     RunLedgerJob(Box<LedgerJob>),
     /// Merges the log's indexes.
     Maintain,
@@ -70,6 +75,7 @@ pub struct Simulation {
     pub(super) random: ChaCha8Rng,
     pub(super) servers: Vec<Server>,
     pub(super) network: Network,
+    pub(super) shared_data: Option<SharedData>,
     pub(super) scheduler: Option<AdversarialScheduler>,
     pub(super) workload: Workload,
     pub(super) checker: Checker,
@@ -100,6 +106,7 @@ impl Simulation {
             random: create_random(seed, 3),
             servers: servers.map(|(context, hardware)| Server::new(context, *hardware)).collect(),
             network: Network::new(&scenario.network, committee.get_size(), create_random(seed, 4)),
+            shared_data: scenario.shares_data.then(|| SharedData::new(&keys.federation)),
             scheduler,
             workload: Workload::new(&scenario, create_random(seed, 5)),
             checker: Checker::new(&scenario, keys.federation.clone(), keys.verifier.clone()),

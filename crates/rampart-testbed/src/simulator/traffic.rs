@@ -16,17 +16,20 @@ pub struct KindTotals {
 pub struct Traffic(BTreeMap<(u8, u8, bool), KindTotals>);
 
 impl Traffic {
-    /// Adds `message`, whose encoding is `bytes`.
-    pub fn add_message(&mut self, message: &Message, bytes: &[u8], recipient_count: usize) {
+    /// Adds `message`, whose encoding has `byte_count` bytes.
+    pub fn add_message(&mut self, message: &Message, byte_count: usize, recipient_count: usize) {
         let is_unicast = recipient_count == 1;
-        let totals = self.0.entry((bytes[0], bytes[1], is_unicast)).or_insert_with(|| {
+        let mut tags = [0; 2];
+        // The encoding fails once the tags have filled the buffer.
+        let _ = borsh::to_writer(&mut tags[..], message);
+        let totals = self.0.entry((tags[0], tags[1], is_unicast)).or_insert_with(|| {
             let text = format!("{message:?}");
             let kind = text.split(|letter: char| !letter.is_alphabetic()).nth(1).unwrap_or("");
             let name = format!("{kind} to {}", if is_unicast { "one peer" } else { "many peers" });
             KindTotals { name, message_count: 0, byte_count: 0 }
         });
         totals.message_count += recipient_count as u64;
-        totals.byte_count += (bytes.len() * recipient_count) as u64;
+        totals.byte_count += (byte_count * recipient_count) as u64;
     }
 
     /// Returns the totals since the last call.

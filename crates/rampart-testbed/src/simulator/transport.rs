@@ -2,6 +2,7 @@
 
 use super::checker::Violation;
 use super::network::{SharedMessage, Transmission, draw_uniform};
+use super::processor::Work;
 use super::server::MachineKind;
 use super::simulation::{Action, SentMessage, Task};
 use super::{LinkEffect, LinkRule, RuleId, Simulation};
@@ -16,6 +17,15 @@ use std::{rc::Rc, time::Duration};
 
 /// The longest time, in round intervals, for which the adversarial scheduler postpones a message.
 const MAX_POSTPONED_ROUND_COUNT: u32 = 6;
+
+/// Returns `message` as its recipient decodes it, or a copy if `is_shared`, and its encoded size.
+fn transcode_message(message: &Message, is_shared: bool) -> std::io::Result<(Message, usize)> {
+    if is_shared {
+        return Ok((message.clone(), borsh::object_length(message)?));
+    }
+    let bytes = encode(message);
+    Ok((borsh::from_slice(&bytes)?, bytes.len()))
+}
 
 impl Simulation {
     /// Activates a link fault.
@@ -65,18 +75,18 @@ impl Simulation {
         }
         let mut messages = Vec::with_capacity(envelope.messages.len());
         for message in &envelope.messages {
-            let bytes = encode(message);
-            if !self.scenario.liars.contains_key(&sender) {
-                self.traffic.add_message(message, &bytes, recipients.len());
-            }
-            let payload = Rc::new(borsh::from_slice(&bytes).map_err(|error| {
-                Violation::InvalidMessage { sender, reason: format!("{message:?}: {error}") }
-            })?);
             let class = envelope.get_class(message);
-            messages.push(OutgoingMessage { payload, class, byte_count: bytes.len() });
+            let is_shared = self.scenario.shares_data && class > TrafficClass::OwnBatch;
+            let (payload, byte_count) = transcode_message(message, is_shared).map_err(|error| {
+                Violation::InvalidMessage { sender, reason: format!("{message:?}: {error}") }
+            })?;
+            if !self.scenario.liars.contains_key(&sender) {
+                self.traffic.add_message(message, byte_count, recipients.len());
+            }
+            messages.push(OutgoingMessage { payload: Rc::new(payload), class, byte_count });
             tracing::trace!(?recipients, ?message, "send");
             self.observe_message(sender, message)?;
-            if let Some(sent_messages) = &mut self.sent_messages {
+            if let Some(sent_messages) = self.sent_messages.as_mut().filter(|_| !is_shared) {
                 sent_messages.push(SentMessage {
                     time,
                     sender,
@@ -104,6 +114,7 @@ impl Simulation {
                     let byte_count = segments.iter().map(|segment| segment.range.len()).sum();
                     let last_segments = segments.iter().filter(|segment| segment.is_last());
                     let messages = last_segments.map(|segment| segment.message.clone()).collect();
+                    self.add_work(server, Work::Transfer { byte_count });
                     self.write_messages(server, peer, messages, byte_count);
                 }
                 Some(Turn::Answer { peer, requests }) => {
@@ -203,6 +214,7 @@ impl Simulation {
             transmission.is_postponed = true;
             return self.queue.push(arrival, Action::Deliver { transmission, sent_at });
         }
+        self.add_work(recipient, Work::Transfer { byte_count: transmission.byte_count });
         for OutgoingMessage { payload, byte_count, .. } in transmission.messages {
             let message = Rc::unwrap_or_clone(payload);
             let Some(class) = message.get_reply_class() else {
@@ -220,6 +232,8 @@ impl Simulation {
     }
 
     fn push_message(&mut self, sender: ServerIndex, recipient: ServerIndex, message: Message) {
+        let server_count = self.scenario.committee.get_size();
+        self.add_work(recipient, Work::Message { message: &message, server_count });
         match message {
             Message::Consensus(message) => {
                 self.checker.observe_delivery(sender, recipient, &message);
@@ -250,8 +264,12 @@ impl Simulation {
     /// Tells both ends of each of a server's links if its state has changed.
     pub(super) fn update_links(&mut self, server: ServerIndex) {
         for peer in self.scenario.committee.iter().filter(|peer| *peer != server) {
-            let is_connected = self.get_view(server).is_some()
-                && self.get_view(peer).is_some()
+            let accepts_link = |server, peer| {
+                self.get_view(server)
+                    .is_some_and(|view| !view.consensus.banned_peers.contains(peer))
+            };
+            let is_connected = accepts_link(server, peer)
+                && accepts_link(peer, server)
                 && !self.network.is_disconnected(server, peer);
             self.set_link_state(server, peer, is_connected);
             self.set_link_state(peer, server, is_connected);

@@ -9,6 +9,8 @@ use std::time::Duration;
 /// The sites of 20 consecutive servers: 40%, 25%, 10%, 15% and 10%, interleaved so that every
 /// range of indexes is spread over all sites.
 const SITE_CYCLE: [usize; 20] = [0, 1, 3, 0, 2, 1, 0, 4, 0, 1, 3, 0, 2, 1, 0, 4, 0, 1, 3, 0];
+/// The names of the sites.
+pub const SITE_LETTERS: [char; 5] = ['A', 'B', 'C', 'D', 'E'];
 const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [20, 90, 150, 230, 290],
     [90, 20, 70, 170, 210],
@@ -18,6 +20,11 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 ];
 /// Linux's minimum retransmission timeout, which the last packet of a write waits for.
 const TAIL_LOSS_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Returns the index of the site of `server`.
+pub fn get_site(server: usize) -> usize {
+    SITE_CYCLE[server % SITE_CYCLE.len()]
+}
 
 /// One TCP connection for each pair, and an uplink and a downlink of equal rate for each server.
 pub struct WideAreaLinks {
@@ -51,7 +58,6 @@ impl WideAreaLinks {
 
     /// Returns the round-trip time between the sites of two servers.
     pub fn get_round_trip(&self, first: usize, second: usize) -> Duration {
-        let get_site = |server: usize| SITE_CYCLE[server % SITE_CYCLE.len()];
         Duration::from_millis(ROUND_TRIPS_MS[get_site(first)][get_site(second)])
     }
 

@@ -160,6 +160,7 @@ impl Simulation {
 
     fn admit_event(&mut self, server: ServerIndex, event: VerifiedEvent) {
         tracing::trace!(time = ?self.get_time(), %server, ?event, "admit");
+        self.add_work(server, super::processor::Work::Admission);
         self.push_consensus_input(server, ConsensusInput::Submit(vec![event.clone()]));
         let submitted_at = self.get_time();
         self.workload.obligations.push(Obligation { server, event, submitted_at });

@@ -110,7 +110,7 @@ fn replay_over_a_300_ms_link_outruns_live_traffic_and_resumes_after_a_kill() -> 
 }
 
 #[test]
-fn catch_up_leaves_a_source_that_claims_a_huge_position_and_then_stalls() -> TestResult {
+fn catch_up_leaves_a_source_that_stalls_and_then_claims_a_huge_position() -> TestResult {
     let (joiner, liar) = (ServerIndex(0), ServerIndex(3));
     let mut scenario = create_liar_scenario(4, &[Behaviour::StallHistory]);
     scenario.ledger_config.chunk_bytes = CHUNK_BYTES;
@@ -123,6 +123,8 @@ fn catch_up_leaves_a_source_that_claims_a_huge_position_and_then_stalls() -> Tes
     let rule = simulation.add_rule(rule);
     simulation.start_server(joiner)?;
     simulation.run_until("the download starts", |it| get_view(it, 0).catch_up_index.is_some())?;
+    run_rounds(&mut simulation, 60)?;
+    assert!(get_view(&simulation, 0).ledger.counters.request_timeout_count > 0);
     let certificate = iter_messages(&simulation, build_set([3])).find_map(|(_, it)| match it {
         ConsensusMessage::Certificate(certificate) => Some(certificate.clone()),
         _ => None,
@@ -136,7 +138,7 @@ fn catch_up_leaves_a_source_that_claims_a_huge_position_and_then_stalls() -> Tes
     let status = &get_view(&simulation, 0).ledger;
     let log_size = get_view(&simulation, 1).get_served_size();
     assert!(status.catch_up_target.is_some_and(|target| target <= log_size), "{status:?}");
-    assert!(status.counters.request_timeout_count > 0);
+    assert!(get_view(&simulation, 0).consensus.banned_peers.contains(liar));
 
     simulation.remove_rule(rule);
     run_until_current(&mut simulation, 0)?;

@@ -1,25 +1,16 @@
 //! Latency in the wide-area model while links, relays or verifiers are saturated.
 
-use clap::Parser;
 use rampart_testbed::simulator::{LatencyReport, WideAreaArguments};
 use std::time::Duration;
 
 /// With these, batches have the sizes that they have at 400 servers and 200 Mbit/s, where the peak
 /// load corresponds to `--rate 900`.
-const COMMON_ARGUMENTS: &str =
-    "test --servers 13 --round-interval-ms 200 --uplink-mbit 6 --seconds 5";
+const COMMON_ARGUMENTS: &str = "--servers 13 --round-interval-ms 200 --uplink-mbit 6 --seconds 5";
 const MAX_LATENCY: Duration = Duration::from_secs(5);
 
-#[derive(Parser)]
-#[command(args_override_self = true)]
-struct Command {
-    #[command(flatten)]
-    arguments: WideAreaArguments,
-}
-
 pub fn run_model(arguments: &str) -> LatencyReport {
-    let words = COMMON_ARGUMENTS.split(' ').chain(arguments.split(' '));
-    Command::parse_from(words).arguments.run_measurement().unwrap()
+    let options = format!("{COMMON_ARGUMENTS} {arguments}");
+    WideAreaArguments::parse_options(&options).unwrap().run_measurement().unwrap()
 }
 
 #[test]

@@ -22,7 +22,7 @@ use rampart_types::{
     ServerSet, Statement,
 };
 use signing::SigningChecker;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What one server has served from its current disk.
 #[derive(Clone, Default)]
@@ -108,6 +108,11 @@ impl Checker {
     pub fn find_serving_time(&self, server: ServerIndex, position: Position) -> Option<Duration> {
         let sizes = &self.served[server.as_usize()].sizes;
         sizes.get(sizes.partition_point(|(_, size)| *size < position)).map(|(time, _)| *time)
+    }
+
+    /// Returns every size that the served log of an honest server has had.
+    pub(super) fn list_served_sizes(&self) -> BTreeSet<Position> {
+        self.served.iter().flat_map(|history| &history.sizes).map(|(_, size)| *size).collect()
     }
 
     /// Returns the liars, and the servers that have lost a disk and not recovered.
@@ -245,6 +250,20 @@ impl Checker {
             self.latest_checkpoint = Some(checkpoint);
         }
         self.check_entries(server, previous_size.unwrap_or_default(), &block.entries, &checkpoint)
+    }
+
+    /// Checks that the `peers` that `server` bans, or excludes as equivocators, are faulty (S3).
+    pub(super) fn observe_bans(
+        &self,
+        server: ServerIndex,
+        peers: ServerSet,
+    ) -> Result<(), Violation> {
+        match (peers - self.liars - self.get_double_signers()).iter().next() {
+            Some(peer) if !self.liars.contains(server) => {
+                Err(Violation::HonestPeerBanned { server, peer })
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn observe_queues(

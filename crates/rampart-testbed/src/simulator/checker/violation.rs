@@ -27,6 +27,8 @@ pub enum Violation {
     Unbounded { server: ServerIndex, queue: &'static str, size: usize, limit: usize },
     #[error("server {sender} sent an invalid message: {reason}")]
     InvalidMessage { sender: ServerIndex, reason: String },
+    #[error("honest server {server} has banned or excluded honest server {peer}")]
+    HonestPeerBanned { server: ServerIndex, peer: ServerIndex },
     #[error("server {server} halted: {reason}")]
     Halted { server: ServerIndex, reason: String },
     #[error("the {machine} machine of server {server} polls without work or a future deadline")]

@@ -1,0 +1,286 @@
+//! The `simulate-wide-area` command: modelled latency between five sites.
+
+use super::command::parse_committee;
+use super::fault::{Fault, FaultKind, MessageClass, draw_late_starts};
+use super::latency::{LatencyReport, measure_latency};
+use super::scenario::create_random;
+use super::stages::STAGE_NAMES;
+use super::traffic::KindTotals;
+use super::wide_area::{SITE_LETTERS, get_site};
+use super::{Hardware, LinkEffect, Load, NetworkModel, Scenario, SlowDownlink};
+use crate::byzantine::Behaviour;
+use anyhow::ensure;
+use rampart_core::consensus::ConsensusConfig;
+use rampart_core::ledger::LedgerConfig;
+use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
+use rand::seq::IteratorRandom;
+use std::time::Duration;
+
+/// The duration of `--slow-downlink-percent`.
+const SLOW_DOWNLINK_DURATION: Duration = Duration::from_secs(6);
+/// The uplink for which the default `round_payload_bytes` is sized.
+const DEFAULT_UPLINK_MBIT: f64 = 200.0;
+
+/// The arguments of `simulate-wide-area`. Protocol settings default to those of a real server.
+#[derive(clap::Args, Clone)]
+pub struct WideAreaArguments {
+    /// The committee size.
+    #[arg(long, value_name = "N", value_parser = parse_committee, default_value = "100")]
+    servers: Committee,
+    /// Events a second.
+    #[arg(long, default_value_t = 500)]
+    rate: u32,
+    /// The rate during 0.5 s of every 5 s, as a multiple of the rate in between. The peak
+    /// workload has 2.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    burst_factor: u32,
+    /// The simulated duration of the measurement.
+    #[arg(long, default_value_t = 10)]
+    seconds: u32,
+    /// The time before the measurement, in which timers and scores adapt.
+    #[arg(long, default_value_t = 4)]
+    warm_up_seconds: u32,
+    /// Seeds keys, load, loss and the choice of faulty servers.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Each server's uplink, in Mbit/s. `round_payload_bytes` and the retained batches scale with it.
+    #[arg(long, default_value_t = DEFAULT_UPLINK_MBIT)]
+    uplink_mbit: f64,
+    /// The share of packets that TCP retransmits.
+    #[arg(long, default_value_t = 0.1)]
+    loss_percent: f64,
+    /// Lowers one honest server's downlink to this share of its rate for the first 6 s of the
+    /// measurement.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
+    slow_downlink_percent: Option<u8>,
+    /// The share of the servers, at most a third, that crash when the measurement starts. They
+    /// replace as many Byzantine servers.
+    #[arg(long, default_value_t = 0)]
+    crashed_percent: usize,
+    /// Makes a third of the servers lie.
+    #[arg(long, value_delimiter = ',')]
+    behaviour: Vec<Behaviour>,
+    /// Takes the faulty servers from these sites first, by their letters A to E.
+    #[arg(long, value_name = "LETTERS", value_parser = parse_sites)]
+    faulty_sites: Option<String>,
+    /// The round from which twins are signed and vertices withheld [default: twins from a round
+    /// below 24, by the seed, and the rest at once].
+    #[arg(long, alias = "first-twin-round", value_name = "ROUND", requires = "behaviour")]
+    onset_round: Option<u64>,
+    /// Starts 40% of the honest servers up to this much later than the others.
+    #[arg(long, default_value_t = 0)]
+    late_start_ms: u64,
+    /// Models contended machines: a typical server waits up to this long before each poll, and
+    /// every eleventh three times as long. A write or a job takes a quarter of that on average.
+    /// [default: 4, or 3 for every 100 servers]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    poll_delay_ms: Option<u64>,
+    /// The speed of an honest server's CPU, in percent of one core of the reference machine.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    cpu_percent: u32,
+    /// Offers the liars fresh valid events at this multiple of the rate, which they propose and
+    /// forward as busy honest servers do. Behaviours with a separate proposer refuse them.
+    #[arg(long, default_value_t = 0, requires = "behaviour")]
+    liar_load_factor: u32,
+    /// The simulated time at which the load of `--liar-load-factor` starts.
+    #[arg(long, default_value_t = 0, requires = "liar_load_factor")]
+    liar_load_start_seconds: u32,
+    /// Splits the servers into halves for this long, between the warm-up and the measurement.
+    #[arg(long, default_value_t = 0)]
+    partition_seconds: u32,
+    /// The time to verify one byte of a batch. An average event has about 215 bytes.
+    #[arg(long, default_value_t = 28, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    verification_byte_ns: u64,
+    /// The pacing interval under load.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    round_interval_ms: Option<u64>,
+    /// The genesis parameter `round_payload_bytes`. By default it scales with the uplink.
+    #[arg(long)]
+    round_payload_bytes: Option<u64>,
+    /// The genesis parameter `wave_length`.
+    #[arg(long, default_value_t = Parameters::default().wave_length)]
+    wave_length: u64,
+    /// The genesis parameter `leader_slot_count`.
+    #[arg(long, default_value_t = Parameters::default().leader_slot_count)]
+    leader_slot_count: u64,
+    /// The genesis parameter `gc_depth`.
+    #[arg(long, default_value_t = Parameters::default().gc_depth)]
+    gc_depth: u64,
+}
+
+fn parse_sites(text: &str) -> anyhow::Result<String> {
+    ensure!(
+        text.chars().all(|letter| SITE_LETTERS.contains(&letter)),
+        "expected letters from A to E"
+    );
+    Ok(text.to_owned())
+}
+
+impl WideAreaArguments {
+    /// Parses `options`, which spaces separate. The last value of a repeated option counts.
+    pub fn parse_options(options: &str) -> anyhow::Result<Self> {
+        let command = clap::Command::new("simulate-wide-area").no_binary_name(true);
+        let command = <Self as clap::Args>::augment_args(command).args_override_self(true);
+        let matches = command.try_get_matches_from(options.split_whitespace())?;
+        Ok(<Self as clap::FromArgMatches>::from_arg_matches(&matches)?)
+    }
+
+    /// Runs the scenario and returns its latencies.
+    pub fn run_measurement(&self) -> anyhow::Result<LatencyReport> {
+        let duration = Duration::from_secs(self.seconds.max(1).into());
+        let warm_up_duration = Duration::from_secs(
+            u64::from(self.warm_up_seconds) + u64::from(self.partition_seconds),
+        );
+        Ok(measure_latency(self.build_scenario()?, warm_up_duration, duration)?)
+    }
+
+    /// Returns the scenario, whose `stopped_servers` crash when the measurement starts.
+    fn build_scenario(&self) -> anyhow::Result<Scenario> {
+        ensure!(
+            self.uplink_mbit >= 0.01,
+            "uplink-mbit is {}; expected at least 0.01",
+            self.uplink_mbit
+        );
+        ensure!((0.0..=50.0).contains(&self.loss_percent), "loss-percent must be from 0 to 50");
+        let committee = self.servers;
+        let mut scenario = Scenario::new(self.seed, committee);
+        let scaled_payload_bytes = Parameters::default().round_payload_bytes as f64
+            * self.uplink_mbit
+            / DEFAULT_UPLINK_MBIT;
+        scenario.parameters = Parameters {
+            wave_length: self.wave_length,
+            leader_slot_count: self.leader_slot_count,
+            gc_depth: self.gc_depth,
+            day_iterations: scenario.parameters.day_iterations,
+            day_min_duration_ms: 20_000,
+            round_payload_bytes: self.round_payload_bytes.unwrap_or(scaled_payload_bytes as u64),
+            ..Parameters::default()
+        };
+        scenario.parameters.validate()?;
+        let uplink_bytes_per_second = (self.uplink_mbit * 125_000.0) as u64;
+        let config = &mut scenario.consensus_config;
+        *config = ConsensusConfig::for_committee(committee);
+        config.upload_bytes_per_second = uplink_bytes_per_second;
+        config.retained_batch_bytes =
+            (config.retained_batch_bytes as f64 * self.uplink_mbit / DEFAULT_UPLINK_MBIT) as usize;
+        config.round_interval =
+            self.round_interval_ms.map_or(config.round_interval, Duration::from_millis);
+        config.idle_round_interval = config.idle_round_interval.max(config.round_interval);
+        scenario.ledger_config = LedgerConfig {
+            chunk_bytes: LedgerConfig::compute_chunk_bytes(uplink_bytes_per_second),
+            ..LedgerConfig::default()
+        };
+        scenario.shares_data = true;
+        let poll_delay_ms =
+            self.poll_delay_ms.unwrap_or((committee.get_size() as u64 * 3 / 100).max(4));
+        let cpu_cost_factor = 100.0 / f64::from(self.cpu_percent);
+        for (index, hardware) in scenario.hardware.iter_mut().enumerate() {
+            // 11 is coprime to the cycle of sites, so every site has slow servers.
+            let slowdown_factor = if index % 11 == 10 { 3 } else { 1 };
+            let max_poll_delay = Duration::from_millis(poll_delay_ms) * slowdown_factor;
+            *hardware = Hardware {
+                clock_rate: 1.0,
+                chain_duration: Duration::from_secs(2),
+                max_poll_delay,
+                mean_operation_duration: max_poll_delay / 4,
+                verification_byte_duration: Duration::from_nanos(self.verification_byte_ns)
+                    .mul_f64(cpu_cost_factor),
+                cpu_cost_factor,
+            };
+        }
+        scenario.load = Load {
+            events_per_second: self.rate.into(),
+            busiest_server_share: 0.25,
+            resubmission_probability: 0.0,
+            early_expiry_probability: 0.0,
+            liar_load_factor: self.liar_load_factor,
+            liar_load_start: Duration::from_secs(self.liar_load_start_seconds.into()),
+            burst_factor: self.burst_factor.into(),
+        };
+        self.choose_faulty_servers(&mut scenario);
+        scenario.onset_round = self.onset_round.map(Round);
+        scenario.faults = draw_late_starts(&scenario, Duration::from_millis(self.late_start_ms));
+        if self.partition_seconds > 0 {
+            let senders: ServerSet = committee.iter().take(committee.get_size() / 2).collect();
+            let (recipients, effect) = (committee.to_set() - senders, LinkEffect::Disconnect);
+            scenario.faults.push(Fault {
+                start: Duration::from_secs(self.warm_up_seconds.into()),
+                duration: Duration::from_secs(self.partition_seconds.into()),
+                kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
+            });
+        }
+        scenario.network = NetworkModel::WideArea {
+            uplink_bytes_per_second,
+            packet_loss_probability: self.loss_percent / 100.0,
+            slow_downlink: self.build_slow_downlink(&scenario),
+        };
+        Ok(scenario)
+    }
+
+    fn choose_faulty_servers(&self, scenario: &mut Scenario) {
+        let (random, max_faulty) =
+            (&mut create_random(self.seed, 0), self.servers.get_max_faulty());
+        let crashed_count =
+            (self.servers.get_size() * self.crashed_percent.min(100) / 100).min(max_faulty);
+        let faulty_count = if self.behaviour.is_empty() { crashed_count } else { max_faulty };
+        let is_preferred = |server: &ServerIndex| {
+            let letter = SITE_LETTERS[get_site(server.as_usize())];
+            self.faulty_sites.as_ref().is_none_or(|letters| letters.contains(letter))
+        };
+        let mut faulty_servers =
+            self.servers.iter().filter(is_preferred).sample(random, faulty_count);
+        let other_servers = self.servers.iter().filter(|server| !is_preferred(server));
+        faulty_servers.extend(other_servers.sample(random, faulty_count - faulty_servers.len()));
+        scenario.stopped_servers = faulty_servers.drain(..crashed_count).collect();
+        for server in faulty_servers {
+            scenario.liars.insert(server, self.behaviour.clone());
+            scenario.hardware[server.as_usize()].cpu_cost_factor = 0.0;
+        }
+    }
+
+    fn build_slow_downlink(&self, scenario: &Scenario) -> Option<SlowDownlink> {
+        let start = Duration::from_secs(self.warm_up_seconds.into());
+        Some(SlowDownlink {
+            rate_factor: f64::from(self.slow_downlink_percent?) / 100.0,
+            server: (scenario.get_honest_set() - scenario.stopped_servers).iter().next()?,
+            period: start..start + SLOW_DOWNLINK_DURATION,
+        })
+    }
+}
+
+pub(super) fn format_latency(latency: Duration) -> String {
+    match latency {
+        Duration::MAX => "infinite".to_owned(),
+        _ => format!("{} ms", latency.as_millis()),
+    }
+}
+
+/// Runs one measurement and prints it.
+pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
+    let report = arguments.run_measurement()?;
+    let [p50, p99, p999, max] = report.quantiles.map(format_latency);
+    println!("events: {} admitted, {} refused", report.admitted_count, report.refused_count);
+    if report.refused_count > 0 {
+        println!("last refusal: after {}", format_latency(report.last_refusal_time));
+    }
+    println!("latency: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}");
+    println!("worst server's p99: {}", format_latency(report.worst_server_p99));
+    let [p50, p99] = report.busiest_server_quantiles.map(format_latency);
+    println!("busiest server: p50 {p50}, p99 {p99}");
+    println!("round: {}", format_latency(report.mean_round_duration));
+    println!(
+        "CPU cores of an honest server: mean {:.2}, max {:.2}",
+        report.cpu_cores[0], report.cpu_cores[1]
+    );
+    for (name, means) in STAGE_NAMES.iter().zip(report.stage_means) {
+        let [mean, tail_mean] = means.map(format_latency);
+        println!("  stage {name} (mean, slowest 2%): {mean} / {tail_mean}");
+    }
+    let byte_rate: u64 = report.traffic.iter().map(|totals| totals.byte_count).sum();
+    println!("sent by an honest server: {byte_rate} B/s");
+    for KindTotals { name, message_count, byte_count } in &report.traffic {
+        println!("  {name}: {message_count} messages/s, {byte_count} B/s");
+    }
+    report.counters.iter().for_each(|(name, total)| println!("{name}: {total}"));
+    Ok(())
+}
