@@ -20,15 +20,21 @@ pub struct AuthorRate {
     pub burst_bytes: usize,
 }
 
+impl Federation {
+    /// Returns the link rate that `round_payload_bytes` implies.
+    pub fn get_link_bytes_per_second(&self) -> u64 {
+        (self.get_parameters().round_payload_bytes as f64 / ROUND_PAYLOAD_SECONDS) as u64
+    }
+}
+
 impl AuthorRate {
     /// Returns the limit above which a receiver delays its acknowledgements. At this rate `f + 1`
     /// holders can supply the batches of `f` authors to `2f` requesters.
     ///
     /// `link_bytes_per_second` overrides the link rate that `round_payload_bytes` implies.
     pub fn for_receiver(federation: &Federation, link_bytes_per_second: Option<u64>) -> Self {
-        let genesis_rate =
-            federation.get_parameters().round_payload_bytes as f64 / ROUND_PAYLOAD_SECONDS;
-        let link_rate = link_bytes_per_second.map_or(genesis_rate, |rate| rate as f64);
+        let link_rate =
+            link_bytes_per_second.unwrap_or(federation.get_link_bytes_per_second()) as f64;
         let requester_count = 2 * federation.committee.get_max_faulty().max(1);
         let bytes_per_second = link_rate * REPLY_SHARE_OF_LINK / requester_count as f64;
         let jitter_bytes = (bytes_per_second * JITTER_SECONDS) as usize;

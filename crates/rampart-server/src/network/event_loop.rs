@@ -4,6 +4,7 @@ use super::frame::write_segment;
 use super::handshake::Connection;
 use super::inbound::Inbound;
 use super::link::{Link, LinkContext, LinkError, READ_BUFFER_BYTES, ReadOutcome};
+use super::read_limiter::ReadLimiter;
 use super::{Command, NetworkSetup};
 use crate::{mailbox::Mailbox, read_clock};
 use mio::{Events, Interest, Poll, Token};
@@ -51,7 +52,12 @@ impl EventLoop {
             commands,
             links: committee.iter().map(|_| None).collect(),
             context: LinkContext {
-                inbound: Inbound::new(setup.inboxes, committee, &setup.settings),
+                inbound: Inbound::new(setup.inboxes, committee),
+                limiter: ReadLimiter::new(
+                    committee.get_size(),
+                    setup.settings.shortest_round,
+                    setup.settings.download_bytes_per_second,
+                ),
                 uplink: UplinkScheduler::new(
                     committee,
                     setup.own_index,
@@ -156,6 +162,9 @@ impl EventLoop {
             }
             Command::CompleteAnswers(peers) => {
                 peers.iter().for_each(|peer| self.context.uplink.complete_answer(peer))
+            }
+            Command::ExpectHistory(peers) => {
+                peers.iter().for_each(|peer| self.context.limiter.add_history_credit(peer))
             }
             Command::AddLink { connection, is_handled } => {
                 self.add_link(*connection);

@@ -1,16 +1,13 @@
-//! Hands received messages to the two machines, and decides when a peer may send more.
+//! Hands received messages to the two machines, and bounds the memory that they occupy meanwhile.
 //!
-//! Every peer has a guaranteed message rate and a guaranteed share of the machines' queues. Beyond
-//! them it competes for a shared surplus, which catch-up and repair use. A peer that has neither is
-//! not read, so TCP slows it down and honest peers keep their guarantees.
+//! Every peer has a guaranteed share of the machines' queues, and beyond it competes for a shared
+//! surplus. A peer that has neither is not read.
 
-use super::LinkSettings;
 use crate::mailbox::Mailbox;
+use rampart_core::LinkEvent;
 use rampart_core::consensus::ConsensusInput;
 use rampart_core::ledger::LedgerInput;
-use rampart_core::link::TokenBucket;
 use rampart_core::protocol::Message;
-use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -22,12 +19,6 @@ pub(super) const MAX_QUEUED_BYTES: usize = 8 << 20;
 const SHARED_QUEUED_BYTES: usize = 32 << 20;
 /// Added to each message's size, so that the byte limits also bound the number of messages.
 const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
-/// Rate limits count one token for each received byte, and this many for each frame.
-const FRAME_TOKENS: usize = 32 << 10;
-/// What a peer can always send at once.
-const GUARANTEED_BURST_TOKENS: usize = 256 * FRAME_TOKENS;
-/// The surplus rate, which is also the surplus burst. Handling it takes a fraction of a core.
-const SHARED_TOKENS_PER_SECOND: usize = 30_000 * FRAME_TOKENS;
 
 /// The bytes that wait for the machines.
 struct QueuedBytes {
@@ -83,50 +74,26 @@ pub(super) struct Inbound {
     consensus_inputs: Vec<QueuedInput<ConsensusInput>>,
     ledger_inputs: Vec<QueuedInput<LedgerInput>>,
     queued_bytes: Arc<QueuedBytes>,
-    guaranteed_rates: Vec<TokenBucket>,
-    shared_rate: TokenBucket,
 }
 
 impl Inbound {
-    pub fn new(inboxes: Inboxes, committee: Committee, settings: &LinkSettings) -> Self {
+    pub fn new(inboxes: Inboxes, committee: Committee) -> Self {
         let by_peer = committee.iter().map(|_| AtomicUsize::new(0)).collect();
-        let rate = TokenBucket::new(settings.guaranteed_messages_per_second * FRAME_TOKENS as f64);
         Self {
             inboxes,
             consensus_inputs: Vec::new(),
             ledger_inputs: Vec::new(),
             queued_bytes: Arc::new(QueuedBytes { by_peer, total: AtomicUsize::new(0) }),
-            guaranteed_rates: vec![rate; committee.get_size()],
-            shared_rate: TokenBucket::new(SHARED_TOKENS_PER_SECOND as f64),
         }
     }
 
-    /// Returns whether another frame or read of `peer` may be processed.
-    pub fn has_capacity(&self, peer: ServerIndex, now: Timestamp) -> bool {
+    /// Returns whether the queues take another message of `peer`.
+    pub fn has_capacity(&self, peer: ServerIndex) -> bool {
         let limit = match self.queued_bytes.total.load(Relaxed) {
             ..SHARED_QUEUED_BYTES => MAX_QUEUED_BYTES,
             _ => GUARANTEED_QUEUED_BYTES,
         };
         self.queued_bytes.by_peer[peer.as_usize()].load(Relaxed) < limit
-            && (self.has_guaranteed_tokens(peer, now)
-                || self.shared_rate.get_balance(SHARED_TOKENS_PER_SECOND, now) > 0)
-    }
-
-    /// Charges `peer` for one frame, after [`Self::has_capacity`].
-    pub fn charge_frame(&mut self, peer: ServerIndex, now: Timestamp) {
-        self.charge_bytes(peer, FRAME_TOKENS, now);
-    }
-
-    /// Charges `peer` for `byte_count` received bytes, after [`Self::has_capacity`].
-    pub fn charge_bytes(&mut self, peer: ServerIndex, byte_count: usize, now: Timestamp) {
-        match self.has_guaranteed_tokens(peer, now) {
-            true => self.guaranteed_rates[peer.as_usize()].spend(byte_count, now),
-            false => self.shared_rate.spend(byte_count, now),
-        }
-    }
-
-    fn has_guaranteed_tokens(&self, peer: ServerIndex, now: Timestamp) -> bool {
-        self.guaranteed_rates[peer.as_usize()].get_balance(GUARANTEED_BURST_TOKENS, now) > 0
     }
 
     /// Adds a message to the next [`Self::flush_inputs`].

@@ -3,6 +3,7 @@
 use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
+use super::read_limiter::ReadLimiter;
 use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
 use bytes::Bytes;
@@ -59,6 +60,7 @@ pub(super) struct LinkContext {
     pub counters: NetworkCounters,
     pub peers: Arc<PeerTable>,
     pub inbound: Inbound,
+    pub limiter: ReadLimiter,
     pub uplink: UplinkScheduler<Bytes>,
     pub rng: rand_chacha::ChaCha8Rng,
     pub read_buffer: Box<[u8]>,
@@ -197,18 +199,28 @@ impl Link {
     pub fn read(&mut self, context: &mut LinkContext) -> Result<ReadOutcome, LinkError> {
         let mut has_read = false;
         for step_index in 0..MAX_FRAMES_PER_TURN {
-            if !context.inbound.has_capacity(self.peer, context.now) {
-                self.silence = Duration::ZERO;
-                return Ok(ReadOutcome::Throttled { has_progressed: step_index > 0 });
+            if !context.inbound.has_capacity(self.peer)
+                || !context.limiter.allows_operation(self.peer, context.now)
+            {
+                return Ok(self.throttle_reads(step_index > 0));
             }
             match self.decoder.pop_frame(context.settings.max_message_bytes)? {
                 Some(frame) => self.handle_frame(frame, context),
                 None if !self.is_readable => return Ok(ReadOutcome::Drained),
+                None if !context.limiter.allows_bytes(self.peer, context.now) => {
+                    return Ok(self.throttle_reads(step_index > 0));
+                }
                 None if std::mem::replace(&mut has_read, true) => break,
                 None => self.read_socket(context)?,
             }
         }
         Ok(ReadOutcome::Unfinished)
+    }
+
+    /// A peer that is not read is not silent.
+    fn throttle_reads(&mut self, has_progressed: bool) -> ReadOutcome {
+        self.silence = Duration::ZERO;
+        ReadOutcome::Throttled { has_progressed }
     }
 
     /// Reads into the shared buffer, because rustls would read only 4 KiB with each system call.
@@ -231,7 +243,7 @@ impl Link {
         self.silence = Duration::ZERO;
         context.peers.set_responsive(self.peer, true);
         context.counters.received_bytes.inc_by(byte_count as u64);
-        context.inbound.charge_bytes(self.peer, byte_count, context.now);
+        context.limiter.charge_read(self.peer, byte_count, context.now);
         let mut ciphertext = &context.read_buffer[..byte_count];
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {
@@ -260,7 +272,7 @@ impl Link {
     }
 
     fn handle_frame(&mut self, frame: Frame, context: &mut LinkContext) {
-        context.inbound.charge_frame(self.peer, context.now);
+        context.limiter.charge_frame(self.peer, context.now);
         match frame {
             Frame::Message { message, encoded_length } => {
                 context.receive_message(self.peer, message, encoded_length)

@@ -11,6 +11,7 @@ mod handshake;
 mod inbound;
 mod link;
 mod peer_table;
+mod read_limiter;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -28,7 +29,7 @@ use event_loop::EventLoop;
 use handshake::{Connection, Identity};
 use prometheus_client::metrics::counter::Counter;
 use rampart_core::link::OutgoingMessage;
-use rampart_core::protocol::{Envelope, Message, TrafficClass};
+use rampart_core::protocol::{DataRequest, Envelope, LedgerMessage, Message, TrafficClass};
 use rampart_types::{Federation, ServerIndex, ServerSet, encode};
 use std::sync::Arc;
 
@@ -81,9 +82,17 @@ pub(crate) struct NetworkSetup {
 }
 
 enum Command {
-    Send { recipients: ServerSet, messages: Vec<OutgoingMessage<Bytes>> },
+    Send {
+        recipients: ServerSet,
+        messages: Vec<OutgoingMessage<Bytes>>,
+    },
     CompleteAnswers(ServerSet),
-    AddLink { connection: Box<Connection>, is_handled: tokio::sync::oneshot::Sender<()> },
+    /// One request for history has been sent to each of these peers.
+    ExpectHistory(ServerSet),
+    AddLink {
+        connection: Box<Connection>,
+        is_handled: tokio::sync::oneshot::Sender<()>,
+    },
     SetBanned(ServerSet),
 }
 
@@ -127,15 +136,22 @@ impl Network {
         envelopes: impl IntoIterator<Item = Envelope>,
         answered_peers: ServerSet,
     ) {
-        let to_command = |envelope: Envelope| Command::Send {
-            recipients: envelope.recipients,
-            messages: (envelope.messages.iter())
-                .map(|message| encode_message(message, envelope.get_class(message)))
-                .collect(),
-        };
-        let completion =
-            (!answered_peers.is_empty()).then_some(Command::CompleteAnswers(answered_peers));
-        self.push_commands(envelopes.into_iter().map(to_command).chain(completion).collect());
+        let mut commands = Vec::new();
+        for envelope in envelopes {
+            let (recipients, mut messages) = (envelope.recipients, Vec::new());
+            for message in &envelope.messages {
+                if matches!(message, Message::Ledger(LedgerMessage::Request(request)) if *request != DataRequest::Head)
+                {
+                    commands.push(Command::ExpectHistory(recipients));
+                }
+                messages.push(encode_message(message, envelope.get_class(message)));
+            }
+            commands.push(Command::Send { recipients, messages });
+        }
+        commands.extend(
+            (!answered_peers.is_empty()).then_some(Command::CompleteAnswers(answered_peers)),
+        );
+        self.push_commands(commands);
     }
 
     /// Closes the links of `peers`, and neither dials nor accepts them until the next call.

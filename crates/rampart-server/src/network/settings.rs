@@ -11,8 +11,6 @@ const MESSAGE_SLACK_BYTES: usize = 64 << 10;
 /// Below this size, a wake-up for each message costs less than any delay.
 const MIN_COALESCING_SERVER_COUNT: usize = 24;
 const WAKE_UPS_PER_ROUND: u32 = 24;
-/// An honest peer sends about three messages a round.
-const GUARANTEED_MESSAGES_PER_ROUND: f64 = 16.0;
 
 /// Timers and limits that depend on the federation or the configuration.
 #[derive(Clone, Copy, Debug)]
@@ -29,8 +27,10 @@ pub(crate) struct LinkSettings {
     pub ping_interval: Duration,
     /// The longest pause between two dials of an unreachable peer.
     pub max_dial_backoff: Duration,
-    /// The rate at which a peer's messages are read regardless of other peers.
-    pub guaranteed_messages_per_second: f64,
+    /// The shorter of `round_interval` and the default one, which peers may have.
+    pub shortest_round: Duration,
+    /// The assumed capacity of the downlink: that of the uplink, or of the federation's link.
+    pub download_bytes_per_second: u64,
     /// The uplink's capacity.
     pub upload_bytes_per_second: u64,
 }
@@ -53,8 +53,10 @@ impl LinkSettings {
             keepalive_interval: (round_interval * 6).max(Duration::from_secs(1)),
             ping_interval: (round_interval * 30).max(Duration::from_secs(2)),
             max_dial_backoff: (round_interval * 20).max(Duration::from_secs(1)),
-            guaranteed_messages_per_second: GUARANTEED_MESSAGES_PER_ROUND
-                / shortest_round.as_secs_f64(),
+            shortest_round,
+            download_bytes_per_second: consensus
+                .upload_bytes_per_second
+                .max(federation.get_link_bytes_per_second()),
             upload_bytes_per_second: consensus.upload_bytes_per_second,
         }
     }
