@@ -30,6 +30,7 @@ pub struct LatencyReport {
     pub stage_means: [[Duration; 2]; 4],
     /// What a running honest server sends in a second, on average.
     pub traffic: Vec<KindTotals>,
+    pub writes_per_second: f64,
     /// The sums over the running honest servers.
     pub counters: BTreeMap<&'static str, u64>,
 }
@@ -67,6 +68,7 @@ pub fn measure_latency(
     };
     let first_round = get_round(&simulation);
     simulation.traffic.take_totals();
+    simulation.traffic.write_count = 0;
     simulation.record_messages();
     let initial_cpu_times = simulation.list_cpu_times(servers);
     simulation.run_for(duration)?;
@@ -76,6 +78,7 @@ pub fn measure_latency(
     let round_count = get_round(&simulation) - first_round;
     let mut traffic = simulation.traffic.take_totals();
     let server_seconds = servers.len() as f64 * duration.as_secs_f64();
+    let writes_per_second = simulation.traffic.write_count as f64 / server_seconds;
     for totals in &mut traffic {
         for total in [&mut totals.message_count, &mut totals.byte_count] {
             *total = (*total as f64 / server_seconds).round() as u64;
@@ -111,6 +114,7 @@ pub fn measure_latency(
         ],
         stage_means: simulation.compute_stage_means(servers, warm_up_duration..ended_at),
         traffic,
+        writes_per_second,
         counters: COUNTERS
             .iter()
             .map(|(name, read)| (*name, simulation.sum_counters(read)))

@@ -13,7 +13,10 @@ pub struct KindTotals {
 
 /// The totals by the two enum tags of the encoding, and by whether there was a single recipient.
 #[derive(Default)]
-pub struct Traffic(BTreeMap<(u8, u8, bool), KindTotals>);
+pub struct Traffic {
+    totals: BTreeMap<(u8, u8, bool), KindTotals>,
+    pub write_count: u64,
+}
 
 impl Traffic {
     /// Adds `message`, whose encoding has `byte_count` bytes.
@@ -22,7 +25,7 @@ impl Traffic {
         let mut tags = [0; 2];
         // The encoding fails once the tags have filled the buffer.
         let _ = borsh::to_writer(&mut tags[..], message);
-        let totals = self.0.entry((tags[0], tags[1], is_unicast)).or_insert_with(|| {
+        let totals = self.totals.entry((tags[0], tags[1], is_unicast)).or_insert_with(|| {
             let text = format!("{message:?}");
             let kind = text.split(|letter: char| !letter.is_alphabetic()).nth(1).unwrap_or("");
             let name = format!("{kind} to {}", if is_unicast { "one peer" } else { "many peers" });
@@ -34,6 +37,6 @@ impl Traffic {
 
     /// Returns the totals since the last call.
     pub fn take_totals(&mut self) -> Vec<KindTotals> {
-        std::mem::take(&mut self.0).into_values().collect()
+        std::mem::take(&mut self.totals).into_values().collect()
     }
 }

@@ -114,6 +114,8 @@ impl Simulation {
                     let byte_count = segments.iter().map(|segment| segment.range.len()).sum();
                     let last_segments = segments.iter().filter(|segment| segment.is_last());
                     let messages = last_segments.map(|segment| segment.message.clone()).collect();
+                    self.traffic.write_count +=
+                        u64::from(!self.scenario.liars.contains_key(&server));
                     self.add_work(server, Work::Transfer { byte_count });
                     self.write_messages(server, peer, messages, byte_count);
                 }

@@ -277,7 +277,10 @@ pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
         println!("  stage {name} (mean, slowest 2%): {mean} / {tail_mean}");
     }
     let byte_rate: u64 = report.traffic.iter().map(|totals| totals.byte_count).sum();
-    println!("sent by an honest server: {byte_rate} B/s");
+    println!(
+        "sent by an honest server: {byte_rate} B/s in {:.0} writes/s",
+        report.writes_per_second
+    );
     for KindTotals { name, message_count, byte_count } in &report.traffic {
         println!("  {name}: {message_count} messages/s, {byte_count} B/s");
     }
