@@ -6,26 +6,21 @@
 //! the others. `docs/policy.md` has the resulting bounds.
 
 mod lane;
+mod pacer;
 #[cfg(test)]
 mod tests;
 
 pub use lane::{Lane, MAX_CONTROL_MESSAGE_BYTES, OutgoingMessage, Segment};
+pub use pacer::{compute_wire_bytes, count_packets};
 
 use crate::protocol::{Message, TrafficClass};
 use crate::{LinkEvent, Timestamp};
 use lane::LaneQueue;
+use pacer::{MIN_BURST_DURATION, Pacer};
 use rampart_types::{Committee, ServerIndex, ServerSet};
 use std::collections::{BTreeSet, VecDeque};
 use std::{cmp::Reverse, ops::RangeInclusive, time::Duration};
 
-/// The share of the uplink to which all messages and their packet headers are paced. TCP's
-/// acknowledgements and clients use the rest.
-const PACED_SHARE_OF_UPLINK: f64 = 0.9;
-const PACKET_PAYLOAD_BYTES: usize = 1448;
-/// Ethernet, IP and TCP headers, and a share of the TLS record's.
-const PACKET_OVERHEAD_BYTES: usize = 90;
-/// The uplink time of the largest burst, which bounds the wait of a vertex in a router's queue.
-const MIN_BURST_DURATION: Duration = Duration::from_millis(25);
 /// The size of one write. It is the minimum after a full socket, because nothing overtakes
 /// encrypted data.
 const WRITE_BYTES: RangeInclusive<usize> = 16 << 10..=128 << 10;
@@ -42,16 +37,6 @@ pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_ANSWERED_REQUEST_COUNT: usize = 4;
 /// The least that a history reply is charged, which bounds the rate of disk reads.
 const MIN_HISTORY_REPLY_BYTES: usize = 16 << 10;
-
-/// Returns the number of packets that carry a write of `byte_count` bytes.
-pub fn count_packets(byte_count: usize) -> usize {
-    byte_count.div_ceil(PACKET_PAYLOAD_BYTES)
-}
-
-/// Returns the size of a write of `byte_count` bytes with its packet headers.
-pub fn compute_wire_bytes(byte_count: usize) -> usize {
-    byte_count + count_packets(byte_count) * PACKET_OVERHEAD_BYTES
-}
 
 /// Returns the inverse of the weight of `class`.
 fn get_cost_factor(class: TrafficClass) -> usize {
@@ -96,10 +81,8 @@ impl<P: Clone> Peer<P> {
 /// The outgoing messages and the unanswered requests of all links.
 pub struct UplinkScheduler<P> {
     own_index: ServerIndex,
-    bytes_per_second: f64,
-    burst_duration: Duration,
-    /// The longest time for which a vertex waits in order to share the write of its batch.
-    max_vertex_delay: Duration,
+    pacer: Pacer,
+    round_interval: Duration,
     write_bytes: usize,
     lane_bytes: usize,
     reply_credit: u64,
@@ -129,13 +112,6 @@ pub struct UplinkScheduler<P> {
     virtual_time: u64,
     /// The cost by which own batches are behind replies since both have had a backlog.
     batch_deficit: i64,
-
-    /// The time at which the paced rate has paid for all writes.
-    paid_until: Timestamp,
-    /// The time at which half of the paced rate has paid for the charged control writes.
-    control_paid_until: Timestamp,
-    /// The end of the pause after a full burst.
-    paused_until: Timestamp,
     segments: Vec<Segment<P>>,
 }
 
@@ -147,18 +123,14 @@ impl<P: Clone> UplinkScheduler<P> {
         upload_bytes_per_second: u64,
         round_interval: Duration,
     ) -> Self {
-        let bytes_per_second = upload_bytes_per_second.max(1) as f64 * PACED_SHARE_OF_UPLINK;
-        let to_bytes = |duration: Duration| (bytes_per_second * duration.as_secs_f64()) as usize;
+        let pacer = Pacer::new(upload_bytes_per_second, round_interval);
+        let to_bytes = |duration| pacer.compute_bytes(duration);
         let clamp_bytes =
             |bytes: usize, range: RangeInclusive<usize>| bytes.clamp(*range.start(), *range.end());
-        // A driver may poll as rarely as 24 times a round.
-        let burst_duration = MIN_BURST_DURATION.max(round_interval / 12);
         let server_count = committee.get_size();
         Self {
             own_index,
-            bytes_per_second,
-            burst_duration,
-            max_vertex_delay: round_interval / 4,
+            round_interval,
             write_bytes: clamp_bytes(to_bytes(MIN_BURST_DURATION / 16), WRITE_BYTES),
             lane_bytes: clamp_bytes(to_bytes(MAX_BACKLOG_DURATION) / server_count, LANE_BYTES),
             reply_credit: (to_bytes(REPLY_CREDIT_DURATION) / server_count) as u64,
@@ -177,9 +149,7 @@ impl<P: Clone> UplinkScheduler<P> {
             reply_order: BTreeSet::new(),
             virtual_time: 0,
             batch_deficit: 0,
-            paid_until: Timestamp::ZERO,
-            control_paid_until: Timestamp::ZERO,
-            paused_until: Timestamp::ZERO,
+            pacer,
             segments: Vec::new(),
         }
     }
@@ -220,15 +190,18 @@ impl<P: Clone> UplinkScheduler<P> {
         let recipients = recipients & self.connected_peers;
         let [has_control, has_batch, has_reply] = [Lane::Control, Lane::OwnBatch, Lane::Reply]
             .map(|lane| messages.iter().any(|message| message.get_lane() == lane));
-        // A write costs more CPU time than its bytes do, so a vertex waits briefly for its batch.
+        let order = self.sort_by_distance(recipients);
         if has_control && has_batch && self.batch_order.is_empty() {
-            self.control_peers |= std::mem::replace(&mut self.deferred_peers, recipients);
-            self.deferred_until = now + self.max_vertex_delay;
+            let deferred_peers =
+                self.select_deferred_peers(&order, messages.iter().map(|it| it.byte_count).sum());
+            self.control_peers |= self.deferred_peers | (recipients - deferred_peers);
+            self.deferred_peers = deferred_peers;
+            self.deferred_until = now + self.compute_vertex_slack(Duration::ZERO);
         } else if has_control {
             self.control_peers |= recipients;
         }
         let mut dropped_count = 0;
-        for peer in self.sort_by_distance(recipients) {
+        for peer in order {
             for message in messages {
                 let lane = &mut self.peers[peer.as_usize()].lanes[message.get_lane() as usize];
                 dropped_count += lane.push_message(message.clone(), self.lane_bytes);
@@ -297,7 +270,7 @@ impl<P: Clone> UplinkScheduler<P> {
     pub fn get_deadline(&self) -> Option<Timestamp> {
         let has_backlog = !self.batch_order.is_empty() || self.find_reply_peer().is_some();
         let deferral_end = (!self.deferred_peers.is_empty()).then_some(self.deferred_until);
-        has_backlog.then_some(self.paused_until).into_iter().chain(deferral_end).min()
+        has_backlog.then_some(self.pacer.get_paused_until()).into_iter().chain(deferral_end).min()
     }
 
     /// Returns `peers` with the farthest first, because their deliveries end the round. Ties start
@@ -310,6 +283,27 @@ impl<P: Clone> UplinkScheduler<P> {
         peers
     }
 
+    /// Returns how long a vertex may wait for its batch. A round ends with the arrivals at distant
+    /// peers, so only nearby ones have much slack.
+    fn compute_vertex_slack(&self, round_trip: Duration) -> Duration {
+        let slack = (self.round_interval * 3 / 5).saturating_sub(round_trip / 2);
+        slack.clamp(self.round_interval / 20, self.round_interval * 2 / 5)
+    }
+
+    /// Returns the peers that get a vertex and its batch, of `byte_count` bytes together, in one
+    /// write: those whose turn in `order` comes within their slack. A write and its packets cost
+    /// more CPU time than their bytes do.
+    fn select_deferred_peers(&self, order: &[ServerIndex], byte_count: usize) -> ServerSet {
+        let share_count = if self.reply_order.is_empty() { 1 } else { 2 };
+        let turn_duration =
+            self.pacer.compute_duration(byte_count.min(self.write_bytes)) * share_count;
+        let is_timely = |(peer, index): &(&ServerIndex, u32)| {
+            turn_duration * *index
+                < self.compute_vertex_slack(self.peers[peer.as_usize()].round_trip)
+        };
+        order.iter().zip(0..).filter(is_timely).map(|(peer, _)| *peer).collect()
+    }
+
     fn pop_control_peer(&mut self) -> Option<(ServerIndex, Lane)> {
         if self.control_order.is_empty() && !self.control_peers.is_empty() {
             self.control_order = self.sort_by_distance(self.control_peers).into();
@@ -319,12 +313,7 @@ impl<P: Clone> UplinkScheduler<P> {
     }
 
     fn pop_paced_peer(&mut self, now: Timestamp) -> Option<(ServerIndex, Lane)> {
-        if now < self.paused_until {
-            return None;
-        }
-        if self.paid_until >= now + self.burst_duration {
-            // Waiting for a quarter of a burst bounds the rate of the driver's wake-ups.
-            self.paused_until = self.paid_until - self.burst_duration * 3 / 4;
+        if !self.pacer.poll_budget(now) {
             return None;
         }
         let reply_peer = self.find_reply_peer();
@@ -387,22 +376,12 @@ impl<P: Clone> UplinkScheduler<P> {
         } else {
             self.batch_deficit -= compute_wire_bytes(cost) as i64;
         }
-        self.charge_write(now, lane);
-        self.schedule_writes(peer);
-    }
-
-    /// Charges `segments` to the paced rate. Control messages take at most half of that rate, so
-    /// that short rounds on a slow uplink do not starve the other lanes.
-    fn charge_write(&mut self, now: Timestamp, lane: Lane) {
-        let wire_bytes = compute_wire_bytes(self.segments.iter().map(count_charged_bytes).sum());
-        let duration = Duration::from_secs_f64(wire_bytes as f64 / self.bytes_per_second);
-        if lane == Lane::Control {
-            if self.control_paid_until > now + self.burst_duration * 4 {
-                return;
-            }
-            self.control_paid_until = self.control_paid_until.max(now) + duration * 2;
+        let byte_count = self.segments.iter().map(count_charged_bytes).sum();
+        match lane {
+            Lane::Control => self.pacer.charge_control_write(now, byte_count),
+            Lane::OwnBatch | Lane::Reply => self.pacer.charge_paced_write(now, byte_count),
         }
-        self.paid_until = self.paid_until.max(now) + duration;
+        self.schedule_writes(peer);
     }
 
     /// Gives `peer` turns for its control messages and own batches.

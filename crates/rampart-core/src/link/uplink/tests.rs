@@ -34,12 +34,12 @@ fn build_set(peers: impl IntoIterator<Item = u16>) -> ServerSet {
 }
 
 impl Driver {
-    /// Peer `i` is `i` ms away.
+    /// The round trip to peer `i` is `i / 4` ms.
     fn new() -> Self {
         let (committee, rate) = (Committee::new(400).unwrap(), UPLOAD_BYTES_PER_SECOND as u64);
         let mut scheduler = UplinkScheduler::new(committee, ServerIndex(0), rate, ROUND_INTERVAL);
         for peer in committee.iter().skip(1) {
-            let round_trip = LinkEvent::RoundTrip(Duration::from_millis(peer.0.into()));
+            let round_trip = LinkEvent::RoundTrip(Duration::from_millis(peer.0.into()) / 4);
             scheduler.handle_link_event(peer, LinkEvent::Connected);
             scheduler.handle_link_event(peer, round_trip);
         }
@@ -141,13 +141,19 @@ fn a_proposal_at_peak_load_takes_one_write_for_each_peer_with_the_farthest_first
 }
 
 #[test]
-fn a_vertex_waits_at_most_a_quarter_round_whatever_round_trips_peers_claim() {
+fn a_vertex_waits_only_within_its_slack_whatever_round_trips_other_peers_claim() {
     let mut driver = Driver::new();
     for peer in (1..=133).map(ServerIndex) {
         driver.scheduler.handle_link_event(peer, LinkEvent::RoundTrip(Duration::from_secs(3600)));
     }
-    driver.push_proposal(100_000);
-    driver.run_for(ROUND_INTERVAL / 4 + STEP);
+    let distant_peer = ServerIndex(200);
+    driver
+        .scheduler
+        .handle_link_event(distant_peer, LinkEvent::RoundTrip(Duration::from_millis(290)));
+    driver.push_proposal(10_000);
+    driver.run_for(STEP);
+    assert!(driver.writes.iter().any(|write| write.peer == distant_peer.0));
+    driver.run_for(ROUND_INTERVAL * 2 / 5);
     assert_eq!(build_set(driver.writes.iter().map(|write| write.peer)), build_set(1..400));
 
     // Behind a backlog of batches it does not wait at all.
