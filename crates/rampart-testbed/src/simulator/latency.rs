@@ -33,6 +33,8 @@ pub struct LatencyReport {
     pub writes_per_second: f64,
     /// The sums over the running honest servers.
     pub counters: BTreeMap<&'static str, u64>,
+    /// The same at the end of the warm-up.
+    pub warm_up_counters: BTreeMap<&'static str, u64>,
 }
 
 type CounterReader = fn(&ConsensusCounters) -> u64;
@@ -66,6 +68,10 @@ pub fn measure_latency(
         let views = servers.iter().filter_map(|server| simulation.get_view(server));
         views.map(|view| view.consensus.round.0 as u32).max().unwrap_or_default()
     };
+    let read_counters = |simulation: &Simulation| {
+        COUNTERS.iter().map(|(name, read)| (*name, simulation.sum_counters(read))).collect()
+    };
+    let warm_up_counters = read_counters(&simulation);
     let first_round = get_round(&simulation);
     simulation.traffic.take_totals();
     simulation.traffic.write_count = 0;
@@ -115,10 +121,8 @@ pub fn measure_latency(
         stage_means: simulation.compute_stage_means(servers, warm_up_duration..ended_at),
         traffic,
         writes_per_second,
-        counters: COUNTERS
-            .iter()
-            .map(|(name, read)| (*name, simulation.sum_counters(read)))
-            .collect(),
+        counters: read_counters(&simulation),
+        warm_up_counters,
     })
 }
 

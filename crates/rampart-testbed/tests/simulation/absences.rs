@@ -131,7 +131,7 @@ fn catch_up_leaves_a_source_that_stalls_and_then_claims_a_huge_position() -> Tes
     });
     let mut claim = certificate.unwrap();
     (claim.checkpoint.commit_index, claim.checkpoint.log_size) =
-        (CommitIndex(1 << 40), Position(1 << 50));
+        (CommitIndex(1 << 30), Position(1 << 50));
     let envelope = build_envelope(build_set([0]), [ConsensusMessage::Certificate(claim)]);
     simulation.send_envelope(liar, envelope)?;
     run_rounds(&mut simulation, 60)?;

@@ -14,7 +14,13 @@ fn liars_that_omit_half_of_the_servers_in_each_round_are_avoided() {
 
 #[test]
 fn slots_are_decided_directly_while_liars_cut_off_f_servers() {
-    let arguments = "--servers 61 --seconds 5 --behaviour withhold-from-some --seed 3";
-    let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments}"));
-    assert_eq!(report.counters["indirect_decision_count"], 0, "{report:?}");
+    for seed in [3, 87] {
+        let arguments =
+            "--servers 61 --warm-up-seconds 6 --seconds 10 --behaviour withhold-from-some";
+        let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments} --seed {seed}"));
+        // In the first rounds the coin can select a Byzantine author before it has any miss.
+        // That slot is decided about ten rounds later.
+        let name = "indirect_decision_count";
+        assert_eq!(report.counters[name], report.warm_up_counters[name], "{report:?}");
+    }
 }
