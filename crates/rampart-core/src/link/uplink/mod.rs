@@ -1,9 +1,9 @@
 //! Decides what leaves the uplink next, and which request is answered next (S1).
 //!
 //! Control messages leave at once. Everything else is paced below the uplink's rate, because a
-//! backlog in a router's queue would delay the vertices behind it. Own batches and replies get equal
-//! shares of the paced rate, the peers get equal shares of the replies, and an unused share goes to
-//! the others. `docs/policy.md` has the resulting bounds.
+//! backlog in a router's queue would delay the vertices behind it. Each requesting peer gets one
+//! share of the paced rate, own batches get `2f` shares, and an unused share goes to the others.
+//! `docs/policy.md` has the resulting bounds.
 
 mod lane;
 mod pacer;
@@ -81,6 +81,8 @@ impl<P: Clone> Peer<P> {
 /// The outgoing messages and the unanswered requests of all links.
 pub struct UplinkScheduler<P> {
     own_index: ServerIndex,
+    /// The shares of own batches.
+    batch_weight: usize,
     pacer: Pacer,
     round_interval: Duration,
     write_bytes: usize,
@@ -130,6 +132,7 @@ impl<P: Clone> UplinkScheduler<P> {
         let server_count = committee.get_size();
         Self {
             own_index,
+            batch_weight: 2 * committee.get_max_faulty().max(1),
             round_interval,
             write_bytes: clamp_bytes(to_bytes(MIN_BURST_DURATION / 16), WRITE_BYTES),
             lane_bytes: clamp_bytes(to_bytes(MAX_BACKLOG_DURATION) / server_count, LANE_BYTES),
@@ -294,14 +297,24 @@ impl<P: Clone> UplinkScheduler<P> {
     /// write: those whose turn in `order` comes within their slack. A write and its packets cost
     /// more CPU time than their bytes do.
     fn select_deferred_peers(&self, order: &[ServerIndex], byte_count: usize) -> ServerSet {
-        let share_count = if self.reply_order.is_empty() { 1 } else { 2 };
-        let turn_duration =
-            self.pacer.compute_duration(byte_count.min(self.write_bytes)) * share_count;
+        let reply_weight =
+            if self.reply_order.is_empty() { 0 } else { self.compute_reply_weight() };
+        let turn_duration = self
+            .pacer
+            .compute_duration(byte_count.min(self.write_bytes))
+            .mul_f64(1.0 + reply_weight as f64 / self.batch_weight as f64);
         let is_timely = |(peer, index): &(&ServerIndex, u32)| {
             turn_duration * *index
                 < self.compute_vertex_slack(self.peers[peer.as_usize()].round_trip)
         };
         order.iter().zip(0..).filter(is_timely).map(|(peer, _)| *peer).collect()
+    }
+
+    /// Returns the shares of all replies. A few requesters get more than one each, so that their
+    /// replies do not wait for a whole broadcast.
+    fn compute_reply_weight(&self) -> usize {
+        (self.reply_order.len() + self.answered_peers.len())
+            .clamp(self.batch_weight.div_ceil(4), self.batch_weight)
     }
 
     fn pop_control_peer(&mut self) -> Option<(ServerIndex, Lane)> {
@@ -370,9 +383,10 @@ impl<P: Clone> UplinkScheduler<P> {
             |segment| count_charged_bytes(segment) * get_cost_factor(segment.message.class);
         let cost: usize = self.segments[control_count..].iter().map(compute_cost).sum();
         if lane == Lane::Reply {
-            self.batch_deficit += compute_wire_bytes(cost) as i64;
             state.reply_usage += compute_wire_bytes(cost) as u64;
             self.schedule_reply(peer);
+            self.batch_deficit +=
+                (compute_wire_bytes(cost) * self.batch_weight / self.compute_reply_weight()) as i64;
         } else {
             self.batch_deficit -= compute_wire_bytes(cost) as i64;
         }

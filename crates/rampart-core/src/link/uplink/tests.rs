@@ -165,13 +165,15 @@ fn a_vertex_waits_only_within_its_slack_whatever_round_trips_other_peers_claim()
 
 #[test]
 fn classes_share_the_uplink_by_weight_and_leave_the_router_queue_short() {
-    for (class, expected_percents) in [
-        (TrafficClass::OrderedBatch, [42.0, 42.0]),
-        (TrafficClass::History, [56.0, 28.0]),
-        (TrafficClass::Spare, [75.0, 9.0]),
+    for (peer_count, class, expected_percents) in [
+        (399, TrafficClass::OrderedBatch, [42.0, 42.0]),
+        (266, TrafficClass::OrderedBatch, [42.0, 42.0]),
+        (133, TrafficClass::OrderedBatch, [56.0, 28.0]),
+        (133, TrafficClass::History, [68.0, 17.0]),
+        (133, TrafficClass::Spare, [80.0, 5.0]),
     ] {
         let mut driver = Driver::new();
-        driver.start_flood(1..=133, class, 100_000);
+        driver.start_flood(1..=peer_count, class, 100_000);
         driver.push_proposal(1_000_000);
         driver.run_for(Duration::from_secs(5));
         let percents =
