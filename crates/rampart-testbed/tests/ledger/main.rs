@@ -5,6 +5,7 @@ mod catch_up;
 mod congestion;
 mod day_proofs;
 mod days;
+mod epochs;
 mod execution;
 mod federation;
 mod network;

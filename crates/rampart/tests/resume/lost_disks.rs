@@ -2,6 +2,7 @@
 
 use crate::support::{TestCluster, wait_until};
 use serde_json::Value;
+use std::fs;
 
 /// Starts servers 0 and 1 on old copies, and server 2 after an absence. Server 3 is paused, and is
 /// the only one that has the entry of the returned receipt.
@@ -91,7 +92,7 @@ fn two_wiped_servers_stop_commits_until_a_resume() {
         cluster.run_steps("finish", [0]);
         cluster.restart(0);
         cluster.wait_until_current(&[0]);
-        std::fs::remove_dir_all(cluster.get_directory().join("resume")).unwrap();
+        fs::remove_dir_all(cluster.get_directory().join("resume")).unwrap();
     }
     // One lost disk needs no operator, even if it is replaced with a copy from epoch 0.
     for lose_disk in [TestCluster::wipe, TestCluster::restore_data] {
@@ -102,4 +103,20 @@ fn two_wiped_servers_stop_commits_until_a_resume() {
     }
     cluster.run_command("audit --home server-2").expect_success();
     assert_eq!(cluster.fetch_status(0)["equivocators"], serde_json::json!([]));
+}
+
+#[test]
+fn a_resume_keeps_a_receipt_whose_certificate_only_the_client_holds() {
+    let mut cluster = TestCluster::start_with(4, |spec| {
+        (spec.test_account_count, spec.parameters.gc_depth) = (1, 1000);
+    });
+    let receipt = cluster.save_vote(0);
+    // A later own vertex makes the records of that commit durable.
+    cluster.save_vote(3);
+    (0..4).for_each(|index| cluster.kill(index));
+    let (home, segment) = (cluster.get_home(3), format!("log-{:020}", 0));
+    fs::write(home.join("data").join(segment), []).unwrap();
+    (0..3).for_each(|index| cluster.wipe(index));
+    resume_without_server_0(&mut cluster);
+    (1..4).for_each(|index| cluster.expect_entry(index, &receipt));
 }

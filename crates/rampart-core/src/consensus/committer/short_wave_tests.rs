@@ -115,7 +115,9 @@ fn a_commit_takes_the_day_certificates_of_f_plus_one_parents() {
         let federation = create_federation(4, 4, 1);
         let dag = TextDag::parse(&federation, &format!("1: {first_round} \n 2-4: A B C D"));
         let observer = Observer::new(&federation, &dag, "D").receive_all(&dag.vertices);
+        assert_eq!(observer.commits[0].day_certificates, [], "a leader alone ends no day");
         observer.commits[1].day_certificates.len()
     };
     assert_eq!(["A* B C D", "A* B* C D", "A* B* C* D"].map(count_certificates), [0, 2, 2]);
+    assert_eq!(count_certificates("A* B** C*** D****"), 0, "the proofs differ");
 }

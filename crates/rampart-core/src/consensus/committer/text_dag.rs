@@ -1,7 +1,8 @@
 //! DAGs written as text, for tests.
 //!
 //! A line is `ROUNDS: VERTEX ...`, where `ROUNDS` is `3` or `3-6`. A vertex is `NAME[+][*][<PARENTS]`.
-//! A name is a letter, with one `'` for each twin. `+` adds a batch, and `*` a day certificate.
+//! A name is a letter, with one `'` for each twin. `+` adds a batch, and `*` a day certificate,
+//! whose proof depends on the number of `*`.
 //! Without `<`, the parents are the unprimed vertices of the previous round. A lowercase parent is
 //! not acknowledged, and `/2:AB` after the parents adds weak edges to round 2.
 
@@ -115,7 +116,8 @@ impl TextDag {
             coin_share: SignatureShare([name.len() as u8; 96]),
             day_certificate: label.contains('*').then(|| {
                 let quorum = QuorumSignature { signers: vec![0], signature: BlsSignature([0; 48]) };
-                Box::new(DayCertificate { day: Day(0), proof_digest: Digest::default(), quorum })
+                let proof_digest = Digest([label.matches('*').count() as u8; 32]);
+                Box::new(DayCertificate { day: Day(0), proof_digest, quorum })
             }),
         };
         let vertex = Arc::new(Vertex::new(body, |_| Signature::default()));

@@ -17,6 +17,7 @@ mod coins;
 mod equivocation;
 mod parent_selection;
 mod repair;
+mod replay;
 mod reputation;
 mod writes;
 

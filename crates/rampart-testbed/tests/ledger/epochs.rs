@@ -1,0 +1,73 @@
+//! A federation whose resume has voided certified entries.
+
+use crate::federation::TestFederation;
+use rampart_core::ledger::{AccountRules, EpochStart, HaltReason};
+use rampart_core::protocol::{LedgerMessage, LogChunk, Payload};
+use rampart_storage::{StorageConfig, open_storage};
+use rampart_types::{Epoch, Federation, Position};
+use std::{sync::Arc, time::Duration};
+
+/// Returns a voided history, and the same federation in epoch 1 with other entries. Only servers 0
+/// and 1 of that one have its log and are running.
+fn create_histories() -> (TestFederation, TestFederation) {
+    let [mut voided, mut resumed] = [(); 2].map(|()| TestFederation::start(4, 2));
+    voided.commit(&voided.create_votes(4)[1..]);
+    resumed.commit_votes(1, 5);
+    (0..2).for_each(|index| resumed.network.stop(index));
+    let federation = Federation::new(resumed.federation.genesis.clone()).unwrap();
+    let federation = Arc::new(Federation { epoch: Epoch(1), ..federation });
+    for server in &mut resumed.network.servers {
+        server.context.federation = federation.clone();
+    }
+    for index in 0..2 {
+        let (server, accounts) =
+            (&resumed.network.servers[index], resumed.network.accounts.clone());
+        let disk = Arc::new(server.disk.clone());
+        let storage = open_storage(disk, &federation, accounts, &[1; 32], StorageConfig::small());
+        let (context, store) = (server.context.clone(), Box::new(storage.unwrap().log_store));
+        let application = Box::new(AccountRules::new(federation.get_parameters()));
+        let start = EpochStart::execute(context, store, application, vec![], Epoch(1), 0).unwrap();
+        let certificate = resumed.sign_checkpoint(start.get_checkpoint());
+        start.store_block(certificate.quorum.clone()).unwrap();
+        resumed.certificates.push(certificate);
+        resumed.network.start(index);
+    }
+    (voided, resumed)
+}
+
+#[test]
+fn joiner_stores_no_voided_entries_although_their_certificate_is_valid() {
+    let (voided, mut resumed) = create_histories();
+    let log = &voided.network.get_process(0).log;
+    let (entries, _) = log.read_encoded_entries(Position(1)..=Position(3), usize::MAX).unwrap();
+    let state = log.find_state(Position(3)).unwrap().unwrap();
+    let mut voided_parts = Some((Payload(entries), state));
+    resumed.network.link_model = Box::new(move |_, _, message| {
+        if let LedgerMessage::Entries { chunk, .. } = message
+            && let Some((entries, state)) = voided_parts.take()
+        {
+            **chunk = LogChunk { entries, state, consistency_proof: Vec::new(), ..*chunk.clone() };
+        }
+        Some(Duration::from_millis(10))
+    });
+    resumed.network.start(3);
+    resumed.set_target(3);
+    resumed.network.run_for(Duration::from_secs(20));
+    assert_eq!(resumed.read_log(3), resumed.read_log(0));
+    assert_eq!(resumed.get_stored_index(3), Epoch(1).get_start_index().0);
+    assert_eq!(resumed.network.get_process(3).status.counters.invalid_reply_count, 1);
+}
+
+#[test]
+fn only_the_server_with_voided_entries_halts() {
+    let (voided, mut resumed) = create_histories();
+    resumed.network.servers[3].disk = voided.network.servers[0].disk.copy();
+    resumed.network.start(3);
+    resumed.network.run_for(Duration::from_secs(2));
+    let halt_reasons =
+        [0, 1, 3].map(|index| resumed.network.get_process(index).halt_reason.clone());
+    assert!(
+        matches!(halt_reasons, [None, None, Some(HaltReason::Fork { .. })]),
+        "{halt_reasons:?}"
+    );
+}
