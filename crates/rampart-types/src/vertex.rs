@@ -73,8 +73,8 @@ pub struct VertexBody {
     /// The edge groups, in ascending depth.
     #[borsh(deserialize_with = "deserialize_edges")]
     pub edges: Vec<EdgeGroup>,
-    /// Authors whose previous-round vertex was received in time but has no strong edge.
-    pub deferred: ServerSet,
+    /// The authors whose vertices the author has lately had to fetch, or has not received.
+    pub suspected: ServerSet,
     pub batch: Option<BatchHeader>,
     /// The author's share of the coin of the wave that this round certifies.
     pub coin_share: SignatureShare,
@@ -141,7 +141,7 @@ impl Vertex {
     /// Checks every validity rule except the signature. The result depends on the vertex alone.
     pub fn validate(&self, federation: &Federation) -> Result<(), VertexError> {
         let committee = federation.committee;
-        let mut named_servers = self.deferred;
+        let mut named_servers = self.suspected;
         let mut previous_depth = 0;
         for group in &self.edges {
             let depth = u64::from(group.depth);
@@ -205,16 +205,25 @@ impl BorshDeserialize for Vertex {
     }
 }
 
-/// Borsh has no length limit, and a decoded group takes up to 8 times its encoded size.
+/// A decoded group takes up to 8 times its encoded size.
 fn deserialize_edges<R: io::Read>(reader: &mut R) -> io::Result<Vec<EdgeGroup>> {
-    let group_count = u32::deserialize_reader(reader)?;
-    if u64::from(group_count) > MAX_GC_DEPTH {
-        let message = format!("vertex has {group_count} edge groups; the limit is {MAX_GC_DEPTH}");
+    deserialize_bounded_vec(reader, MAX_GC_DEPTH as usize, "edge groups")
+}
+
+/// Decodes a `Vec` of at most `max_count` items, which the error calls `item_name`. Borsh has no limit.
+pub fn deserialize_bounded_vec<R: io::Read, T: BorshDeserialize>(
+    reader: &mut R,
+    max_count: usize,
+    item_name: &str,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > max_count {
+        let message = format!("found {count} {item_name}; the limit is {max_count}");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    let mut edges = Vec::with_capacity(group_count as usize);
-    for _ in 0..group_count {
-        edges.push(EdgeGroup::deserialize_reader(reader)?);
+    let mut items = Vec::with_capacity(count);
+    for _ in 0..count {
+        items.push(T::deserialize_reader(reader)?);
     }
-    Ok(edges)
+    Ok(items)
 }

@@ -67,6 +67,8 @@ pub struct RequestTracker<Key> {
     outstanding_count: usize,
     sources: Vec<Source>,
     timeout_count: u64,
+    /// The longest time for which an item without a free source is not examined, in half timeouts.
+    idle_factor: u32,
     random: ChaCha8Rng,
 }
 
@@ -81,8 +83,15 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             outstanding_count: 0,
             sources: vec![source; committee.get_size()],
             timeout_count: 0,
+            idle_factor: 1,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
+    }
+
+    /// Makes items without a free source cheap: they are rarely examined, because the caller calls
+    /// [`Self::insert`] when one gains a source.
+    pub fn with_reported_sources(self) -> Self {
+        Self { idle_factor: 16, ..self }
     }
 
     /// Requests `key` from `due_at` on, until it is removed. For a tracked key, it only brings
@@ -200,8 +209,9 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             item.unanswered |= item.awaited;
             self.outstanding_count += usize::from(round_trip.is_some());
             // Without a free source, the item is examined again, because it may gain one.
-            let delay = round_trip.map_or(policy.timeout / 2, |it| it + policy.timeout);
-            self.set_deadline(key, now + delay);
+            let next_pass_at = item.next_pass_at.filter(|it| *it > now).unwrap_or(Timestamp::MAX);
+            let idle_until = next_pass_at.min(now + policy.timeout / 2 * self.idle_factor);
+            self.set_deadline(key, round_trip.map_or(idle_until, |it| now + it + policy.timeout));
         }
         requests
     }

@@ -1,12 +1,14 @@
 //! The messages between consensus machines.
 
 use super::TrafficClass;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use bytes::Bytes;
 use rampart_types::{
-    BatchHeader, BlsSignature, CommitCertificate, CommitIndex, Digest, QuorumSignature, Round,
-    ServerIndex, ServerSet, SignatureShare, Vertex, VertexId,
+    BatchHeader, BlsSignature, CommitCertificate, CommitIndex, Digest, MAX_GC_DEPTH,
+    QuorumSignature, Round, ServerIndex, ServerSet, SignatureShare, Vertex, VertexId,
 };
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Concatenated events. Its `Debug` output omits them, because they contain bodies.
@@ -24,10 +26,8 @@ impl ConsensusMessage {
     pub fn get_reply_class(&self) -> Option<TrafficClass> {
         match self {
             Self::VerticesRequest { .. }
-            | Self::VersionRequest(_)
-            | Self::ParentsRequest { .. }
-            | Self::AncestryRequest(_)
-            | Self::ProofsRequest { .. }
+            | Self::VersionsRequest(_)
+            | Self::ParentsRequest(_)
             | Self::CertificateRequest { .. }
             | Self::RecoveryRequest { .. } => Some(TrafficClass::Repair),
             Self::BatchRequest { is_urgent: true, .. } => Some(TrafficClass::OrderedBatch),
@@ -82,24 +82,20 @@ pub enum ConsensusMessage {
     CertificateRequest { certified_index: CommitIndex },
     /// Asks for the first accepted version of each (round, author).
     VerticesRequest { round: Round, authors: Box<ServerSet> },
-    /// Asks for one specific version.
-    VersionRequest(VertexId),
-    /// Asks for the digests behind the edge group of `vertex` at `depth`.
-    ParentsRequest { vertex: VertexId, depth: u16 },
-    /// The digests behind an edge group, in author order.
-    Parents { vertex: VertexId, depth: u16, digests: Vec<[u8; 32]> },
-    /// Asks for a `ParentHint` and for the equivocators' vertices in the history of a vertex.
-    AncestryRequest(Box<AncestryRequest>),
-    /// The versions that a vertex references.
-    ParentHint(Box<ParentHint>),
+    /// Asks for specific versions.
+    VersionsRequest(Vec<VertexId>),
+    /// Asks for the parents of a vertex that are not the sender's first versions.
+    ParentsRequest(Box<ParentsRequest>),
+    /// Those parents in the edge group of `vertex` at `depth`, in author order.
+    Parents { vertex: VertexId, depth: u16, differences: Vec<(ServerIndex, Digest)> },
     /// Asks for a batch. It `is_urgent` if it is ordered or a quorum acknowledges it.
     BatchRequest { header: BatchHeader, is_urgent: bool },
     /// The expired batches that the sender holds. It replaces the sender's previous report.
     PinReport(Box<PinReport>),
     /// Vertices that the sender has accepted and not referenced, sent while it cannot propose.
     Tips(Vec<VertexId>),
-    /// Vertices that the sender will reference after a hold (V7) and that the recipient may lack.
-    Held { round: Round, authors: Box<ServerSet> },
+    /// The slots that the sender has accepted since its last vertex, and holds (V7).
+    Held(#[borsh(deserialize_with = "deserialize_slots")] Vec<(Round, ServerSet)>),
     /// Asks the recipient to put `events` in its next batch.
     Forward { forward_id: u64, events: Payload },
     /// The sender has no spare budget for the forwarded events.
@@ -112,32 +108,62 @@ pub enum ConsensusMessage {
     DiskLost,
     /// Two signed versions of one (round, author).
     Equivocation([Arc<Vertex>; 2]),
-    /// Asks for the proofs against equivocators other than `excluded`.
-    ProofsRequest { excluded: Box<ServerSet> },
     /// Whether the sender is too far behind to use the batches of new vertices.
     PauseBatches { is_paused: bool },
     /// The threshold signature that the coin shares of `round` form.
     Coin { round: Round, signature: BlsSignature },
 }
 
-/// The number of rounds below a vertex that one request covers.
-pub const ANCESTRY_ROUND_COUNT: usize = 14;
+/// The limit on the rounds in one `Held` message.
+pub const MAX_HELD_ROUND_COUNT: usize = MAX_GC_DEPTH as usize;
 
-/// Asks for a hint on the parents of `vertex`, and for the ancestors that the sender has dropped.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct AncestryRequest {
-    pub vertex: VertexId,
-    /// Element `i` holds the authors whose ancestors `i + 1` rounds below `vertex` are requested.
-    pub authors_by_depth: [ServerSet; ANCESTRY_ROUND_COUNT],
-    /// The fingerprints of the versions of those slots that the sender has accepted, in ascending order.
-    pub known_fingerprints: Vec<u32>,
-    pub max_vertex_count: u16,
+/// A decoded round takes 15 times its shortest encoding.
+fn deserialize_slots<R: io::Read>(reader: &mut R) -> io::Result<Vec<(Round, ServerSet)>> {
+    rampart_types::deserialize_bounded_vec(reader, MAX_HELD_ROUND_COUNT, "held rounds")
 }
 
-/// The fingerprints of the parents of `vertex` that are by `authors`.
+/// The versions that the sender assumes for the edge group of `vertex` at `depth` (V1).
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ParentHint {
+pub struct ParentsRequest {
     pub vertex: VertexId,
-    pub authors: ServerSet,
-    pub fingerprints: Vec<u32>,
+    pub depth: u16,
+    salt: u64,
+    fingerprints: Vec<u32>,
+}
+
+impl ParentsRequest {
+    /// Describes the assumed `digests`, in author order. `salt` is drawn after all versions that
+    /// matter exist, so their authors cannot make them collide.
+    pub fn new(vertex: VertexId, depth: u16, digests: &[[u8; 32]], salt: u64) -> Self {
+        Self {
+            vertex,
+            depth,
+            salt,
+            fingerprints: digests.iter().map(create_hasher(salt)).collect(),
+        }
+    }
+
+    /// Returns those of the group's `parents`, given in author order, that are not the assumed ones.
+    pub fn find_differences(&self, parents: impl IntoIterator<Item = VertexId>) -> Vec<VertexId> {
+        let compute_fingerprint = create_hasher(self.salt);
+        let pairs = parents.into_iter().zip(&self.fingerprints);
+        pairs.filter(|(id, it)| compute_fingerprint(&id.digest.0) != **it).map(|it| it.0).collect()
+    }
+
+    /// Returns the reply that names `differences`.
+    pub fn build_reply(&self, differences: &[VertexId]) -> ConsensusMessage {
+        let differences = differences.iter().map(|id| (id.author, id.digest)).collect();
+        ConsensusMessage::Parents { vertex: self.vertex, depth: self.depth, differences }
+    }
+}
+
+/// Returns a universal hash from digests to 32 bits: multiply-shift over all their words.
+fn create_hasher(salt: u64) -> impl Fn(&[u8; 32]) -> u32 {
+    let mut random = ChaCha8Rng::seed_from_u64(salt);
+    let keys: [u64; 8] = std::array::from_fn(|_| random.next_u64());
+    move |digest| {
+        let words = digest.as_chunks().0.iter().map(|word| u64::from(u32::from_le_bytes(*word)));
+        let products = words.zip(keys).map(|(word, key)| word.wrapping_mul(key));
+        (products.fold(0, u64::wrapping_add) >> 32) as u32
+    }
 }

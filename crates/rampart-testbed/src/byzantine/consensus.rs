@@ -111,10 +111,8 @@ impl LyingConsensus {
             }
             (
                 VerticesRequest { .. }
-                | VersionRequest(_)
+                | VersionsRequest(_)
                 | ParentsRequest { .. }
-                | AncestryRequest(_)
-                | ProofsRequest { .. }
                 | BatchRequest { .. }
                 | CertificateRequest { .. },
                 _,
@@ -123,6 +121,11 @@ impl LyingConsensus {
                 if is_honest && ignores_batch_request(&self.plan, self.round, sender, header) =>
             {
                 return false;
+            }
+            (VersionsRequest(ids), Some(proposer)) => {
+                let replies = ids.iter().filter_map(|id| proposer.find_version(id));
+                self.outgoing.push(build_envelope(ServerSet::from_iter([sender]), replies));
+                None
             }
             (_, Some(proposer)) => proposer.answer_request(message),
             (_, None) => None,

@@ -30,6 +30,10 @@ pub(super) fn build_round_messages(
         messages.push(ConsensusMessage::Tips(vec![future.get_id(), invented_id]));
         messages.push(ConsensusMessage::Vertex(future));
     }
+    if plan.has_behaviour(Behaviour::FalseReports) {
+        let slots = (0..4).map(|it| (vertex.round + it - 1, plan.context.federation.members));
+        messages.push(ConsensusMessage::Held(slots.collect()));
+    }
     if plan.has_behaviour(Behaviour::Replay) {
         messages
             .extend([number, number >> 8].into_iter().filter_map(|n| archive.choose_message(n)));
@@ -77,7 +81,7 @@ fn invent_vertex(plan: &LiarPlan, author: ServerIndex, round: Round) -> Arc<Vert
         round,
         author,
         edges: vec![group],
-        deferred: Default::default(),
+        suspected: Default::default(),
         batch: None,
         coin_share: Default::default(),
         day_certificate: None,

@@ -20,8 +20,8 @@ const MAX_VERSION_COUNT: usize = 8;
 #[derive(Default)]
 struct RoundRecord {
     versions: BTreeMap<ServerIndex, Vec<Arc<Vertex>>>,
-    /// The strong parents' digests of each own version.
-    parent_digests: BTreeMap<Digest, Vec<[u8; 32]>>,
+    /// The strong parents and their digests, for each own version.
+    parent_digests: BTreeMap<Digest, (ServerSet, Vec<[u8; 32]>)>,
     /// The own batches that honest servers may fetch.
     payloads: BTreeMap<Digest, Bytes>,
 }
@@ -93,17 +93,25 @@ impl Proposer {
         }
     }
 
+    /// Returns the message with the Byzantine vertex `id`, which the inner DAG may have refused.
+    pub fn find_version(&self, id: &VertexId) -> Option<ConsensusMessage> {
+        let mut versions = self.records.get(&id.round)?.versions.get(&id.author)?.iter();
+        versions.find(|vertex| vertex.get_id() == *id).cloned().map(ConsensusMessage::Vertex)
+    }
+
     /// Answers a request for data that only the proposer has.
     pub fn answer_request(&self, request: &ConsensusMessage) -> Option<ConsensusMessage> {
         match *request {
-            ConsensusMessage::VersionRequest(id) => {
-                let mut versions = self.records.get(&id.round)?.versions.get(&id.author)?.iter();
-                versions.find(|vertex| vertex.get_id() == id).cloned().map(ConsensusMessage::Vertex)
-            }
-            ConsensusMessage::ParentsRequest { vertex, depth } => {
-                let digests =
-                    self.records.get(&vertex.round)?.parent_digests.get(&vertex.digest)?;
-                Some(ConsensusMessage::Parents { vertex, depth, digests: digests.clone() })
+            ConsensusMessage::ParentsRequest(ref request) if request.depth == 1 => {
+                let (round, record) =
+                    (request.vertex.round - 1, self.records.get(&request.vertex.round)?);
+                let (authors, digests) = record.parent_digests.get(&request.vertex.digest)?;
+                let parents = (authors.iter().zip(digests)).map(|(author, digest)| VertexId {
+                    round,
+                    author,
+                    digest: Digest(*digest),
+                });
+                Some(request.build_reply(&request.find_differences(parents)))
             }
             ConsensusMessage::BatchRequest { header, .. } => {
                 let bytes =
@@ -150,7 +158,7 @@ impl Proposer {
             round,
             author: self.context.own_index,
             edges: Vec::new(),
-            deferred: match self.plan.has_behaviour(Behaviour::FalseReports) {
+            suspected: match self.plan.has_behaviour(Behaviour::FalseReports) {
                 true => self.plan.honest,
                 false => ServerSet::EMPTY,
             },
@@ -280,12 +288,15 @@ impl Proposer {
         }
         // The bits of the version number make the bodies differ.
         if version > 0 {
-            body.deferred = ServerSet::from_words([version as u64].into_iter());
+            body.suspected = ServerSet::from_words([version as u64].into_iter());
         }
         let vertex = Arc::new(Vertex::new(body, |digest| self.context.signer.sign_vertex(digest)));
         self.store_version(&vertex);
         let record = self.records.entry(self.round).or_default();
-        record.parent_digests.extend(parent_digests.map(|digests| (*vertex.get_digest(), digests)));
+        record.parent_digests.extend(
+            parent_digests
+                .map(|digests| (*vertex.get_digest(), (vertex.get_strong_parents(), digests))),
+        );
         let mut messages = vec![ConsensusMessage::Vertex(vertex.clone())];
         if let (Some(header), Some(ProposedBatch { bytes, is_revealed: true })) =
             (vertex.batch, batch)

@@ -3,9 +3,11 @@
 use super::checker::Violation;
 use super::network::{SharedMessage, Transmission, draw_uniform};
 use super::processor::Work;
+use super::scenario::choose;
 use super::server::MachineKind;
 use super::simulation::{Action, SentMessage, Task};
 use super::{LinkEffect, LinkRule, RuleId, Simulation};
+use crate::byzantine::Behaviour;
 use rampart_core::LinkEvent;
 use rampart_core::consensus::ConsensusInput;
 use rampart_core::ledger::LedgerInput;
@@ -284,6 +286,15 @@ impl Simulation {
         }
     }
 
+    /// Returns the round trip that `server` measures, which a Byzantine `peer` controls.
+    fn measure_round_trip(&mut self, server: ServerIndex, peer: ServerIndex) -> Duration {
+        let behaviours = self.scenario.liars.get(&peer);
+        if behaviours.is_some_and(|it| it.contains(&Behaviour::FalseRoundTrips)) {
+            return Duration::from_millis(choose(&mut self.random, &[0, 400, 45_000, 3_600_000]));
+        }
+        self.network.get_round_trip(server, peer)
+    }
+
     fn set_link_state(&mut self, server: ServerIndex, peer: ServerIndex, is_connected: bool) {
         let Some(process) = &mut self.servers[server.as_usize()].process else { return };
         if process.connected_peers.contains(peer) == is_connected {
@@ -291,7 +302,7 @@ impl Simulation {
         }
         let events: &[LinkEvent] = if is_connected {
             process.connected_peers.insert(peer);
-            &[LinkEvent::Connected, LinkEvent::RoundTrip(self.network.get_round_trip(server, peer))]
+            &[LinkEvent::Connected, LinkEvent::RoundTrip(self.measure_round_trip(server, peer))]
         } else {
             process.connected_peers.remove(peer);
             &[LinkEvent::Disconnected]

@@ -59,7 +59,7 @@ impl ScriptedLiars {
             round,
             author,
             edges: parents.chunk_by(|a, b| a.round == b.round).rev().map(build_group).collect(),
-            deferred: ServerSet::EMPTY,
+            suspected: ServerSet::EMPTY,
             batch: Some(rampart_types::BatchHeader { digest: nonce, size: 200 }),
             coin_share: signer.sign_coin_share(round),
             day_certificate: None,
@@ -97,13 +97,11 @@ impl ScriptedLiars {
             self.answered_count += requests.len();
             for sent in &requests {
                 let Some(liar) = (sent.recipients & self.liars).iter().next() else { continue };
-                let Some(reply) = self.build_reply(&sent.message) else { continue };
+                let replies = self.build_replies(&sent.message);
                 *self.fetched_counts.entry(sent.sender).or_default() +=
-                    usize::from(matches!(reply, ConsensusMessage::Vertex(_)));
-                simulation.send_envelope(
-                    liar,
-                    build_envelope([sent.sender].into_iter().collect(), [reply]),
-                )?;
+                    replies.iter().filter(|it| matches!(it, ConsensusMessage::Vertex(_))).count();
+                let recipients = ServerSet::from_iter([sent.sender]);
+                simulation.send_envelope(liar, build_envelope(recipients, replies))?;
             }
         }
         Ok(condition(simulation))
@@ -114,24 +112,27 @@ impl ScriptedLiars {
         self.liars.iter().for_each(|liar| simulation.stop_server(liar));
     }
 
-    fn build_reply(&self, request: &Message) -> Option<ConsensusMessage> {
-        match *request {
-            Message::Consensus(ConsensusMessage::VersionRequest(id)) => {
-                Some(ConsensusMessage::Vertex(self.vertices.get(&id)?.0.clone()))
+    fn build_replies(&self, request: &Message) -> Vec<ConsensusMessage> {
+        let to_reply = |(vertex, _): &(Arc<Vertex>, _)| ConsensusMessage::Vertex(vertex.clone());
+        match request {
+            Message::Consensus(ConsensusMessage::VersionsRequest(ids)) => {
+                ids.iter().filter_map(|id| self.vertices.get(id)).map(to_reply).collect()
             }
-            Message::Consensus(ConsensusMessage::VerticesRequest { round, ref authors }) => {
-                let mut vertices = self.vertices.values().map(|(vertex, _)| vertex);
-                let vertex =
-                    vertices.find(|it| it.round == round && authors.contains(it.author))?;
-                Some(ConsensusMessage::Vertex(vertex.clone()))
+            Message::Consensus(ConsensusMessage::VerticesRequest { round, authors }) => {
+                let mut entries = self.vertices.values();
+                let entry =
+                    entries.find(|(it, _)| it.round == *round && authors.contains(it.author));
+                entry.into_iter().map(to_reply).collect()
             }
-            Message::Consensus(ConsensusMessage::ParentsRequest { vertex, depth }) => {
-                let parents = self.vertices.get(&vertex)?.1.iter();
-                let group = parents.filter(|parent| parent.round == vertex.round - depth.into());
-                let digests = group.map(|parent| parent.digest.0).collect();
-                Some(ConsensusMessage::Parents { vertex, depth, digests })
+            Message::Consensus(ConsensusMessage::ParentsRequest(request)) => {
+                let Some((_, parents)) = self.vertices.get(&request.vertex) else {
+                    return Vec::new();
+                };
+                let round = request.vertex.round - request.depth.into();
+                let group = parents.iter().copied().filter(|parent| parent.round == round);
+                vec![request.build_reply(&request.find_differences(group))]
             }
-            _ => None,
+            _ => Vec::new(),
         }
     }
 }

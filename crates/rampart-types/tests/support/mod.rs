@@ -84,7 +84,7 @@ pub fn build_vertex_body(author: u16, round: u64) -> VertexBody {
         round: Round(round),
         author: ServerIndex(author),
         edges: vec![build_group(1, build_set(0..3)), build_group(2, build_set([1]))],
-        deferred: build_set([3]),
+        suspected: build_set([3]),
         batch: Some(BatchHeader { digest: Digest([5; 32]), size: 300 }),
         coin_share: SignatureShare([6; 96]),
         day_certificate: Some(Box::new(build_day_end().certificate)),

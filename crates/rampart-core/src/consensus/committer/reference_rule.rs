@@ -79,7 +79,7 @@ impl ReferenceDag<'_> {
             round: Round(round),
             author: ServerIndex(author as u16),
             edges,
-            deferred: ServerSet::EMPTY,
+            suspected: ServerSet::EMPTY,
             batch: Some(batch),
             coin_share: SignatureShare([0; 96]),
             day_certificate: Some(Box::new(day_certificate)),

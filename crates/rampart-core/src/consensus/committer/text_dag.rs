@@ -9,13 +9,11 @@
 use super::{Committer, OrderedCommit, Wave, permute_authors};
 use crate::consensus::common::ConsensusCounters;
 use crate::consensus::dag::Dag;
-use crate::consensus::synchronizer::PendingSet;
 use rampart_types::crypto::deal_federation;
 use rampart_types::*;
 use rand::SeedableRng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub fn create_federation(
     server_count: usize,
@@ -109,7 +107,7 @@ impl TextDag {
             round,
             author: parse_author(name),
             edges: groups.collect(),
-            deferred: ServerSet::EMPTY,
+            suspected: ServerSet::EMPTY,
             batch: label
                 .contains('+')
                 .then(|| BatchHeader::compute(format!("{round}{name}").as_bytes())),
@@ -148,7 +146,7 @@ pub struct Observer<'a> {
     /// The first leader of each round from 1. Later rounds repeat the last one.
     leaders: &'a str,
     dag: Dag,
-    pending: PendingSet,
+    pending: Vec<Arc<Vertex>>,
     committer: Committer,
     pub counters: ConsensusCounters,
     pub commits: Vec<OrderedCommit>,
@@ -156,8 +154,7 @@ pub struct Observer<'a> {
 
 impl<'a> Observer<'a> {
     pub fn new(federation: &'a Federation, text_dag: &'a TextDag, leaders: &'a str) -> Self {
-        let (dag, pending) =
-            (Dag::new(federation.committee), PendingSet::new(federation.committee));
+        let (dag, pending) = (Dag::new(federation.committee), Vec::new());
         let counters = ConsensusCounters::default();
         Self {
             federation,
@@ -186,9 +183,9 @@ impl<'a> Observer<'a> {
     pub fn receive_all(mut self, vertices: &[Arc<Vertex>]) -> Self {
         for vertex in vertices {
             if vertex.round > self.dag.get_floor() {
-                self.pending.insert(vertex.clone(), vertex.author, Duration::ZERO);
+                self.pending.push(vertex.clone());
             }
-            while self.accept_vertices() {}
+            while self.accept_vertex() {}
             self.commit_slots();
         }
         self
@@ -218,42 +215,29 @@ impl<'a> Observer<'a> {
         batches.collect::<Vec<_>>().join(" ")
     }
 
-    /// Accepts what is ready, and returns whether it then supplied a requested digest list.
-    fn accept_vertices(&mut self) -> bool {
-        use crate::consensus::synchronizer::Blocker;
-        self.pending.accept_ready(&mut self.dag, &ServerSet::EMPTY, |_, _| {});
-        let request = self.pending.iter().find_map(|pending| match pending.blocker {
-            Blocker::Mismatch { depth, .. } => Some((pending.vertex.clone(), depth)),
-            _ => None,
+    /// Accepts the first pending vertex whose parents are accepted, and returns whether there is one.
+    fn accept_vertex(&mut self) -> bool {
+        self.pending.retain(|vertex| vertex.round > self.dag.get_floor());
+        let resolved = self.pending.iter().enumerate().find_map(|(index, vertex)| {
+            let groups = self.dag.get_live_groups(vertex);
+            let parents = groups.map(|(round, group)| self.find_parents(round, group));
+            Some((index, parents.collect::<Option<Vec<_>>>()?.concat()))
         });
-        let Some((vertex, depth)) = request else { return false };
-        let group = vertex.edges.iter().find(|group| group.depth == depth).unwrap();
+        let Some((index, parents)) = resolved else { return false };
+        self.dag.insert(self.pending.remove(index), &parents);
+        true
+    }
+
+    /// Returns the combination of accepted versions that `group` references.
+    fn find_parents(&self, round: Round, group: &EdgeGroup) -> Option<Vec<VertexId>> {
         let mut combinations = vec![Vec::new()];
         for author in group.parents.iter() {
-            let is_version = |other: &&Arc<Vertex>| {
-                other.author == author && other.round == vertex.get_parent_round(group)
-            };
-            let versions = self.text_dag.vertices.iter().filter(is_version);
-            let extend = |version: &Arc<Vertex>| {
-                combinations
-                    .iter()
-                    .map(|digests| [&digests[..], &[version.get_digest().0]].concat())
-                    .collect::<Vec<_>>()
-            };
-            combinations = versions.flat_map(extend).collect();
+            let ids =
+                self.dag.get_round(round)?.get_versions(author).iter().map(|it| it.vertex.get_id());
+            let extend = |id| combinations.iter().map(move |ids| [&ids[..], &[id]].concat());
+            combinations = ids.flat_map(extend).collect();
         }
-        let digests = combinations
-            .iter()
-            .find(|digests| hash_parents(digests) == group.parents_digest)
-            .unwrap();
-        self.pending.apply_parent_digests(
-            &self.dag,
-            &vertex.get_id(),
-            depth,
-            digests,
-            Duration::ZERO,
-        );
-        true
+        combinations.into_iter().find(|ids| self.dag.matches_group(round, group, ids))
     }
 
     fn commit_slots(&mut self) {
@@ -270,7 +254,6 @@ impl<'a> Observer<'a> {
             self.committer.pop_commit(self.federation, &self.dag, &mut self.counters, get_coin)
         {
             self.dag.raise_floor(commit.gc_round, commit.gc_round);
-            self.pending.raise_floor(commit.gc_round);
             self.commits.push(commit);
         }
     }

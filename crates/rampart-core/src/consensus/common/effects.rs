@@ -5,10 +5,11 @@ use crate::Timestamp;
 use crate::protocol::{
     ConsensusMessage, Envelope, Message, PendingWrite, TrafficClass, WalRecord, WalWrite,
 };
-use rampart_types::{Round, ServerIndex, ServerSet};
+use rampart_types::{Round, ServerIndex, ServerSet, Vertex, VertexId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The size of buffered records at which a group commit starts without a proposal.
@@ -35,6 +36,9 @@ pub struct Effects {
     held_messages: Vec<Message>,
     write_due_at: Option<Timestamp>,
     is_writing: bool,
+    /// The vertex that this server has signed and whose group commit is not complete. It signs none
+    /// while a group commit is outstanding, so the next completion is that of this vertex.
+    volatile_vertex: Option<VertexId>,
 }
 
 impl Effects {
@@ -52,6 +56,7 @@ impl Effects {
             held_messages: Vec::new(),
             write_due_at: None,
             is_writing: false,
+            volatile_vertex: None,
         }
     }
 
@@ -92,6 +97,25 @@ impl Effects {
             let envelope = Envelope::new(ServerSet::from_iter([peer]), messages);
             self.push(ConsensusOutput::Send(envelope.with_class(class)));
         }
+    }
+
+    /// Queues `vertices` as a reply, except for one of this server that is not durable yet (V5).
+    pub fn send_vertices<'a>(
+        &mut self,
+        peer: ServerIndex,
+        vertices: impl Iterator<Item = &'a Arc<Vertex>>,
+    ) {
+        let durable = vertices.filter(|vertex| Some(vertex.get_id()) != self.volatile_vertex);
+        let replies = durable.cloned().map(ConsensusMessage::Vertex).collect();
+        self.send_replies(peer, TrafficClass::Repair, replies);
+    }
+
+    /// Broadcasts this server's new `vertex` after a group commit, which starts `now`.
+    pub fn broadcast_vertex(&mut self, vertex: Arc<Vertex>, now: Timestamp) {
+        assert!(!self.is_writing, "a vertex is signed while a group commit is outstanding");
+        self.volatile_vertex = Some(vertex.get_id());
+        self.broadcast_after_write(ConsensusMessage::Vertex(vertex));
+        self.schedule_write(now);
     }
 
     /// Queues messages for several peers that depend on no write.
@@ -175,7 +199,7 @@ impl Effects {
 
     /// Records that the outstanding group commit is durable.
     pub fn complete_write(&mut self) {
-        self.is_writing = false;
+        (self.is_writing, self.volatile_vertex) = (false, None);
     }
 
     /// Removes all queued outputs.

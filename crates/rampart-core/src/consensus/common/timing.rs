@@ -15,8 +15,6 @@ const MAX_ROUND_IN_IDLE_INTERVALS: u32 = 10;
 const MIN_ROUND_TRIPS_IN_GC_DEPTH: u32 = 6;
 /// The longest round trip that pacing allows for, which bounds what a liar gains by faking one.
 const MAX_PACED_ROUND_TRIP: Duration = Duration::from_millis(400);
-/// The rounds after the last proposal at which avoided authors may complete a quorum.
-const AVOIDANCE_TIMEOUT_ROUNDS: u32 = 3;
 
 /// The pacing interval and the estimated duration of a round.
 pub struct Timing {
@@ -123,13 +121,6 @@ impl Timing {
     /// Returns the time for which payloads accumulate before their signatures are verified together.
     pub fn get_pooling_delay(&self) -> Duration {
         self.config.round_interval / 12
-    }
-
-    /// Returns the time after a proposal at which avoided authors may complete a quorum (V7). It
-    /// does not follow a round estimate that these timeouts themselves have raised.
-    pub fn get_avoidance_timeout(&self) -> Duration {
-        let longest_round = self.get_pacing_interval() + self.longest_round_trip / 2;
-        self.get_round_duration().min(longest_round) * AVOIDANCE_TIMEOUT_ROUNDS
     }
 
     /// Returns the time without progress after which this server repeats its requests to all peers.

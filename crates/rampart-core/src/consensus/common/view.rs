@@ -44,12 +44,6 @@ impl View {
         self.authors.get_latest_round(self.context.own_index)
     }
 
-    /// Returns the servers that get no request for a vertex, because each request lets them supply
-    /// a fork (V8). During a stall the quorum may need them.
-    pub fn get_ignored_suppliers(&self) -> ServerSet {
-        if self.timing.is_stalled(self.now) { ServerSet::EMPTY } else { self.get_excluded() }
-    }
-
     /// Returns the other servers that are excluded as equivocators (V8).
     pub fn get_excluded(&self) -> ServerSet {
         self.authors.get_excluded(self.get_base_round()) & self.get_other_servers()

@@ -13,18 +13,15 @@ fn compute_exclusion_rounds(offence_count: u32) -> u64 {
     EXCLUSION_ROUNDS << offence_count.saturating_sub(1).min(32)
 }
 
-impl Equivocation {
-    /// Returns this server's round when it obtained the proof.
-    pub fn get_detection_round(&self) -> Round {
-        self.excluded_until - compute_exclusion_rounds(self.offence_count)
-    }
-}
-
 /// The long-lived records of all authors.
 pub struct Authors {
     latest_vertices: Vec<Option<Arc<Vertex>>>,
-    /// The rounds of `latest_vertices`, contiguous because every poll reads all of them.
+    /// The rounds of `latest_vertices`.
     latest_rounds: Vec<Round>,
+    weak_quorum: usize,
+    network_round: Round,
+    /// The number of `latest_rounds` above `network_round`, which is below `weak_quorum`.
+    leading_count: usize,
     equivocations: BTreeMap<ServerIndex, Equivocation>,
     /// The last result of [`Self::get_excluded`] with its round, which most inputs need again.
     cached_exclusion: Cell<Option<(Round, ServerSet)>>,
@@ -36,6 +33,9 @@ impl Authors {
         Self {
             latest_vertices: vec![None; committee.get_size()],
             latest_rounds: vec![Round(0); committee.get_size()],
+            weak_quorum: committee.get_weak_quorum(),
+            network_round: Round(0),
+            leading_count: 0,
             equivocations: BTreeMap::new(),
             cached_exclusion: Cell::new(None),
         }
@@ -43,9 +43,19 @@ impl Authors {
 
     /// Keeps a correctly signed `vertex` if it is its author's highest.
     pub fn observe_vertex(&mut self, vertex: &Arc<Vertex>) {
-        if vertex.round > self.get_latest_round(vertex.author) {
-            self.latest_vertices[vertex.author.as_usize()] = Some(vertex.clone());
-            self.latest_rounds[vertex.author.as_usize()] = vertex.round;
+        let previous_round = self.get_latest_round(vertex.author);
+        if vertex.round <= previous_round {
+            return;
+        }
+        self.latest_vertices[vertex.author.as_usize()] = Some(vertex.clone());
+        self.latest_rounds[vertex.author.as_usize()] = vertex.round;
+        self.leading_count +=
+            usize::from((previous_round..vertex.round).contains(&self.network_round));
+        if self.leading_count >= self.weak_quorum {
+            let rounds = self.latest_rounds.iter().copied();
+            let leading_rounds = rounds.clone().filter(|round| *round > self.network_round);
+            self.network_round = leading_rounds.fold(vertex.round, Ord::min);
+            self.leading_count = rounds.filter(|round| *round > self.network_round).count();
         }
     }
 
@@ -60,9 +70,8 @@ impl Authors {
     }
 
     /// Returns the highest round that `f + 1` authors have reached, which liars cannot inflate.
-    pub fn compute_network_round(&self, committee: Committee) -> Round {
-        let mut rounds = self.latest_rounds.clone();
-        *rounds.select_nth_unstable(committee.get_size() - committee.get_weak_quorum()).1
+    pub fn get_network_round(&self) -> Round {
+        self.network_round
     }
 
     /// Excludes the author of two versions from `current_round` on. Returns the record to store,
@@ -82,7 +91,9 @@ impl Authors {
             first: first.clone(),
             second: second.clone(),
             offence_count: earlier_count + 1,
-            excluded_until: current_round + compute_exclusion_rounds(earlier_count + 1),
+            // A server that has lost its disk gets the proofs before it has a DAG.
+            excluded_until: current_round.max(first.round)
+                + compute_exclusion_rounds(earlier_count + 1),
         };
         tracing::warn!(author = %first.author, round = %first.round, "a server signed two vertices of one round");
         self.restore_equivocation(equivocation.clone());
@@ -114,15 +125,15 @@ impl Authors {
         excluded
     }
 
-    /// Returns the round of the latest proof against `author`.
-    pub fn get_equivocation_round(&self, author: ServerIndex) -> Option<Round> {
-        self.equivocations.get(&author).map(|proof| proof.first.round)
+    /// Returns the round in which the latest exclusion of `author` began, or 0.
+    pub fn get_exclusion_start(&self, author: ServerIndex) -> Round {
+        let proof = self.get_equivocation(author);
+        proof.map_or(Round(0), |it| it.excluded_until - compute_exclusion_rounds(it.offence_count))
     }
 
-    /// Returns the authors whose latest proof is of `round` or an earlier one.
-    pub fn find_forked(&self, round: Round) -> ServerSet {
-        let proofs = self.equivocations.iter().filter(|(_, proof)| proof.first.round <= round);
-        proofs.map(|(author, _)| *author).collect()
+    /// Returns the latest proof against `author`.
+    pub fn get_equivocation(&self, author: ServerIndex) -> Option<&Equivocation> {
+        self.equivocations.get(&author)
     }
 
     /// Iterates over the latest proof against each equivocator.

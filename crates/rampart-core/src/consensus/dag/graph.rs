@@ -60,6 +60,11 @@ impl NodeSet {
         }
     }
 
+    /// Returns the number of members.
+    pub fn get_count(&self) -> usize {
+        self.first_versions.len() + self.twins.len()
+    }
+
     /// Returns the distinct authors of the members.
     pub fn get_authors(&self) -> ServerSet {
         self.first_versions | self.twins.iter().map(|key| key.author).collect()
@@ -103,15 +108,11 @@ impl Node {
         NodeSet { first_versions, twins: twins.iter().copied().collect() }
     }
 
-    /// Iterates over those of [`Self::get_parents`] that are by `authors`, without an allocation.
-    pub fn iter_parents(
-        &self,
-        group: &EdgeGroup,
-        authors: ServerSet,
-    ) -> impl Iterator<Item = NodeKey> {
+    /// Adds [`Self::get_parents`] to `nodes`.
+    pub fn add_parents_to(&self, group: &EdgeGroup, nodes: &mut NodeSet) {
         let (first_versions, twins) = self.split_parents(group);
-        let twins = twins.iter().copied().filter(move |key| authors.contains(key.author));
-        (first_versions & authors).iter().map(NodeKey::for_first_version).chain(twins)
+        nodes.first_versions |= first_versions;
+        nodes.twins.extend(twins);
     }
 
     /// Returns whether `group` references members of `nodes` by at least `min_author_count` authors.
@@ -347,6 +348,11 @@ impl Dag {
         self.rounds.get(&round)
     }
 
+    /// Iterates in ascending order over the rounds above the floor.
+    pub fn iter_live_rounds(&self) -> impl DoubleEndedIterator<Item = (Round, &DagRound)> {
+        self.rounds.range(self.floor + 1..).map(|(round, vertices)| (*round, vertices))
+    }
+
     /// Returns the vertices of a round that an accepted vertex references above the floor.
     pub fn get_referenced_round(&self, round: Round) -> &DagRound {
         self.get_round(round).expect("the DAG holds every parent above its floor")
@@ -397,29 +403,28 @@ impl Dag {
                 == group.parents_digest
     }
 
-    /// Returns the digests behind the edge group of `id` at `depth`, unless it is unresolved or pruned.
-    pub fn get_parent_digests(&self, id: &VertexId, depth: u16) -> Option<Vec<[u8; 32]>> {
+    /// Returns the parents of `id` at `depth` in author order, unless they are unresolved or pruned.
+    pub fn find_parents(&self, id: &VertexId, depth: u16) -> Option<Vec<VertexId>> {
         let (_, node) = self.find_node(id)?;
         let group = node.vertex.edges.iter().find(|group| group.depth == depth)?;
         let round = node.vertex.get_parent_round(group);
         let vertices = self.get_round(round).filter(|_| round > node.floor)?;
-        let twins = node.get_parents(group).twins;
-        let substitutes: Vec<_> =
-            twins.iter().map(|key| vertices.get_node(*key).vertex.get_id()).collect();
-        Some(vertices.collect_digests(&group.parents, &substitutes))
+        let mut keys: Vec<_> = node.get_parents(group).iter().collect();
+        keys.sort();
+        Some(keys.into_iter().map(|key| vertices.get_node(key).vertex.get_id()).collect())
     }
 
     /// Returns the vertices above the floor that no accepted vertex references, highest first.
     pub fn find_tips(&self) -> Vec<VertexId> {
         let mut referenced = BTreeMap::<Round, NodeSet>::new();
         let mut tips = Vec::new();
-        for (round, vertices) in self.rounds.range(self.floor + 1..).rev() {
-            let children = referenced.remove(round).unwrap_or_default();
+        for (round, vertices) in self.iter_live_rounds().rev() {
+            let children = referenced.remove(&round).unwrap_or_default();
             let mut nodes = NodeSet::default();
             for (key, node) in vertices.iter() {
                 nodes.insert(key);
                 for (parent_round, group) in self.get_live_groups(&node.vertex) {
-                    referenced.entry(parent_round).or_default().extend(&node.get_parents(group));
+                    node.add_parents_to(group, referenced.entry(parent_round).or_default());
                 }
             }
             tips.extend(

@@ -27,7 +27,7 @@ impl Consensus {
     pub(super) fn forward_excess(&mut self) {
         let Environment { view, effects } = &mut self.environment;
         self.mempool.adjust_limits(view, self.batches.get_unverified_bytes());
-        let avoided = self.proposer.reputation.get_distrusted() | view.get_excluded();
+        let avoided = self.proposer.get_avoided();
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
     }
 

@@ -3,6 +3,8 @@
 use super::Consensus;
 use crate::LinkEvent;
 use crate::consensus::common::{ConsensusInput, Environment, PayloadPurpose, VerificationResult};
+use crate::consensus::responder::answer_request;
+use crate::consensus::synchronizer::resend_proofs;
 use crate::protocol::{ConsensusMessage, LedgerReport};
 use rampart_types::{CertifiedState, ServerIndex};
 
@@ -21,7 +23,6 @@ impl Consensus {
             }
             ConsensusInput::WriteCompleted => {
                 self.environment.effects.complete_write();
-                self.responder.durable_own_round = self.writing_own_round;
                 self.certifier.complete_write(&mut self.environment);
             }
             ConsensusInput::Verified(result) => self.handle_verification(result),
@@ -32,7 +33,7 @@ impl Consensus {
                 self.advance_to_stored(&state)
             }
             ConsensusInput::Ledger(LedgerReport::DayCertificate(certificate)) => {
-                self.proposer.day_certificate = certificate
+                self.proposer.set_day_certificate(certificate)
             }
         }
     }
@@ -45,7 +46,12 @@ impl Consensus {
                     self.batch_pauses.set_paused(sender, false);
                     self.proposer.observe_direct_vertex(environment, &vertex);
                 }
-                self.intake.receive_vertex(environment, sender, vertex);
+                self.synchronizer.receive_vertex(
+                    &environment.view,
+                    &mut environment.effects,
+                    sender,
+                    vertex,
+                );
             }
             ConsensusMessage::Batch(payload) => {
                 let Environment { view, effects } = environment;
@@ -70,30 +76,18 @@ impl Consensus {
             ConsensusMessage::Certificate(certificate) => {
                 self.certifier.receive_certificate(environment, sender, *certificate)
             }
-            ConsensusMessage::Parents { vertex, depth, digests } => {
-                self.intake.pending.apply_parent_digests(
-                    &environment.view.dag,
-                    &vertex,
-                    depth,
-                    &digests,
-                    environment.view.now,
-                );
-            }
-            ConsensusMessage::ParentHint(hint) => {
-                self.intake.receive_hint(environment, sender, *hint)
-            }
-            ConsensusMessage::Tips(tips) => {
-                if !environment.get_ignored_suppliers().contains(sender) {
-                    self.intake.receive_tips(environment, sender, &tips);
-                }
-            }
-            ConsensusMessage::Equivocation(versions) => {
-                self.intake.receive_proof(environment, sender, versions)
-            }
-            ConsensusMessage::Held { round, authors } => {
-                let announcer = &mut self.proposer.edge_selector.announcer;
-                announcer.observe_announcement(environment, sender, round, *authors);
-                self.repair.slots.receive_announcement(environment, sender, round, *authors)
+            ConsensusMessage::Parents { vertex, depth, differences } => self
+                .synchronizer
+                .receive_parents(environment, sender, (vertex, depth), &differences),
+            ConsensusMessage::Tips(tips) => self.synchronizer.receive_tips(
+                &environment.view,
+                &mut environment.effects,
+                sender,
+                &tips,
+            ),
+            ConsensusMessage::Equivocation(versions) => self.receive_proof(sender, &versions),
+            ConsensusMessage::Held(slots) => {
+                self.proposer.receive_announcement(environment, sender, slots)
             }
             ConsensusMessage::Forward { forward_id, events } => {
                 self.handle_forward(sender, forward_id, events)
@@ -103,22 +97,17 @@ impl Consensus {
                 &mut self.mempool,
                 (sender, forward_id),
             ),
-            ConsensusMessage::RecoveryRequest { nonce } => {
-                self.intake.proofs.observe_restart(sender);
-                self.recovery.answer_request(
-                    &environment.view,
-                    &mut environment.effects,
-                    sender,
-                    nonce,
-                )
-            }
+            ConsensusMessage::RecoveryRequest { nonce } => self.recovery.answer_request(
+                &environment.view,
+                &mut environment.effects,
+                sender,
+                nonce,
+            ),
             ConsensusMessage::RecoveryReply(reply) => self.handle_recovery_reply(sender, reply),
             ConsensusMessage::DiskLost => self.recovery.add_lost_disk(&environment.view, sender),
             request @ (ConsensusMessage::VerticesRequest { .. }
-            | ConsensusMessage::VersionRequest(_)
+            | ConsensusMessage::VersionsRequest(_)
             | ConsensusMessage::ParentsRequest { .. }
-            | ConsensusMessage::AncestryRequest(_)
-            | ConsensusMessage::ProofsRequest { .. }
             | ConsensusMessage::BatchRequest { .. }
             | ConsensusMessage::CertificateRequest { .. }) => self.handle_request(sender, &request),
         }
@@ -133,13 +122,8 @@ impl Consensus {
     }
 
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
-        let environment = &mut self.environment;
-        if let ConsensusMessage::VerticesRequest { round, authors } = request
-            && authors.len() <= environment.get_committee().get_max_faulty()
-        {
-            self.proposer.reputation.observe_request(environment, *round, sender, **authors);
-        }
-        self.responder.answer_request(environment, &self.batches, &self.certifier, sender, request);
+        let Environment { view, effects } = &mut self.environment;
+        answer_request(view, effects, &self.batches, &self.certifier, sender, request);
     }
 
     /// Repeats on a new connection what the peer may have missed.
@@ -152,6 +136,7 @@ impl Consensus {
             self.batches.forget_pins(peer);
         }
         if event == LinkEvent::Connected {
+            resend_proofs(&self.environment.view, &mut self.environment.effects, peer);
             self.batch_pauses.set_paused(peer, false);
             self.recovery.handle_connection(
                 &self.environment.view,
@@ -213,7 +198,8 @@ impl Consensus {
         self.schedule.certified_at = self.environment.view.now;
         let prune_round = checkpoint.gc_round - self.environment.get_parameters().gc_depth;
         self.environment.view.dag.raise_floor(checkpoint.gc_round, prune_round);
-        self.intake.raise_floor(checkpoint.gc_round);
+        self.synchronizer.raise_floor(checkpoint.gc_round, prune_round);
+        self.proposer.raise_floor(checkpoint.gc_round);
         self.batches.prune(&self.environment.view, checkpoint.commit_index, prune_round);
         self.replay_vertices();
     }

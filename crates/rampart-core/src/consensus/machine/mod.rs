@@ -9,6 +9,7 @@ mod startup;
 mod status;
 #[cfg(test)]
 mod tests;
+mod vertices;
 
 use super::committer::Committer;
 use crate::consensus::availability::{Availability, BatchPauses};
@@ -17,11 +18,10 @@ use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Environment};
 use crate::consensus::dag::Dag;
 use crate::consensus::mempool::Mempool;
-use crate::consensus::proposer::Proposer;
+use crate::consensus::proposer::{ProposalWait, Proposer};
 use crate::consensus::recovery::Recovery;
 use crate::consensus::relay::{Forwarder, Relay};
-use crate::consensus::responder::Responder;
-use crate::consensus::synchronizer::{Intake, Repair};
+use crate::consensus::synchronizer::Synchronizer;
 use crate::{Machine, Timestamp};
 use rampart_types::{BatchHeader, Round, Vertex, VertexId};
 use std::sync::Arc;
@@ -45,19 +45,18 @@ struct Schedule {
 pub struct Consensus {
     environment: Environment,
     recovery: Recovery,
-    intake: Intake,
-    repair: Repair,
+    synchronizer: Synchronizer,
     batches: Availability,
     batch_pauses: BatchPauses,
     mempool: Mempool,
     forwarder: Forwarder,
     relay: Relay,
     proposer: Proposer,
+    proposal_wait: ProposalWait,
     coins: CoinExchange,
     committer: Committer,
     delivery: Delivery,
     certifier: Certifier,
-    responder: Responder,
     schedule: Schedule,
     /// Vertices of the write-ahead log that lack a parent in the DAG, with their twin parents.
     unreplayed_vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,
@@ -67,8 +66,6 @@ pub struct Consensus {
     network_round: Round,
     /// The round up to which accepted vertices need the short pacing interval.
     active_until: Round,
-    /// The own round that the outstanding group commit makes durable.
-    writing_own_round: Round,
     reported_admission: Option<Admission>,
     /// See [`crate::consensus::ConsensusConfig::write_ahead_bytes`].
     write_ahead_bytes: usize,

@@ -4,16 +4,13 @@ use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::common::Environment;
 use crate::consensus::proposer::ProposalWait;
-use crate::consensus::synchronizer::{PENDING_WINDOW_ROUNDS, compute_window_end};
-use crate::protocol::{ConsensusMessage, WalRecord};
-use rampart_types::{Round, Vertex, VertexId};
-use std::sync::Arc;
+use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
+use crate::protocol::ConsensusMessage;
+use rampart_types::Round;
 use std::time::Duration;
 
 /// The shortest life of a segment of the write-ahead log.
 const MIN_SEGMENT_DURATION: Duration = Duration::from_secs(1);
-/// The number of rounds by which `f + 1` authors may be ahead for a proposal to be of any use.
-const MAX_PROPOSAL_LAG_ROUNDS: u64 = 3;
 /// The limit of one `Tips` message, which exceeds what the twin budgets let liars add.
 const MAX_TIP_COUNT: usize = 32_768;
 
@@ -21,6 +18,7 @@ impl Consensus {
     pub(super) fn run_components(&mut self) {
         self.environment.view.peers.decay_penalties(self.environment.view.now);
         self.accept_vertices();
+        self.recovery.check_latest_vertex(&self.environment.view, &mut self.environment.effects);
         self.recovery.try_finish(&self.environment.view, &mut self.environment.effects);
         // The vertex that completes a quorum also completes a commit and a certificate. Every peer
         // waits for the proposal, so the driver gets it before that work starts.
@@ -47,7 +45,7 @@ impl Consensus {
     }
 
     /// Returns the number of rounds by which ordering is ahead of the stored checkpoint, in GC depths.
-    fn get_uncertified_depth(&self) -> u64 {
+    pub(super) fn get_uncertified_depth(&self) -> u64 {
         (self.committer.get_resume_state().round - self.certified_round.0).0
             / self.environment.get_parameters().gc_depth
     }
@@ -67,36 +65,6 @@ impl Consensus {
             && !self.is_paused()
             && self.network_round <= dag.get_quorum_round() + PENDING_WINDOW_ROUNDS
             && !self.certifier.is_dag_out_of_reach(&self.environment)
-    }
-
-    fn accept_vertices(&mut self) {
-        let is_full = self.get_uncertified_depth() >= 2 || self.environment.effects.is_congested();
-        let environment = &mut self.environment;
-        let max_round =
-            if is_full { environment.get_base_round() } else { compute_window_end(environment) };
-        self.intake.verify_vertices(environment, max_round);
-        self.network_round =
-            environment.view.authors.compute_network_round(environment.get_committee());
-        self.recovery.check_latest_vertex(&environment.view, &mut environment.effects);
-        let (mut accepted, excluded) = (Vec::new(), environment.get_excluded());
-        self.intake.pending.accept_ready(
-            &mut environment.view.dag,
-            &excluded,
-            |vertex, twin_parents| accepted.push((vertex, twin_parents)),
-        );
-        for (vertex, twin_parents) in accepted {
-            self.record_vertex(vertex, twin_parents);
-        }
-    }
-
-    fn record_vertex(&mut self, vertex: Arc<Vertex>, twin_parents: Vec<VertexId>) {
-        let Environment { view, effects } = &mut self.environment;
-        self.batches.add_vertex(view, effects, &vertex);
-        if vertex.batch.is_some() {
-            let commit_round = vertex.round + 3 * view.get_parameters().wave_length;
-            self.active_until = self.active_until.max(commit_round);
-        }
-        self.environment.effects.append_record(WalRecord::Vertex { vertex, twin_parents });
     }
 
     fn run_availability(&mut self) {
@@ -153,10 +121,9 @@ impl Consensus {
             environment.view.timing.observe_round(quorum_round, environment.view.now);
         let has_local_work = self.mempool.has_work()
             || self.forwarder.is_busy()
-            || self.proposer.day_certificate.is_some();
+            || self.proposer.has_day_certificate();
         environment.view.timing.set_active(has_local_work || quorum_round < self.active_until);
         if has_advanced {
-            self.intake.twins.lower_allowance();
             self.schedule.has_advanced = true;
         }
     }
@@ -167,33 +134,13 @@ impl Consensus {
             self.certifier.sign_checkpoints(&mut self.environment);
         }
         self.observe_progress();
-        self.propose_vertex();
+        self.proposal_wait = self.propose_vertex();
         let write_deadline = self.environment.effects.get_write_deadline();
         let is_write_due = write_deadline.is_some_and(|due_at| due_at <= self.environment.view.now);
         if is_write_due {
             self.write_records();
         }
         is_write_due
-    }
-
-    fn propose_vertex(&mut self) {
-        self.proposer.wait = ProposalWait::Input;
-        if self.may_propose()
-            && self.network_round
-                <= self.environment.view.dag.get_quorum_round() + MAX_PROPOSAL_LAG_ROUNDS
-            && !self.environment.effects.is_writing()
-            && let Some(vertex) = self.proposer.try_propose(
-                &mut self.environment,
-                &mut self.mempool,
-                &mut self.batches,
-                &self.committer,
-            )
-        {
-            self.environment.view.authors.observe_vertex(&vertex);
-            self.environment.view.dag.insert(vertex.clone(), &[]);
-            self.intake.pending.observe_acceptance(vertex.round, vertex.author);
-            self.record_vertex(vertex, Vec::new());
-        }
     }
 
     fn write_records(&mut self) {
@@ -208,7 +155,6 @@ impl Consensus {
                 environment.effects.append_record(record);
             }
         }
-        self.writing_own_round = environment.get_own_round();
         self.certifier.start_write(environment.view.now);
         environment.effects.start_write(
             environment.get_other_servers(),
@@ -218,36 +164,23 @@ impl Consensus {
     }
 
     fn request_missing(&mut self) {
-        let environment = &mut self.environment;
-        // Following a chain of withheld vertices one repair interval a link would lengthen the
-        // round, and with it that interval, without limit.
-        let has_urgent_change = self.intake.pending.take_urgent_change();
-        if environment.view.now < self.schedule.next_repair_at {
-            if has_urgent_change && !self.certifier.is_dag_out_of_reach(environment) {
-                self.repair.request_changed(environment, &mut self.intake);
-            }
+        let is_periodic = self.environment.view.now >= self.schedule.next_repair_at;
+        self.request_vertices(is_periodic);
+        if !is_periodic {
             return;
         }
+        let environment = &mut self.environment;
         self.schedule.next_repair_at =
             environment.view.now + environment.view.timing.get_repair_interval();
         let network_round = self.network_round;
         let parameters = environment.get_parameters();
         let is_lagging = network_round > self.certified_round + 3 * parameters.wave_length;
         self.certifier.request_overdue(environment, is_lagging);
-        self.intake.proofs.request_missed(environment);
-        if !self.certifier.is_dag_out_of_reach(environment) {
-            self.repair.request_missing(environment, &mut self.intake, network_round);
-        }
-        if let ProposalWait::Quorum { since, avoided, .. } = &self.proposer.wait
-            && !environment.view.timing.is_stalled(environment.view.now)
-        {
-            self.repair.request_overdue(environment, &mut self.intake, *since, **avoided);
-        }
         self.retry_late_forwards();
     }
 
     /// Repeats to all peers what a lost message may have kept from them. Liveness rests on this
-    /// and on [`crate::link::Retry`], never on the first transmission.
+    /// and on [`crate::link::RequestTracker`], never on the first transmission.
     fn resolve_stall(&mut self) {
         let (now, timeout) =
             (self.environment.view.now, self.environment.view.timing.get_stall_timeout());
@@ -267,9 +200,6 @@ impl Consensus {
             && !self.certifier.is_dag_out_of_reach(&self.environment)
         {
             messages.extend(self.build_own_tip());
-            if reachable.len() + 1 >= self.environment.get_committee().get_quorum() {
-                self.intake.twins.raise_allowance();
-            }
         }
         if now >= self.schedule.certified_at + 2 * timeout {
             messages.extend(self.certifier.build_stall_messages());
@@ -288,7 +218,7 @@ impl Consensus {
 
     /// Returns when the next proposal is due, if it waits for nothing else.
     fn get_proposal_time(&self) -> Option<Timestamp> {
-        match self.proposer.wait {
+        match self.proposal_wait {
             ProposalWait::Timer(due_at) => Some(due_at),
             ProposalWait::Input | ProposalWait::Quorum { .. } => None,
         }
@@ -296,12 +226,12 @@ impl Consensus {
 
     fn schedule_next_poll(&mut self) {
         let environment = &self.environment;
-        let needs_repair = self.intake.pending.get_count() > 0
-            || self.repair.is_busy()
+        let needs_repair = self.synchronizer.get_pending_count() > 0
+            || self.network_round > environment.get_base_round() + 1
             || self.forwarder.is_busy()
-            || (matches!(self.proposer.wait, ProposalWait::Quorum { .. })
+            || (matches!(self.proposal_wait, ProposalWait::Quorum { .. })
                 && !environment.view.timing.is_stalled(environment.view.now));
-        let proposal_due_at = match self.proposer.wait {
+        let proposal_due_at = match self.proposal_wait {
             ProposalWait::Timer(due_at) => Some(due_at),
             ProposalWait::Quorum { timeout_at, .. } => timeout_at,
             ProposalWait::Input => None,
@@ -309,6 +239,7 @@ impl Consensus {
         let deadlines = [
             needs_repair.then_some(self.schedule.next_repair_at),
             proposal_due_at,
+            self.get_vertex_request_deadline(),
             self.recovery.get_deadline(),
             environment.effects.get_write_deadline(),
             self.batches.get_deadline(),

@@ -22,25 +22,22 @@ impl Consensus {
         let committee = context.federation.committee;
         let authors = restore_authors(committee, &wal.records);
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
-        let own_round = authors.get_latest_round(context.own_index);
         let mut peers = PeerTable::new(committee, seed);
         let effects = Effects::new(peers.draw_nonce());
-        let responder = Responder { durable_own_round: own_round };
         let mut consensus = Self {
             recovery: Recovery::new(context.federation.epoch, &wal, own_vertex, peers.draw_nonce()),
-            intake: Intake::new(committee),
-            repair: Repair::default(),
+            synchronizer: Synchronizer::new(committee, peers.draw_nonce()),
             batches: Availability::new(&config, &context.federation, || peers.draw_nonce()),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config, &context.federation),
             forwarder: Forwarder::new(committee, || peers.draw_nonce()),
             relay: Relay::new(committee),
             proposer: Proposer::new(committee),
+            proposal_wait: ProposalWait::Input,
             coins: CoinExchange::default(),
             committer: Committer::new(),
             delivery: Delivery::default(),
             certifier: Certifier::default(),
-            responder,
             schedule: Schedule {
                 last_stall_check_at: now,
                 certified_at: now,
@@ -50,7 +47,6 @@ impl Consensus {
             certified_round: Round(0),
             network_round: Round(0),
             active_until: Round(0),
-            writing_own_round: own_round,
             reported_admission: None,
             write_ahead_bytes: config.write_ahead_bytes,
             environment: Environment {
@@ -110,8 +106,7 @@ impl Consensus {
         for (vertex, twin_parents) in vertices.filter(|(vertex, _)| vertex.round > floor) {
             if self.is_replayable(&vertex, &twin_parents) {
                 self.environment.view.dag.insert(vertex.clone(), &twin_parents);
-                self.intake.pending.remove(&vertex.get_id());
-                self.intake.pending.observe_acceptance(vertex.round, vertex.author);
+                self.synchronizer.observe_acceptance(&vertex);
                 let Environment { view, effects } = &mut self.environment;
                 self.batches.restore_vertex(view, effects, &vertex);
             } else {

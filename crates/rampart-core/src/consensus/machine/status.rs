@@ -58,7 +58,7 @@ impl Consensus {
             queued_event_bytes: self.mempool.get_queued_bytes(),
             is_queue_half_full: 2 * self.mempool.get_own_bytes()
                 > self.mempool.get_admission_limit(&environment.view),
-            pending_vertex_count: self.intake.pending.get_count(),
+            pending_vertex_count: self.synchronizer.get_pending_count(),
             latest_rounds: environment
                 .get_committee()
                 .iter()

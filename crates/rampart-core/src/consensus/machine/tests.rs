@@ -16,9 +16,8 @@ mod batch_pauses;
 mod coins;
 mod equivocation;
 mod parent_selection;
-mod repair;
 mod replay;
-mod reputation;
+mod synchronization;
 mod writes;
 
 /// The keys of a federation, by default of four servers. Server 0 is under test.
@@ -85,7 +84,7 @@ impl Fixture {
             round: parents.first().map_or(Round(1), |parent| parent.round + 1),
             author: ServerIndex(author),
             edges: group.into_iter().collect(),
-            deferred: ServerSet::EMPTY,
+            suspected: ServerSet::EMPTY,
             batch: None,
             coin_share: SignatureShare::default(),
             day_certificate: None,
@@ -210,27 +209,6 @@ fn forwards_the_events_of_a_batch_that_expires_twice() {
         }
     }
     assert_eq!(forwards, [(2, event.as_bytes().clone())]);
-}
-
-#[test]
-fn requests_the_tips_of_an_excluded_server_only_during_a_stall() {
-    let fixture = Fixture::new();
-    let mut server = fixture.start_server(Vec::new());
-    let versions = [1, 2, 3].map(|byte| {
-        fixture.sign_vertex(3, &[], |body| body.coin_share = SignatureShare([byte; 96]))
-    });
-    for vertex in &versions {
-        receive_message(&mut server, Timestamp::ZERO, 3, ConsensusMessage::Vertex(vertex.clone()));
-    }
-    server.poll_outputs(Timestamp::ZERO);
-    for (now, is_requested) in [(Timestamp::ZERO, false), (Duration::from_secs(10), true)] {
-        receive_message(&mut server, now, 3, ConsensusMessage::Tips(vec![versions[2].get_id()]));
-        let messages = poll_messages(&mut server, now);
-        let has_request = messages
-            .iter()
-            .any(|(_, message)| matches!(message, ConsensusMessage::VersionRequest(_)));
-        assert_eq!(has_request, is_requested, "at {now:?}");
-    }
 }
 
 #[test]

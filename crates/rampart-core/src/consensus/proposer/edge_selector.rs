@@ -1,140 +1,223 @@
 //! Chooses the edges and acknowledgements of this server's next vertex (V1, V7).
+//!
+//! Peers must fetch every ancestor that they lack before they can accept that vertex. So a vertex
+//! outside the own history is *held*, and gets no optional edge, if its author is avoided or one of
+//! its parents is held. It is released once most servers have accepted it.
 
-use super::announcer::Announcer;
-use super::fork_exposure::ForkExposure;
+use super::announcements::Announcements;
 use super::own_history::OwnHistory;
-use super::pacer::Suspects;
-use super::reputation::Reputation;
-use crate::consensus::availability::Availability;
-use crate::consensus::committer::Committer;
-use crate::consensus::common::Environment;
-use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerSet, hash_parents};
+use crate::consensus::common::View;
+use crate::consensus::dag::{DagRound, Node, NodeSet};
+use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerIndex, ServerSet, hash_parents};
 use std::collections::BTreeMap;
 
-/// The edges that this server's earlier vertices hold. It references first versions only.
+/// The period at which vertices that only a majority holds are released, and the limit on the rounds
+/// in which a released vertex adds to the own history. Twins cost a peer a round trip for each round.
+const RELEASE_ROUND_COUNT: usize = 4;
+
+/// The vertices that an edge adds to the own history.
+#[derive(Default)]
+struct Additions {
+    vertex_count: usize,
+    has_equivocator: bool,
+}
+
+/// The classification of one round since the last proposal.
+#[derive(Default)]
+struct RoundHolds {
+    examined: NodeSet,
+    held: NodeSet,
+}
+
+/// The authors of one round to which this server's vertices have an edge.
+#[derive(Default)]
+struct RoundEdges {
+    referenced: ServerSet,
+    /// The authors whose batches this server has acknowledged, and endorsed (B6).
+    acknowledged: [ServerSet; 2],
+}
+
+/// The edges that this server's earlier vertices have, all to first versions, and the held vertices.
 #[derive(Default)]
 pub struct EdgeSelector {
-    /// For each round, the authors whose batches this server has acknowledged, and endorsed (B6).
-    acknowledged: BTreeMap<Round, [ServerSet; 2]>,
+    pub announcements: Announcements,
     history: OwnHistory,
-    pub announcer: Announcer,
+    edges: BTreeMap<Round, RoundEdges>,
+    holds: BTreeMap<Round, RoundHolds>,
+    avoided: ServerSet,
+    /// The authors with an announced vertex that adds too much. Their later ones are not measured.
+    unreleasable: ServerSet,
 }
 
 impl EdgeSelector {
-    /// Returns the authors on which a proposal builds only after a timeout, judged by their
-    /// vertices from `lowest_round` on.
-    pub fn find_suspects(
-        &self,
-        environment: &Environment,
-        reputation: &Reputation,
-        lowest_round: Round,
-    ) -> Suspects {
-        let exposure = ForkExposure::compute(environment, &self.history);
-        let mut suspects = Suspects { minor: reputation.get_selective(), major: ServerSet::EMPTY };
-        for round in (lowest_round.0..=environment.view.dag.get_quorum_round().0).map(Round) {
-            suspects.minor |= exposure.get_exposed(round) & reputation.get_distrusted();
-            suspects.major |= exposure.get_deeply_exposed(round);
-        }
-        suspects
+    /// Returns the argument of the last [`Self::classify_vertices`].
+    pub fn get_avoided(&self) -> ServerSet {
+        self.avoided
     }
 
-    /// Returns the strong parents for `round`, whose previous round has a quorum. Returns `None` if
-    /// `may_wait` is set and trusted authors that are still to arrive can complete the quorum.
-    pub fn select_strong_parents(
-        &self,
-        environment: &Environment,
-        reputation: &Reputation,
+    /// Decides which vertices are held. Each is examined once for a proposal and set of `avoided`.
+    pub fn classify_vertices(&mut self, view: &View, avoided: ServerSet) {
+        if std::mem::replace(&mut self.avoided, avoided) != avoided {
+            self.take_holds();
+        }
+        for (round, vertices) in view.dag.iter_live_rounds() {
+            let examined = &mut self.holds.entry(round).or_default().examined;
+            if examined.get_count() < vertices.get_node_count() {
+                let new_nodes = vertices.get_nodes().subtract(examined);
+                examined.extend(&new_nodes);
+                let nodes = self.history.find_unreached(round, new_nodes);
+                let held = self.find_held(view, round, vertices, nodes);
+                self.holds.entry(round).or_default().held.extend(&held);
+            }
+        }
+    }
+
+    /// Returns the authors whose first version of `round` is accepted and not held.
+    pub fn get_eligible(&self, view: &View, round: Round) -> ServerSet {
+        let held = self.holds.get(&round).map(|holds| holds.held.first_versions);
+        view.dag.get_authors(round) - (held.unwrap_or_default() - self.history.get_authors(round))
+    }
+
+    /// Returns the eligible authors of `round`, which has a quorum. If they are fewer, it first adds
+    /// the cheapest held vertices to the own history.
+    pub fn select_strong_parents(&mut self, view: &View, round: Round) -> ServerSet {
+        let (eligible, excluded) = (self.get_eligible(view, round), view.get_excluded());
+        let missing_count = view.get_committee().get_quorum().saturating_sub(eligible.len());
+        if missing_count == 0 {
+            return eligible;
+        }
+        let mut held: Vec<_> = (view.dag.get_authors(round) - eligible).iter().collect();
+        held.sort_by_cached_key(|&author| {
+            let count = self
+                .measure_additions(view, round, author)
+                .map_or(usize::MAX, |it| it.vertex_count);
+            (excluded.contains(author), self.avoided.contains(author), count)
+        });
+        let parents = eligible | held.into_iter().take(missing_count).collect();
+        self.history.add_vertices(&view.dag, round, parents);
+        self.take_holds();
+        self.classify_vertices(view, self.avoided);
+        self.get_eligible(view, round)
+    }
+
+    /// Returns the edge groups of this server's vertex of `round`, down to `lowest_round`.
+    /// `get_acknowledgeable` returns the authors of a round whose batches an edge of a depth acknowledges.
+    ///
+    /// Every vertex that enters the own history gets an edge, even if a parent reaches it. A peer
+    /// therefore learns of all missing ancestors from the vertex itself, and fetches them together.
+    pub fn build_edges(
+        &mut self,
+        view: &View,
+        (round, strong_parents): (Round, ServerSet),
+        lowest_round: Round,
+        get_acknowledgeable: impl Fn(Round, u16) -> ServerSet,
+    ) -> Vec<EdgeGroup> {
+        let excluded = view.get_excluded();
+        let mut groups = Vec::new();
+        let mut spare_edge_count = MAX_EDGES_PER_SERVER * view.get_committee().get_size();
+        for parent_round in (lowest_round.0..round.0).rev().map(Round) {
+            let Some(vertices) = view.dag.get_round(parent_round) else { continue };
+            let eligible = self.get_eligible(view, parent_round) - excluded;
+            let edges = self.edges.entry(parent_round).or_default();
+            let depth = (round.0 - parent_round.0) as u16;
+            let available = get_acknowledgeable(parent_round, depth);
+            let is_endorsement = view.get_parameters().is_endorsement_depth(depth);
+            let acknowledged = &mut edges.acknowledged[usize::from(is_endorsement)];
+            let parents = match depth {
+                1 => strong_parents,
+                _ => (eligible - edges.referenced) | (eligible & (available - *acknowledged)),
+            };
+            // V2: the next vertex gets the edges that do not fit.
+            if parents.is_empty() || parents.len() > spare_edge_count {
+                continue;
+            }
+            spare_edge_count -= parents.len();
+            edges.referenced |= parents;
+            *acknowledged |= parents & available;
+            self.history.add_vertices(&view.dag, parent_round, parents);
+            let parents_digest = hash_parents(&vertices.collect_digests(&parents, &[]));
+            let unacknowledged = (parents & vertices.batch_authors) - available;
+            groups.push(EdgeGroup { depth, parents, unacknowledged, parents_digest });
+        }
+        groups
+    }
+
+    /// Ends a proposal, and returns the held vertices that this server has not announced yet.
+    pub fn take_announcement(&mut self, view: &View) -> Vec<(Round, ServerSet)> {
+        let (holds, excluded) = (self.take_holds(), view.get_excluded());
+        let slots = holds.iter().map(|(round, it)| (*round, it.held.first_versions - excluded));
+        self.announcements.announce_slots(view, slots.collect())
+    }
+
+    /// Forgets the rounds at or below `floor`.
+    pub fn raise_floor(&mut self, floor: Round) {
+        self.announcements.raise_floor(floor);
+        self.history.raise_floor(floor);
+        self.edges = self.edges.split_off(&(floor + 1));
+        self.holds = self.holds.split_off(&(floor + 1));
+    }
+
+    fn take_holds(&mut self) -> BTreeMap<Round, RoundHolds> {
+        self.unreleasable = ServerSet::EMPTY;
+        std::mem::take(&mut self.holds)
+    }
+
+    /// Returns the held members of `nodes`, which are of `round` and outside the own history.
+    fn find_held(
+        &mut self,
+        view: &View,
         round: Round,
-        may_wait: bool,
-    ) -> Option<ServerSet> {
-        let quorum = environment.get_committee().get_quorum();
-        let received = environment.view.dag.get_authors(round - 1);
-        let excluded = environment.get_excluded();
-        let accomplices =
-            reputation.find_accomplices(environment, round - 1) & environment.get_other_servers();
-        let suspects = self.find_suspects(environment, reputation, round - 1);
-        let distrusted = reputation.get_distrusted() | excluded | accomplices | suspects.major;
-        let mut parents = received - distrusted;
-        if parents.len() < quorum && round > Round(1) {
-            if may_wait
-                && ((received | environment.view.dag.get_authors(round - 2)) - distrusted).len()
-                    >= quorum
+        vertices: &DagRound,
+        nodes: NodeSet,
+    ) -> NodeSet {
+        let mut held = NodeSet { first_versions: nodes.first_versions & self.avoided, ..nodes };
+        for author in (nodes.first_versions - self.avoided).iter() {
+            if self.has_held_parent(view, &vertices.get_versions(author)[0]) {
+                held.first_versions.insert(author);
+            }
+        }
+        let candidates = held.first_versions - self.unreleasable - view.get_excluded();
+        let is_release_round = view.get_own_round().0.is_multiple_of(RELEASE_ROUND_COUNT as u64);
+        for (author, holder_count) in
+            self.announcements.iter_widely_held(view, (round, candidates), self.avoided)
+        {
+            let has_quorum = holder_count >= view.get_committee().get_quorum();
+            if !has_quorum && !is_release_round {
+                continue;
+            }
+            match self.measure_additions(view, round, author) {
+                Some(it) if has_quorum || !it.has_equivocator => held.first_versions.remove(author),
+                _ => _ = self.unreleasable.insert(author),
+            }
+        }
+        held
+    }
+
+    fn has_held_parent(&self, view: &View, node: &Node) -> bool {
+        view.dag.get_live_groups(&node.vertex).any(|(round, group)| {
+            self.holds.get(&round).is_some_and(|holds| node.has_parents_in(group, &holds.held, 1))
+        })
+    }
+
+    /// Returns what an edge to (`round`, `author`) would add to the own history, unless that exceeds
+    /// the committee size or [`RELEASE_ROUND_COUNT`] rounds.
+    fn measure_additions(
+        &self,
+        view: &View,
+        round: Round,
+        author: ServerIndex,
+    ) -> Option<Additions> {
+        let (mut additions, excluded) = (Additions::default(), view.get_excluded());
+        let levels = self.history.iter_additions(&view.dag, round, ServerSet::from_iter([author]));
+        for (index, (_, nodes)) in levels.enumerate() {
+            additions.vertex_count += nodes.get_count();
+            additions.has_equivocator |= !(nodes.get_authors() & excluded).is_empty();
+            if index >= RELEASE_ROUND_COUNT
+                || additions.vertex_count > view.get_committee().get_size()
             {
                 return None;
             }
-            let mut reserves: Vec<_> = (received & distrusted).iter().collect();
-            reserves.sort_by_key(|author| {
-                (
-                    suspects.major.contains(*author),
-                    excluded.contains(*author),
-                    suspects.minor.contains(*author),
-                    reputation.get_score(*author),
-                )
-            });
-            parents |= reserves.into_iter().take(quorum - parents.len()).collect();
         }
-        Some(parents)
-    }
-
-    /// Returns the edge groups of this server's vertex of `round`, and queues its announcements.
-    ///
-    /// A weak edge goes to a vertex whose batch awaits this server's acknowledgement, and to an
-    /// author's latest vertex if no edge has reached it, which brings in that author's
-    /// acknowledgements.
-    pub fn build_edges(
-        &mut self,
-        environment: &mut Environment,
-        reputation: &Reputation,
-        batches: &Availability,
-        committer: &Committer,
-        round: Round,
-        strong_parents: ServerSet,
-    ) -> Vec<EdgeGroup> {
-        let lowest_round = (round - environment.get_parameters().gc_depth)
-            .max(committer.get_gc_round() + 1)
-            .min(round - 1);
-        self.acknowledged = self.acknowledged.split_off(&lowest_round);
-        let excluded = environment.get_excluded();
-        self.history.add_vertices(&environment.view.dag, round - 1, strong_parents);
-        let held_by_round = self.announcer.hold_vertices(
-            environment,
-            &self.history,
-            reputation.get_selective(),
-            lowest_round,
-            round,
-        );
-        let mut covered = ServerSet::EMPTY;
-        let mut edges = Vec::new();
-        let mut spare_edge_count = MAX_EDGES_PER_SERVER * environment.get_committee().get_size();
-        for parent_round in (lowest_round.0..round.0).rev().map(Round) {
-            let Some(vertices) = environment.view.dag.get_round(parent_round) else { continue };
-            let depth = (round.0 - parent_round.0) as u16;
-            let is_endorsement = environment.get_parameters().is_endorsement_depth(depth);
-            let acknowledged = &mut self.acknowledged.entry(parent_round).or_default()
-                [usize::from(is_endorsement)];
-            let available = batches.get_acknowledgeable(environment, parent_round, depth);
-            let mut parents = strong_parents;
-            if depth > 1 {
-                // Acknowledging an ordered batch tells the servers that lack it of another source.
-                let unacknowledged = available - *acknowledged;
-                let unreached = vertices.authors - self.history.get_authors(parent_round);
-                parents = ((unreached - covered) | unacknowledged) - excluded;
-                parents -= held_by_round.get(&parent_round).copied().unwrap_or_default();
-            }
-            // V2: the next vertex gets the edges that do not fit.
-            let Some(remaining_count) = spare_edge_count.checked_sub(parents.len()) else {
-                continue;
-            };
-            spare_edge_count = remaining_count;
-            self.history.add_vertices(&environment.view.dag, parent_round, parents);
-            *acknowledged |= parents & available;
-            covered |= self.history.get_authors(parent_round);
-            if !parents.is_empty() {
-                let parents_digest = hash_parents(&vertices.collect_digests(&parents, &[]));
-                let unacknowledged = (parents & vertices.batch_authors) - available;
-                edges.push(EdgeGroup { depth, parents, unacknowledged, parents_digest });
-            }
-        }
-        edges
+        Some(additions)
     }
 }

@@ -22,21 +22,38 @@ impl OwnHistory {
         self.rounds.get(&round).map(|reached| nodes.subtract(reached)).unwrap_or(nodes)
     }
 
-    /// Adds the first versions of `authors` in `round`, and their ancestors.
-    pub fn add_vertices(&mut self, dag: &Dag, round: Round, authors: ServerSet) {
-        self.rounds.retain(|round, _| *round > dag.get_floor());
-        let nodes = NodeSet { first_versions: authors, ..NodeSet::default() };
-        let mut frontier = BTreeMap::from([(round, nodes)]);
-        while let Some((round, nodes)) = frontier.pop_last()
-            && let Some(vertices) = dag.get_round(round).filter(|_| round > dag.get_floor())
-        {
-            let new_nodes = self.find_unreached(round, nodes);
-            for node in new_nodes.iter().map(|key| vertices.get_node(key)) {
+    /// Iterates in descending round over the vertices that edges to the first versions of `authors`
+    /// in `round` would add.
+    pub fn iter_additions<'a>(
+        &'a self,
+        dag: &'a Dag,
+        round: Round,
+        authors: ServerSet,
+    ) -> impl Iterator<Item = (Round, NodeSet)> + 'a {
+        let roots = NodeSet { first_versions: authors, ..NodeSet::default() };
+        let mut frontier = BTreeMap::from([(round, roots)]);
+        let levels = std::iter::from_fn(move || {
+            let (round, nodes) = frontier.pop_last()?;
+            let (vertices, nodes) = (dag.get_round(round)?, self.find_unreached(round, nodes));
+            for node in nodes.iter().map(|key| vertices.get_node(key)) {
                 for (parent_round, group) in dag.get_live_groups(&node.vertex) {
-                    frontier.entry(parent_round).or_default().extend(&node.get_parents(group));
+                    node.add_parents_to(group, frontier.entry(parent_round).or_default());
                 }
             }
-            self.rounds.entry(round).or_default().extend(&new_nodes);
+            Some((round, nodes))
+        });
+        levels.filter(|(_, nodes)| nodes.get_count() > 0)
+    }
+
+    /// Adds the first versions of `authors` in `round`, and their ancestors.
+    pub fn add_vertices(&mut self, dag: &Dag, round: Round, authors: ServerSet) {
+        for (round, nodes) in self.iter_additions(dag, round, authors).collect::<Vec<_>>() {
+            self.rounds.entry(round).or_default().extend(&nodes);
         }
+    }
+
+    /// Forgets the rounds at or below `floor`.
+    pub fn raise_floor(&mut self, floor: Round) {
+        self.rounds = self.rounds.split_off(&(floor + 1));
     }
 }

@@ -1,27 +1,40 @@
 //! Creates this server's vertices (V4, V5).
 
 use super::edge_selector::EdgeSelector;
-use super::pacer::{Pacer, ProposalWait};
-use super::reputation::Reputation;
+use super::pacer::Pacer;
+use super::suspicion::Suspicion;
 use crate::Timestamp;
-use crate::consensus::availability::Availability;
-use crate::consensus::committer::Committer;
-use crate::consensus::common::Environment;
-use crate::consensus::mempool::Mempool;
-use crate::protocol::{ConsensusMessage, Payload};
-use rampart_types::{Committee, DayCertificate, Round, Vertex, VertexBody, encode};
+use crate::consensus::common::{Effects, View};
+use crate::protocol::ConsensusMessage;
+use rampart_types::{
+    BatchHeader, Committee, DayCertificate, Round, ServerIndex, ServerSet, Vertex, VertexBody,
+    encode,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// The rounds below the quorum round on which a proposal may still build.
+const MAX_FILLED_ROUND_COUNT: u64 = 2;
+
+/// What the next proposal waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProposalWait {
+    /// The server may not propose, or has a write outstanding.
+    Input,
+    /// The pacing interval, which ends at this time.
+    Timer(Timestamp),
+    /// A quorum of eligible vertices in `round`. Held ones complete it from `timeout_at` on.
+    Quorum { round: Round, timeout_at: Option<Timestamp> },
+}
+
 /// The state behind this server's proposals.
 pub struct Proposer {
-    pub reputation: Reputation,
-    pub day_certificate: Option<Box<DayCertificate>>,
-    pub wait: ProposalWait,
     pacer: Pacer,
-    pub edge_selector: EdgeSelector,
-    /// The round that can be proposed, and since when.
-    ready_since: (Round, Timestamp),
+    suspicion: Suspicion,
+    selector: EdgeSelector,
+    day_certificate: Option<Box<DayCertificate>>,
+    /// Since when only held vertices complete the quorum of the next proposal.
+    blocked_since: Option<Timestamp>,
     /// When this process created each of its recent vertices (R5).
     creation_times: BTreeMap<Round, Timestamp>,
 }
@@ -30,21 +43,64 @@ impl Proposer {
     /// Returns a proposer that has created nothing.
     pub fn new(committee: Committee) -> Self {
         Self {
-            reputation: Reputation::new(committee),
-            day_certificate: None,
-            wait: ProposalWait::Input,
             pacer: Pacer::default(),
-            edge_selector: EdgeSelector::default(),
-            ready_since: (Round(0), Timestamp::ZERO),
+            suspicion: Suspicion::new(committee),
+            selector: EdgeSelector::default(),
+            day_certificate: None,
+            blocked_since: None,
             creation_times: BTreeMap::new(),
         }
     }
 
     /// Notes that `vertex` came from its author.
-    pub fn observe_direct_vertex(&mut self, environment: &Environment, vertex: &Vertex) {
-        if self.reputation.observe_direct_vertex(environment, vertex) {
-            self.pacer.observe_arrival(environment, vertex.round, vertex.author);
+    pub fn observe_direct_vertex(&mut self, view: &View, vertex: &Vertex) {
+        if self.suspicion.observe_report(view, vertex) {
+            self.pacer.observe_arrival(view, vertex.round, vertex.author);
         }
+    }
+
+    /// Notes that the DAG has accepted `vertex`.
+    pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
+        self.suspicion.observe_acceptance(view, vertex, was_fetched);
+        // A server that avoids other authors than this one references what this one announces.
+        if !self.get_avoided().is_empty() {
+            let slots =
+                view.dag.get_live_groups(vertex).map(|(round, group)| (round, group.parents));
+            self.selector.announcements.add_slots(view, vertex.author, slots);
+        }
+    }
+
+    /// Notes that `sender` holds the vertices of `slots`.
+    pub fn receive_announcement(
+        &mut self,
+        view: &View,
+        sender: ServerIndex,
+        slots: Vec<(Round, ServerSet)>,
+    ) {
+        self.selector.announcements.add_slots(view, sender, slots);
+    }
+
+    /// Sets the certificate that the next vertices carry.
+    pub fn set_day_certificate(&mut self, certificate: Option<Box<DayCertificate>>) {
+        self.day_certificate = certificate;
+    }
+
+    /// Returns whether the next vertex carries a day certificate.
+    pub fn has_day_certificate(&self) -> bool {
+        self.day_certificate.is_some()
+    }
+
+    /// Returns the authors whose vertices are held, the excluded ones included.
+    pub fn get_avoided(&self) -> ServerSet {
+        self.selector.get_avoided()
+    }
+
+    /// Returns the authors whose vertex of `round` is missing and will probably arrive. An honest
+    /// author references its previous vertex, so one that is in the next round has skipped `round`.
+    pub fn find_expected(&self, view: &View, round: Round) -> ServerSet {
+        let [earlier, previous, accepted, next] =
+            [round - 2, round - 1, round, round + 1].map(|it| view.dag.get_authors(it));
+        ((earlier | previous) & view.get_other_servers()) - accepted - next - self.get_avoided()
     }
 
     /// Returns when this process created its vertex of `round`.
@@ -52,87 +108,105 @@ impl Proposer {
         self.creation_times.get(&round).copied()
     }
 
-    /// Creates and queues the next vertex if it is due. The caller adds it to the DAG, which puts
-    /// its record into the group commit that releases it.
-    ///
-    /// A server that is behind skips to the highest round with a quorum. Its missing slots are
-    /// skipped directly, and a slot that every voter reaches commits without its vertices.
-    pub fn try_propose(
-        &mut self,
-        environment: &mut Environment,
-        mempool: &mut Mempool,
-        batches: &mut Availability,
-        committer: &Committer,
-    ) -> Option<Arc<Vertex>> {
-        let now = environment.view.now;
-        let find_suspects =
-            |round| self.edge_selector.find_suspects(environment, &self.reputation, round);
-        let schedule = self.pacer.schedule_proposal(
-            environment,
-            batches.get_backlog_deadline(),
-            find_suspects,
-        );
-        let round = schedule.map_err(|wait| self.wait = wait).ok()?;
-        if self.ready_since.0 != round {
-            self.ready_since = (round, now);
-            self.reputation.evaluate_round(environment, round);
-            environment.view.peers.set_withholding(self.reputation.get_withholding());
-        }
-        let wait_until = self.ready_since.1 + environment.view.timing.get_pacing_interval() / 2;
-        self.wait = ProposalWait::Timer(wait_until);
-        let parents = self.edge_selector.select_strong_parents(
-            environment,
-            &self.reputation,
-            round,
-            now < wait_until,
-        )?;
-        self.wait = ProposalWait::Input;
+    /// Forgets the rounds at or below `floor`.
+    pub fn raise_floor(&mut self, floor: Round) {
+        self.selector.raise_floor(floor);
+        self.creation_times = self.creation_times.split_off(&floor);
+    }
 
-        batches.store_deferred(&environment.view, &mut environment.effects);
-        let proposed = mempool.take_batch(&environment.view, &mut environment.effects, round);
+    /// Returns the round and the strong parents of the next vertex if it is due, and the caller must
+    /// then call [`Self::sign_vertex`].
+    ///
+    /// A server that is behind skips to the highest round with a quorum of eligible vertices. It
+    /// skips no round because of held ones, since that round would then lack a quorum without them.
+    pub fn select_parents(
+        &mut self,
+        view: &View,
+        backlog_deadline: Timestamp,
+    ) -> Result<(Round, ServerSet), ProposalWait> {
+        let due_at = self.pacer.get_due_time(view, backlog_deadline);
+        let (quorum_round, own_round) = (view.dag.get_quorum_round(), view.get_own_round());
+        if view.now < due_at {
+            return Err(ProposalWait::Timer(due_at));
+        }
+        if quorum_round < own_round {
+            return Err(ProposalWait::Quorum { round: own_round, timeout_at: None });
+        }
+        let avoided = match self.blocked_since {
+            Some(_) => self.get_avoided() | view.get_excluded(),
+            None => self.suspicion.find_avoided(view),
+        };
+        self.selector.classify_vertices(view, avoided);
+        let filled_count = if self.creation_times.is_empty() { 0 } else { MAX_FILLED_ROUND_COUNT };
+        let lowest_round = (quorum_round - filled_count)
+            .max(own_round.max(view.dag.get_floor() + 1))
+            .min(quorum_round);
+        let has_quorum = |round: &Round| {
+            self.selector.get_eligible(view, *round).len() >= view.get_committee().get_quorum()
+        };
+        let round = match (lowest_round.0..=quorum_round.0).map(Round).rfind(has_quorum) {
+            Some(round) => round,
+            None => self.wait_for_expected(view, lowest_round).map(|()| lowest_round)?,
+        };
+        self.blocked_since = None;
+        Ok((round + 1, self.selector.select_strong_parents(view, round)))
+    }
+
+    /// Signs the vertex with the `parents` of [`Self::select_parents`], and queues it behind the next
+    /// group commit. The caller adds it to the DAG, which puts its record into that commit.
+    /// `get_acknowledgeable` returns the authors of a round whose batches an edge of a depth acknowledges.
+    pub fn sign_vertex(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        parents: (Round, ServerSet),
+        batch: Option<BatchHeader>,
+        gc_round: Round,
+        get_acknowledgeable: impl Fn(Round, u16) -> ServerSet,
+    ) -> Arc<Vertex> {
+        let (round, signer) = (parents.0, &view.context.signer);
+        let lowest_round =
+            (round - view.get_parameters().gc_depth).max(gc_round + 1).min(round - 1);
         let body = VertexBody {
             round,
-            author: environment.view.context.own_index,
-            edges: self.edge_selector.build_edges(
-                environment,
-                &self.reputation,
-                batches,
-                committer,
-                round,
-                parents,
-            ),
-            // A withholding author is reported as absent, so that all servers distrust it once a
-            // majority does.
-            deferred: environment.view.dag.get_authors(round - 1)
-                - parents
-                - self.reputation.get_withholding(),
-            batch: proposed.as_ref().map(|proposed| proposed.batch.header),
-            coin_share: environment.view.context.signer.sign_coin_share(round),
+            author: view.context.own_index,
+            edges: self.selector.build_edges(view, parents, lowest_round, get_acknowledgeable),
+            suspected: self.suspicion.build_report(view, round),
+            batch,
+            coin_share: signer.sign_coin_share(round),
             day_certificate: self.day_certificate.clone(),
         };
-        let vertex = Arc::new(Vertex::new(body, |digest| {
-            environment.view.context.signer.sign_vertex(digest)
-        }));
-        environment.effects.broadcast_after_write(ConsensusMessage::Vertex(vertex.clone()));
-        if let Some(proposed) = &proposed
-            && proposed.is_new
-        {
-            environment.effects.broadcast_after_write(ConsensusMessage::Batch(Payload(
-                proposed.batch.bytes.clone(),
-            )));
+        let vertex = Arc::new(Vertex::new(body, |digest| signer.sign_vertex(digest)));
+        vertex.validate(&view.context.federation).expect("the selected edges are valid");
+        effects.broadcast_vertex(vertex.clone(), view.now);
+        let slots = self.selector.take_announcement(view);
+        if !slots.is_empty() {
+            effects.broadcast_after_write(ConsensusMessage::Held(slots));
         }
-        batches.add_own_batch(
-            &environment.view,
-            &mut environment.effects,
-            round,
-            proposed.map(|it| it.batch),
-        );
-        environment.effects.schedule_write(now);
-        environment.effects.counters.proposed_vertex_count += 1;
-        environment.effects.counters.proposed_vertex_bytes += encode(&vertex).len() as u64;
-        self.pacer.observe_proposal(now);
-        self.creation_times = self.creation_times.split_off(&committer.get_gc_round());
-        self.creation_times.insert(round, now);
-        Some(vertex)
+        effects.counters.proposed_vertex_count += 1;
+        effects.counters.proposed_vertex_bytes += encode(&vertex).len() as u64;
+        self.suspicion.observe_report(view, &vertex);
+        self.pacer.observe_proposal(view.now);
+        self.creation_times.insert(round, view.now);
+        vertex
+    }
+
+    /// Fails while the expected vertices of `round` are worth waiting for, before held ones complete
+    /// its quorum. The wait is long only if it can keep avoided authors out of that quorum.
+    fn wait_for_expected(&mut self, view: &View, round: Round) -> Result<(), ProposalWait> {
+        let (committee, avoided) = (view.get_committee(), self.get_avoided());
+        let expected_count = self.find_expected(view, round).len();
+        let [accepted_count, next_count] =
+            [round, round + 1].map(|it| (view.dag.get_authors(it) - avoided).len());
+        let missing_count = committee.get_quorum().saturating_sub(accepted_count);
+        let timeout = match (1..=expected_count).contains(&missing_count) {
+            true => view.timing.get_stall_timeout(),
+            false => view.timing.get_pacing_interval() / 2,
+        };
+        let timeout_at = *self.blocked_since.get_or_insert(view.now) + timeout;
+        if expected_count > 0 && next_count < committee.get_weak_quorum() && view.now < timeout_at {
+            return Err(ProposalWait::Quorum { round, timeout_at: Some(timeout_at) });
+        }
+        Ok(())
     }
 }

@@ -2,4 +2,4 @@
 
 mod replies;
 
-pub use replies::{NOMINAL_VERTEX_BYTES, Responder, estimate_size};
+pub use replies::answer_request;

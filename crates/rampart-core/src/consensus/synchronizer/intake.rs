@@ -1,287 +1,252 @@
 //! Verifies received vertices and decides which of them to keep (V2, V3, V8).
 
-use super::pending::PendingSet;
-use super::proof_exchange::ProofExchange;
-use super::twin_budget::TwinBudget;
-use crate::consensus::common::Environment;
-use crate::protocol::{AncestryRequest, ConsensusMessage, ParentHint};
-use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
-use std::{collections::BTreeMap, sync::Arc};
+use super::allowance::Allowances;
+use super::fetcher::{Dependency, Fetcher, request_versions};
+use super::parents::verify_differences;
+use super::pending::{PendingSet, PendingVertex};
+use crate::Timestamp;
+use crate::consensus::common::{Effects, View};
+use rampart_types::{Committee, Digest, Round, ServerIndex, ServerSet, Vertex, VertexId};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 /// The number of rounds above the expected newest round for which vertices are kept. Higher ones
 /// are fetched again, in ascending order, once the DAG approaches them.
 pub const PENDING_WINDOW_ROUNDS: u64 = 16;
 
-/// The path from a received vertex to the pending set.
-pub struct Intake {
-    pub pending: PendingSet,
-    pub twins: TwinBudget,
-    pub proofs: ProofExchange,
-    unverified: Vec<(ServerIndex, Arc<Vertex>)>,
-    /// The number of vertices requested from each peer and not yet received. Twins and vertices
-    /// of excluded authors are kept only on request. A peer loses its credit when it is excluded.
-    request_credits: Vec<usize>,
+/// A valid vertex with a correct signature, and the peer that sent it.
+pub struct VerifiedVertex {
+    sender: ServerIndex,
+    pub vertex: Arc<Vertex>,
 }
 
-impl Intake {
-    /// Returns an empty intake.
-    pub fn new(committee: Committee) -> Self {
+/// The path from a received vertex to the DAG.
+pub struct Synchronizer {
+    unverified: Vec<(ServerIndex, Arc<Vertex>)>,
+    pending: PendingSet,
+    allowances: Allowances,
+    fetcher: Fetcher,
+}
+
+impl Synchronizer {
+    /// Starts without vertices. `seed` is random.
+    pub fn new(committee: Committee, seed: u64) -> Self {
         Self {
-            pending: PendingSet::new(committee),
             unverified: Vec::new(),
-            request_credits: vec![0; committee.get_size()],
-            twins: TwinBudget::new(committee),
-            proofs: ProofExchange::new(committee),
+            pending: PendingSet::default(),
+            allowances: Allowances::new(committee),
+            fetcher: Fetcher::new(committee, seed),
         }
+    }
+
+    /// Returns the number of vertices that wait for their parents.
+    pub fn get_pending_count(&self) -> usize {
+        self.pending.get_count()
+    }
+
+    /// Returns when [`Self::send_requests`] next has work.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.fetcher.get_deadline()
     }
 
     /// Queues a valid vertex that may be useful, for batch verification.
     pub fn receive_vertex(
         &mut self,
-        environment: &mut Environment,
+        view: &View,
+        effects: &mut Effects,
         sender: ServerIndex,
         vertex: Arc<Vertex>,
     ) {
-        if let Err(error) = vertex.validate(&environment.view.context.federation) {
-            environment.view.peers.ban(sender, &error, environment.view.now);
-        } else if is_of_interest(environment, &vertex.get_id())
-            && !self.merge_duplicate(environment, sender, &vertex)
+        if let Err(error) = vertex.validate(&view.context.federation) {
+            return effects.report_misbehaviour(sender, error);
+        }
+        self.fetcher.observe_vertex(sender, &vertex);
+        if is_of_interest(view, &vertex.get_id())
+            && !self.merge_duplicate(view, sender, &vertex.get_id())
         {
             self.unverified.push((sender, vertex));
         }
     }
 
-    /// Verifies the queued signatures together, and makes the vertices up to `max_round` pending.
-    pub fn verify_vertices(&mut self, environment: &mut Environment, max_round: Round) {
-        if self.unverified.is_empty() {
-            return;
-        }
-        let excluded = environment.get_excluded();
-        let received = self.take_useful(environment, max_round, &excluded);
-        let vertices: Vec<_> = received.iter().map(|(_, vertex)| &**vertex).collect();
-        for index in environment.view.context.verifier.find_invalid_vertices(&vertices) {
-            environment.view.peers.ban(
-                received[index].0,
-                &"invalid vertex signature",
-                environment.view.now,
-            );
-        }
-        for (sender, vertex) in received {
-            // The ban covers every invalid signature found above.
-            if environment.view.peers.is_banned(sender) {
-                continue;
-            }
-            environment.view.authors.observe_vertex(&vertex);
-            let is_in_window =
-                vertex.round > environment.view.dag.get_floor() && vertex.round <= max_round;
-            if is_in_window && !self.merge_duplicate(environment, sender, &vertex) {
-                self.admit_vertex(environment, sender, vertex, &excluded);
-            }
-        }
-    }
-
-    /// Takes a peer's proof of equivocation. The versions of a new proof are kept without charge,
-    /// because the next round's vertices reference them. The sender does not claim their parents.
-    pub fn receive_proof(
+    /// Uses the reply of `sender` to a `ParentsRequest` for the group of `id` at `depth`.
+    pub fn receive_parents(
         &mut self,
-        environment: &mut Environment,
+        view: &View,
         sender: ServerIndex,
-        versions: [Arc<Vertex>; 2],
+        (id, depth): (VertexId, u16),
+        differences: &[(ServerIndex, Digest)],
     ) {
-        let (round, author) = (versions[0].round, versions[0].author);
-        if !self.proofs.receive_proof(environment, sender, &versions) {
-            return;
-        }
-        self.request_credits[author.as_usize()] = 0;
-        if author != environment.view.context.own_index
-            && (environment.view.dag.get_floor() + 1..=compute_window_end(environment))
-                .contains(&round)
+        // Only faulty authors have twins, so a longer list names invented parents.
+        if differences.len() <= view.get_committee().get_max_faulty()
+            && self.fetcher.accept_reply(Dependency::Twins(id, depth), sender)
+            && self.allowances.has_balance(view, sender)
+            && let Some(pending) = self.pending.get(&id)
+            && pending.mismatches.get(&depth) == Some(&None)
+            && let Some(ids) = verify_differences(&view.dag, &pending.vertex, depth, differences)
         {
-            for version in versions {
-                if !self.merge_duplicate(environment, author, &version) {
-                    self.pending.insert(version, author, environment.view.now);
-                }
-            }
-        }
-    }
-
-    /// Asks `peer` for the first versions of `authors` in `round`.
-    pub fn request_vertices(
-        &mut self,
-        environment: &mut Environment,
-        peer: ServerIndex,
-        round: Round,
-        authors: ServerSet,
-    ) {
-        self.add_credit(environment, peer, authors.len());
-        environment
-            .effects
-            .send(peer, ConsensusMessage::VerticesRequest { round, authors: Box::new(authors) });
-    }
-
-    /// Asks `peer` for the version `id`.
-    pub fn request_version(
-        &mut self,
-        environment: &mut Environment,
-        peer: ServerIndex,
-        id: VertexId,
-    ) {
-        self.add_credit(environment, peer, 1);
-        environment.effects.send(peer, ConsensusMessage::VersionRequest(id));
-    }
-
-    /// Asks `peer` for up to `max_vertex_count` equivocators' vertices in the history of `id`.
-    pub fn request_ancestry(
-        &mut self,
-        environment: &mut Environment,
-        peer: ServerIndex,
-        id: VertexId,
-        max_vertex_count: usize,
-    ) {
-        self.add_credit(environment, peer, max_vertex_count);
-        let request = AncestryRequest::new(environment, id, max_vertex_count);
-        environment.effects.send(peer, ConsensusMessage::AncestryRequest(Box::new(request)));
-    }
-
-    /// Takes a hint of `sender`. Only a peer that has been asked for vertices sends one.
-    pub fn receive_hint(
-        &mut self,
-        environment: &Environment,
-        sender: ServerIndex,
-        hint: ParentHint,
-    ) {
-        if self.request_credits[sender.as_usize()] > 0 {
-            let list_due_at = environment.view.now + environment.view.timing.get_repair_interval();
-            self.pending.apply_hint(sender, hint, list_due_at);
+            self.allowances.charge_parents(sender, id.round, ids.len());
+            self.pending.set_twin_parents(&id, depth, ids);
+            self.fetcher.remove_dependency(Dependency::Twins(id, depth));
         }
     }
 
     /// Asks `sender` for the unknown vertices among its `tips`.
     pub fn receive_tips(
         &mut self,
-        environment: &mut Environment,
+        view: &View,
+        effects: &mut Effects,
         sender: ServerIndex,
         tips: &[VertexId],
     ) {
-        let committee = environment.get_committee();
-        let is_unknown = |id: &&VertexId| {
+        let committee = view.get_committee();
+        let is_unknown = |id: &VertexId| {
             committee.contains(id.author)
-                && is_of_interest(environment, id)
-                && environment.view.dag.find_node(id).is_none()
-                && !self.pending.add_source(id, sender)
+                && is_of_interest(view, id)
+                && !self.merge_duplicate(view, sender, id)
         };
-        let unknown: Vec<_> =
-            tips.iter().filter(is_unknown).take(committee.get_size()).copied().collect();
-        for id in unknown {
-            self.request_version(environment, sender, id);
-        }
+        let ids = tips.iter().copied().filter(is_unknown).take(committee.get_size());
+        request_versions(effects, sender, ids.collect());
     }
 
-    /// Drops the pending vertices at or below `floor`, and refunds those twins.
-    pub fn raise_floor(&mut self, floor: Round) {
-        self.pending.raise_floor(floor);
-        self.twins.raise_floor(floor);
-    }
-
-    /// Removes the queued vertices, and returns those that are worth a signature check. Of the
-    /// vertices that cannot become pending, that is only the highest of each sender.
-    fn take_useful(
+    /// Verifies the queued signatures together. Of the vertices above `max_round`, which only show
+    /// their authors' progress, it returns the highest of each sender.
+    pub fn verify_vertices(
         &mut self,
-        environment: &Environment,
+        view: &View,
+        effects: &mut Effects,
         max_round: Round,
-        excluded: &ServerSet,
-    ) -> Vec<(ServerIndex, Arc<Vertex>)> {
-        let mut credits = BTreeMap::new();
-        let mut highest_vertices = BTreeMap::<ServerIndex, Arc<Vertex>>::new();
-        let mut useful = Vec::with_capacity(self.unverified.len());
-        for (sender, vertex) in self.unverified.drain(..) {
-            let mut may_keep = vertex.round <= max_round;
-            if may_keep && excluded.contains(vertex.author) {
-                let credit =
-                    credits.entry(sender).or_insert(self.request_credits[sender.as_usize()]);
-                may_keep = *credit > 0;
-                *credit = credit.saturating_sub(1);
-            }
-            if may_keep {
-                useful.push((sender, vertex));
-            } else if vertex.round > environment.view.authors.get_latest_round(vertex.author)
-                && highest_vertices.get(&sender).is_none_or(|highest| vertex.round > highest.round)
-            {
-                highest_vertices.insert(sender, vertex);
-            }
+    ) -> Vec<VerifiedVertex> {
+        if self.unverified.is_empty() {
+            return Vec::new();
         }
-        useful.extend(highest_vertices);
-        useful
+        let (mut received, excluded) = (std::mem::take(&mut self.unverified), view.get_excluded());
+        let mut future_vertices: Vec<_> =
+            received.extract_if(.., |(_, vertex)| vertex.round > max_round).collect();
+        received.retain(|(sender, vertex)| {
+            !excluded.contains(vertex.author)
+                || self.find_version(view, vertex).is_none()
+                || self.allowances.has_balance(view, *sender)
+        });
+        future_vertices.retain(|(_, it)| it.round > view.authors.get_latest_round(it.author));
+        future_vertices.sort_by_key(|(_, vertex)| vertex.round);
+        received.extend(BTreeMap::from_iter(future_vertices));
+
+        let vertices: Vec<_> = received.iter().map(|(_, vertex)| &**vertex).collect();
+        let invalid_indexes = view.context.verifier.find_invalid_vertices(&vertices);
+        let forgers: ServerSet = invalid_indexes.into_iter().map(|it| received[it].0).collect();
+        forgers.iter().for_each(|it| effects.report_misbehaviour(it, "invalid vertex signature"));
+        received.retain(|(sender, _)| !forgers.contains(*sender));
+        received.into_iter().map(|(sender, vertex)| VerifiedVertex { sender, vertex }).collect()
     }
 
-    fn add_credit(&mut self, environment: &mut Environment, peer: ServerIndex, count: usize) {
-        let credit = &mut self.request_credits[peer.as_usize()];
-        *credit = (*credit + count).min(environment.get_committee().get_size() * 2);
-        environment.effects.counters.repair_request_count += 1;
-    }
-
-    /// Returns whether `vertex` is accepted or pending. A pending one gains `sender` as a source.
-    fn merge_duplicate(
-        &mut self,
-        environment: &Environment,
-        sender: ServerIndex,
-        vertex: &Vertex,
-    ) -> bool {
-        let id = vertex.get_id();
-        environment.view.dag.find_node(&id).is_some() || self.pending.add_source(&id, sender)
-    }
-
-    fn admit_vertex(
-        &mut self,
-        environment: &mut Environment,
-        sender: ServerIndex,
-        vertex: Arc<Vertex>,
-        excluded: &ServerSet,
-    ) {
-        let (round, author) = (vertex.round, vertex.author);
-        let other_version = environment
-            .view
-            .dag
-            .get_first_version(round, author)
-            .or(self.pending.find_version(round, author))
-            .cloned();
-        if let Some(first) = &other_version
-            && self.proofs.report_versions(environment, [first, &vertex])
-            && author != environment.view.context.own_index
+    /// Makes a new vertex pending, unless it is a twin and its sender has no allowance. Returns
+    /// another version of its slot, if one is known. Call it before its author's latest round is updated.
+    pub fn admit_vertex(&mut self, view: &View, verified: &VerifiedVertex) -> Option<Arc<Vertex>> {
+        let (sender, vertex) = (verified.sender, &verified.vertex);
+        if vertex.round <= view.dag.get_floor()
+            || self.merge_duplicate(view, sender, &vertex.get_id())
         {
-            self.request_credits[author.as_usize()] = 0;
-            return self.pending.insert(vertex, sender, environment.view.now);
+            return None;
         }
-        if sender == author {
-            self.proofs.resend_proofs(environment, author, excluded);
+        let other_version = self.find_version(view, vertex).cloned();
+        if other_version.is_some() {
+            if !self.allowances.has_balance(view, sender) {
+                return other_version;
+            }
+            self.allowances.charge_twin(sender, vertex);
         }
-        if !excluded.is_empty() {
-            self.proofs.inform_author(environment, &vertex, excluded);
+        let was_fetched =
+            sender != vertex.author || vertex.round < view.authors.get_latest_round(sender);
+        self.pending.insert(vertex.clone(), sender, was_fetched, view.now);
+        other_version
+    }
+
+    /// Returns a pending vertex whose parents are all accepted. The caller adds it to the DAG.
+    pub fn find_resolved(&mut self, view: &View) -> Option<&PendingVertex> {
+        self.pending.find_resolved(&view.dag)
+    }
+
+    /// Notes that the DAG has accepted `vertex`.
+    pub fn observe_acceptance(&mut self, vertex: &Vertex) {
+        let id = vertex.get_id();
+        self.fetcher.remove_dependency(Dependency::Slot(id.round, id.author));
+        for depth in self.pending.remove_accepted(&id).iter().flat_map(|it| it.mismatches.keys()) {
+            self.fetcher.remove_dependency(Dependency::Twins(id, *depth));
         }
-        if other_version.is_some() || excluded.contains(author) {
-            let credit = &mut self.request_credits[sender.as_usize()];
-            let Some(remaining) = credit.checked_sub(1) else { return };
-            *credit = remaining;
+    }
+
+    /// Selects the suspended peers and the rounds that are fetched whole. Call it once in each repair
+    /// interval, with the round that `f + 1` authors have reached.
+    pub fn review_requests(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        network_round: Round,
+        avoided: ServerSet,
+    ) {
+        self.fetcher.update_suspended(view, effects, &mut self.pending, avoided);
+        self.fetcher.update_rounds(view, &self.pending, network_round);
+    }
+
+    /// Sends the requests that are due.
+    pub fn send_requests(&mut self, view: &View, effects: &mut Effects) {
+        while let Some(pending) = self.pending.pop_changed() {
+            self.fetcher.add_dependencies(view, pending);
         }
-        if other_version.is_none() || self.twins.try_charge(sender, &vertex) {
-            self.pending.insert(vertex, sender, environment.view.now);
+        self.fetcher.send_requests(view, effects, &mut self.pending, &self.allowances);
+    }
+
+    /// Asks one of `peers` for the vertices of `authors` in `round`, for which the next proposal
+    /// waits. If many are missing the whole round is slow, and a request would only add load.
+    pub fn request_overdue(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        (round, authors): (Round, ServerSet),
+        peers: ServerSet,
+    ) {
+        let (committee, timing) = (view.get_committee(), &view.timing);
+        if peers.len() + 1 + committee.get_size() / 16 >= committee.get_quorum()
+            || view.now >= timing.get_round_advanced_at() + timing.get_round_duration() * 2
+        {
+            let authors = authors - self.pending.get_authors(round..round + 1);
+            self.fetcher.request_overdue(view, effects, (round, authors), peers);
         }
+    }
+
+    /// Drops the pending vertices at or below `floor`. The DAG has deleted those up to `prune_round`.
+    pub fn raise_floor(&mut self, floor: Round, prune_round: Round) {
+        self.pending.raise_floor(floor);
+        self.fetcher.raise_floor(floor);
+        self.allowances.prune_rounds(prune_round);
+    }
+
+    /// Returns whether the vertex `id` is accepted or pending. A pending one gains `sender` as a source.
+    fn merge_duplicate(&mut self, view: &View, sender: ServerIndex, id: &VertexId) -> bool {
+        view.dag.find_node(id).is_some()
+            || self.pending.add_sources(id, ServerSet::from_iter([sender]))
+    }
+
+    /// Returns any accepted or pending version of the slot of `vertex`.
+    fn find_version<'a>(&'a self, view: &'a View, vertex: &Vertex) -> Option<&'a Arc<Vertex>> {
+        let find_pending = || Some(&self.pending.find_version(vertex.round, vertex.author)?.vertex);
+        view.dag.get_first_version(vertex.round, vertex.author).or_else(find_pending)
     }
 }
 
-/// Returns the highest round for which vertices are kept.
+/// Returns the rounds for which vertices are kept.
 ///
 /// After a join the federation is at least `gc_depth` and a wave above the floor. Keeping its live
 /// vertices lets the rising floor close the gap, however slowly peers supply the older rounds.
-pub fn compute_window_end(environment: &Environment) -> Round {
-    let parameters = environment.get_parameters();
-    let certified_round = environment.view.dag.get_floor() + parameters.gc_depth;
-    environment.get_base_round().max(certified_round + parameters.wave_length)
-        + PENDING_WINDOW_ROUNDS
+pub fn compute_window(view: &View) -> RangeInclusive<Round> {
+    let (parameters, floor) = (view.get_parameters(), view.dag.get_floor());
+    let newest_round =
+        view.get_base_round().max(floor + parameters.gc_depth + parameters.wave_length);
+    floor + 1..=newest_round + PENDING_WINDOW_ROUNDS
 }
 
 /// Returns whether the vertex `id` is within the window, or is its author's latest.
-fn is_of_interest(environment: &Environment, id: &VertexId) -> bool {
-    let window = environment.view.dag.get_floor() + 1..=compute_window_end(environment);
-    window.contains(&id.round) || id.round > environment.view.authors.get_latest_round(id.author)
+fn is_of_interest(view: &View, id: &VertexId) -> bool {
+    compute_window(view).contains(&id.round) || id.round > view.authors.get_latest_round(id.author)
 }

@@ -1,22 +1,13 @@
-//! Pending vertices, the requests for their parents, twins and proofs of equivocation.
+//! Turns received vertices into vertices whose parents are accepted, and fetches what they lack.
 
+mod allowance;
+mod fetcher;
 mod intake;
+mod parents;
 mod pending;
-mod proof_exchange;
-mod repair;
-mod slot_fetcher;
-mod twin_ancestry;
-mod twin_budget;
-mod twin_fetcher;
-mod twin_guesses;
-mod twin_hints;
+mod proofs;
+mod replies;
 
-pub use intake::{Intake, PENDING_WINDOW_ROUNDS, compute_window_end};
-#[cfg(test)]
-pub use pending::{Blocker, PendingSet};
-pub use proof_exchange::list_proofs;
-pub use repair::Repair;
-#[cfg(test)]
-pub use twin_budget::TwinBudget;
-#[cfg(test)]
-pub use twin_hints::TwinHints;
+pub use intake::{PENDING_WINDOW_ROUNDS, Synchronizer, compute_window};
+pub use proofs::{gossip_proof, resend_proofs, verify_proof};
+pub use replies::answer_vertex_request;

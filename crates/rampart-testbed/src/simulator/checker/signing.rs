@@ -152,7 +152,7 @@ mod tests {
             round: Round(round),
             author: SERVER,
             edges: Vec::new(),
-            deferred: [ServerIndex(version)].into_iter().collect(),
+            suspected: [ServerIndex(version)].into_iter().collect(),
             batch: None,
             coin_share: SignatureShare([0; 96]),
             day_certificate: None,

@@ -1,175 +1,236 @@
-//! The vertices whose weak edges wait for an announcement (V7).
+//! The edges, reports and announcements of a server's own vertices (V4, V5, V7).
 
+use super::equivocation::sign_twin;
+use super::synchronization::receive_broadcasts;
 use super::*;
-use crate::consensus::proposer::{Announcer, ForkExposure, OwnHistory};
+use crate::protocol::RecoveryReply;
 
-const STRAGGLER: ServerIndex = ServerIndex(6);
+/// The time between two rounds, which is the idle pacing interval.
+const ROUND_DURATION: Duration = Duration::from_millis(200);
+/// The author that the tests' peers report.
+const SUSPECT: ServerIndex = ServerIndex(6);
 
-/// Server 0 of seven, which holds round 1 of all peers and rounds 2 and 3 of peers 1 to 5. No vertex
-/// references the straggler's.
-struct Holder {
-    fixture: Fixture,
-    server: Consensus,
-    first_round: Vec<Arc<Vertex>>,
-    announcer: Announcer,
-    history: OwnHistory,
+/// Lets `server` sign, with a recovery reply from every peer.
+pub(super) fn finish_recovery(server: &mut Consensus) {
+    for (peer, message) in poll_messages(server, Timestamp::ZERO) {
+        if let ConsensusMessage::RecoveryRequest { nonce } = message {
+            let reply =
+                RecoveryReply { nonce, round: Round(0), latest_vertex: None, is_signing: true };
+            receive_message(server, Timestamp::ZERO, peer, ConsensusMessage::RecoveryReply(reply));
+        }
+    }
 }
 
-impl Holder {
+/// Server 0 of 7, which has proposed in round 1.
+struct TestProposer {
+    fixture: Fixture,
+    server: Consensus,
+    now: Timestamp,
+    announced_slots: Vec<(Round, ServerSet)>,
+}
+
+impl TestProposer {
     fn new() -> Self {
-        Self::with_parameters(Parameters::default())
+        let fixture = Fixture::with_size(7);
+        let mut server = fixture.start_server(Vec::new());
+        finish_recovery(&mut server);
+        let mut proposer =
+            Self { fixture, server, now: Timestamp::ZERO, announced_slots: Vec::new() };
+        proposer.propose_after(&[]).unwrap();
+        proposer
     }
 
-    fn with_parameters(parameters: Parameters) -> Self {
-        let fixture = Fixture::with_parameters(7, parameters);
-        let first_round = fixture.sign_round(&[]);
-        let second_round = &fixture.sign_round(&first_round[..5])[..5];
-        let third_round = &fixture.sign_round(second_round)[..5];
-        let vertices = first_round.iter().chain(second_round).chain(third_round);
-        let server = fixture.start_server(build_records(vertices));
-        let mut history = OwnHistory::default();
-        history.add_vertices(server.get_dag(), Round(3), server.get_dag().get_authors(Round(3)));
-        Self { fixture, server, first_round, announcer: Announcer::default(), history }
+    /// Signs a round of the six peers, of which the first `report_count` report `suspected`.
+    fn sign_reports(
+        &self,
+        parents: &[Arc<Vertex>],
+        report_count: u16,
+        suspected: ServerSet,
+    ) -> Vec<Arc<Vertex>> {
+        let edit = |body: &mut VertexBody| {
+            if body.author.0 <= report_count {
+                body.suspected = suspected;
+            }
+        };
+        (1..7).map(|author| self.fixture.sign_vertex(author, parents, edit)).collect()
     }
 
-    fn receive_announcements(&mut self, senders: &[u16]) {
-        for sender in senders.iter().copied().map(ServerIndex) {
-            let authors = [STRAGGLER].into_iter().collect();
-            let environment = &self.server.environment;
-            self.announcer.observe_announcement(environment, sender, Round(1), authors);
+    /// Signs a round in which a majority reports [`SUSPECT`].
+    fn sign_round(&self, parents: &[Arc<Vertex>]) -> Vec<Arc<Vertex>> {
+        self.sign_reports(parents, 4, ServerSet::from_iter([SUSPECT]))
+    }
+
+    fn announce_slot(&mut self, senders: &[u16], round: u64, author: u16) {
+        let slots = vec![(Round(round), ServerSet::from_iter([ServerIndex(author)]))];
+        for sender in senders {
+            receive_message(
+                &mut self.server,
+                self.now,
+                *sender,
+                ConsensusMessage::Held(slots.clone()),
+            );
         }
     }
 
-    /// Returns the first proposal from `first_round` on that may reference the straggler's
-    /// vertex of `round`.
-    fn find_release(&mut self, round: u64, first_round: u64, selective: ServerSet) -> Option<u64> {
-        (first_round..30).find(|proposal_round| {
-            let held = self.announcer.hold_vertices(
-                &mut self.server.environment,
-                &self.history,
-                selective,
-                Round(1),
-                Round(*proposal_round),
-            );
-            held.get(&Round(round)).is_none_or(|authors| !authors.contains(STRAGGLER))
-        })
+    /// Delivers `vertices` a round later, and returns the vertex that the server then broadcasts.
+    fn propose_after(&mut self, vertices: &[Arc<Vertex>]) -> Option<Arc<Vertex>> {
+        self.now += ROUND_DURATION;
+        receive_broadcasts(&mut self.server, self.now, vertices);
+        let mut proposal = None;
+        for output in self.server.poll_outputs(self.now) {
+            let ConsensusOutput::Write(write) = output else { continue };
+            let envelopes = write.complete(|_| Ok::<_, ()>(())).unwrap();
+            self.server.handle_input(self.now, ConsensusInput::WriteCompleted);
+            for message in envelopes.into_iter().flat_map(|envelope| envelope.messages) {
+                match message {
+                    Message::Consensus(ConsensusMessage::Vertex(vertex)) => proposal = Some(vertex),
+                    Message::Consensus(ConsensusMessage::Held(slots)) => {
+                        self.announced_slots.extend(slots)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        proposal
     }
 }
 
-#[test]
-fn holds_a_timely_vertex_only_if_its_author_is_selective() {
-    assert_eq!(Holder::new().find_release(1, 3, ServerSet::EMPTY), Some(3));
-
-    let mut holder = Holder::new();
-    holder.receive_announcements(&[1, 2, 3]);
-    assert_eq!(holder.find_release(1, 3, [STRAGGLER].into_iter().collect()), Some(7));
+fn has_edge(child: &Vertex, parent: &Vertex) -> bool {
+    let mut groups =
+        child.edges.iter().filter(|group| child.get_parent_round(group) == parent.round);
+    groups.any(|group| group.parents.contains(parent.author))
 }
 
 #[test]
-fn holds_a_delayed_vertex_until_a_majority_has_announced_it() {
-    for (senders, expected_round) in [([1, 2, 3], 6), ([1, 2, 2], 16)] {
-        let mut holder = Holder::new();
-        holder.receive_announcements(&senders);
-        assert_eq!(holder.find_release(1, 4, ServerSet::EMPTY), Some(expected_round));
-    }
-}
-
-#[test]
-fn releases_a_vertex_that_no_peer_announces_within_a_small_gc_depth() {
-    let mut holder = Holder::with_parameters(Parameters { gc_depth: 12, ..Parameters::default() });
-    assert_eq!(holder.find_release(1, 4, ServerSet::EMPTY), Some(8));
-}
-
-#[test]
-fn holds_no_vertex_that_the_own_history_reaches() {
-    let mut holder = Holder::new();
-    let authors = [STRAGGLER].into_iter().collect();
-    holder.history.add_vertices(holder.server.get_dag(), Round(1), authors);
-    assert_eq!(holder.find_release(1, 4, authors), Some(4));
-}
-
-#[test]
-fn holds_a_timely_vertex_with_a_held_parent() {
-    let mut holder = Holder::new();
-    let child = holder.fixture.sign_vertex(STRAGGLER.0, &holder.first_round, |_| {});
-    holder.server.environment.view.dag.insert(child, &[]);
-    holder.receive_announcements(&[1, 2, 3]);
-    assert_eq!(holder.find_release(2, 4, ServerSet::EMPTY), Some(6));
-}
-
-#[test]
-fn a_copy_that_arrives_two_rounds_late_is_not_direct() {
-    let Holder { fixture, mut server, first_round, .. } = Holder::new();
-    let second_round = fixture.sign_round(&first_round);
-    server.environment.view.authors.observe_vertex(&fixture.sign_vertex(0, &second_round, |_| {}));
-    for (vertices, is_direct) in [(first_round, false), (second_round, true)] {
-        let reputation = &mut server.proposer.reputation;
+fn avoids_an_author_only_if_a_majority_reports_it_and_at_most_f_others() {
+    for (report_count, first_suspect, is_referenced) in [(3, 6, true), (4, 5, false), (4, 4, true)]
+    {
+        let mut proposer = TestProposer::new();
+        let suspected = (first_suspect..7).map(ServerIndex).collect();
+        let vertices = proposer.sign_reports(&[], report_count, suspected);
+        let proposal = proposer.propose_after(&vertices).unwrap();
         assert_eq!(
-            reputation.observe_direct_vertex(&server.environment, vertices.last().unwrap()),
-            is_direct
+            has_edge(&proposal, &vertices[5]),
+            is_referenced,
+            "{report_count} {suspected:?}"
         );
     }
 }
 
 #[test]
-fn avoids_a_late_author_whose_vertex_references_an_unreached_equivocator() {
-    let fixture = Fixture::with_size(7);
-    let first_round: Vec<_> = (0..7).map(|it| fixture.sign_vertex(it, &[], |_| {})).collect();
-    let mut vertices = first_round.clone();
-    vertices.extend((1..=4).map(|author| fixture.sign_vertex(author, &first_round[..5], |_| {})));
-    vertices.push(fixture.sign_vertex(5, &first_round, |_| {}));
-    let mut server = fixture.start_server(build_records(&vertices));
-    let Consensus { environment, proposer, .. } = &mut server;
-    // Most vertices of round 2 lack authors 5 and 6, and two such offences make them late.
-    (0..2).for_each(|_| proposer.reputation.evaluate_round(environment, Round(4)));
-    let find_suspects = |environment: &_| {
-        proposer.edge_selector.find_suspects(environment, &proposer.reputation, Round(1))
-    };
-    assert!(find_suspects(environment).minor.is_empty());
-
-    let twin = fixture.sign_vertex(STRAGGLER.0, &[], |body| body.coin_share.0[0] = 1);
-    environment.view.authors.report_equivocation(&first_round[6], &twin, Round(1));
-
-    let suspects = find_suspects(environment);
-    assert_eq!(suspects.minor, [ServerIndex(5), STRAGGLER].into_iter().collect());
-    assert!(suspects.major.is_empty());
+fn reports_an_author_until_it_has_sent_16_vertices_after_a_fetched_one() {
+    let mut proposer = TestProposer::new();
+    let mut vertices = proposer.fixture.sign_round(&[]);
+    let message = ConsensusMessage::Vertex(vertices[5].clone());
+    receive_message(&mut proposer.server, proposer.now, 1, message);
+    for index in 0..=16 {
+        let suspected = proposer.propose_after(&vertices).unwrap().suspected;
+        assert_eq!(suspected, (index < 16).then_some(SUSPECT).into_iter().collect());
+        vertices = proposer.fixture.sign_round(&vertices);
+    }
 }
 
 #[test]
-fn refuses_a_trusted_author_that_references_a_long_chain_of_twins() {
-    for (link_count, is_refused) in [(3, false), (4, true)] {
-        let fixture = Fixture::with_size(7);
-        let (mut vertices, mut parents, mut forked_parents) = (Vec::new(), Vec::new(), Vec::new());
-        for _ in 0..link_count {
-            let twin = fixture.sign_vertex(6, &forked_parents, |body| body.coin_share.0[0] = 1);
-            parents = fixture.sign_round(&parents);
-            forked_parents = [&parents[..5], &[twin]].concat();
-            vertices.push((parents.clone(), forked_parents[5].clone()));
-        }
-        let mut server = fixture.start_server(build_records(vertices.iter().flat_map(|it| &it.0)));
-        let environment = &mut server.environment;
-        let mut twin_parents = Vec::new();
-        for (_, twin) in &vertices {
-            environment.view.dag.insert(twin.clone(), &twin_parents);
-            twin_parents = vec![twin.get_id()];
-        }
-        environment.view.dag.insert(fixture.sign_vertex(5, &forked_parents, |_| {}), &twin_parents);
-        for author in 0..5 {
-            environment.view.dag.insert(fixture.sign_vertex(author, &parents, |_| {}), &[]);
-        }
-        environment.view.authors.report_equivocation(&vertices[0].0[5], &vertices[0].1, Round(1));
-        let (round, mut history) = (Round(link_count + 1), OwnHistory::default());
-        history.add_vertices(&environment.view.dag, round, (0..5).map(ServerIndex).collect());
+fn reports_an_author_without_a_vertex_in_two_rounds() {
+    let mut proposer = TestProposer::new();
+    let mut vertices = Vec::new();
+    let reports = [6, 5, 5, 6].map(|author_count| {
+        vertices = proposer.fixture.sign_round(&vertices)[..author_count].to_vec();
+        proposer.propose_after(&vertices).unwrap().suspected.contains(SUSPECT)
+    });
+    assert_eq!(reports, [false, false, true, false]);
+}
 
-        // Every first version is reached, so only the twins count as links.
-        let mut announcer = Announcer::default();
-        let is_released = (2..20).any(|depth| {
-            let none = ServerSet::EMPTY;
-            let held = announcer.hold_vertices(environment, &history, none, round, round + depth);
-            !held[&round].contains(ServerIndex(5))
+#[test]
+fn releases_a_vertex_at_once_if_a_quorum_holds_it_and_periodically_if_a_majority_does() {
+    let cases = [(&[1, 6][..], None), (&[1, 2], Some(Round(5))), (&[1, 2, 3], Some(Round(3)))];
+    for (senders, expected_round) in cases {
+        let mut proposer = TestProposer::new();
+        let mut vertices = proposer.sign_round(&[]);
+        let held = vertices[5].clone();
+        proposer.propose_after(&vertices).unwrap();
+        assert_eq!(proposer.announced_slots, [(Round(1), ServerSet::from_iter([SUSPECT]))]);
+        proposer.announce_slot(senders, 1, 6);
+        let child = (0..8).find_map(|_| {
+            vertices = proposer.sign_round(&vertices[..5]);
+            proposer.propose_after(&vertices).filter(|proposal| has_edge(proposal, &held))
         });
-        assert_eq!(is_released, !is_refused, "{link_count} links");
-        let exposure = ForkExposure::compute(environment, &history);
-        assert_eq!(exposure.get_deeply_exposed(round).contains(ServerIndex(5)), is_refused);
+        assert_eq!(child.map(|child| child.round), expected_round, "{senders:?}");
+    }
+}
+
+#[test]
+fn holds_the_child_of_a_held_vertex_unless_edges_show_that_a_quorum_holds_it() {
+    for (child_count, is_released) in [(1, false), (3, true)] {
+        let mut proposer = TestProposer::new();
+        let first_round = proposer.sign_round(&[]);
+        proposer.propose_after(&first_round).unwrap();
+        let mut vertices = proposer.sign_round(&first_round[..5]);
+        vertices[..child_count].clone_from_slice(&proposer.sign_round(&first_round)[..child_count]);
+        let proposal = proposer.propose_after(&vertices).unwrap();
+        assert_eq!(has_edge(&proposal, &vertices[0]), is_released);
+    }
+}
+
+#[test]
+fn releases_no_vertex_that_adds_a_long_chain_of_an_equivocator() {
+    for (link_count, is_released) in [(3, true), (4, false)] {
+        let mut proposer = TestProposer::new();
+        let mut vertices = proposer.fixture.sign_round(&[]);
+        let versions = [vertices[5].clone(), sign_twin(&proposer.fixture, &vertices[5], 1)];
+        receive_message(
+            &mut proposer.server,
+            proposer.now,
+            1,
+            ConsensusMessage::Equivocation(versions),
+        );
+        for index in 1..=link_count {
+            proposer.propose_after(&vertices).unwrap();
+            let author = if index < link_count { 6 } else { 5 };
+            let child = proposer.fixture.sign_vertex(author, &vertices, |_| {});
+            vertices = proposer.fixture.sign_round(&vertices[..5]);
+            vertices[usize::from(author) - 1] = child;
+        }
+        proposer.announce_slot(&[1, 2, 3, 4], link_count + 1, 5);
+        let proposal = proposer.propose_after(&vertices).unwrap();
+        assert_eq!(has_edge(&proposal, &vertices[4]), is_released);
+    }
+}
+
+#[test]
+fn a_held_vertex_completes_a_quorum_only_after_the_stall_timeout() {
+    let mut proposer = TestProposer::new();
+    let first_round = proposer.sign_round(&[]);
+    proposer.propose_after(&first_round).unwrap();
+    let second_round = proposer.sign_round(&first_round[..5]);
+    let proposals = [(); 6].map(|()| proposer.propose_after(&second_round[2..]));
+    assert_eq!(proposals.iter().position(Option::is_some), Some(5));
+}
+
+#[test]
+fn gives_an_edge_to_a_late_vertex_that_its_parents_already_reach() {
+    let mut proposer = TestProposer::new();
+    let first_round = proposer.fixture.sign_round(&[]);
+    proposer.propose_after(&first_round[..5]).unwrap();
+    let vertices = [&first_round[5..], &proposer.fixture.sign_round(&first_round)].concat();
+    assert!(has_edge(&proposer.propose_after(&vertices).unwrap(), &first_round[5]));
+}
+
+#[test]
+fn serves_an_own_vertex_only_once_it_is_durable() {
+    let mut server = Fixture::new().start_server(Vec::new());
+    finish_recovery(&mut server);
+    server.poll_outputs(Timestamp::ZERO);
+    let id = server.get_dag().get_first_version(Round(1), ServerIndex(0)).unwrap().get_id();
+    for expected_count in [0, 2] {
+        let authors = Box::new(ServerSet::from_iter([id.author]));
+        let slot_request = ConsensusMessage::VerticesRequest { round: id.round, authors };
+        for request in [slot_request, ConsensusMessage::VersionsRequest(vec![id])] {
+            receive_message(&mut server, Timestamp::ZERO, 1, request);
+        }
+        let messages = poll_messages(&mut server, Timestamp::ZERO).into_iter();
+        let vertices = messages.filter(|(_, it)| matches!(it, ConsensusMessage::Vertex(_)));
+        assert_eq!(vertices.count(), expected_count);
+        server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
     }
 }

@@ -1,0 +1,180 @@
+//! The requests for missing vertices (V3, V6).
+
+use super::*;
+
+pub(super) const STEP: Duration = Duration::from_millis(5);
+
+pub(super) fn receive_broadcasts(server: &mut Consensus, now: Timestamp, vertices: &[Arc<Vertex>]) {
+    for vertex in vertices {
+        receive_message(server, now, vertex.author.0, ConsensusMessage::Vertex(vertex.clone()));
+    }
+}
+
+/// Polls `server`, and returns its requests as (peer, round, author).
+fn poll_slot_requests(server: &mut Consensus, now: Timestamp) -> Vec<(u16, u64, u16)> {
+    let mut requests = Vec::new();
+    for (peer, message) in poll_messages(server, now) {
+        if let ConsensusMessage::VerticesRequest { round, authors } = message {
+            requests.extend(authors.iter().map(|author| (peer, round.0, author.0)));
+        }
+    }
+    requests
+}
+
+#[test]
+fn accepts_a_blocked_chain_when_its_parent_arrives() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let first_round = fixture.sign_round(&[]);
+    let mut parents = first_round.clone();
+    receive_broadcasts(&mut server, Timestamp::ZERO, &first_round[1..]);
+    for _ in 0..10 {
+        parents = fixture.sign_round(&parents);
+        receive_broadcasts(&mut server, Timestamp::ZERO, &parents);
+    }
+    server.poll_outputs(Timestamp::ZERO);
+    assert_eq!(server.synchronizer.get_pending_count(), 30);
+
+    receive_broadcasts(&mut server, STEP, &first_round[..1]);
+    server.poll_outputs(STEP);
+    assert_eq!(server.get_dag().get_quorum_round(), Round(11));
+}
+
+#[test]
+fn a_false_round_trip_does_not_delay_the_request_to_another_source() {
+    let fixture = Fixture::new();
+    let parents = fixture.sign_round(&[]);
+    let children = fixture.sign_round(&parents);
+    let mut server = fixture.start_server(build_records(&parents[..2]));
+    let event = LinkEvent::RoundTrip(Duration::from_secs(3600));
+    server.handle_input(Timestamp::ZERO, ConsensusInput::Link { peer: ServerIndex(3), event });
+    receive_broadcasts(&mut server, Timestamp::ZERO, &children[2..]);
+    server.poll_outputs(Timestamp::ZERO);
+    assert_eq!(poll_slot_requests(&mut server, STEP * 2), [(3, 1, 3)]);
+
+    receive_broadcasts(&mut server, STEP * 2, &children[..1]);
+    let mut requests = (3..40).flat_map(|step| poll_slot_requests(&mut server, STEP * step));
+    assert!(requests.any(|request| request == (1, 1, 3)));
+}
+
+#[test]
+fn unanswered_requests_back_off_but_a_new_source_is_asked_at_once() {
+    let fixture = Fixture::new();
+    let parents = fixture.sign_round(&[]);
+    let children = fixture.sign_round(&parents);
+    let mut server = fixture.start_server(build_records(&parents[..2]));
+    receive_broadcasts(&mut server, Timestamp::ZERO, &children[2..]);
+    let steps: Vec<_> = (0..1000)
+        .filter(|step| !poll_slot_requests(&mut server, STEP * *step).is_empty())
+        .collect();
+    assert!((5..20).contains(&steps.len()), "{steps:?}");
+
+    let mut later_steps = 1000..;
+    later_steps.find(|step| !poll_slot_requests(&mut server, STEP * *step).is_empty());
+    // That request times out after 120 ms.
+    let now = STEP * (later_steps.start + 30);
+    assert_eq!(poll_slot_requests(&mut server, now), []);
+    receive_message(&mut server, now, 1, ConsensusMessage::Vertex(children[2].clone()));
+    assert_eq!(poll_slot_requests(&mut server, now), [(1, 1, 3)]);
+}
+
+#[test]
+fn requests_a_referenced_slot_whose_pending_version_does_not_resolve() {
+    let fixture = Fixture::new();
+    let first_round = fixture.sign_round(&[]);
+    let second_round = fixture.sign_round(&first_round);
+    let unresolvable =
+        fixture.sign_vertex(3, &first_round, |body| body.edges[0].parents_digest = Digest([1; 32]));
+    let mut server =
+        fixture.start_server(build_records(first_round.iter().chain(&second_round[..2])));
+    let child = fixture.sign_vertex(1, &second_round, |_| {});
+    receive_broadcasts(&mut server, Timestamp::ZERO, &[unresolvable, child]);
+
+    assert_eq!(poll_slot_requests(&mut server, Timestamp::ZERO), []);
+    assert_eq!(poll_slot_requests(&mut server, STEP), []);
+    assert_eq!(poll_slot_requests(&mut server, STEP * 4), [(1, 2, 3)]);
+}
+
+#[test]
+fn fetches_whole_rounds_while_f_plus_one_authors_are_far_ahead() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let last_round = (0..6).fold(Vec::new(), |parents, _| fixture.sign_round(&parents));
+    let mut requests_first_round = |now, vertices| {
+        receive_broadcasts(&mut server, now, vertices);
+        poll_slot_requests(&mut server, now).iter().any(|(_, round, _)| *round == 1)
+    };
+    assert!(!requests_first_round(Timestamp::ZERO, &last_round[..1]));
+    assert!(requests_first_round(STEP * 2, &last_round[1..2]));
+}
+
+#[test]
+fn backs_off_while_the_vertices_of_a_round_stay_overdue() {
+    let fixture = Fixture::new();
+    let first_round = fixture.sign_round(&[]);
+    let second_round = [0, 1].map(|author| fixture.sign_vertex(author, &first_round, |_| {}));
+    let mut server = fixture.start_server(build_records(first_round.iter().chain(&second_round)));
+    super::parent_selection::finish_recovery(&mut server);
+    let request_count =
+        (0..200).filter(|step| !poll_slot_requests(&mut server, STEP * *step).is_empty()).count();
+    assert!((10..25).contains(&request_count), "{request_count} requests");
+}
+
+/// Signs `vertex` again with `weak_group_count` copies of its strong edges as weak ones.
+fn widen_vertex(fixture: &Fixture, vertex: &Vertex, weak_group_count: u16) -> Arc<Vertex> {
+    fixture.sign_vertex(vertex.author.0, &[], |body| {
+        let depths = 1..=1 + weak_group_count;
+        body.edges = depths.map(|depth| EdgeGroup { depth, ..vertex.edges[0].clone() }).collect();
+        body.round = Round(100);
+    })
+}
+
+#[test]
+fn refuses_a_vertex_with_too_many_edges() {
+    let fixture = Fixture::new();
+    let child = fixture.sign_vertex(3, &fixture.sign_round(&[]), |_| {});
+    let validate = |weak_group_count| {
+        widen_vertex(&fixture, &child, weak_group_count).validate(&fixture.contexts[0].federation)
+    };
+    assert_eq!(validate(4), Ok(()));
+    assert_eq!(validate(5), Err(VertexError::EdgeCount(18)));
+}
+
+#[test]
+fn lengthens_the_repair_interval_while_idle_rounds_are_slow() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let (mut parents, mut now) = (Vec::new(), Timestamp::ZERO);
+    let mut measure_interval = |round_duration_ms| {
+        for _ in 0..40 {
+            (parents, now) =
+                (fixture.sign_round(&parents), now + Duration::from_millis(round_duration_ms));
+            receive_broadcasts(&mut server, now, &parents);
+            server.poll_outputs(now);
+        }
+        server.environment.view.timing.get_repair_interval().as_millis()
+    };
+    assert_eq!(measure_interval(200), 10);
+    assert!(measure_interval(1800) > 250);
+    assert!(measure_interval(200) < 40);
+}
+
+#[test]
+fn bans_the_sender_of_a_false_proof_and_ignores_a_replayed_one() {
+    let fixture = Fixture::new();
+    let vertices = fixture.sign_round(&[]);
+    let twin = fixture.sign_vertex(3, &[], |body| body.coin_share = SignatureShare([1; 96]));
+    let forged = Arc::new(Vertex::new((**twin).clone(), |_| *vertices[2].get_signature()));
+    for second in [&vertices[2], &vertices[1], &forged] {
+        let mut server = fixture.start_server(Vec::new());
+        let proof = ConsensusMessage::Equivocation([vertices[2].clone(), second.clone()]);
+        receive_message(&mut server, Timestamp::ZERO, 1, proof);
+        assert!(server.environment.view.peers.is_banned(ServerIndex(1)));
+        assert!(server.environment.get_excluded().is_empty());
+    }
+    let mut authors = fixture.start_server(Vec::new()).environment.view.authors;
+    assert!(authors.is_new_offence(&twin, Round(2)));
+    authors.report_equivocation(&vertices[2], &twin, Round(2));
+    assert!(authors.get_excluded(Round(5000)).is_empty());
+    assert!(!authors.is_new_offence(&twin, Round(5000)));
+}

@@ -1,0 +1,148 @@
+//! Connects the synchronizer and the proposer to the DAG.
+
+use super::Consensus;
+use crate::Timestamp;
+use crate::consensus::common::Environment;
+use crate::consensus::proposer::ProposalWait;
+use crate::consensus::synchronizer::{compute_window, gossip_proof, verify_proof};
+use crate::protocol::{ConsensusMessage, Payload, WalRecord};
+use rampart_types::{ServerIndex, Vertex, VertexId};
+use std::sync::Arc;
+
+/// The number of rounds by which `f + 1` authors may be ahead for a proposal to be of any use.
+const MAX_PROPOSAL_LAG_ROUNDS: u64 = 3;
+
+impl Consensus {
+    /// Verifies the received vertices, and adds those whose parents are accepted to the DAG.
+    pub(super) fn accept_vertices(&mut self) {
+        self.admit_vertices();
+        let mut accepted = Vec::new();
+        while let Some(resolved) = self.synchronizer.find_resolved(&self.environment) {
+            self.proposer.observe_acceptance(
+                &self.environment,
+                &resolved.vertex,
+                resolved.was_fetched,
+            );
+            let twin_parents = resolved.iter_twin_parents().copied().collect();
+            let vertex = resolved.vertex.clone();
+            self.insert_vertex(vertex.clone(), twin_parents);
+            accepted.push(vertex);
+        }
+        accepted.iter().for_each(|vertex| self.register_batch(vertex));
+    }
+
+    /// Excludes the author of `versions`, if they prove a new offence.
+    pub(super) fn receive_proof(&mut self, sender: ServerIndex, versions: &[Arc<Vertex>; 2]) {
+        let Environment { view, effects } = &mut self.environment;
+        if verify_proof(view, effects, sender, versions) {
+            view.authors.observe_vertex(&versions[0]);
+            self.exclude_author(&versions[0], &versions[1]);
+        }
+    }
+
+    /// Signs the next vertex if it is due, and returns what the one after it waits for.
+    pub(super) fn propose_vertex(&mut self) -> ProposalWait {
+        let quorum_round = self.environment.view.dag.get_quorum_round();
+        if !self.may_propose()
+            || self.network_round > quorum_round + MAX_PROPOSAL_LAG_ROUNDS
+            || self.environment.effects.is_writing()
+        {
+            return ProposalWait::Input;
+        }
+        let backlog_deadline = self.batches.get_backlog_deadline();
+        let parents = match self.proposer.select_parents(&self.environment, backlog_deadline) {
+            Ok(parents) => parents,
+            Err(wait) => return wait,
+        };
+        let Environment { view, effects } = &mut self.environment;
+        self.batches.store_deferred(view, effects);
+        let proposed = self.mempool.take_batch(view, effects, parents.0);
+        let vertex = self.proposer.sign_vertex(
+            view,
+            effects,
+            parents,
+            proposed.as_ref().map(|proposed| proposed.batch.header),
+            self.committer.get_gc_round(),
+            |round, depth| self.batches.get_acknowledgeable(view, round, depth),
+        );
+        if let Some(proposed) = proposed.as_ref().filter(|proposed| proposed.is_new) {
+            let payload = Payload(proposed.batch.bytes.clone());
+            effects.broadcast_after_write(ConsensusMessage::Batch(payload));
+        }
+        self.batches.add_own_batch(view, effects, vertex.round, proposed.map(|it| it.batch));
+        view.authors.observe_vertex(&vertex);
+        self.insert_vertex(vertex.clone(), Vec::new());
+        self.register_batch(&vertex);
+        ProposalWait::Input
+    }
+
+    /// Sends the requests for vertices that are due. `is_periodic` is set once in a repair interval.
+    pub(super) fn request_vertices(&mut self, is_periodic: bool) {
+        if self.certifier.is_dag_out_of_reach(&self.environment) {
+            return;
+        }
+        let Environment { view, effects } = &mut self.environment;
+        if is_periodic {
+            self.synchronizer.review_requests(
+                view,
+                effects,
+                self.network_round,
+                self.proposer.get_avoided(),
+            );
+        }
+        self.synchronizer.send_requests(view, effects);
+        if let ProposalWait::Quorum { round, .. } = self.proposal_wait
+            && is_periodic
+        {
+            let peers = view.dag.get_authors(round) - self.proposer.get_avoided();
+            let expected = self.proposer.find_expected(view, round);
+            self.synchronizer.request_overdue(view, effects, (round, expected), peers);
+        }
+    }
+
+    /// Returns when [`Self::request_vertices`] next has work, apart from its periodic part.
+    pub(super) fn get_vertex_request_deadline(&self) -> Option<Timestamp> {
+        let deadline = self.synchronizer.get_deadline();
+        deadline.filter(|_| !self.certifier.is_dag_out_of_reach(&self.environment))
+    }
+
+    fn admit_vertices(&mut self) {
+        let is_full = self.get_uncertified_depth() >= 2 || self.environment.effects.is_congested();
+        let Environment { view, effects } = &mut self.environment;
+        let max_round = if is_full { view.get_base_round() } else { *compute_window(view).end() };
+        for verified in self.synchronizer.verify_vertices(view, effects, max_round) {
+            if verified.vertex.round <= max_round
+                && let Some(other) = self.synchronizer.admit_vertex(&self.environment, &verified)
+            {
+                self.exclude_author(&other, &verified.vertex);
+            }
+            self.environment.view.authors.observe_vertex(&verified.vertex);
+        }
+        self.network_round = self.environment.view.authors.get_network_round();
+    }
+
+    fn exclude_author(&mut self, first: &Arc<Vertex>, second: &Arc<Vertex>) {
+        let Environment { view, effects } = &mut self.environment;
+        if let Some(record) = view.authors.report_equivocation(first, second, view.get_base_round())
+        {
+            effects.append_record(record);
+            gossip_proof(view, effects, first.author);
+        }
+    }
+
+    fn insert_vertex(&mut self, vertex: Arc<Vertex>, twin_parents: Vec<VertexId>) {
+        let Environment { view, effects } = &mut self.environment;
+        view.dag.insert(vertex.clone(), &twin_parents);
+        self.synchronizer.observe_acceptance(&vertex);
+        effects.append_record(WalRecord::Vertex { vertex, twin_parents });
+    }
+
+    fn register_batch(&mut self, vertex: &Vertex) {
+        let Environment { view, effects } = &mut self.environment;
+        self.batches.add_vertex(view, effects, vertex);
+        if vertex.batch.is_some() {
+            let commit_round = vertex.round + 3 * view.get_parameters().wave_length;
+            self.active_until = self.active_until.max(commit_round);
+        }
+    }
+}

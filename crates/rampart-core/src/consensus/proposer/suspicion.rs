@@ -1,0 +1,98 @@
+//! Finds the authors whose vertices most peers would have to fetch (V7). The result affects only
+//! which optional edges this server chooses.
+
+use crate::consensus::common::View;
+use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
+
+/// The score for a vertex that had to be fetched, or references an excluded author.
+/// A timely vertex from its author removes one point.
+const FETCH_POINTS: u8 = 16;
+/// The rounds after the start of an exclusion in which an honest peer may still lack the proof.
+const GOSSIP_ROUND_COUNT: u64 = 1;
+/// The highest score, which bounds the time to recover.
+const MAX_SCORE: u8 = 128;
+
+/// What one author has sent to this server.
+#[derive(Clone, Default)]
+struct AuthorState {
+    score: u8,
+    latest_round: Round,
+    /// The `suspected` field of the vertex of `latest_round`.
+    report: ServerSet,
+}
+
+/// This server's score of each author, and the reports of its peers.
+pub struct Suspicion {
+    authors: Vec<AuthorState>,
+    /// For each author, the number of reports that name it.
+    report_counts: Vec<u16>,
+}
+
+impl Suspicion {
+    /// Starts with no suspected author.
+    pub fn new(committee: Committee) -> Self {
+        Self {
+            authors: vec![AuthorState::default(); committee.get_size()],
+            report_counts: vec![0; committee.get_size()],
+        }
+    }
+
+    /// Counts the report of a `vertex` that its author has sent, and returns whether it is that
+    /// author's latest.
+    pub fn observe_report(&mut self, view: &View, vertex: &Vertex) -> bool {
+        let state = &mut self.authors[vertex.author.as_usize()];
+        if vertex.round <= state.latest_round {
+            return false;
+        }
+        let report = vertex.suspected & view.context.federation.members;
+        (report - state.report).iter().for_each(|it| self.report_counts[it.as_usize()] += 1);
+        (state.report - report).iter().for_each(|it| self.report_counts[it.as_usize()] -= 1);
+        (state.latest_round, state.report) = (vertex.round, report);
+        true
+    }
+
+    /// Scores the author of an accepted `vertex`. A server that is behind fetches every author's
+    /// vertices, so those above its next round do not count.
+    pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
+        let (score, own_round) =
+            (&mut self.authors[vertex.author.as_usize()].score, view.get_own_round());
+        if was_fetched && vertex.round <= own_round + 1 || references_excluded(view, vertex) {
+            *score = (*score + FETCH_POINTS).min(MAX_SCORE);
+        } else if !was_fetched && vertex.round + 1 >= own_round {
+            *score = score.saturating_sub(1);
+        }
+    }
+
+    /// Returns the report for the proposal of `round`: the excluded authors, those with a score, and
+    /// those without a vertex in the two rounds below, whose next one may have a hidden history.
+    pub fn build_report(&self, view: &View, round: Round) -> ServerSet {
+        let present = view.dag.get_authors(round - 1) | view.dag.get_authors(round - 2);
+        let is_suspected = |author: &ServerIndex| {
+            self.authors[author.as_usize()].score > 0
+                || round > Round(2) && !present.contains(*author)
+        };
+        view.get_other_servers().iter().filter(is_suspected).collect::<ServerSet>()
+            | view.get_excluded()
+    }
+
+    /// Returns the excluded authors, and the most reported of those that a majority reports, up to
+    /// `f` in all.
+    pub fn find_avoided(&self, view: &View) -> ServerSet {
+        let (committee, excluded) = (view.get_committee(), view.get_excluded());
+        let mut counts = self.report_counts.clone();
+        excluded.iter().for_each(|author| counts[author.as_usize()] = u16::MAX);
+        let quorum_count = *counts.select_nth_unstable(committee.get_quorum() - 1).1;
+        let max_count = quorum_count.max(committee.get_majority() as u16 - 1);
+        let others = view.get_other_servers().iter();
+        excluded | others.filter(|it| self.report_counts[it.as_usize()] > max_count).collect()
+    }
+}
+
+/// Returns whether `vertex` has an edge to a vertex that an author signed well after its exclusion.
+fn references_excluded(view: &View, vertex: &Vertex) -> bool {
+    let excluded = view.get_excluded();
+    view.dag.get_live_groups(vertex).any(|(round, group)| {
+        let mut authors = (group.parents & excluded).iter();
+        authors.any(|it| round > view.authors.get_exclusion_start(it) + GOSSIP_ROUND_COUNT)
+    })
+}

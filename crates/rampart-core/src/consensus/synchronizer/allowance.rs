@@ -1,0 +1,89 @@
+//! Limits the twins, and the edges to twins, that each peer may supply (V8, P7).
+
+use crate::consensus::common::View;
+use rampart_types::{Committee, EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexId};
+use std::collections::BTreeMap;
+
+/// The memory, and the size of the log records, that any `f` suppliers can cause together.
+const MAX_FAULTY_BYTES: usize = 256 << 20;
+/// The limit for one supplier in a small committee.
+const MAX_SUPPLIER_BYTES: usize = 4 << 20;
+/// The memory of a pending twin with its index entries, without its edge groups.
+const TWIN_BYTES: usize = 1024;
+/// The memory of an edge group, and of the request for its parents.
+const GROUP_BYTES: usize = size_of::<EdgeGroup>() + 768;
+/// The twins that a peer may supply outside a stall, in addition to one of every faulty author.
+const SPARE_TWIN_COUNT: usize = 16;
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    twin_count: usize,
+    byte_count: usize,
+}
+
+/// What each peer has supplied in the rounds that are in memory.
+pub struct Allowances {
+    charges: BTreeMap<Round, Vec<(ServerIndex, Usage)>>,
+    usages: Vec<Usage>,
+    max_usage: Usage,
+}
+
+impl Allowances {
+    /// Starts without charges.
+    pub fn new(committee: Committee) -> Self {
+        let max_faulty = committee.get_max_faulty();
+        Self {
+            charges: BTreeMap::new(),
+            usages: vec![Usage::default(); committee.get_size()],
+            max_usage: Usage {
+                twin_count: SPARE_TWIN_COUNT + max_faulty,
+                byte_count: (MAX_FAULTY_BYTES / max_faulty.max(1)).min(MAX_SUPPLIER_BYTES),
+            },
+        }
+    }
+
+    /// Returns whether `peer` may supply more. During a stall the quorum may need any twin, so only
+    /// the limit on bytes applies.
+    pub fn has_balance(&self, view: &View, peer: ServerIndex) -> bool {
+        let usage = self.usages[peer.as_usize()];
+        let is_regular =
+            usage.twin_count < self.max_usage.twin_count && !view.get_excluded().contains(peer);
+        usage.byte_count < self.max_usage.byte_count
+            && (is_regular || view.timing.is_stalled(view.now))
+    }
+
+    /// Returns those of `peers` that have a balance.
+    pub fn filter_suppliers(&self, view: &View, peers: ServerSet) -> ServerSet {
+        peers.iter().filter(|peer| self.has_balance(view, *peer)).collect()
+    }
+
+    /// Charges `twin` to `supplier`.
+    pub fn charge_twin(&mut self, supplier: ServerIndex, twin: &Vertex) {
+        let byte_count = TWIN_BYTES + twin.edges.len() * GROUP_BYTES;
+        self.add_charge(supplier, twin.round, Usage { twin_count: 1, byte_count });
+    }
+
+    /// Charges `supplier` for naming `parent_count` twins as parents of a vertex of `round`.
+    pub fn charge_parents(&mut self, supplier: ServerIndex, round: Round, parent_count: usize) {
+        let byte_count = parent_count * size_of::<VertexId>();
+        self.add_charge(supplier, round, Usage { twin_count: 0, byte_count });
+    }
+
+    /// Refunds the rounds at or below `prune_round`, which have left memory.
+    pub fn prune_rounds(&mut self, prune_round: Round) {
+        let retained = self.charges.split_off(&(prune_round + 1));
+        let refunded = std::mem::replace(&mut self.charges, retained);
+        for (supplier, charge) in refunded.into_values().flatten() {
+            let usage = &mut self.usages[supplier.as_usize()];
+            usage.twin_count -= charge.twin_count;
+            usage.byte_count -= charge.byte_count;
+        }
+    }
+
+    fn add_charge(&mut self, supplier: ServerIndex, round: Round, charge: Usage) {
+        let usage = &mut self.usages[supplier.as_usize()];
+        usage.twin_count += charge.twin_count;
+        usage.byte_count += charge.byte_count;
+        self.charges.entry(round).or_default().push((supplier, charge));
+    }
+}

@@ -1,0 +1,346 @@
+//! Requests what the pending vertices and the next proposal lack (V6).
+
+use super::allowance::Allowances;
+use super::intake::PENDING_WINDOW_ROUNDS;
+use super::parents::build_request;
+use super::pending::{PendingSet, PendingVertex};
+use crate::Timestamp;
+use crate::consensus::common::{Effects, View};
+use crate::consensus::dag::ServerMatrix;
+use crate::link::{Backoff, RequestPolicy, RequestTracker};
+use crate::protocol::ConsensusMessage;
+use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The number of rounds behind `f + 1` authors at which whole rounds are fetched.
+const ROUND_FETCH_LAG: u64 = 3;
+/// The number of rounds below the base round in which a pending vertex does not suspend its author.
+const RECENT_ROUND_COUNT: u64 = 2;
+/// The limit on the peers that are asked for one parent at a time.
+const MAX_FAN_OUT: usize = 16;
+/// The time that a peer is expected to need for sending one vertex.
+const VERTEX_REPLY_DURATION: Duration = Duration::from_micros(100);
+/// The limit on the IDs in one `VersionsRequest`.
+pub const MAX_REQUESTED_VERSION_COUNT: usize = 256;
+
+/// Something that a pending vertex waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dependency {
+    /// Any version of a (round, author).
+    Slot(Round, ServerIndex),
+    /// The twins behind the edge group of a vertex at a depth: first their IDs, then the vertices.
+    Twins(VertexId, u16),
+}
+
+/// The missing slots of one round, and the peers whose pending vertices reference them.
+#[derive(Default)]
+struct RoundClaims {
+    authors: ServerSet,
+    /// A row for each peer, and a column for each author.
+    sources: ServerMatrix,
+}
+
+/// The requests for the overdue vertices of one round.
+#[derive(Default)]
+struct OverdueRequests {
+    round: Round,
+    backoff: Backoff,
+    due_at: Timestamp,
+}
+
+/// The outstanding requests for vertices.
+pub struct Fetcher {
+    dependencies: RequestTracker<Dependency>,
+    claims: BTreeMap<Round, RoundClaims>,
+    rounds: RequestTracker<Round>,
+    overdue: OverdueRequests,
+    /// The sources that get no request in this repair interval.
+    suspended: ServerSet,
+}
+
+impl Fetcher {
+    /// Starts without requests. `seed` is random.
+    pub fn new(committee: Committee, seed: u64) -> Self {
+        Self {
+            dependencies: RequestTracker::new(committee, seed).with_reported_sources(),
+            claims: BTreeMap::new(),
+            rounds: RequestTracker::new(committee, !seed),
+            overdue: OverdueRequests::default(),
+            suspended: ServerSet::EMPTY,
+        }
+    }
+
+    /// Returns when [`Self::send_requests`] next has work.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.dependencies.get_deadline().into_iter().chain(self.rounds.get_deadline()).min()
+    }
+
+    /// Counts `vertex` as the reply of `sender`, if that peer was asked for it.
+    pub fn observe_vertex(&mut self, sender: ServerIndex, vertex: &Vertex) {
+        self.dependencies.accept_reply(Dependency::Slot(vertex.round, vertex.author), sender);
+        self.rounds.accept_reply(vertex.round, sender);
+    }
+
+    /// Returns whether `sender` has been asked for `dependency` and has not replied yet.
+    pub fn accept_reply(&mut self, dependency: Dependency, sender: ServerIndex) -> bool {
+        self.dependencies.accept_reply(dependency, sender)
+    }
+
+    /// Stops requesting `dependency`.
+    pub fn remove_dependency(&mut self, dependency: Dependency) {
+        self.dependencies.remove(dependency);
+    }
+
+    /// Schedules the requests for what `pending` lacks, with its sources as theirs.
+    pub fn add_dependencies(&mut self, view: &View, pending: &PendingVertex) {
+        let (vertex, interval) = (&pending.vertex, view.timing.get_repair_interval());
+        if pending.sources.is_subset(&self.suspended) {
+            return;
+        }
+        for (round, group) in view.dag.get_live_groups(vertex) {
+            let missing = group.parents - view.dag.get_authors(round);
+            if missing.is_empty() {
+                continue;
+            }
+            let claims = self.claims.entry(round).or_default();
+            for source in pending.sources.iter() {
+                claims.sources.insert(view.get_committee().get_size(), source, &missing);
+            }
+            claims.authors |= missing;
+            // The broadcasts of the strong parents of a new vertex are probably in flight.
+            let is_in_flight = group.depth == 1 && !pending.was_fetched;
+            let due_at = if is_in_flight { pending.received_at + interval / 2 } else { view.now };
+            for author in missing.iter() {
+                self.dependencies.insert(Dependency::Slot(round, author), due_at);
+            }
+        }
+        for (depth, twin_parents) in &pending.mismatches {
+            // The replies for other vertices probably carry the same twins.
+            let due_at = if twin_parents.is_some() { view.now + interval } else { view.now };
+            self.dependencies.insert(Dependency::Twins(vertex.get_id(), *depth), due_at);
+        }
+    }
+
+    /// Sends the requests that are due.
+    pub fn send_requests(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        pending_set: &mut PendingSet,
+        allowances: &Allowances,
+    ) {
+        let get_sources = |dependency| match dependency {
+            Dependency::Slot(round, _)
+                if round > view.get_base_round() + 1 && self.rounds.contains(round) =>
+            {
+                ServerSet::EMPTY
+            }
+            Dependency::Slot(round, author) if may_resolve(view, pending_set, round, author) => {
+                ServerSet::EMPTY
+            }
+            Dependency::Slot(round, author) => {
+                self.claims[&round].sources.get_column(author) - self.suspended
+            }
+            Dependency::Twins(id, depth) => {
+                pending_set.propagate_sources(&id);
+                (pending_set.get(&id))
+                    .filter(|it| {
+                        list_missing_twins(view, pending_set, it, depth) != Some(Vec::new())
+                    })
+                    .map_or(ServerSet::EMPTY, |it| {
+                        allowances.filter_suppliers(view, it.sources - self.suspended)
+                    })
+            }
+        };
+        let policy = build_policy(view, 1, MAX_FAN_OUT);
+        let mut slots = BTreeMap::<_, ServerSet>::new();
+        let mut requested_twins = BTreeSet::new();
+        for (peer, key) in
+            self.dependencies.poll_requests(&view.peers, &policy, view.now, get_sources)
+        {
+            match key {
+                Dependency::Slot(round, author) => {
+                    slots.entry((peer, round)).or_default().insert(author);
+                }
+                Dependency::Twins(id, depth) => {
+                    let Some(pending) = pending_set.get(&id) else { continue };
+                    if let Some(mut ids) = list_missing_twins(view, pending_set, pending, depth) {
+                        ids.retain(|id| requested_twins.insert((peer, *id)));
+                        request_versions(effects, peer, ids);
+                    } else if let Some(request) =
+                        build_request(&view.dag, &pending.vertex, depth, effects.random.next_u64())
+                    {
+                        send_request(
+                            effects,
+                            peer,
+                            ConsensusMessage::ParentsRequest(request.into()),
+                        );
+                    }
+                }
+            }
+        }
+        let policy = build_policy(view, view.get_committee().get_size(), 2);
+        let get_sources = |round| find_peers_above(view, round);
+        for (peer, round) in self.rounds.poll_requests(&view.peers, &policy, view.now, get_sources)
+        {
+            let missing = view.context.federation.members - find_known(view, pending_set, round);
+            *slots.entry((peer, round)).or_default() |= missing;
+        }
+        for ((peer, round), authors) in slots {
+            request_slots(effects, peer, round, authors);
+        }
+    }
+
+    /// Suspends the `avoided` peers, and those with an old vertex that has not resolved, so that invented
+    /// parents cause few requests. One random peer is exempt, and all are during a stall.
+    pub fn update_suspended(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        pending_set: &mut PendingSet,
+        avoided: ServerSet,
+    ) {
+        if view.timing.is_stalled(view.now) {
+            if !std::mem::take(&mut self.suspended).is_empty() {
+                pending_set.mark_changed(usize::MAX, |_| true);
+            }
+            return;
+        }
+        let blocked = pending_set.get_authors(Round(0)..view.get_base_round() - RECENT_ROUND_COUNT);
+        self.suspended = blocked | avoided | view.get_excluded();
+        if let Some(peer) = (blocked - view.get_excluded()).iter().choose(&mut effects.random) {
+            self.suspended.remove(peer);
+            pending_set.mark_changed(1, |id| id.author == peer);
+        }
+    }
+
+    /// Selects the rounds that are fetched whole, because `f + 1` authors are in the much higher
+    /// `network_round`. It also checks again the slots that the next quorum may need.
+    pub fn update_rounds(&mut self, view: &View, pending_set: &PendingSet, network_round: Round) {
+        let base_round = view.get_base_round();
+        let end_round = match network_round >= base_round + ROUND_FETCH_LAG {
+            true => network_round.min(base_round + PENDING_WINDOW_ROUNDS + 1),
+            false => base_round,
+        };
+        let quorum = view.get_committee().get_quorum();
+        let rounds: Vec<_> = ((base_round.0 + 1..end_round.0).map(Round))
+            .filter(|round| find_known(view, pending_set, *round).len() < quorum)
+            .collect();
+        self.rounds.retain(|round| rounds.contains(&round));
+        for round in rounds {
+            if !self.rounds.contains(round) {
+                self.rounds.insert(round, view.now);
+            }
+        }
+        for (round, claims) in self.claims.range(base_round..=base_round + 1) {
+            for author in (claims.authors - view.dag.get_authors(*round)).iter() {
+                self.dependencies.insert(Dependency::Slot(*round, author), view.now);
+            }
+        }
+    }
+
+    /// Asks a nearby one of `peers` for the vertices of `authors` in `round`, which no vertex
+    /// references yet. One lost packet then costs a short round trip, not a retransmission timeout.
+    pub fn request_overdue(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        (round, authors): (Round, ServerSet),
+        peers: ServerSet,
+    ) {
+        if self.overdue.round != round {
+            self.overdue = OverdueRequests { round, ..OverdueRequests::default() };
+        }
+        if authors.is_empty() || view.now < self.overdue.due_at {
+            return;
+        }
+        let interval = view.timing.get_repair_interval();
+        let draw_cost =
+            |peer: &_| view.peers.get_round_trip(*peer) + effects.draw_duration(interval);
+        if let Some(peer) = (peers & view.peers.get_reachable()).iter().min_by_key(draw_cost) {
+            self.overdue.due_at = view.now + self.overdue.backoff.take_delay(interval / 4);
+            request_slots(effects, peer, round, authors);
+        }
+    }
+
+    /// Forgets the requests for the rounds at or below `floor`.
+    pub fn raise_floor(&mut self, floor: Round) {
+        self.claims = self.claims.split_off(&(floor + 1));
+        self.dependencies.retain(|dependency| match dependency {
+            Dependency::Slot(round, _) => round > floor,
+            Dependency::Twins(id, depth) => id.round - u64::from(depth) > floor,
+        });
+    }
+}
+
+/// Asks `peer` for the versions `ids`, if there are any.
+pub fn request_versions(effects: &mut Effects, peer: ServerIndex, ids: Vec<VertexId>) {
+    for ids in ids.chunks(MAX_REQUESTED_VERSION_COUNT) {
+        send_request(effects, peer, ConsensusMessage::VersionsRequest(ids.to_vec()));
+    }
+}
+
+fn request_slots(effects: &mut Effects, peer: ServerIndex, round: Round, authors: ServerSet) {
+    send_request(
+        effects,
+        peer,
+        ConsensusMessage::VerticesRequest { round, authors: authors.into() },
+    );
+}
+
+fn send_request(effects: &mut Effects, peer: ServerIndex, request: ConsensusMessage) {
+    effects.counters.repair_request_count += 1;
+    effects.send(peer, request);
+}
+
+/// Returns the policy for requests whose replies have `vertex_count` vertices.
+fn build_policy(view: &View, vertex_count: usize, max_fan_out: usize) -> RequestPolicy {
+    let reply_duration = VERTEX_REPLY_DURATION * vertex_count as u32;
+    RequestPolicy {
+        timeout: view.timing.get_repair_interval() * 2 + reply_duration * 2,
+        fan_out: 1..=max_fan_out,
+        reply_duration,
+        max_outstanding_count: usize::MAX,
+        max_requests_per_source: usize::MAX,
+    }
+}
+
+/// Returns whether (`round`, `author`) has a pending version that will probably be accepted. No
+/// version can be accepted before its previous round has a quorum.
+fn may_resolve(view: &View, pending_set: &PendingSet, round: Round, author: ServerIndex) -> bool {
+    let next_round = view.get_base_round() + 1;
+    pending_set.find_version(round, author).is_some_and(|pending| {
+        let is_recent =
+            view.now < pending.received_at + view.timing.get_active_round_duration() * 2;
+        !pending.sources.is_subset(&view.get_excluded())
+            && (round > next_round || round == next_round && is_recent)
+    })
+}
+
+/// Returns the parents in the group of `pending` at `depth` that are neither accepted nor pending,
+/// or `None` if their IDs are unknown.
+fn list_missing_twins(
+    view: &View,
+    pending_set: &PendingSet,
+    pending: &PendingVertex,
+    depth: u16,
+) -> Option<Vec<VertexId>> {
+    let ids = pending.mismatches.get(&depth)?.as_ref()?.iter().copied();
+    Some(
+        ids.filter(|id| view.dag.find_node(id).is_none() && pending_set.get(id).is_none())
+            .collect(),
+    )
+}
+
+/// Returns the authors with an accepted or pending vertex in `round`.
+fn find_known(view: &View, pending_set: &PendingSet, round: Round) -> ServerSet {
+    view.dag.get_authors(round) | pending_set.get_authors(round..round + 1)
+}
+
+/// Returns the servers that have signed a vertex above `round`, and so hold a quorum of it.
+fn find_peers_above(view: &View, round: Round) -> ServerSet {
+    view.get_committee().iter().filter(|it| view.authors.get_latest_round(*it) > round).collect()
+}
