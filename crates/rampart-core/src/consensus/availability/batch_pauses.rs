@@ -1,7 +1,7 @@
 //! Keeps live batches off the link of a server that is too far behind to use them (B1).
 
 use crate::Timestamp;
-use crate::consensus::common::Environment;
+use crate::consensus::common::{Effects, View};
 use crate::protocol::ConsensusMessage;
 use rampart_types::{ServerIndex, ServerSet};
 
@@ -32,8 +32,8 @@ impl BatchPauses {
 
     /// Asks all peers for a pause once in each stall timeout while `is_dag_out_of_reach`, and
     /// ends the pause afterwards.
-    pub fn send_requests(&mut self, environment: &mut Environment, is_dag_out_of_reach: bool) {
-        let (now, timeout) = (environment.view.now, environment.view.timing.get_stall_timeout());
+    pub fn send_requests(&mut self, view: &View, effects: &mut Effects, is_dag_out_of_reach: bool) {
+        let (now, timeout) = (view.now, view.timing.get_stall_timeout());
         let is_due = match self.requested_at {
             Some(requested_at) => !is_dag_out_of_reach || now >= requested_at + timeout,
             None => is_dag_out_of_reach,
@@ -41,7 +41,7 @@ impl BatchPauses {
         if is_due {
             self.requested_at = is_dag_out_of_reach.then_some(now);
             let message = ConsensusMessage::PauseBatches { is_paused: is_dag_out_of_reach };
-            environment.effects.multicast(environment.view.peers.get_reachable(), vec![message]);
+            effects.multicast(view.peers.get_reachable(), vec![message]);
         }
     }
 }

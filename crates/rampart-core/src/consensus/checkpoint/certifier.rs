@@ -5,7 +5,7 @@
 //! but waits for no vertex, and a share that one link loses delays only one aggregator.
 
 use crate::consensus::committer::permute_authors;
-use crate::consensus::common::{ConsensusOutput, Environment};
+use crate::consensus::common::{ConsensusOutput, Effects, View};
 use crate::protocol::{ConsensusMessage, LedgerRequest};
 use crate::{Context, ShareCollector, Timestamp};
 use rampart_types::{
@@ -126,13 +126,13 @@ impl Certifier {
     }
 
     /// Takes the ledger's checkpoint of the next commit.
-    pub fn add_checkpoint(&mut self, environment: &Environment, checkpoint: Checkpoint) {
+    pub fn add_checkpoint(&mut self, view: &View, checkpoint: Checkpoint) {
         self.executed_index = self.executed_index.max(checkpoint.commit_index);
         let commit = ExecutedCommit {
             checkpoint,
-            executed_at: environment.view.now,
+            executed_at: view.now,
             own_share: OwnShare::Unsigned,
-            aggregators: select_aggregators(environment.get_committee(), checkpoint.commit_index),
+            aggregators: select_aggregators(view.get_committee(), checkpoint.commit_index),
         };
         self.executed.insert(checkpoint.commit_index, commit);
     }
@@ -140,12 +140,12 @@ impl Certifier {
     /// Takes a peer's share.
     pub fn add_share(
         &mut self,
-        environment: &Environment,
+        view: &View,
         sender: ServerIndex,
         index: CommitIndex,
         share: SignatureShare,
     ) {
-        if self.is_in_window(environment, index) {
+        if self.is_in_window(view, index) {
             self.collectors.entry(index).or_default().insert(sender, share);
         }
     }
@@ -154,14 +154,12 @@ impl Certifier {
     /// executes a few commits late still certifies each of them.
     pub fn add_aggregate(
         &mut self,
-        environment: &Environment,
+        view: &View,
         sender: ServerIndex,
         index: CommitIndex,
         quorum: QuorumSignature,
     ) {
-        if self.is_in_window(environment, index)
-            && quorum.decode_signers(environment.get_committee()).is_ok()
-        {
+        if self.is_in_window(view, index) && quorum.decode_signers(view.get_committee()).is_ok() {
             self.aggregates.entry(index).or_default().entry(sender).or_insert(quorum);
         }
     }
@@ -169,22 +167,20 @@ impl Certifier {
     /// Verifies a peer's certificate if it is of this epoch and above every known one.
     pub fn receive_certificate(
         &mut self,
-        environment: &mut Environment,
+        view: &View,
+        effects: &mut Effects,
         sender: ServerIndex,
         certificate: CommitCertificate,
     ) {
         let index = certificate.checkpoint.commit_index;
-        if index > self.get_highest_index()
-            && index.get_epoch() == environment.view.context.federation.epoch
-        {
-            match environment
-                .view
+        if index > self.get_highest_index() && index.get_epoch() == view.context.federation.epoch {
+            match view
                 .context
                 .verifier
                 .verify_quorum(&certificate.to_statement(), &certificate.quorum)
             {
                 Ok(()) => self.highest = Some(certificate),
-                Err(error) => environment.view.peers.ban(sender, &error, environment.view.now),
+                Err(error) => effects.report_misbehaviour(sender, error),
             }
         }
     }
@@ -207,8 +203,8 @@ impl Certifier {
     ///
     /// That group commit starts at once, unless two of them would not fit a round. The share then
     /// waits for that of the next vertex.
-    pub fn sign_checkpoints(&mut self, environment: &mut Environment) {
-        let round_duration = environment.view.timing.get_round_duration();
+    pub fn sign_checkpoints(&mut self, view: &View, effects: &mut Effects) {
+        let round_duration = view.timing.get_round_duration();
         let is_disk_slow = self.write_duration * 2 > round_duration;
         let write_delay = if is_disk_slow { round_duration * 2 } else { Duration::ZERO };
         for commit in self
@@ -216,13 +212,10 @@ impl Certifier {
             .values_mut()
             .filter(|commit| matches!(commit.own_share, OwnShare::Unsigned))
         {
-            let share = environment
-                .view
-                .context
-                .signer
-                .sign_statement(&Statement::Checkpoint(commit.checkpoint));
+            let share =
+                view.context.signer.sign_statement(&Statement::Checkpoint(commit.checkpoint));
             commit.own_share = OwnShare::Buffered(share);
-            environment.effects.schedule_write(environment.view.now + write_delay);
+            effects.schedule_write(view.now + write_delay);
         }
     }
 
@@ -237,18 +230,15 @@ impl Certifier {
     }
 
     /// Sends and counts the own shares that the completed group commit has made durable.
-    pub fn complete_write(&mut self, environment: &mut Environment) {
-        let sample = environment.view.now.saturating_sub(self.write_started_at);
+    pub fn complete_write(&mut self, view: &View, effects: &mut Effects) {
+        let sample = view.now.saturating_sub(self.write_started_at);
         self.write_duration = (self.write_duration * 7 + sample) / 8;
         for (index, commit) in &mut self.executed {
             if let OwnShare::Writing(share) = commit.own_share {
                 commit.own_share = OwnShare::Durable(share);
-                self.collectors
-                    .entry(*index)
-                    .or_default()
-                    .insert(environment.view.context.own_index, share);
-                environment.effects.multicast(
-                    commit.aggregators & environment.get_other_servers(),
+                self.collectors.entry(*index).or_default().insert(view.context.own_index, share);
+                effects.multicast(
+                    commit.aggregators & view.get_other_servers(),
                     vec![ConsensusMessage::CheckpointShare { commit_index: *index, share }],
                 );
             }
@@ -256,10 +246,9 @@ impl Certifier {
     }
 
     /// Gives the ledger the highest certificate that it can store, or a target for catch-up.
-    pub fn certify_checkpoints(&mut self, environment: &mut Environment) {
+    pub fn certify_checkpoints(&mut self, view: &View, effects: &mut Effects) {
         let aggregated = self.executed.iter().rev().find_map(|(index, commit)| {
-            let (context, statement) =
-                (&environment.view.context, Statement::Checkpoint(commit.checkpoint));
+            let (context, statement) = (&view.context, Statement::Checkpoint(commit.checkpoint));
             let aggregates = self.aggregates.remove(index).unwrap_or_default();
             let quorum =
                 find_valid_aggregate(context, &statement, aggregates, &mut self.invalid_signers)
@@ -280,36 +269,34 @@ impl Certifier {
         if let Some(certificate) =
             certificates.max_by_key(|certificate| certificate.checkpoint.commit_index)
         {
-            self.send_aggregate(environment, &certificate);
+            self.send_aggregate(view, effects, &certificate);
             self.advance_to(&certificate);
-            environment
-                .effects
-                .push(ConsensusOutput::Ledger(LedgerRequest::Certify(Box::new(certificate))));
+            effects.push(ConsensusOutput::Ledger(LedgerRequest::Certify(Box::new(certificate))));
         }
-        self.start_catch_up(environment);
+        self.start_catch_up(view, effects);
     }
 
     /// Asks a nearby peer for its certificate while this server's own is overdue, or while it
     /// `is_lagging` behind the other servers' rounds.
-    pub fn request_overdue(&mut self, environment: &mut Environment, is_lagging: bool) {
-        let round_duration = environment.view.timing.get_round_duration();
-        let is_overdue = self.get_oldest_execution().is_some_and(|executed_at| {
-            executed_at + round_duration * 5 / 2 <= environment.view.now
-        });
-        if (is_overdue || is_lagging) && environment.view.now >= self.next_request_at {
-            self.next_request_at = environment.view.now + round_duration / 2;
-            if let Some(peer) =
-                environment.view.peers.draw_nearby(environment.get_other_servers(), round_duration)
-            {
-                environment.effects.send(peer, self.build_request());
+    pub fn request_overdue(&mut self, view: &View, effects: &mut Effects, is_lagging: bool) {
+        let round_duration = view.timing.get_round_duration();
+        let is_overdue = self
+            .get_oldest_execution()
+            .is_some_and(|executed_at| executed_at + round_duration * 5 / 2 <= view.now);
+        if (is_overdue || is_lagging) && view.now >= self.next_request_at {
+            self.next_request_at = view.now + round_duration / 2;
+            let nearby_peer = view.peers.get_reachable().iter().min_by_key(|peer| {
+                view.peers.get_round_trip(*peer) + effects.draw_duration(round_duration)
+            });
+            if let Some(peer) = nearby_peer {
+                effects.send(peer, self.build_request());
             }
         }
     }
 
     /// Returns whether peers have pruned the vertices that this server would need next.
-    pub fn is_dag_out_of_reach(&self, environment: &Environment) -> bool {
-        let reachable_gc_round =
-            environment.get_base_round() + environment.get_parameters().gc_depth;
+    pub fn is_dag_out_of_reach(&self, view: &View) -> bool {
+        let reachable_gc_round = view.get_base_round() + view.get_parameters().gc_depth;
         self.highest
             .as_ref()
             .is_some_and(|highest| highest.checkpoint.gc_round > reachable_gc_round)
@@ -318,12 +305,12 @@ impl Certifier {
     /// Broadcasts `certificate` if it covers a checkpoint that this server aggregates, and sends it
     /// to the aggregators that will get no share from this server. A faulty aggregator can
     /// therefore not keep a certificate from some servers by sending it to others first.
-    fn send_aggregate(&self, environment: &mut Environment, certificate: &CommitCertificate) {
+    fn send_aggregate(&self, view: &View, effects: &mut Effects, certificate: &CommitCertificate) {
         let (commit_index, others) =
-            (certificate.checkpoint.commit_index, environment.get_other_servers());
+            (certificate.checkpoint.commit_index, view.get_other_servers());
         let mut recipients = ServerSet::EMPTY;
         for (_, commit) in self.executed.range(..=commit_index) {
-            if commit.aggregators.contains(environment.view.context.own_index) {
+            if commit.aggregators.contains(view.context.own_index) {
                 recipients = others;
             } else if !matches!(commit.own_share, OwnShare::Durable(_)) {
                 recipients |= commit.aggregators;
@@ -331,11 +318,11 @@ impl Certifier {
         }
         let quorum = Box::new(certificate.quorum.clone());
         let message = ConsensusMessage::CheckpointAggregate { commit_index, quorum };
-        environment.effects.multicast(recipients, vec![message]);
+        effects.multicast(recipients, vec![message]);
     }
 
-    fn is_in_window(&self, environment: &Environment, index: CommitIndex) -> bool {
-        let window = SHARE_WINDOW_GC_DEPTHS * environment.get_parameters().gc_depth;
+    fn is_in_window(&self, view: &View, index: CommitIndex) -> bool {
+        let window = SHARE_WINDOW_GC_DEPTHS * view.get_parameters().gc_depth;
         index > self.certified_index && index <= self.certified_index + window
     }
 
@@ -343,7 +330,7 @@ impl Certifier {
         self.highest.as_ref().map_or(CommitIndex(0), |highest| highest.checkpoint.commit_index)
     }
 
-    fn start_catch_up(&mut self, environment: &mut Environment) {
+    fn start_catch_up(&mut self, view: &View, effects: &mut Effects) {
         let Some(highest) = self
             .highest
             .as_ref()
@@ -352,14 +339,13 @@ impl Certifier {
             self.behind_since = None;
             return;
         };
-        let is_overdue = *self.behind_since.get_or_insert(environment.view.now)
-            + environment.view.timing.get_stall_timeout()
-            <= environment.view.now;
-        let is_far_ahead = highest.checkpoint.gc_round > environment.get_base_round();
+        let is_overdue = *self.behind_since.get_or_insert(view.now)
+            + view.timing.get_stall_timeout()
+            <= view.now;
+        let is_far_ahead = highest.checkpoint.gc_round > view.get_base_round();
         if (is_overdue || is_far_ahead) && highest.checkpoint.commit_index > self.catch_up_index {
             self.catch_up_index = highest.checkpoint.commit_index;
-            environment
-                .effects
+            effects
                 .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));
         }
     }

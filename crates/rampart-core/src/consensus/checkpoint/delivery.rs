@@ -3,8 +3,7 @@
 use crate::Timestamp;
 use crate::consensus::availability::Availability;
 use crate::consensus::committer::OrderedCommit;
-use crate::consensus::common::{ConsensusOutput, Environment};
-
+use crate::consensus::common::{ConsensusOutput, Effects};
 use crate::protocol::LedgerRequest;
 use rampart_types::{Batch, Checkpoint, CommitIndex, ServerIndex};
 use std::collections::VecDeque;
@@ -35,7 +34,7 @@ impl Delivery {
     /// Delivers the leading commits whose batches are all stored.
     pub fn deliver_commits(
         &mut self,
-        environment: &mut Environment,
+        effects: &mut Effects,
         store: &Availability,
         mut observe_delivery: impl FnMut(ServerIndex, &Batch),
         executed_index: CommitIndex,
@@ -60,9 +59,7 @@ impl Delivery {
                 observe_delivery(ordered.author, batch);
             }
             let commit = commit.into_commit(batches, own_vertex_created_at);
-            environment
-                .effects
-                .push(ConsensusOutput::Ledger(LedgerRequest::Execute(Box::new(commit))));
+            effects.push(ConsensusOutput::Ledger(LedgerRequest::Execute(Box::new(commit))));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Connects the mempool, the forwarder and the relay to the other components.
 
 use super::Consensus;
-use crate::consensus::common::{Admission, Environment, ForwardHeader};
+use crate::consensus::common::{Admission, ForwardHeader};
 use crate::protocol::Payload;
 use rampart_types::{Batch, ServerIndex};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ impl Consensus {
     pub(super) fn handle_forward(&mut self, origin: ServerIndex, forward_id: u64, events: Payload) {
         let header = ForwardHeader { origin, forward_id, size: events.0.len() };
         let may_propose = self.get_admission() != Admission::Unavailable;
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         if self.relay.try_accept_forward(view, effects, &mut self.mempool, header, may_propose) {
             self.batches.verify_forward(view, header, events.0);
         }
@@ -19,20 +19,20 @@ impl Consensus {
     /// Takes the verified `events` of an accepted forward, or `None` if one of them is invalid.
     pub(super) fn complete_forward(&mut self, header: ForwardHeader, events: Option<Arc<Batch>>) {
         if events.is_none() {
-            self.environment.effects.report_misbehaviour(header.origin, "invalid forwarded event");
+            self.effects.report_misbehaviour(header.origin, "invalid forwarded event");
         }
         self.mempool.complete_relayed(header.size, events.map(|batch| batch.bytes.clone()));
     }
 
     pub(super) fn forward_excess(&mut self) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         self.mempool.adjust_limits(view, self.batches.get_unverified_bytes());
         let avoided = self.proposer.get_avoided();
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
     }
 
     pub(super) fn retry_late_forwards(&mut self) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
 
         self.forwarder.retry_late_forwards(
             view,

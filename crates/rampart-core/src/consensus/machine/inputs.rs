@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::LinkEvent;
-use crate::consensus::common::{ConsensusInput, Environment, PayloadPurpose, VerificationResult};
+use crate::consensus::common::{ConsensusInput, PayloadPurpose, VerificationResult};
 use crate::consensus::responder::answer_request;
 use crate::consensus::synchronizer::resend_proofs;
 use crate::protocol::{ConsensusMessage, LedgerReport};
@@ -12,22 +12,20 @@ impl Consensus {
     pub(super) fn route_input(&mut self, input: ConsensusInput) {
         match input {
             ConsensusInput::Message { sender, message } => {
-                if !self.environment.view.peers.is_banned(sender) && self.can_handle(&message) {
+                if !self.view.peers.is_banned(sender) && self.can_handle(&message) {
                     self.route_message(sender, message);
                 }
             }
             ConsensusInput::Refusal { sender, request } => self.handle_refusal(sender, &request),
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
-            ConsensusInput::Submit(events) => {
-                self.mempool.submit_events(&self.environment.view, events)
-            }
+            ConsensusInput::Submit(events) => self.mempool.submit_events(&self.view, events),
             ConsensusInput::WriteCompleted => {
-                self.environment.effects.complete_write();
-                self.certifier.complete_write(&mut self.environment);
+                self.effects.complete_write();
+                self.certifier.complete_write(&self.view, &mut self.effects);
             }
             ConsensusInput::Verified(result) => self.handle_verification(result),
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
-                self.certifier.add_checkpoint(&self.environment, checkpoint)
+                self.certifier.add_checkpoint(&self.view, checkpoint)
             }
             ConsensusInput::Ledger(LedgerReport::Certified(state)) => {
                 self.advance_to_stored(&state)
@@ -39,72 +37,61 @@ impl Consensus {
     }
 
     fn route_message(&mut self, sender: ServerIndex, message: ConsensusMessage) {
-        let environment = &mut self.environment;
         match message {
             ConsensusMessage::Vertex(vertex) => {
                 if vertex.author == sender {
                     self.batch_pauses.set_paused(sender, false);
-                    self.proposer.observe_direct_vertex(environment, &vertex);
+                    self.proposer.observe_direct_vertex(&self.view, &vertex);
                 }
-                self.synchronizer.receive_vertex(
-                    &environment.view,
-                    &mut environment.effects,
-                    sender,
-                    vertex,
-                );
+                self.synchronizer.receive_vertex(&self.view, &mut self.effects, sender, vertex);
             }
             ConsensusMessage::Batch(payload) => {
-                let Environment { view, effects } = environment;
+                let Self { view, effects, .. } = self;
                 self.batches.receive_batch(view, effects, sender, payload.0)
             }
             ConsensusMessage::PinReport(report) => {
-                let Environment { view, effects } = environment;
+                let Self { view, effects, .. } = self;
                 self.batches.receive_pin_report(view, effects, sender, *report)
             }
             ConsensusMessage::PauseBatches { is_paused } => {
                 self.batch_pauses.set_paused(sender, is_paused)
             }
             ConsensusMessage::CheckpointShare { commit_index, share } => {
-                self.certifier.add_share(environment, sender, commit_index, share)
+                self.certifier.add_share(&self.view, sender, commit_index, share)
             }
             ConsensusMessage::CheckpointAggregate { commit_index, quorum } => {
-                self.certifier.add_aggregate(environment, sender, commit_index, *quorum)
+                self.certifier.add_aggregate(&self.view, sender, commit_index, *quorum)
             }
             ConsensusMessage::Coin { round, signature } => {
-                self.coins.receive_signature(environment, sender, round, signature)
+                self.coins.receive_signature(&self.view, sender, round, signature)
             }
-            ConsensusMessage::Certificate(certificate) => {
-                self.certifier.receive_certificate(environment, sender, *certificate)
-            }
-            ConsensusMessage::Parents { vertex, depth, differences } => self
-                .synchronizer
-                .receive_parents(environment, sender, (vertex, depth), &differences),
-            ConsensusMessage::Tips(tips) => self.synchronizer.receive_tips(
-                &environment.view,
-                &mut environment.effects,
+            ConsensusMessage::Certificate(certificate) => self.certifier.receive_certificate(
+                &self.view,
+                &mut self.effects,
                 sender,
-                &tips,
+                *certificate,
             ),
+            ConsensusMessage::Parents { vertex, depth, differences } => {
+                self.synchronizer.receive_parents(&self.view, sender, (vertex, depth), &differences)
+            }
+            ConsensusMessage::Tips(tips) => {
+                self.synchronizer.receive_tips(&self.view, &mut self.effects, sender, &tips)
+            }
             ConsensusMessage::Equivocation(versions) => self.receive_proof(sender, &versions),
             ConsensusMessage::Held(slots) => {
-                self.proposer.receive_announcement(environment, sender, slots)
+                self.proposer.receive_announcement(&self.view, sender, slots)
             }
             ConsensusMessage::Forward { forward_id, events } => {
                 self.handle_forward(sender, forward_id, events)
             }
-            ConsensusMessage::ForwardRefused { forward_id } => self.forwarder.handle_refusal(
-                &environment.view,
-                &mut self.mempool,
-                (sender, forward_id),
-            ),
-            ConsensusMessage::RecoveryRequest { nonce } => self.recovery.answer_request(
-                &environment.view,
-                &mut environment.effects,
-                sender,
-                nonce,
-            ),
+            ConsensusMessage::ForwardRefused { forward_id } => {
+                self.forwarder.handle_refusal(&self.view, &mut self.mempool, (sender, forward_id))
+            }
+            ConsensusMessage::RecoveryRequest { nonce } => {
+                self.recovery.answer_request(&self.view, &mut self.effects, sender, nonce)
+            }
             ConsensusMessage::RecoveryReply(reply) => self.handle_recovery_reply(sender, reply),
-            ConsensusMessage::DiskLost => self.recovery.add_lost_disk(&environment.view, sender),
+            ConsensusMessage::DiskLost => self.recovery.add_lost_disk(&self.view, sender),
             request @ (ConsensusMessage::VerticesRequest { .. }
             | ConsensusMessage::VersionsRequest(_)
             | ConsensusMessage::ParentsRequest { .. }
@@ -117,59 +104,47 @@ impl Consensus {
     fn handle_refusal(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
         tracing::debug!(%sender, ?request, "a peer refused a request");
         if let ConsensusMessage::BatchRequest { header, .. } = request {
-            self.batches.handle_refusal(&self.environment.view, sender, *header);
+            self.batches.handle_refusal(&self.view, sender, *header);
         }
     }
 
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         answer_request(view, effects, &self.batches, &self.certifier, sender, request);
     }
 
     /// Repeats on a new connection what the peer may have missed.
     fn handle_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
-        self.environment.view.peers.handle_link_event(peer, event);
-        let round_trip = self.environment.view.peers.find_longest_round_trip();
-        let gc_depth = self.environment.view.context.federation.get_parameters().gc_depth;
-        self.environment.view.timing.set_longest_round_trip(round_trip, gc_depth);
+        self.view.peers.handle_link_event(peer, event);
+        let round_trip = self.view.peers.find_longest_round_trip();
+        let gc_depth = self.view.context.federation.get_parameters().gc_depth;
+        self.view.timing.set_longest_round_trip(round_trip, gc_depth);
         if matches!(event, LinkEvent::Connected | LinkEvent::Disconnected) {
             self.batches.forget_pins(peer);
         }
         if event == LinkEvent::Connected {
-            resend_proofs(&self.environment.view, &mut self.environment.effects, peer);
+            resend_proofs(&self.view, &mut self.effects, peer);
             self.batch_pauses.set_paused(peer, false);
-            self.recovery.handle_connection(
-                &self.environment.view,
-                &mut self.environment.effects,
-                peer,
-            );
+            self.recovery.handle_connection(&self.view, &mut self.effects, peer);
             for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
             {
-                self.environment.effects.send(peer, message);
+                self.effects.send(peer, message);
             }
         }
     }
 
     /// Returns the announcement of this server's latest vertex.
     pub(super) fn build_own_tip(&self) -> Option<ConsensusMessage> {
-        let vertex = self
-            .environment
-            .view
-            .authors
-            .get_latest_vertex(self.environment.view.context.own_index)?;
+        let vertex = self.view.authors.get_latest_vertex(self.view.context.own_index)?;
         Some(ConsensusMessage::Tips(vec![vertex.get_id()]))
     }
 
     fn handle_verification(&mut self, result: VerificationResult) {
-        self.batches.complete_job(
-            &self.environment.view,
-            &mut self.environment.effects,
-            result.deferred_batches,
-        );
+        self.batches.complete_job(&self.view, &mut self.effects, result.deferred_batches);
         for (purpose, batch) in result.batches {
             match purpose {
                 PayloadPurpose::Batch(header) => {
-                    let Environment { view, effects } = &mut self.environment;
+                    let Self { view, effects, .. } = self;
                     self.batches.complete_verification(view, effects, header, batch)
                 }
                 PayloadPurpose::Forward(header) => self.complete_forward(header, batch),
@@ -195,12 +170,12 @@ impl Consensus {
         self.mempool.observe_stored(checkpoint.commit_index);
         self.delivery.skip_to(checkpoint);
         self.certified_round = state.resume_state.round;
-        self.schedule.certified_at = self.environment.view.now;
-        let prune_round = checkpoint.gc_round - self.environment.get_parameters().gc_depth;
-        self.environment.view.dag.raise_floor(checkpoint.gc_round, prune_round);
+        self.schedule.certified_at = self.view.now;
+        let prune_round = checkpoint.gc_round - self.view.get_parameters().gc_depth;
+        self.view.dag.raise_floor(checkpoint.gc_round, prune_round);
         self.synchronizer.raise_floor(checkpoint.gc_round, prune_round);
         self.proposer.raise_floor(checkpoint.gc_round);
-        self.batches.prune(&self.environment.view, checkpoint.commit_index, prune_round);
+        self.batches.prune(&self.view, checkpoint.commit_index, prune_round);
         self.replay_vertices();
     }
 }

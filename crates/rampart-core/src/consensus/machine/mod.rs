@@ -15,7 +15,7 @@ use super::committer::Committer;
 use crate::consensus::availability::{Availability, BatchPauses};
 use crate::consensus::checkpoint::{Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
-use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Environment};
+use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Effects, View};
 use crate::consensus::dag::Dag;
 use crate::consensus::mempool::Mempool;
 use crate::consensus::proposer::{ProposalWait, Proposer};
@@ -43,7 +43,8 @@ struct Schedule {
 
 /// The consensus state machine of one server.
 pub struct Consensus {
-    environment: Environment,
+    view: View,
+    effects: Effects,
     recovery: Recovery,
     synchronizer: Synchronizer,
     batches: Availability,
@@ -73,7 +74,7 @@ pub struct Consensus {
 
 impl Consensus {
     fn ban_reported_peers(&mut self) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         for (peer, reason) in effects.take_misbehaviours() {
             view.peers.ban(peer, &reason, view.now);
         }
@@ -81,7 +82,7 @@ impl Consensus {
 
     /// Returns the accepted vertices.
     pub fn get_dag(&self) -> &Dag {
-        &self.environment.view.dag
+        &self.view.dag
     }
 
     /// Returns whether the batch with `header` is verified and stored.
@@ -95,16 +96,16 @@ impl Machine for Consensus {
     type Output = ConsensusOutput;
 
     fn handle_input(&mut self, now: Timestamp, input: ConsensusInput) {
-        self.environment.view.now = now;
+        self.view.now = now;
         self.route_input(input);
         self.ban_reported_peers();
     }
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<ConsensusOutput> {
-        self.environment.view.now = now;
+        self.view.now = now;
         self.run_components();
         self.ban_reported_peers();
-        self.environment.effects.take_outputs()
+        self.effects.take_outputs()
     }
 
     fn get_deadline(&self) -> Timestamp {

@@ -2,7 +2,6 @@
 
 use super::Consensus;
 use crate::Timestamp;
-use crate::consensus::common::Environment;
 use crate::consensus::proposer::ProposalWait;
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::protocol::ConsensusMessage;
@@ -16,29 +15,29 @@ const MAX_TIP_COUNT: usize = 32_768;
 
 impl Consensus {
     pub(super) fn run_components(&mut self) {
-        self.environment.view.peers.decay_penalties(self.environment.view.now);
+        self.view.peers.decay_penalties(self.view.now);
         self.accept_vertices();
-        self.recovery.check_latest_vertex(&self.environment.view, &mut self.environment.effects);
-        self.recovery.try_finish(&self.environment.view, &mut self.environment.effects);
+        self.recovery.check_latest_vertex(&self.view, &mut self.effects);
+        self.recovery.try_finish(&self.view, &mut self.effects);
         // The vertex that completes a quorum also completes a commit and a certificate. Every peer
         // waits for the proposal, so the driver gets it before that work starts.
         let is_continuation = std::mem::take(&mut self.schedule.is_poll_unfinished);
         if self.sign_and_write() && !is_continuation {
             self.schedule.is_poll_unfinished = true;
-            self.schedule.deadline = self.environment.view.now;
+            self.schedule.deadline = self.view.now;
             return;
         }
         if !self.recovery.is_suspended() {
             self.order_commits();
         }
-        self.certifier.certify_checkpoints(&mut self.environment);
-        self.environment.effects.write_ahead(self.write_ahead_bytes);
+        self.certifier.certify_checkpoints(&self.view, &mut self.effects);
+        self.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
         self.forward_excess();
         self.run_availability();
         self.resolve_stall();
-        let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.environment);
-        self.batch_pauses.send_requests(&mut self.environment, is_dag_out_of_reach);
+        let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.view);
+        self.batch_pauses.send_requests(&self.view, &mut self.effects, is_dag_out_of_reach);
         let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
         self.report_status(has_advanced);
         self.schedule_next_poll();
@@ -47,7 +46,7 @@ impl Consensus {
     /// Returns the number of rounds by which ordering is ahead of the stored checkpoint, in GC depths.
     pub(super) fn get_uncertified_depth(&self) -> u64 {
         (self.committer.get_resume_state().round - self.certified_round.0).0
-            / self.environment.get_parameters().gc_depth
+            / self.view.get_parameters().gc_depth
     }
 
     /// V4: ordering that runs ahead of certification would grow memory without bound.
@@ -57,56 +56,49 @@ impl Consensus {
 
     /// Returns whether this server may sign a vertex on the DAG as it is.
     pub(super) fn may_propose(&self) -> bool {
-        let dag = &self.environment.view.dag;
+        let dag = &self.view.dag;
         let has_joined = dag.get_quorum_round() > dag.get_floor() || dag.get_floor() == Round(0);
         self.recovery.may_sign()
             && has_joined
             && dag.get_quorum_round() >= self.recovery.get_signing_floor()
             && !self.is_paused()
             && self.network_round <= dag.get_quorum_round() + PENDING_WINDOW_ROUNDS
-            && !self.certifier.is_dag_out_of_reach(&self.environment)
+            && !self.certifier.is_dag_out_of_reach(&self.view)
     }
 
     fn run_availability(&mut self) {
         let proposal_due_at = self.get_proposal_time();
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         self.batches.review_batches(view, effects, &self.committer);
         self.batches.start_jobs(view, effects, proposal_due_at);
         self.batches.send_pin_report(view, effects, self.mempool.iter_expired_batches());
     }
 
     fn order_commits(&mut self) {
-        let environment = &mut self.environment;
         for (round, author, batch) in self.batches.take_newly_available() {
-            self.forwarder.observe_proposal(
-                &environment.view,
-                &mut self.mempool,
-                round,
-                author,
-                &batch,
-            );
+            self.forwarder.observe_proposal(&self.view, &mut self.mempool, round, author, &batch);
         }
-        let federation = environment.view.context.federation.clone();
+        let federation = self.view.context.federation.clone();
         while let Some(commit) = self.committer.pop_commit(
             &federation,
-            &environment.view.dag,
-            &mut environment.effects.counters,
-            |round| self.coins.find_coin(&environment.view.context, &environment.view.dag, round),
+            &self.view.dag,
+            &mut self.effects.counters,
+            |round| self.coins.find_coin(&self.view.context, &self.view.dag, round),
         ) {
-            self.batches.require_batches(&environment.view, &mut environment.effects, &commit);
+            self.batches.require_batches(&self.view, &mut self.effects, &commit);
             for batch in &commit.batches {
-                if batch.author == environment.view.context.own_index {
+                if batch.author == self.view.context.own_index {
                     self.mempool.release_batch(commit.index, batch.header);
                 }
             }
             self.mempool.expire_batches(commit.gc_round);
-            let own_round = self.committer.find_latest_round(environment.view.context.own_index);
+            let own_round = self.committer.find_latest_round(self.view.context.own_index);
             self.delivery
                 .push(commit, own_round.and_then(|round| self.proposer.get_creation_time(round)));
         }
-        self.coins.send_combined(&environment.view, &mut environment.effects);
+        self.coins.send_combined(&self.view, &mut self.effects);
         self.delivery.deliver_commits(
-            environment,
+            &mut self.effects,
             &self.batches,
             |author, batch| self.forwarder.observe_delivery(author, batch),
             self.certifier.get_executed_index(),
@@ -115,14 +107,12 @@ impl Consensus {
 
     /// Updates the pacing mode and the round estimate.
     fn observe_progress(&mut self) {
-        let environment = &mut self.environment;
-        let quorum_round = environment.view.dag.get_quorum_round();
-        let has_advanced =
-            environment.view.timing.observe_round(quorum_round, environment.view.now);
+        let quorum_round = self.view.dag.get_quorum_round();
+        let has_advanced = self.view.timing.observe_round(quorum_round, self.view.now);
         let has_local_work = self.mempool.has_work()
             || self.forwarder.is_busy()
             || self.proposer.has_day_certificate();
-        environment.view.timing.set_active(has_local_work || quorum_round < self.active_until);
+        self.view.timing.set_active(has_local_work || quorum_round < self.active_until);
         if has_advanced {
             self.schedule.has_advanced = true;
         }
@@ -131,12 +121,12 @@ impl Consensus {
     /// Signs the shares and the vertex that are due, and returns whether a group commit has started.
     fn sign_and_write(&mut self) -> bool {
         if self.recovery.may_sign() {
-            self.certifier.sign_checkpoints(&mut self.environment);
+            self.certifier.sign_checkpoints(&self.view, &mut self.effects);
         }
         self.observe_progress();
         self.proposal_wait = self.propose_vertex();
-        let write_deadline = self.environment.effects.get_write_deadline();
-        let is_write_due = write_deadline.is_some_and(|due_at| due_at <= self.environment.view.now);
+        let write_deadline = self.effects.get_write_deadline();
+        let is_write_due = write_deadline.is_some_and(|due_at| due_at <= self.view.now);
         if is_write_due {
             self.write_records();
         }
@@ -144,76 +134,66 @@ impl Consensus {
     }
 
     fn write_records(&mut self) {
-        let environment = &mut self.environment;
         let (floor, (segment_floor, segment_started_at)) =
-            (environment.view.dag.get_floor(), self.schedule.segment_start);
-        let starts_segment = floor >= segment_floor + environment.get_parameters().gc_depth / 2
-            && environment.view.now >= segment_started_at + MIN_SEGMENT_DURATION;
+            (self.view.dag.get_floor(), self.schedule.segment_start);
+        let starts_segment = floor >= segment_floor + self.view.get_parameters().gc_depth / 2
+            && self.view.now >= segment_started_at + MIN_SEGMENT_DURATION;
         if starts_segment {
-            self.schedule.segment_start = (floor, environment.view.now);
-            for record in environment.view.authors.to_records().chain(self.recovery.to_records()) {
-                environment.effects.append_record(record);
+            self.schedule.segment_start = (floor, self.view.now);
+            for record in self.view.authors.to_records().chain(self.recovery.to_records()) {
+                self.effects.append_record(record);
             }
         }
-        self.certifier.start_write(environment.view.now);
-        environment.effects.start_write(
-            environment.get_other_servers(),
+        self.certifier.start_write(self.view.now);
+        self.effects.start_write(
+            self.view.get_other_servers(),
             self.batch_pauses.get_paused_peers(),
             starts_segment.then_some(floor),
         );
     }
 
     fn request_missing(&mut self) {
-        let is_periodic = self.environment.view.now >= self.schedule.next_repair_at;
+        let is_periodic = self.view.now >= self.schedule.next_repair_at;
         self.request_vertices(is_periodic);
         if !is_periodic {
             return;
         }
-        let environment = &mut self.environment;
-        self.schedule.next_repair_at =
-            environment.view.now + environment.view.timing.get_repair_interval();
+        self.schedule.next_repair_at = self.view.now + self.view.timing.get_repair_interval();
         let network_round = self.network_round;
-        let parameters = environment.get_parameters();
+        let parameters = self.view.get_parameters();
         let is_lagging = network_round > self.certified_round + 3 * parameters.wave_length;
-        self.certifier.request_overdue(environment, is_lagging);
+        self.certifier.request_overdue(&self.view, &mut self.effects, is_lagging);
         self.retry_late_forwards();
     }
 
     /// Repeats to all peers what a lost message may have kept from them. Liveness rests on this
     /// and on [`crate::link::RequestTracker`], never on the first transmission.
     fn resolve_stall(&mut self) {
-        let (now, timeout) =
-            (self.environment.view.now, self.environment.view.timing.get_stall_timeout());
+        let (now, timeout) = (self.view.now, self.view.timing.get_stall_timeout());
         if now < self.schedule.last_stall_check_at + timeout {
             return;
         }
         self.schedule.last_stall_check_at = now;
         self.replay_vertices();
-        let reachable = self.environment.view.peers.get_reachable();
-        self.recovery.send_requests(
-            &self.environment.view,
-            &mut self.environment.effects,
-            reachable,
-        );
+        let reachable = self.view.peers.get_reachable();
+        self.recovery.send_requests(&self.view, &mut self.effects, reachable);
         let mut messages = Vec::new();
-        if self.environment.view.timing.is_stalled(now)
-            && !self.certifier.is_dag_out_of_reach(&self.environment)
-        {
+        if self.view.timing.is_stalled(now) && !self.certifier.is_dag_out_of_reach(&self.view) {
             messages.extend(self.build_own_tip());
         }
         if now >= self.schedule.certified_at + 2 * timeout {
             messages.extend(self.certifier.build_stall_messages());
             // Peers that have not signed the next checkpoint may lack the vertices that decide it.
             if self.is_paused() {
-                let mut tips = self.environment.view.dag.find_tips();
+                let mut tips = self.view.dag.find_tips();
                 tips.truncate(MAX_TIP_COUNT);
-                self.environment.effects.multicast(
+                self.effects.multicast(
                     reachable - self.certifier.get_next_signers(),
                     vec![ConsensusMessage::Tips(tips)],
                 );
             }
         }
-        self.environment.effects.multicast(reachable, messages);
+        self.effects.multicast(reachable, messages);
     }
 
     /// Returns when the next proposal is due, if it waits for nothing else.
@@ -225,12 +205,11 @@ impl Consensus {
     }
 
     fn schedule_next_poll(&mut self) {
-        let environment = &self.environment;
         let needs_repair = self.synchronizer.get_pending_count() > 0
-            || self.network_round > environment.get_base_round() + 1
+            || self.network_round > self.view.get_base_round() + 1
             || self.forwarder.is_busy()
             || (matches!(self.proposal_wait, ProposalWait::Quorum { .. })
-                && !environment.view.timing.is_stalled(environment.view.now));
+                && !self.view.timing.is_stalled(self.view.now));
         let proposal_due_at = match self.proposal_wait {
             ProposalWait::Timer(due_at) => Some(due_at),
             ProposalWait::Quorum { timeout_at, .. } => timeout_at,
@@ -241,11 +220,11 @@ impl Consensus {
             proposal_due_at,
             self.get_vertex_request_deadline(),
             self.recovery.get_deadline(),
-            environment.effects.get_write_deadline(),
+            self.effects.get_write_deadline(),
             self.batches.get_deadline(),
         ];
         let stall_check_at =
-            self.schedule.last_stall_check_at + environment.view.timing.get_stall_timeout();
+            self.schedule.last_stall_check_at + self.view.timing.get_stall_timeout();
         self.schedule.deadline = deadlines.into_iter().flatten().fold(stall_check_at, Ord::min);
     }
 }

@@ -16,7 +16,7 @@ impl Consensus {
         if !self.recovery.expects_reply(sender, reply.nonce) {
             return;
         }
-        let (view, effects) = (&mut self.environment.view, &mut self.environment.effects);
+        let (view, effects) = (&mut self.view, &mut self.effects);
         let known_vertex = view.authors.get_latest_vertex(view.context.own_index);
         if let Some(vertex) = reply.latest_vertex {
             let is_valid = known_vertex == Some(&vertex)

@@ -6,7 +6,7 @@ use crate::consensus::common::{ConsensusConfig, Effects, Timing, View};
 use crate::consensus::dag::Authors;
 use crate::link::PeerTable;
 use crate::protocol::{WalContents, WalRecord};
-use rampart_types::{Batch, CertifiedState, Committee, Vertex, VertexId};
+use rampart_types::{Batch, CertifiedState, Committee};
 use std::sync::Arc;
 
 impl Consensus {
@@ -49,28 +49,25 @@ impl Consensus {
             active_until: Round(0),
             reported_admission: None,
             write_ahead_bytes: config.write_ahead_bytes,
-            environment: Environment {
-                view: View {
-                    context,
-                    now,
-                    dag: Dag::new(committee),
-                    authors,
-                    peers,
-                    timing: Timing::new(config, now),
-                },
-                effects,
+            view: View {
+                context,
+                now,
+                dag: Dag::new(committee),
+                authors,
+                peers,
+                timing: Timing::new(config, now),
             },
+            effects,
         };
         if consensus.recovery.is_recovering() {
-            let Environment { view, effects } = &mut consensus.environment;
-            consensus.recovery.start_recovering(view, effects);
+            consensus.recovery.start_recovering(&consensus.view, &mut consensus.effects);
         }
         if let Some(head) = head {
             consensus.advance_to_stored(&head);
         }
         if !consensus.recovery.is_suspended() && wal.get_epoch().is_none() {
             let [epoch, _] = consensus.recovery.to_records();
-            consensus.environment.effects.append_record(epoch);
+            consensus.effects.append_record(epoch);
         }
         if !(consensus.recovery.is_suspended() && wal.is_legacy()) {
             consensus.replay_records(wal.records);
@@ -79,13 +76,11 @@ impl Consensus {
     }
 
     fn replay_records(&mut self, records: Vec<WalRecord>) {
-        let floor = self.environment.view.dag.get_floor();
+        let floor = self.view.dag.get_floor();
         for record in records.into_iter().filter(|record| record.get_round() > floor) {
             match record {
                 WalRecord::Batch { round, payload } => {
-                    if let Ok(batch) =
-                        Batch::decode(&self.environment.view.context.federation.id, payload.0)
-                    {
+                    if let Ok(batch) = Batch::decode(&self.view.context.federation.id, payload.0) {
                         self.batches.restore_batch(Arc::new(batch), round);
                     }
                 }
@@ -101,28 +96,17 @@ impl Consensus {
     /// Accepts the vertices of the write-ahead log whose parents are accepted or collected. The
     /// others wait, because a damaged log ends before their rounds and no peer may have them.
     pub(super) fn replay_vertices(&mut self) {
-        let floor = self.environment.view.dag.get_floor();
+        let floor = self.view.dag.get_floor();
         let vertices = std::mem::take(&mut self.unreplayed_vertices).into_iter();
         for (vertex, twin_parents) in vertices.filter(|(vertex, _)| vertex.round > floor) {
-            if self.is_replayable(&vertex, &twin_parents) {
-                self.environment.view.dag.insert(vertex.clone(), &twin_parents);
+            if self.view.dag.try_restore(&vertex, &twin_parents) {
                 self.synchronizer.observe_acceptance(&vertex);
-                let Environment { view, effects } = &mut self.environment;
+                let Self { view, effects, .. } = self;
                 self.batches.restore_vertex(view, effects, &vertex);
             } else {
                 self.unreplayed_vertices.push((vertex, twin_parents));
             }
         }
-    }
-
-    fn is_replayable(&self, vertex: &Vertex, twin_parents: &[VertexId]) -> bool {
-        let dag = &self.environment.view.dag;
-        dag.find_node(&vertex.get_id()).is_none()
-            && dag.get_live_groups(vertex).all(|(round, group)| {
-                let twins: Vec<_> =
-                    twin_parents.iter().filter(|id| id.round == round).copied().collect();
-                dag.matches_group(round, group, &twins)
-            })
     }
 }
 

@@ -10,16 +10,13 @@ const RECENT_ROUND_COUNT: u64 = 14;
 impl Consensus {
     pub(super) fn get_admission(&self) -> Admission {
         // No peer references the batches of a server whose key has signed twins.
-        let excluded =
-            self.environment.view.authors.get_excluded(self.environment.get_base_round());
+        let excluded = self.view.authors.get_excluded(self.view.get_base_round());
         if !self.may_propose()
-            || self.recovery.find_resume_cause(&self.environment.view).is_some()
-            || excluded.contains(self.environment.view.context.own_index)
+            || self.recovery.find_resume_cause(&self.view).is_some()
+            || excluded.contains(self.view.context.own_index)
         {
             Admission::Unavailable
-        } else if self.mempool.get_own_bytes()
-            > self.mempool.get_admission_limit(&self.environment.view)
-        {
+        } else if self.mempool.get_own_bytes() > self.mempool.get_admission_limit(&self.view) {
             Admission::Overloaded
         } else {
             Admission::Open
@@ -29,15 +26,11 @@ impl Consensus {
     /// Emits the status if the round `has_advanced`, the admission has changed or a stall check has run.
     pub(super) fn report_status(&mut self, has_advanced: bool) {
         let admission = self.get_admission();
-        let environment = &mut self.environment;
         let has_changed = self.reported_admission.replace(admission) != Some(admission);
-        if !has_advanced
-            && !has_changed
-            && self.schedule.last_stall_check_at != environment.view.now
-        {
+        if !has_advanced && !has_changed && self.schedule.last_stall_check_at != self.view.now {
             return;
         }
-        let (dag, leaders) = (&environment.view.dag, &self.committer.get_resume_state().leaders);
+        let (dag, leaders) = (&self.view.dag, &self.committer.get_resume_state().leaders);
         let highest_round = dag.get_highest_round();
         let summarize = |round| RoundSummary {
             round,
@@ -51,27 +44,28 @@ impl Consensus {
         let status = ConsensusStatus {
             admission,
             is_recovering: self.recovery.is_recovering(),
-            resume_cause: self.recovery.find_resume_cause(&environment.view),
+            resume_cause: self.recovery.find_resume_cause(&self.view),
             round: dag.get_quorum_round(),
-            round_advanced_at: environment.view.timing.get_round_advanced_at(),
+            round_advanced_at: self.view.timing.get_round_advanced_at(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
             is_queue_half_full: 2 * self.mempool.get_own_bytes()
-                > self.mempool.get_admission_limit(&environment.view),
+                > self.mempool.get_admission_limit(&self.view),
             pending_vertex_count: self.synchronizer.get_pending_count(),
-            latest_rounds: environment
+            latest_rounds: self
+                .view
                 .get_committee()
                 .iter()
-                .map(|author| environment.view.authors.get_latest_round(author))
+                .map(|author| self.view.authors.get_latest_round(author))
                 .collect(),
             recent_rounds: ((highest_round - RECENT_ROUND_COUNT).0 + 1..=highest_round.0)
                 .map(Round)
                 .map(summarize)
                 .collect(),
-            equivocations: environment.view.authors.iter_equivocations().cloned().collect(),
-            banned_peers: environment.view.peers.get_banned(),
-            counters: environment.effects.counters,
+            equivocations: self.view.authors.iter_equivocations().cloned().collect(),
+            banned_peers: self.view.peers.get_banned(),
+            counters: self.effects.counters,
         };
-        environment.effects.push(ConsensusOutput::Status(Box::new(status)));
+        self.effects.push(ConsensusOutput::Status(Box::new(status)));
     }
 }

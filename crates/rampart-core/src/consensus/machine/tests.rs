@@ -192,10 +192,7 @@ fn forwards_the_events_of_a_batch_that_expires_twice() {
     let (mut parents, mut forwards) = (Vec::new(), Vec::new());
     for round in 1..=4 {
         let now = Duration::from_secs(round);
-        server
-            .mempool
-            .take_batch(&server.environment.view, &mut server.environment.effects, Round(round))
-            .unwrap();
+        server.mempool.take_batch(&server.view, &mut server.effects, Round(round)).unwrap();
         server.mempool.expire_batches(Round(round));
         parents = fixture.sign_round(&parents);
         for vertex in &parents {

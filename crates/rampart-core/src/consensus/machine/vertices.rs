@@ -2,7 +2,6 @@
 
 use super::Consensus;
 use crate::Timestamp;
-use crate::consensus::common::Environment;
 use crate::consensus::proposer::ProposalWait;
 use crate::consensus::synchronizer::{compute_window, gossip_proof, verify_proof};
 use crate::protocol::{ConsensusMessage, Payload, WalRecord};
@@ -17,12 +16,8 @@ impl Consensus {
     pub(super) fn accept_vertices(&mut self) {
         self.admit_vertices();
         let mut accepted = Vec::new();
-        while let Some(resolved) = self.synchronizer.find_resolved(&self.environment) {
-            self.proposer.observe_acceptance(
-                &self.environment,
-                &resolved.vertex,
-                resolved.was_fetched,
-            );
+        while let Some(resolved) = self.synchronizer.find_resolved(&self.view) {
+            self.proposer.observe_acceptance(&self.view, &resolved.vertex, resolved.was_fetched);
             let twin_parents = resolved.iter_twin_parents().copied().collect();
             let vertex = resolved.vertex.clone();
             self.insert_vertex(vertex.clone(), twin_parents);
@@ -33,7 +28,7 @@ impl Consensus {
 
     /// Excludes the author of `versions`, if they prove a new offence.
     pub(super) fn receive_proof(&mut self, sender: ServerIndex, versions: &[Arc<Vertex>; 2]) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         if verify_proof(view, effects, sender, versions) {
             view.authors.observe_vertex(&versions[0]);
             self.exclude_author(&versions[0], &versions[1]);
@@ -42,19 +37,19 @@ impl Consensus {
 
     /// Signs the next vertex if it is due, and returns what the one after it waits for.
     pub(super) fn propose_vertex(&mut self) -> ProposalWait {
-        let quorum_round = self.environment.view.dag.get_quorum_round();
+        let quorum_round = self.view.dag.get_quorum_round();
         if !self.may_propose()
             || self.network_round > quorum_round + MAX_PROPOSAL_LAG_ROUNDS
-            || self.environment.effects.is_writing()
+            || self.effects.is_writing()
         {
             return ProposalWait::Input;
         }
         let backlog_deadline = self.batches.get_backlog_deadline();
-        let parents = match self.proposer.select_parents(&self.environment, backlog_deadline) {
+        let parents = match self.proposer.select_parents(&self.view, backlog_deadline) {
             Ok(parents) => parents,
             Err(wait) => return wait,
         };
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         self.batches.store_deferred(view, effects);
         let proposed = self.mempool.take_batch(view, effects, parents.0);
         let vertex = self.proposer.sign_vertex(
@@ -78,10 +73,10 @@ impl Consensus {
 
     /// Sends the requests for vertices that are due. `is_periodic` is set once in a repair interval.
     pub(super) fn request_vertices(&mut self, is_periodic: bool) {
-        if self.certifier.is_dag_out_of_reach(&self.environment) {
+        if self.certifier.is_dag_out_of_reach(&self.view) {
             return;
         }
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         if is_periodic {
             self.synchronizer.review_requests(
                 view,
@@ -103,26 +98,26 @@ impl Consensus {
     /// Returns when [`Self::request_vertices`] next has work, apart from its periodic part.
     pub(super) fn get_vertex_request_deadline(&self) -> Option<Timestamp> {
         let deadline = self.synchronizer.get_deadline();
-        deadline.filter(|_| !self.certifier.is_dag_out_of_reach(&self.environment))
+        deadline.filter(|_| !self.certifier.is_dag_out_of_reach(&self.view))
     }
 
     fn admit_vertices(&mut self) {
-        let is_full = self.get_uncertified_depth() >= 2 || self.environment.effects.is_congested();
-        let Environment { view, effects } = &mut self.environment;
+        let is_full = self.get_uncertified_depth() >= 2 || self.effects.is_congested();
+        let Self { view, effects, .. } = self;
         let max_round = if is_full { view.get_base_round() } else { *compute_window(view).end() };
         for verified in self.synchronizer.verify_vertices(view, effects, max_round) {
             if verified.vertex.round <= max_round
-                && let Some(other) = self.synchronizer.admit_vertex(&self.environment, &verified)
+                && let Some(other) = self.synchronizer.admit_vertex(&self.view, &verified)
             {
                 self.exclude_author(&other, &verified.vertex);
             }
-            self.environment.view.authors.observe_vertex(&verified.vertex);
+            self.view.authors.observe_vertex(&verified.vertex);
         }
-        self.network_round = self.environment.view.authors.get_network_round();
+        self.network_round = self.view.authors.get_network_round();
     }
 
     fn exclude_author(&mut self, first: &Arc<Vertex>, second: &Arc<Vertex>) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         if let Some(record) = view.authors.report_equivocation(first, second, view.get_base_round())
         {
             effects.append_record(record);
@@ -131,14 +126,14 @@ impl Consensus {
     }
 
     fn insert_vertex(&mut self, vertex: Arc<Vertex>, twin_parents: Vec<VertexId>) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         view.dag.insert(vertex.clone(), &twin_parents);
         self.synchronizer.observe_acceptance(&vertex);
         effects.append_record(WalRecord::Vertex { vertex, twin_parents });
     }
 
     fn register_batch(&mut self, vertex: &Vertex) {
-        let Environment { view, effects } = &mut self.environment;
+        let Self { view, effects, .. } = self;
         self.batches.add_vertex(view, effects, vertex);
         if vertex.batch.is_some() {
             let commit_round = vertex.round + 3 * view.get_parameters().wave_length;

@@ -137,8 +137,8 @@ impl Harness {
             day_certificates: Vec::new(),
             resume_state: ResumeState::default(),
         };
-        let Consensus { environment, batches, .. } = &mut self.server;
-        batches.require_batches(&environment.view, &mut environment.effects, &commit);
+        let Consensus { view, effects, batches, .. } = &mut self.server;
+        batches.require_batches(view, effects, &commit);
     }
 
     /// Has `sender` report that it holds `list` for [`AUTHOR`].
@@ -171,7 +171,7 @@ fn batches_above_the_author_rate_wait_and_earn_no_ban() {
         harness.advance_time(1000);
         assert_eq!((harness.run_jobs(), harness.count_available()), (1, expected_count));
     }
-    assert!(harness.server.environment.view.peers.get_banned().is_empty());
+    assert!(harness.server.view.peers.get_banned().is_empty());
 }
 
 #[test]
@@ -196,7 +196,7 @@ fn batches_that_a_quorum_acknowledges_never_wait_and_leave_a_bounded_debt() {
 #[test]
 fn a_banned_author_has_no_batch_verified() {
     let mut harness = Harness::new(|_| {});
-    harness.server.environment.view.peers.ban(AUTHOR, &"test", Timestamp::ZERO);
+    harness.server.view.peers.ban(AUTHOR, &"test", Timestamp::ZERO);
     let batch = harness.sign_batch(0);
     let header = BatchHeader::compute(&batch);
     let vertex =
@@ -252,9 +252,9 @@ fn a_batch_is_endorsed_only_while_a_quorum_pins_it() {
     let mut is_endorsed_after = |sender, list: &[BatchHeader]| {
         harness.report_pins(sender, list);
         harness.advance_time(1000);
-        let Consensus { environment, batches, .. } = &harness.server;
-        assert!(batches.get_acknowledgeable(&environment.view, round, 29).contains(AUTHOR));
-        batches.get_acknowledgeable(&environment.view, round, 30).contains(AUTHOR)
+        let Consensus { view, batches, .. } = &harness.server;
+        assert!(batches.get_acknowledgeable(view, round, 29).contains(AUTHOR));
+        batches.get_acknowledgeable(view, round, 30).contains(AUTHOR)
     };
     assert_eq!([1, 2, 3, 4].map(|it| is_endorsed_after(it, &list)), [false, false, false, true]);
     assert!(!is_endorsed_after(4, &[]));
@@ -287,7 +287,7 @@ fn a_pin_list_above_the_maximum_batch_size_earns_a_ban() {
     let list = [0, 1, 2, 3].map(|seed| BatchHeader::compute(&harness.sign_batch(seed)));
     harness.report_pins(AUTHOR.0, &list);
     harness.advance_time(1000);
-    assert!(harness.server.environment.view.peers.is_banned(AUTHOR));
+    assert!(harness.server.view.peers.is_banned(AUTHOR));
     assert_eq!(harness.requests, []);
 }
 
@@ -334,9 +334,9 @@ fn a_batch_of_the_stored_log_stays_longer_while_a_peer_may_lack_it() {
     harness.propose_batch(0, 5);
     harness.run_jobs();
     let headers = [0, 1, 2, 3, 4, 5, 6, 7].map(|it| BatchHeader::compute(&harness.sign_batch(it)));
-    let Consensus { environment, batches, .. } = &mut harness.server;
+    let Consensus { view, batches, .. } = &mut harness.server;
 
-    batches.prune(&environment.view, CommitIndex(7), Round(0));
+    batches.prune(view, CommitIndex(7), Round(0));
 
     // Batch 0 has a second proposal, all servers acknowledge batch 5, and commit 8 is not stored.
     let is_held = headers.map(|header| batches.get_batch(&header).is_some());
@@ -350,21 +350,15 @@ fn an_own_batch_gets_a_record_for_the_highest_round_that_proposes_it() {
     harness.add_round(None, 0);
     assert_eq!(harness.add_round(Some(&bytes), 0), Round(3));
     let batch = Arc::new(Batch::decode(&harness.fixture.contexts[0].federation.id, bytes).unwrap());
-    let Consensus { environment, batches, .. } = &mut harness.server;
+    let Consensus { view, effects, batches, .. } = &mut harness.server;
 
-    batches.add_own_batch(
-        &environment.view,
-        &mut environment.effects,
-        Round(2),
-        Some(batch.clone()),
-    );
-    batches.prune(&environment.view, CommitIndex(0), Round(2));
+    batches.add_own_batch(view, effects, Round(2), Some(batch.clone()));
+    batches.prune(view, CommitIndex(0), Round(2));
 
     assert!(batches.get_available(Round(3)).contains(AUTHOR));
     assert!(batches.get_batch(&batch.header).is_some());
-    environment.effects.write_ahead(1);
-    let Some(ConsensusOutput::WriteAhead(records)) = environment.effects.take_outputs().pop()
-    else {
+    effects.write_ahead(1);
+    let Some(ConsensusOutput::WriteAhead(records)) = effects.take_outputs().pop() else {
         panic!("no records were written ahead");
     };
     let batch_records = records.iter().filter(|it| matches!(it, WalRecord::Batch { .. }));
@@ -375,10 +369,10 @@ fn an_own_batch_gets_a_record_for_the_highest_round_that_proposes_it() {
 fn a_proposal_waits_only_for_payloads_from_before_the_previous_one() {
     let mut harness = Harness::new(|config| config.max_round_interval = Duration::from_secs(1));
     let round = harness.propose_batch(0, 0);
-    let Consensus { environment, batches, .. } = &mut harness.server;
+    let Consensus { view, effects, batches, .. } = &mut harness.server;
     assert_eq!(batches.get_backlog_deadline(), Timestamp::ZERO);
 
-    batches.add_own_batch(&environment.view, &mut environment.effects, round, None);
+    batches.add_own_batch(view, effects, round, None);
     harness.advance_time(1);
     assert_eq!(harness.server.batches.get_backlog_deadline(), Duration::from_secs(1));
 

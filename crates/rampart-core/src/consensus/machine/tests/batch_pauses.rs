@@ -5,7 +5,7 @@ use crate::protocol::Payload;
 
 /// Broadcasts a batch behind a small message, and returns the recipients of each.
 fn list_recipients(server: &mut Consensus) -> [Vec<u16>; 2] {
-    let effects = &mut server.environment.effects;
+    let effects = &mut server.effects;
     effects.broadcast_after_write(ConsensusMessage::Batch(Payload(vec![1].into())));
     effects.broadcast_after_write(ConsensusMessage::Tips(Vec::new()));
     effects.schedule_write(Timestamp::ZERO);
@@ -39,9 +39,10 @@ fn a_paused_peer_gets_no_batch_until_it_resumes_or_proposes() {
 
 #[test]
 fn a_pause_is_repeated_after_the_stall_timeout_and_ended_once() {
-    let Consensus { environment, batch_pauses, .. } = &mut Fixture::new().start_server(Vec::new());
-    environment.effects.take_outputs();
-    let timeout = environment.view.timing.get_stall_timeout();
+    let Consensus { view, effects, batch_pauses, .. } =
+        &mut Fixture::new().start_server(Vec::new());
+    effects.take_outputs();
+    let timeout = view.timing.get_stall_timeout();
     for (now, is_dag_out_of_reach, expected_count) in [
         (Timestamp::ZERO, false, 0),
         (Timestamp::ZERO, true, 1),
@@ -50,8 +51,8 @@ fn a_pause_is_repeated_after_the_stall_timeout_and_ended_once() {
         (timeout, false, 1),
         (timeout * 3, false, 0),
     ] {
-        environment.view.now = now;
-        batch_pauses.send_requests(environment, is_dag_out_of_reach);
-        assert_eq!(environment.effects.take_outputs().len(), expected_count, "at {now:?}");
+        view.now = now;
+        batch_pauses.send_requests(view, effects, is_dag_out_of_reach);
+        assert_eq!(effects.take_outputs().len(), expected_count, "at {now:?}");
     }
 }

@@ -33,9 +33,9 @@ fn insert_and_find_coin(
     round: Round,
     vertices: &[Arc<Vertex>],
 ) -> Option<Coin> {
-    let Consensus { environment, coins, .. } = server;
-    vertices.iter().for_each(|vertex| _ = environment.view.dag.insert(vertex.clone(), &[]));
-    coins.find_coin(&environment.view.context, &environment.view.dag, round)
+    let Consensus { view, coins, .. } = server;
+    vertices.iter().for_each(|vertex| _ = view.dag.insert(vertex.clone(), &[]));
+    coins.find_coin(&view.context, &view.dag, round)
 }
 
 #[test]

@@ -121,7 +121,7 @@ fn versions_with_invented_parents_take_bounded_memory() {
         let twins: Vec<_> = versions.map(|version| sign_twin(&fixture, &vertex, version)).collect();
         receive_broadcasts(&mut server, now, &twins);
         server.poll_outputs(now);
-        assert!(server.environment.get_excluded().contains(vertex.author));
+        assert!(server.view.get_excluded().contains(vertex.author));
         server.synchronizer.get_pending_count()
     };
     assert_eq!(supply_versions(Timestamp::ZERO, 0..100), 2);
@@ -148,7 +148,7 @@ fn twins_of_twins_stay_within_their_suppliers_share_of_512_mib_in_a_long_stall()
         let tips = twins.iter().map(|twin| twin.get_id()).collect();
         receive_message(&mut server, now, 399, ConsensusMessage::Tips(tips));
         receive_broadcasts(&mut server, now, twins);
-        server.environment.effects.schedule_write(now);
+        server.effects.schedule_write(now);
         record_bytes += exchange_messages(&mut server, &mut holder, now);
     }
     let node_count = server.get_dag().get_round(Round(2)).unwrap().get_node_count();

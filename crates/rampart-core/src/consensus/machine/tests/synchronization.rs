@@ -152,7 +152,7 @@ fn lengthens_the_repair_interval_while_idle_rounds_are_slow() {
             receive_broadcasts(&mut server, now, &parents);
             server.poll_outputs(now);
         }
-        server.environment.view.timing.get_repair_interval().as_millis()
+        server.view.timing.get_repair_interval().as_millis()
     };
     assert_eq!(measure_interval(200), 10);
     assert!(measure_interval(1800) > 250);
@@ -169,10 +169,10 @@ fn bans_the_sender_of_a_false_proof_and_ignores_a_replayed_one() {
         let mut server = fixture.start_server(Vec::new());
         let proof = ConsensusMessage::Equivocation([vertices[2].clone(), second.clone()]);
         receive_message(&mut server, Timestamp::ZERO, 1, proof);
-        assert!(server.environment.view.peers.is_banned(ServerIndex(1)));
-        assert!(server.environment.get_excluded().is_empty());
+        assert!(server.view.peers.is_banned(ServerIndex(1)));
+        assert!(server.view.get_excluded().is_empty());
     }
-    let mut authors = fixture.start_server(Vec::new()).environment.view.authors;
+    let mut authors = fixture.start_server(Vec::new()).view.authors;
     assert!(authors.is_new_offence(&twin, Round(2)));
     authors.report_equivocation(&vertices[2], &twin, Round(2));
     assert!(authors.get_excluded(Round(5000)).is_empty());

@@ -21,7 +21,7 @@ fn start_proposing_server(fixture: &Fixture) -> Consensus {
     server.poll_outputs(Timestamp::ZERO);
     server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
     server.poll_outputs(Timestamp::ZERO);
-    assert_eq!(server.environment.get_own_round(), Round(1));
+    assert_eq!(server.view.get_own_round(), Round(1));
     server
 }
 
@@ -46,7 +46,7 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
     let half_payload = Payload(vec![0; server.write_ahead_bytes / 2].into());
     let append_and_poll = |server: &mut Consensus| {
         let record = WalRecord::Batch { round: Round(1), payload: half_payload.clone() };
-        server.environment.effects.append_record(record);
+        server.effects.append_record(record);
         server.poll_outputs(Timestamp::ZERO).into_iter().find_map(|output| match output {
             ConsensusOutput::WriteAhead(records) => Some(records.len()),
             _ => None,
@@ -54,7 +54,7 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
     };
     assert_eq!([(); 4].map(|_| append_and_poll(&mut server)), [None, Some(2), None, Some(2)]);
 
-    server.environment.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
+    server.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
     assert_eq!([(); 2].map(|_| append_and_poll(&mut server)), [None, None]);
     server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
     assert_eq!(append_and_poll(&mut server), Some(3));
