@@ -13,6 +13,20 @@ fn create_histories() -> (TestFederation, TestFederation) {
     let [mut voided, mut resumed] = [(); 2].map(|()| TestFederation::start(4, 2));
     voided.commit(&voided.create_votes(4)[1..]);
     resumed.commit_votes(1, 5);
+    (voided, start_epoch(resumed))
+}
+
+/// Like [`create_histories`], but the voided branch has only empty commits after the common one.
+/// Its log is a prefix of the kept log, under a higher commit index.
+fn create_histories_with_an_idle_branch() -> (TestFederation, TestFederation) {
+    let [mut voided, mut resumed] = [(); 2].map(|()| TestFederation::start(4, 2));
+    voided.commit_votes(1, 5);
+    voided.commit_votes(4, 0);
+    resumed.commit_votes(3, 5);
+    (voided, start_epoch(resumed))
+}
+
+fn start_epoch(mut resumed: TestFederation) -> TestFederation {
     (0..2).for_each(|index| resumed.network.stop(index));
     let federation = Federation::new(resumed.federation.genesis.clone()).unwrap();
     let federation = Arc::new(Federation { epoch: Epoch(1), ..federation });
@@ -32,7 +46,17 @@ fn create_histories() -> (TestFederation, TestFederation) {
         resumed.certificates.push(certificate);
         resumed.network.start(index);
     }
-    (voided, resumed)
+    resumed
+}
+
+fn expect_catch_up(resumed: &mut TestFederation) {
+    resumed.network.start(3);
+    resumed.set_target(3);
+    resumed.network.run_for(Duration::from_secs(20));
+    let halt_reason = &resumed.network.get_process(3).halt_reason;
+    assert!(halt_reason.is_none(), "{halt_reason:?}");
+    assert_eq!(resumed.read_log(3), resumed.read_log(0));
+    assert_eq!(resumed.get_stored_index(3), Epoch(1).get_start_index().0);
 }
 
 #[test]
@@ -50,11 +74,7 @@ fn joiner_stores_no_voided_entries_although_their_certificate_is_valid() {
         }
         Some(Duration::from_millis(10))
     });
-    resumed.network.start(3);
-    resumed.set_target(3);
-    resumed.network.run_for(Duration::from_secs(20));
-    assert_eq!(resumed.read_log(3), resumed.read_log(0));
-    assert_eq!(resumed.get_stored_index(3), Epoch(1).get_start_index().0);
+    expect_catch_up(&mut resumed);
     assert_eq!(resumed.network.get_process(3).status.counters.invalid_reply_count, 1);
 }
 
@@ -70,4 +90,28 @@ fn only_the_server_with_voided_entries_halts() {
         matches!(halt_reasons, [None, None, Some(HaltReason::Fork { .. })]),
         "{halt_reasons:?}"
     );
+}
+
+#[test]
+fn a_server_of_an_idle_voided_branch_catches_up() {
+    let (voided, mut resumed) = create_histories_with_an_idle_branch();
+    resumed.network.servers[3].disk = voided.network.servers[0].disk.copy();
+    expect_catch_up(&mut resumed);
+}
+
+#[test]
+fn a_voided_certificate_of_kept_entries_does_not_halt_a_joiner() {
+    for replaced_position in [1, 5].map(Position) {
+        let (voided, mut resumed) = create_histories_with_an_idle_branch();
+        let voided_head = voided.network.get_process(0).log.get_head().unwrap();
+        resumed.network.link_model = Box::new(move |_, _, message| {
+            if let LedgerMessage::Entries { range, chunk } = message
+                && range.first == replaced_position
+            {
+                chunk.state = (*voided_head).clone();
+            }
+            Some(Duration::from_millis(10))
+        });
+        expect_catch_up(&mut resumed);
+    }
 }

@@ -144,7 +144,10 @@ impl CatchUp {
             while let Some(entry) = self.states.first_entry()
                 && LogHead::from(entry.get()).log_size <= download.get_verified_size()
             {
-                log.append_downloaded(download.take_block(entry.remove()))?;
+                let state = entry.remove();
+                if can_end_block(log, LogHead::from(&state))? {
+                    log.append_downloaded(download.take_block(state))?;
+                }
             }
             let Some(state) = download.verify_next_chunk(sources, effects) else { return Ok(()) };
             self.unsynced_chunk_count += 1;
@@ -201,4 +204,20 @@ impl CatchUp {
             self.states.pop_last();
         }
     }
+}
+
+/// Returns whether the commit index and the log size of `state` are on the same side of the head.
+///
+/// Otherwise one of the two certificates is from another branch. In an earlier epoch that is
+/// harmless, because a voided branch can certify kept entries under other indexes (R6).
+fn can_end_block(log: &Log, state: LogHead) -> Result<bool, HaltReason> {
+    let (head, LogHead { commit_index, log_size, .. }) = (log.get_head(), state);
+    let is_ordered = match commit_index > head.commit_index {
+        true => log_size >= head.log_size,
+        false => log_size <= head.log_size,
+    };
+    if !is_ordered && commit_index.get_epoch() == log.get_epoch() {
+        return Err(HaltReason::Fork { commit_index, position: log_size.min(head.log_size) + 1 });
+    }
+    Ok(is_ordered)
 }
