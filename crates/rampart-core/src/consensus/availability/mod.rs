@@ -346,6 +346,7 @@ impl Availability {
         self.available = self.available.split_off(&(prune_round + 1));
         self.store.prune(prune_round);
         self.store.release_stored(view, stored_index);
+        self.pool.drop_pruned(|header| self.store.get_state(&header).is_none());
     }
 
     fn add_proposal(

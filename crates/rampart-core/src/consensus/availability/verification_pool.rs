@@ -35,7 +35,7 @@ struct Backlog {
     job_count: usize,
 }
 
-/// The payloads that wait for a verification job. The author rate bounds their size.
+/// The payloads that wait for a verification job. The author rate and pruning bound their size.
 pub struct VerificationPool {
     payloads: VecDeque<QueuedPayload>,
     byte_count: usize,
@@ -99,6 +99,19 @@ impl VerificationPool {
             // The origin's timeout is running, and no other server verifies these events yet.
             PayloadPurpose::Forward { .. } => self.payloads.push_front(payload),
         }
+    }
+
+    /// Drops the queued batches for which `is_pruned` holds. A server that verifies more slowly
+    /// than batches arrive would otherwise queue them without bound.
+    pub fn drop_pruned(&mut self, is_pruned: impl Fn(BatchHeader) -> bool) {
+        self.payloads.retain(|QueuedPayload { purpose, bytes, .. }| {
+            let is_dropped = matches!(purpose, PayloadPurpose::Batch(header) if is_pruned(*header));
+            if is_dropped {
+                self.byte_count -= bytes.len();
+                self.backlog.payload_count = self.backlog.payload_count.saturating_sub(1);
+            }
+            !is_dropped
+        });
     }
 
     /// Lets payloads accumulate while there is time to verify them before `proposal_due_at`.

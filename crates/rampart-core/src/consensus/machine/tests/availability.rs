@@ -319,6 +319,19 @@ fn signatures_are_skipped_only_on_f_plus_one_acknowledgements() {
 }
 
 #[test]
+fn the_verification_backlog_drops_pruned_batches() {
+    let mut harness = Harness::new(remove_rate_limit);
+    let rounds = [0, 1, 2, 3].map(|seed| harness.propose_batch(seed, 0));
+    let Consensus { view, batches, .. } = &mut harness.server;
+    assert_eq!(batches.get_unverified_bytes(), 4 * BATCH_BYTES);
+
+    batches.prune(view, CommitIndex(0), rounds[2]);
+
+    assert_eq!(batches.get_unverified_bytes(), BATCH_BYTES);
+    assert_eq!((harness.run_jobs(), harness.count_available()), (1, 1));
+}
+
+#[test]
 fn a_batch_of_the_stored_log_stays_longer_while_a_peer_may_lack_it() {
     let mut harness = Harness::new(|config| {
         remove_rate_limit(config);
