@@ -1,36 +1,23 @@
-//! What this server knows of its links, and which peer it asks for missing data (V6).
+//! What this server knows of its links: their state, their round trips and its bans.
 
 use crate::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex, ServerSet};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::{Rng, RngExt};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The round trip assumed before the first measurement.
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// The random part of a peer's cost, which spreads requests over peers at a similar distance.
-const COST_JITTER: Duration = Duration::from_millis(8);
-/// The cost added for a request that timed out.
-const TIMEOUT_PENALTY: Duration = Duration::from_millis(100);
-/// The cost added for each byte of a large request.
-const TRANSFER_PENALTY_PER_BYTE: Duration = Duration::from_nanos(200);
-/// The period at which penalties lose an eighth.
-const PENALTY_DECAY_INTERVAL: Duration = Duration::from_secs(4);
+/// The number of random peers among which [`PeerTable::draw_nearby`] takes the nearest. All are
+/// honest in about a fifth of the draws, whatever round trips the faulty peers have.
+const NEARBY_SAMPLE_COUNT: usize = 4;
 /// The time for which a peer is ignored after a message that no honest server sends.
 const BAN_DURATION: Duration = Duration::from_secs(600);
 
-#[derive(Clone, Copy)]
-struct Peer {
-    round_trip: Duration,
-    jitter: Duration,
-    penalty: Duration,
-}
-
 /// The state of the links to all peers.
 pub struct PeerTable {
-    peers: Vec<Peer>,
+    round_trips: Vec<Duration>,
     connected: ServerSet,
     max_faulty_count: usize,
     /// The result of [`Self::get_round_trip_bound`] since the last link event.
@@ -38,30 +25,18 @@ pub struct PeerTable {
     banned_until: BTreeMap<ServerIndex, Timestamp>,
     /// The keys of `banned_until`.
     banned: ServerSet,
-    /// The peers that withhold their own vertices, and so probably their replies too.
-    withholding: ServerSet,
-    next_decay_at: Timestamp,
-    random: ChaCha8Rng,
 }
 
 impl PeerTable {
     /// Starts with no connected peer.
-    pub fn new(committee: Committee, seed: [u8; 32]) -> Self {
-        let peer = Peer {
-            round_trip: DEFAULT_ROUND_TRIP,
-            jitter: Duration::ZERO,
-            penalty: Duration::ZERO,
-        };
+    pub fn new(committee: Committee) -> Self {
         Self {
-            peers: vec![peer; committee.get_size()],
+            round_trips: vec![DEFAULT_ROUND_TRIP; committee.get_size()],
             connected: ServerSet::EMPTY,
             max_faulty_count: committee.get_max_faulty(),
             round_trip_bound: OnceCell::new(),
             banned_until: BTreeMap::new(),
             banned: ServerSet::EMPTY,
-            withholding: ServerSet::EMPTY,
-            next_decay_at: Timestamp::ZERO,
-            random: ChaCha8Rng::from_seed(seed),
         }
     }
 
@@ -71,7 +46,7 @@ impl PeerTable {
         match event {
             LinkEvent::Connected => _ = self.connected.insert(peer),
             LinkEvent::Disconnected => self.connected.remove(peer),
-            LinkEvent::RoundTrip(round_trip) => self.peers[peer.as_usize()].round_trip = round_trip,
+            LinkEvent::RoundTrip(round_trip) => self.round_trips[peer.as_usize()] = round_trip,
         }
     }
 
@@ -88,7 +63,7 @@ impl PeerTable {
     /// Returns the latest measured round trip to `peer`. The peer controls it, so no wait may
     /// depend on it.
     pub fn get_round_trip(&self, peer: ServerIndex) -> Duration {
-        self.peers[peer.as_usize()].round_trip
+        self.round_trips[peer.as_usize()]
     }
 
     /// Returns the round trip to `peer` for use in a timeout: at most that to some honest peer (S2).
@@ -125,133 +100,19 @@ impl PeerTable {
         self.banned.contains(peer)
     }
 
-    /// Makes `peers` the last choice for requests.
-    pub fn set_withholding(&mut self, peers: ServerSet) {
-        self.withholding = peers;
-    }
-
-    /// Makes `peer` a less likely choice after `byte_count` bytes were asked of it, which spreads
-    /// a large download over many peers.
-    pub fn add_transfer_penalty(&mut self, peer: ServerIndex, byte_count: usize) {
-        self.peers[peer.as_usize()].penalty += TRANSFER_PENALTY_PER_BYTE * byte_count as u32;
-    }
-
-    /// Decays the penalties, redraws the jitter and lifts expired bans, if that is due.
-    pub fn decay_penalties(&mut self, now: Timestamp) {
-        if now < self.next_decay_at {
-            return;
-        }
-        self.next_decay_at = now + PENALTY_DECAY_INTERVAL;
-        self.banned_until.retain(|_, until| *until > now);
-        self.banned = self.banned_until.keys().copied().collect();
-        for index in 0..self.peers.len() {
-            self.peers[index].jitter = self.draw_duration(COST_JITTER);
-            self.peers[index].penalty = self.peers[index].penalty * 7 / 8;
+    /// Lifts the bans that have expired at `now`.
+    pub fn lift_expired_bans(&mut self, now: Timestamp) {
+        for (peer, _) in self.banned_until.extract_if(.., |_, until| *until <= now) {
+            self.banned.remove(peer);
         }
     }
 
-    /// Returns the reachable peer among `candidates` that is likely to answer first.
-    pub fn find_nearest(&self, candidates: ServerSet) -> Option<ServerIndex> {
-        (candidates & self.get_reachable()).iter().min_by_key(|index| {
-            let peer = &self.peers[index.as_usize()];
-            (self.withholding.contains(*index), peer.round_trip + peer.jitter + peer.penalty)
-        })
-    }
-
-    /// Returns a random reachable peer among `candidates`, preferring round trips within `spread`
-    /// of the shortest.
-    pub fn draw_nearby(&mut self, candidates: ServerSet, spread: Duration) -> Option<ServerIndex> {
+    /// Returns a random reachable peer among `candidates`, preferring near ones. Only the order of
+    /// the round trips counts, so the nearest peers cannot attract all requests.
+    pub fn draw_nearby(&self, candidates: ServerSet, random: &mut impl Rng) -> Option<ServerIndex> {
         let candidates = candidates & self.get_reachable();
-        candidates.iter().min_by_key(|peer| self.get_round_trip(*peer) + self.draw_duration(spread))
-    }
-
-    /// Returns a uniformly random duration below `limit`.
-    pub fn draw_duration(&mut self, limit: Duration) -> Duration {
-        Duration::from_nanos(
-            (limit.as_nanos() as u64 >> 16) * u64::from(self.random.next_u32() >> 16),
-        )
-    }
-
-    /// Returns a random integer.
-    pub fn draw_nonce(&mut self) -> u64 {
-        self.random.next_u64()
-    }
-}
-
-/// The attempts to fetch one item. It asks every source in turn, so an honest one is reached.
-#[derive(Clone, Copy)]
-pub struct Retry {
-    due_at: Timestamp,
-    attempt_count: u32,
-    asked: ServerSet,
-    /// The sources at the last time that all of them had been asked in vain.
-    failed: ServerSet,
-    last_asked: Option<ServerIndex>,
-}
-
-impl Retry {
-    /// Schedules the first attempt at `due_at`.
-    pub fn new(due_at: Timestamp) -> Self {
-        Self {
-            due_at,
-            attempt_count: 0,
-            asked: ServerSet::EMPTY,
-            failed: ServerSet::EMPTY,
-            last_asked: None,
-        }
-    }
-
-    /// Returns whether the next attempt is due.
-    pub fn is_due(&self, now: Timestamp) -> bool {
-        now >= self.due_at
-    }
-
-    /// Makes the next attempt due at `due_at`.
-    pub fn postpone(&mut self, due_at: Timestamp) {
-        self.due_at = due_at;
-    }
-
-    /// Returns the number of attempts since the first one or the last restart.
-    pub fn get_attempt_count(&self) -> u32 {
-        self.attempt_count
-    }
-
-    /// Makes an attempt due at once, without backoff, if all earlier sources have failed and
-    /// `get_sources` names a new one.
-    pub fn restart_on_new_source(
-        &mut self,
-        get_sources: impl FnOnce() -> ServerSet,
-        now: Timestamp,
-    ) {
-        if !self.failed.is_empty() && !get_sources().is_subset(&self.failed) {
-            *self = Self { asked: self.failed, ..Self::new(now) };
-        }
-    }
-
-    /// Chooses the peer for the next attempt, which times out after its round trip plus `slack`.
-    /// A late reply is still used, so a timeout costs only a duplicate.
-    pub fn start_attempt(
-        &mut self,
-        peers: &mut PeerTable,
-        sources: ServerSet,
-        slack: Duration,
-        now: Timestamp,
-    ) -> Option<ServerIndex> {
-        if let Some(peer) = self.last_asked.take() {
-            let penalty = &mut peers.peers[peer.as_usize()].penalty;
-            *penalty = (*penalty).max((*penalty + TIMEOUT_PENALTY).min(TIMEOUT_PENALTY * 8));
-        }
-        let peer = peers.find_nearest(sources - self.asked).or_else(|| {
-            (self.asked, self.failed) = (ServerSet::EMPTY, sources);
-            peers.find_nearest(sources)
-        })?;
-        // Up to `f` sources may never answer, so the full backoff waits until all have been asked.
-        let max_doubling_count = if self.failed.is_empty() { 1 } else { 5 };
-        let doubling_count = (self.attempt_count / 3).min(max_doubling_count);
-        self.due_at = now + (peers.get_round_trip(peer) + slack) * (1 << doubling_count);
-        self.attempt_count += 1;
-        self.asked.insert(peer);
-        self.last_asked = Some(peer);
-        Some(peer)
+        (0..NEARBY_SAMPLE_COUNT)
+            .filter_map(|_| candidates.iter().nth(random.random_range(0..candidates.len().max(1))))
+            .min_by_key(|peer| self.get_round_trip(*peer))
     }
 }

@@ -104,6 +104,8 @@ pub enum Behaviour {
     RefuseForwardsLate,
     /// Forwards new valid events to every honest server in every round, whatever they refuse.
     FloodForwards,
+    /// Passes the vertices of `f` honest authors on at once, so that they overtake their broadcasts.
+    RelayVertices,
     /// Limits the `reveal` and `withhold` behaviours for vertices to 4 of every 48 rounds.
     Intermittent,
     /// Like `intermittent`, but each server has its own phase.

@@ -23,8 +23,8 @@ pub struct LiarArguments {
     /// Seeds the choices that accomplices share. All of them need the same value.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The round from which twins are signed and vertices withheld [default: twins from a round
-    /// below 24, by the seed, and the rest at once].
+    /// The round before which no behaviour applies [default: twins from a round below 24, by the
+    /// seed, partial batches from round 24, and the rest at once].
     #[arg(long, alias = "first-twin-round", value_name = "ROUND")]
     onset_round: Option<u64>,
 }

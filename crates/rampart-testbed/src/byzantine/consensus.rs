@@ -75,6 +75,13 @@ impl LyingConsensus {
         if is_honest {
             self.archive.observe_message(message);
         }
+        if let Vertex(vertex) = message
+            && vertex.author == sender
+            && self.plan.is_relaying(sender)
+        {
+            let recipients = self.plan.honest - ServerSet::from_iter([sender]);
+            self.outgoing.push(build_envelope(recipients, [message.clone()]));
+        }
         let reply = match (message, &mut self.proposer) {
             (RecoveryReply { .. }, Some(_)) => return false,
             (Vertex(vertex), Some(proposer)) if !is_honest && vertex.author == sender => {
@@ -300,6 +307,7 @@ impl Machine for LyingConsensus {
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<ConsensusOutput> {
         self.polled_at = now;
         let mut inner_outputs = self.inner.poll_outputs(now);
+        self.plan.set_next_round(self.inner.get_dag().get_quorum_round() + 1);
         if self.run_proposer(now) {
             inner_outputs.extend(self.inner.poll_outputs(now));
         }

@@ -51,7 +51,7 @@ pub(super) fn build_round_messages(
         let forward_id = vertex.round.0;
         messages.extend(events.map(|events| ConsensusMessage::Forward { forward_id, events }));
     }
-    if plan.is_flooding() && vertex.round >= plan.onset_round.unwrap_or_default() {
+    if plan.is_flooding() {
         for depth in 1..=FLOODED_ROUND_COUNT {
             let authors = Box::new(plan.context.federation.members);
             messages

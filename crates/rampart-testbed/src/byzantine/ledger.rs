@@ -20,7 +20,6 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 pub struct LyingLedger {
     plan: LiarPlan,
     inner: Box<dyn Machine<Input = LedgerInput, Output = LedgerOutput>>,
-    clock_factor: u32,
     delayed: DelayQueue,
     /// The last range that each peer requested, before it was cut to one entry.
     requested_ranges: BTreeMap<ServerIndex, PositionRange>,
@@ -37,13 +36,12 @@ impl LyingLedger {
         plan: LiarPlan,
         inner: Box<dyn Machine<Input = LedgerInput, Output = LedgerOutput>>,
     ) -> Self {
-        let races =
-            plan.has_behaviour(Behaviour::RaceClock) || plan.has_behaviour(Behaviour::FastHash);
-        let repeats = plan.is_flooding() || plan.has_behaviour(Behaviour::Replay);
+        let repeats = [Behaviour::Flood, Behaviour::FloodWithinRules, Behaviour::Replay]
+            .iter()
+            .any(|behaviour| plan.get_behaviours().contains(behaviour));
         Self {
             plan,
             inner,
-            clock_factor: if races { CLOCK_FACTOR } else { 1 },
             delayed: DelayQueue::default(),
             requested_ranges: BTreeMap::new(),
             old_share: None,
@@ -51,6 +49,12 @@ impl LyingLedger {
             reply_count: 0,
             has_completed_job: false,
         }
+    }
+
+    fn get_clock_factor(&self) -> u32 {
+        let races = self.plan.has_behaviour(Behaviour::RaceClock)
+            || self.plan.has_behaviour(Behaviour::FastHash);
+        if races { CLOCK_FACTOR } else { 1 }
     }
 
     /// Returns the part of `envelope` that leaves now.
@@ -141,11 +145,11 @@ impl Machine for LyingLedger {
                 _ => {}
             }
         }
-        self.inner.handle_input(now * self.clock_factor, input);
+        self.inner.handle_input(now * self.get_clock_factor(), input);
     }
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<LedgerOutput> {
-        let inner_now = now * self.clock_factor;
+        let inner_now = now * self.get_clock_factor();
         let mut outputs = Vec::new();
         self.has_completed_job = false;
         for output in self.inner.poll_outputs(inner_now) {
@@ -179,7 +183,7 @@ impl Machine for LyingLedger {
         if self.has_completed_job {
             return Timestamp::ZERO;
         }
-        let inner_deadline = self.inner.get_deadline() / self.clock_factor;
+        let inner_deadline = self.inner.get_deadline() / self.get_clock_factor();
         inner_deadline.min(self.delayed.get_deadline()).min(self.repeat_at)
     }
 }

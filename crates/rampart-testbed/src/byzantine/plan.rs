@@ -5,6 +5,7 @@ use rampart_core::Context;
 use rampart_types::crypto::Signer;
 use rampart_types::{Digest, Round, ServerIndex, ServerSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The rounds for which one liar equivocates under [`Behaviour::EquivocateInTurn`].
 const TURN_ROUND_COUNT: u64 = 8;
@@ -12,6 +13,8 @@ const TURN_ROUND_COUNT: u64 = 8;
 const MAX_FIRST_TWIN_ROUND: u64 = 24;
 /// The versions of each round under [`Behaviour::ForkBomb`].
 const FORK_COUNT: usize = 8;
+/// The authors for which one server relays under [`Behaviour::RelayVertices`], within its uplink.
+const RELAYED_AUTHOR_COUNT: usize = 4;
 /// Three quarters of the honest servers are half of all servers, the most whose reports have no effect.
 const MAX_CUT_OFF_EIGHTHS: usize = 6;
 /// The period of [`Behaviour::Intermittent`] and [`Behaviour::Staggered`], in rounds.
@@ -32,6 +35,8 @@ pub struct LiarPlan {
     rank: usize,
     seed: u64,
     pub(super) onset_round: Option<Round>,
+    /// The round of the next vertex. The clones in both machines and in the signer share it.
+    next_round: Arc<AtomicU64>,
 }
 
 impl LiarPlan {
@@ -58,11 +63,12 @@ impl LiarPlan {
             rank,
             seed,
             onset_round: None,
+            next_round: Arc::default(),
         }
     }
 
-    /// Sets the round from which the server signs twins and withholds vertices. With `None` the seed
-    /// selects an early round for twins, and withholding starts at once.
+    /// Sets the round before which no behaviour applies. With `None` the seed selects an early round
+    /// for twins, partial batches have a fixed one, and the rest starts at once.
     pub fn with_onset_round(self, onset_round: Option<Round>) -> Self {
         Self { onset_round, ..self }
     }
@@ -74,15 +80,18 @@ impl LiarPlan {
 
     /// Returns the signer that the liar's machines must use in place of `signer`.
     pub fn wrap_signer(&self, signer: Arc<dyn Signer>) -> Arc<dyn Signer> {
-        if self.has_behaviour(Behaviour::BadShares) || self.has_behaviour(Behaviour::NoShares) {
-            Arc::new(LyingSigner::new(signer, self.has_behaviour(Behaviour::NoShares)))
-        } else {
-            signer
-        }
+        Arc::new(LyingSigner::new(signer, self.clone()))
     }
 
+    /// Notes that the next vertex is of `round`.
+    pub(super) fn set_next_round(&self, round: Round) {
+        self.next_round.store(round.0, Ordering::Relaxed);
+    }
+
+    /// Returns whether the server has `behaviour`, and has reached the onset round.
     pub(super) fn has_behaviour(&self, behaviour: Behaviour) -> bool {
         self.behaviours.contains(&behaviour)
+            && self.next_round.load(Ordering::Relaxed) >= self.onset_round.unwrap_or_default().0
     }
 
     /// Returns whether the server has `behaviour`, which withholds vertices, and uses it in `round`.
@@ -116,6 +125,14 @@ impl LiarPlan {
     /// Returns the censored server, as a set that is empty without [`Behaviour::Censor`].
     pub(super) fn get_victims(&self) -> ServerSet {
         self.honest.iter().take(usize::from(self.has_behaviour(Behaviour::Censor))).collect()
+    }
+
+    /// Returns whether the server passes on the vertices of `author` under [`Behaviour::RelayVertices`].
+    pub(super) fn is_relaying(&self, author: ServerIndex) -> bool {
+        let (count, mut honest) = (self.liars.len(), self.honest.iter());
+        self.has_behaviour(Behaviour::RelayVertices)
+            && (honest.position(|it| it == author))
+                .is_some_and(|it| it < count && (it + self.rank) % count < RELAYED_AUTHOR_COUNT)
     }
 
     /// Returns the servers to which the liar sends nothing during `round`.

@@ -1,13 +1,16 @@
 //! The liveness check: once faults end, a quorum must save every admitted event and end a day.
 
 use super::checker::Violation;
-use super::{Scenario, Simulation, workload::Obligation};
+use super::{Scenario, Simulation, SlowServers, workload::Obligation};
 use rampart_core::consensus::ConsensusCounters;
 use rampart_types::{Checkpoint, CommitIndex, Day, Position, Round, ServerIndex, ServerSet};
 use std::{fmt::Write, time::Duration};
 
 /// The round intervals after which a condition that does not hold counts as a stall.
 pub(super) const TIMEOUT_ROUND_COUNT: u32 = 4000;
+
+/// The delays of [`SlowServers`] that extend that timeout.
+const TIMEOUT_DELAY_COUNT: u32 = 200;
 
 /// The summary of a run that kept every promise. Equal scenarios give equal summaries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,9 +34,15 @@ struct Goal {
 
 /// Runs the faults of `scenario`, and then checks that the federation converges.
 pub fn run_scenario(scenario: Scenario) -> Result<RunSummary, Violation> {
-    let fault_duration = scenario.fault_duration;
+    let (fault_duration, slow_servers) = (scenario.fault_duration, scenario.slow_servers.clone());
     let mut simulation = Simulation::new(scenario)?;
+    slow_servers.iter().for_each(|slow| simulation.slow_down_links(slow));
     simulation.run_for(fault_duration)?;
+    if let Some(slow) = &slow_servers {
+        simulation.heal_faults()?;
+        simulation.slow_down_links(slow);
+        simulation.wait_for_goal(slow.servers, slow.delays.iter().sum())?;
+    }
     simulation.converge()
 }
 
@@ -43,6 +52,22 @@ impl Simulation {
     /// not expired, and a vertex of its own.
     pub fn converge(&mut self) -> Result<RunSummary, Violation> {
         self.heal_faults()?;
+        self.wait_for_goal(ServerSet::EMPTY, Duration::ZERO)
+    }
+
+    fn slow_down_links(&mut self, slow: &SlowServers) {
+        for kind in slow.list_faults(self.scenario.committee) {
+            self.add_link_fault(kind);
+        }
+    }
+
+    /// Runs until the honest servers other than `slow_servers`, whose round trip is `delay`, have
+    /// reached the goal of [`Self::converge`].
+    fn wait_for_goal(
+        &mut self,
+        slow_servers: ServerSet,
+        delay: Duration,
+    ) -> Result<RunSummary, Violation> {
         self.workload.is_stopped = true;
         let healed_at = self.get_time();
         let mut goal = Goal {
@@ -51,7 +76,8 @@ impl Simulation {
             day: self.checker.get_latest_day() + 1,
             log_size: Position(0),
         };
-        let mut servers = self.scenario.get_honest_set() - self.scenario.stopped_servers;
+        let mut servers =
+            self.scenario.get_honest_set() - self.scenario.stopped_servers - slow_servers;
         let mut unprobed_servers = servers;
         let step = self.scenario.consensus_config.round_interval;
         loop {
@@ -62,7 +88,9 @@ impl Simulation {
                     unmet_goal => unmet_goal,
                 };
             let Some(unmet_goal) = unmet_goal else { break };
-            if self.get_time() > healed_at + step * TIMEOUT_ROUND_COUNT {
+            if self.get_time()
+                > healed_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT
+            {
                 return Err(self.build_stall(unmet_goal));
             }
             let unprobed = unprobed_servers.iter();

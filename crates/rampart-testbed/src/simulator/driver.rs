@@ -380,7 +380,11 @@ impl Simulation {
                 }
                 LedgerOutput::Job(job) => self.start_ledger_job(server, job),
                 LedgerOutput::Served(served) => self.serve_block(server, &served)?,
-                LedgerOutput::Status(status) => self.get_process(server).view.ledger = *status,
+                LedgerOutput::Status(status) => {
+                    self.checker
+                        .observe_invalid_replies(server, status.counters.invalid_reply_count)?;
+                    self.get_process(server).view.ledger = *status;
+                }
                 LedgerOutput::Halted(HaltReason::Store(error)) => {
                     return self.handle_storage_error(server, error);
                 }

@@ -116,16 +116,19 @@ impl Simulation {
         Ok(())
     }
 
+    /// Activates `kind`, if it is a link fault.
+    pub(super) fn add_link_fault(&mut self, kind: FaultKind) -> Option<RuleId> {
+        let FaultKind::Link { senders, recipients, effect, class } = kind else { return None };
+        let rule = LinkRule::new(senders, recipients, effect);
+        Some(self.add_rule(rule.with_selector(move |message| class.contains(message))))
+    }
+
     pub(super) fn begin_fault(&mut self, index: usize) -> Result<(), Violation> {
         let Fault { duration, kind, .. } = self.scenario.faults[index].clone();
         tracing::debug!(time = ?self.get_time(), ?kind, "begin fault");
         let mut rule_id = None;
         match kind {
-            FaultKind::Link { senders, recipients, effect, class } => {
-                let rule = LinkRule::new(senders, recipients, effect)
-                    .with_selector(move |message| class.contains(message));
-                rule_id = Some(self.add_rule(rule));
-            }
+            FaultKind::Link { .. } => rule_id = self.add_link_fault(kind),
             FaultKind::Crash { servers, kind, after_operation_count } => {
                 for server in servers.iter() {
                     let state = &mut self.servers[server.as_usize()];

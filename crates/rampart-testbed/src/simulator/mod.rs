@@ -37,7 +37,7 @@ pub use convergence::{RunSummary, run_scenario};
 pub use fault::{CrashKind, Fault, FaultKind, MessageClass};
 pub use latency::{LatencyReport, measure_latency};
 pub use network::{LinkEffect, LinkRule, NetworkModel, RuleId, SlowDownlink};
-pub use scenario::{Hardware, Load, PlantedBug, ROUND_INTERVAL, Scenario};
+pub use scenario::{Hardware, Load, PlantedBug, ROUND_INTERVAL, Scenario, SlowServers};
 pub use server::ProcessView;
 pub use simulation::{SentMessage, Simulation};
 pub use wide_area_command::{WideAreaArguments, run_wide_area};

@@ -1,6 +1,7 @@
 //! Everything that defines a run, and how a seed draws it.
 
-use super::{Fault, NetworkModel, fault::draw_faults, log_faults::draw_log_faults};
+use super::{Fault, FaultKind, LinkEffect, MessageClass, NetworkModel};
+use super::{fault::draw_faults, log_faults::draw_log_faults};
 use crate::byzantine::Behaviour;
 use rampart_core::{consensus::ConsensusConfig, ledger::LedgerConfig};
 use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
@@ -28,6 +29,9 @@ const SERVER_COUNT_WEIGHTS: [(usize, u32); 13] = [
     (22, 10),
     (31, 10),
 ];
+
+/// The share of the runs that have [`SlowServers`].
+const SLOW_RUN_PROBABILITY: f64 = 0.04;
 
 /// The speed of one server's hardware and clock.
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +66,28 @@ pub struct Load {
     pub liar_load_start: Duration,
     /// The rate during 0.5 s of every 5 s, as a multiple of the rate in between.
     pub burst_factor: f64,
+}
+
+/// Honest servers whose links stay slow until all others have converged.
+#[derive(Clone, Debug)]
+pub struct SlowServers {
+    pub servers: ServerSet,
+    pub class: MessageClass,
+    /// The delay of what the servers send, and of what they receive.
+    pub delays: [Duration; 2],
+}
+
+impl SlowServers {
+    /// Returns the link faults in a federation of `committee`.
+    pub(super) fn list_faults(&self, committee: Committee) -> [FaultKind; 2] {
+        let (slow, others) = (self.servers, committee.to_set() - self.servers);
+        [(slow, committee.to_set(), self.delays[0]), (others, slow, self.delays[1])].map(
+            |(senders, recipients, delay)| {
+                let effect = LinkEffect::Delay(delay);
+                FaultKind::Link { senders, recipients, effect, class: self.class }
+            },
+        )
+    }
 }
 
 /// A defect in the simulator's driver or model, which shows that the checkers detect its effect.
@@ -107,6 +133,7 @@ pub struct Scenario {
     pub fault_duration: Duration,
     /// Servers that stop permanently when the faults end. They and the liars are at most `f`.
     pub stopped_servers: ServerSet,
+    pub slow_servers: Option<SlowServers>,
     pub planted_bug: Option<PlantedBug>,
 }
 
@@ -180,6 +207,7 @@ impl Scenario {
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
             stopped_servers: ServerSet::EMPTY,
+            slow_servers: None,
             planted_bug: None,
         }
     }
@@ -202,6 +230,12 @@ impl Scenario {
         scenario.draw_batch_handling(&mut create_random(!seed, 0));
         scenario.draw_hardware(random);
         scenario.draw_faulty_servers(random);
+        let adversary_random = &mut create_random(!seed, 1);
+        if adversary_random.random_bool(SLOW_RUN_PROBABILITY) && committee.get_size() <= 13 {
+            scenario.draw_slow_servers(adversary_random);
+        } else if adversary_random.random_bool(0.25) {
+            scenario.onset_round = Some(Round(adversary_random.random_range(1..40)));
+        }
         scenario.faults = draw_faults(&scenario, random);
         scenario.faults.extend(draw_log_faults(&scenario));
         scenario
@@ -282,6 +316,27 @@ impl Scenario {
         if random.random_bool(0.3) {
             self.stopped_servers |= self.get_liar_set();
         }
+    }
+
+    /// Replaces the faulty servers with `f` liars that acknowledge nothing, and slows `f` honest
+    /// servers. Every batch then needs the acknowledgements of the slow ones.
+    fn draw_slow_servers(&mut self, random: &mut ChaCha8Rng) {
+        use Behaviour::{DropForwards, IgnoreRequests, NoAcks, NoShares};
+        let max_faulty = self.committee.get_max_faulty();
+        let mut servers: Vec<_> = self.committee.iter().collect();
+        servers.shuffle(random);
+        let mut behaviours = vec![NoShares, IgnoreRequests, DropForwards];
+        behaviours.retain(|_| random.random_bool(0.3));
+        behaviours.push(NoAcks);
+        self.liars = servers.drain(..max_faulty).map(|liar| (liar, behaviours.clone())).collect();
+        self.stopped_servers = ServerSet::EMPTY;
+        let gc_depth = self.parameters.gc_depth as u32;
+        let delay = ROUND_INTERVAL * choose(random, &[3, gc_depth, 2 * gc_depth, 5 * gc_depth]);
+        self.slow_servers = Some(SlowServers {
+            servers: servers.drain(..max_faulty).collect(),
+            class: choose(random, &[MessageClass::All, MessageClass::All, MessageClass::Bulk]),
+            delays: choose(random, &[[delay; 2], [delay, Duration::ZERO], [Duration::ZERO, delay]]),
+        });
     }
 }
 

@@ -307,10 +307,22 @@ impl Simulation {
             process.connected_peers.remove(peer);
             &[LinkEvent::Disconnected]
         };
-        for event in events.iter().copied() {
-            self.get_process(server).uplink.handle_link_event(peer, event);
-            self.push_consensus_input(server, ConsensusInput::Link { peer, event });
-            self.push_ledger_input(server, LedgerInput::Link { peer, event });
-        }
+        events.iter().for_each(|event| self.push_link_event(server, peer, *event));
+    }
+
+    /// Makes the running `server` measure `round_trip` to `peer`.
+    pub fn report_round_trip(
+        &mut self,
+        server: ServerIndex,
+        peer: ServerIndex,
+        round_trip: Duration,
+    ) {
+        self.push_link_event(server, peer, LinkEvent::RoundTrip(round_trip));
+    }
+
+    fn push_link_event(&mut self, server: ServerIndex, peer: ServerIndex, event: LinkEvent) {
+        self.get_process(server).uplink.handle_link_event(peer, event);
+        self.push_consensus_input(server, ConsensusInput::Link { peer, event });
+        self.push_ledger_input(server, LedgerInput::Link { peer, event });
     }
 }

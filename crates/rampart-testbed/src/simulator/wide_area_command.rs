@@ -63,8 +63,8 @@ pub struct WideAreaArguments {
     /// Takes the faulty servers from these sites first, by their letters A to E.
     #[arg(long, value_name = "LETTERS", value_parser = parse_sites)]
     faulty_sites: Option<String>,
-    /// The round from which twins are signed and vertices withheld [default: twins from a round
-    /// below 24, by the seed, and the rest at once].
+    /// The round before which no behaviour applies [default: twins from a round below 24, by the
+    /// seed, partial batches from round 24, and the rest at once].
     #[arg(long, alias = "first-twin-round", value_name = "ROUND", requires = "behaviour")]
     onset_round: Option<u64>,
     /// Starts 40% of the honest servers up to this much later than the others.

@@ -51,6 +51,24 @@ fn federation_converges_under_each_behaviour() {
 }
 
 #[test]
+fn no_behaviour_applies_before_the_onset_round() -> TestResult {
+    let mut scenario = create_liar_scenario(7, Behaviour::list_concrete());
+    scenario.onset_round = Some(Round(40));
+    let mut simulation = start_simulation(scenario)?;
+    simulation.run_until("the onset is near", |it| get_view(it, 0).proposed_round >= Round(38))?;
+    let status = &get_view(&simulation, 0).consensus;
+    assert!(status.banned_peers.is_empty() && status.equivocations.is_empty(), "{status:?}");
+    for vertex in iter_vertices(&simulation, build_set(5..7)) {
+        let share = simulation.get_context(vertex.author).signer.sign_coin_share(vertex.round);
+        assert!(vertex.round < Round(40) && vertex.coin_share == share, "{vertex:?}");
+        assert!(vertex.batch.is_none() && vertex.suspected.is_empty(), "{vertex:?}");
+    }
+    run_rounds(&mut simulation, 20)?;
+    assert!(!get_view(&simulation, 1).consensus.equivocations.is_empty());
+    Ok(())
+}
+
+#[test]
 fn censored_server_keeps_up_through_a_small_reply_budget() -> TestResult {
     let mut scenario = create_liar_scenario(7, &[Behaviour::Censor]);
     scenario.consensus_config.upload_bytes_per_second = 84_000;

@@ -12,6 +12,7 @@ mod lost_disks;
 mod partial_batches;
 mod puppet;
 mod restarts;
+mod round_trips;
 mod seeds;
 mod support;
 mod undecided_slots;

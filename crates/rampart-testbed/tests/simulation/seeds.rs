@@ -39,6 +39,13 @@ fn seeds_keep_every_promise_with_real_cryptography() {
 }
 
 #[test]
+fn seeds_keep_every_promise_with_f_slow_servers_beside_f_that_acknowledge_nothing() {
+    let scenarios = (290..).map(|seed| Scenario::draw(seed, Committee::new(4)));
+    let scenarios: Vec<_> = scenarios.filter(|it| it.slow_servers.is_some()).take(20).collect();
+    assert_scenarios_pass(scenarios.into_par_iter());
+}
+
+#[test]
 fn seed_reproduces_its_run() -> TestResult {
     let run_seed = |seed| run_scenario(Scenario::draw(seed, None));
     for seed in 0..10 {

@@ -285,10 +285,9 @@ impl Certifier {
             .is_some_and(|executed_at| executed_at + round_duration * 5 / 2 <= view.now);
         if (is_overdue || is_lagging) && view.now >= self.next_request_at {
             self.next_request_at = view.now + round_duration / 2;
-            let nearby_peer = view.peers.get_reachable().iter().min_by_key(|peer| {
-                view.peers.get_round_trip(*peer) + effects.draw_duration(round_duration)
-            });
-            if let Some(peer) = nearby_peer {
+            if let Some(peer) =
+                view.peers.draw_nearby(view.get_other_servers(), &mut effects.random)
+            {
                 effects.send(peer, self.build_request());
             }
         }

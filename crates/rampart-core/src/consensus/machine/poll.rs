@@ -15,7 +15,7 @@ const MAX_TIP_COUNT: usize = 32_768;
 
 impl Consensus {
     pub(super) fn run_components(&mut self) {
-        self.view.peers.decay_penalties(self.view.now);
+        self.view.peers.lift_expired_bans(self.view.now);
         self.accept_vertices();
         self.recovery.check_latest_vertex(&self.view, &mut self.effects);
         self.recovery.try_finish(&self.view, &mut self.effects);

@@ -7,6 +7,8 @@ use crate::consensus::dag::Authors;
 use crate::link::PeerTable;
 use crate::protocol::{WalContents, WalRecord};
 use rampart_types::{Batch, CertifiedState, Committee};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use std::sync::Arc;
 
 impl Consensus {
@@ -22,15 +24,15 @@ impl Consensus {
         let committee = context.federation.committee;
         let authors = restore_authors(committee, &wal.records);
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
-        let mut peers = PeerTable::new(committee, seed);
-        let effects = Effects::new(peers.draw_nonce());
+        let mut random = ChaCha8Rng::from_seed(seed);
+        let effects = Effects::new(random.next_u64());
         let mut consensus = Self {
-            recovery: Recovery::new(context.federation.epoch, &wal, own_vertex, peers.draw_nonce()),
-            synchronizer: Synchronizer::new(committee, peers.draw_nonce()),
-            batches: Availability::new(&config, &context.federation, || peers.draw_nonce()),
+            recovery: Recovery::new(context.federation.epoch, &wal, own_vertex, random.next_u64()),
+            synchronizer: Synchronizer::new(committee, random.next_u64()),
+            batches: Availability::new(&config, &context.federation, || random.next_u64()),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config, &context.federation),
-            forwarder: Forwarder::new(committee, || peers.draw_nonce()),
+            forwarder: Forwarder::new(committee, || random.next_u64()),
             relay: Relay::new(committee),
             proposer: Proposer::new(committee),
             proposal_wait: ProposalWait::Input,
@@ -54,7 +56,7 @@ impl Consensus {
                 now,
                 dag: Dag::new(committee),
                 authors,
-                peers,
+                peers: PeerTable::new(committee),
                 timing: Timing::new(config, now),
             },
             effects,

@@ -258,9 +258,7 @@ impl Fetcher {
             return;
         }
         let interval = view.timing.get_repair_interval();
-        let draw_cost =
-            |peer: &_| view.peers.get_round_trip(*peer) + effects.draw_duration(interval);
-        if let Some(peer) = (peers & view.peers.get_reachable()).iter().min_by_key(draw_cost) {
+        if let Some(peer) = view.peers.draw_nearby(peers, &mut effects.random) {
             self.overdue.due_at = view.now + self.overdue.backoff.take_delay(interval / 4);
             request_slots(effects, peer, round, authors);
         }

@@ -42,7 +42,7 @@ impl Sources {
             max_chunk_bytes: config.chunk_bytes.clamp(1, crate::protocol::MAX_CHUNK_BYTES),
             max_requests_per_source: (4 * CHUNKS_PER_WINDOW / committee.get_weak_quorum())
                 .clamp(2, MAX_REQUESTS_PER_SOURCE),
-            peers: PeerTable::new(committee, [0; 32]),
+            peers: PeerTable::new(committee),
             tracker: RequestTracker::new(committee, seed),
             needed: BTreeSet::new(),
             recent_replies: VecDeque::new(),
@@ -118,7 +118,7 @@ impl Sources {
     /// Ends the poll: forgets the requests that it has not repeated, and sends those that are due.
     pub fn send_requests(&mut self, effects: &mut Effects) {
         let (now, needed) = (effects.now, std::mem::take(&mut self.needed));
-        self.peers.decay_penalties(now);
+        self.peers.lift_expired_bans(now);
         self.tracker.retain(|request| needed.contains(&request));
         for request in needed {
             if !self.tracker.contains(request) {

@@ -16,7 +16,7 @@ impl Fixture {
     /// Connects server 0 to all others.
     fn new(server_count: usize) -> Self {
         let committee = Committee::new(server_count).unwrap();
-        let mut peers = PeerTable::new(committee, [0; 32]);
+        let mut peers = PeerTable::new(committee);
         for peer in committee.iter().skip(1) {
             peers.handle_link_event(peer, LinkEvent::Connected);
             peers.handle_link_event(peer, LinkEvent::RoundTrip(ROUND_TRIP));

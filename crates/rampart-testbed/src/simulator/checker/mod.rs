@@ -266,6 +266,19 @@ impl Checker {
         }
     }
 
+    /// Checks that the ledger of `server`, which bans the source of an invalid reply, has seen none
+    /// unless there are liars.
+    pub(super) fn observe_invalid_replies(
+        &self,
+        server: ServerIndex,
+        reply_count: u64,
+    ) -> Result<(), Violation> {
+        match reply_count > 0 && self.liars.is_empty() {
+            true => Err(Violation::HonestSourceBanned { server }),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn observe_queues(
         &self,
         server: ServerIndex,

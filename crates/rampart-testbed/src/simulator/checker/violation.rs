@@ -29,6 +29,8 @@ pub enum Violation {
     InvalidMessage { sender: ServerIndex, reason: String },
     #[error("honest server {server} has banned or excluded honest server {peer}")]
     HonestPeerBanned { server: ServerIndex, peer: ServerIndex },
+    #[error("server {server} has banned an honest source of history")]
+    HonestSourceBanned { server: ServerIndex },
     #[error("server {server} halted: {reason}")]
     Halted { server: ServerIndex, reason: String },
     #[error("the {machine} machine of server {server} polls without work or a future deadline")]
