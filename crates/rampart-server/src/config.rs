@@ -284,7 +284,7 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 19] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 20] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     ("api_listen_address", "", "Where clients connect, over plain HTTP."),
@@ -309,6 +309,11 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 19] = [
         "25000000",
         "The capacity of the uplink. Events that exceed it are forwarded to other servers.",
     ),
+    (
+        "federation_link_bytes_per_second",
+        "25000000",
+        "The link rate that limits each author's batches. Use one value on all servers.",
+    ),
     ("worker_thread_count", "4", "The size limit of each worker pool. Default: the core count."),
     (
         "verification_load_percent",
@@ -320,7 +325,7 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 19] = [
         "200000",
         "The limit on admitted events that are not saved yet.",
     ),
-    ("api_max_connection_count", "8192", "The limit on client connections."),
+    ("api_max_connection_count", "32768", "The limit on client connections."),
     ("api_max_subscriber_count", "2048", "The limit on open event streams."),
     (
         "api_young_bytes_per_second",

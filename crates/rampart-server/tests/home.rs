@@ -119,3 +119,13 @@ fn a_failed_start_names_the_cause() {
     std::fs::remove_file(home.get_genesis_path()).unwrap();
     assert!(get_start_error(&home).contains("`rampart genesis finish` installs it"));
 }
+
+#[test]
+fn a_written_config_has_a_line_for_every_key() {
+    let message = Config::from_toml("version = 1\nunknown = 0").unwrap_err().to_string();
+    let key_list = message.split_once("expected one of").unwrap().1;
+    let text = Config::default().to_toml().replace("\n# ", "\n");
+    for key in key_list.split('`').skip(1).step_by(2) {
+        assert!(text.contains(&format!("\n{key} = ")), "config.toml lacks {key}");
+    }
+}
