@@ -3,13 +3,15 @@
 use super::stages::StageIndex;
 use super::traffic::KindTotals;
 use super::workload::Obligation;
-use super::{Scenario, Simulation, Violation};
+use super::{FaultKind, Scenario, Simulation, Violation};
 use rampart_core::consensus::ConsensusCounters;
 use rampart_types::{Position, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// The time after the measurement at which an event that is not served counts as infinite.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A server is `current` while it serves a commit with an own vertex of at most this age (R5).
+const FRESHNESS_BOUND: Duration = Duration::from_secs(5);
 
 /// The times from submission until the last running honest server serves an event.
 #[derive(Debug)]
@@ -23,6 +25,9 @@ pub struct LatencyReport {
     pub worst_server_p99: Duration,
     /// The quantiles 0.5 and 0.99 of the server that admitted the most events.
     pub busiest_server_quantiles: [Duration; 2],
+    /// For each server that a crash has kept down until the measurement, the sorted times until it
+    /// is `current`. The latencies do not cover these servers.
+    pub return_durations: Vec<Duration>,
     pub mean_round_duration: Duration,
     /// The mean and the maximum of the running honest servers' modelled CPU use, in cores.
     pub cpu_cores: [f64; 2],
@@ -58,8 +63,13 @@ pub fn measure_latency(
     duration: Duration,
 ) -> Result<LatencyReport, Violation> {
     let stopped_servers = scenario.stopped_servers;
-    let servers = scenario.get_honest_set() - stopped_servers;
+    let absent_servers = scenario.faults.iter().fold(ServerSet::EMPTY, |all, it| match it.kind {
+        FaultKind::Crash { servers, .. } if it.start > Duration::ZERO => all | servers,
+        _ => all,
+    });
+    let servers = scenario.get_honest_set() - stopped_servers - absent_servers;
     let mut simulation = Simulation::new(scenario)?;
+    simulation.workload.exclude_servers(absent_servers);
     simulation.run_for(warm_up_duration)?;
     stopped_servers.iter().for_each(|server| simulation.stop_server(server));
     simulation.workload.exclude_servers(stopped_servers);
@@ -77,7 +87,7 @@ pub fn measure_latency(
     simulation.traffic.write_count = 0;
     simulation.record_messages();
     let initial_cpu_times = simulation.list_cpu_times(servers);
-    simulation.run_for(duration)?;
+    let return_durations = simulation.run_and_time_returns(absent_servers, duration)?;
     let cpu_cores: Vec<_> = std::iter::zip(simulation.list_cpu_times(servers), initial_cpu_times)
         .map(|(time, initial_time)| time.saturating_sub(initial_time).div_duration_f64(duration))
         .collect();
@@ -113,6 +123,7 @@ pub fn measure_latency(
         last_refusal_time,
         quantiles: [0.5, 0.99, 0.999, 1.0].map(|quantile| get_quantile(&all_latencies, quantile)),
         worst_server_p99: server_p99s.max().unwrap_or_default(),
+        return_durations,
         mean_round_duration: duration.checked_div(round_count).unwrap_or(Duration::MAX),
         cpu_cores: [
             cpu_cores.iter().sum::<f64>() / servers.len() as f64,
@@ -126,12 +137,35 @@ pub fn measure_latency(
     })
 }
 
-fn get_quantile(sorted: &[Duration], quantile: f64) -> Duration {
+pub(super) fn get_quantile(sorted: &[Duration], quantile: f64) -> Duration {
     let rank = (sorted.len() as f64 * quantile).ceil() as usize;
     sorted.get(rank.saturating_sub(1)).copied().unwrap_or_default()
 }
 
 impl Simulation {
+    /// Runs for `duration`, and returns the sorted times until `servers` are `current`.
+    fn run_and_time_returns(
+        &mut self,
+        mut servers: ServerSet,
+        duration: Duration,
+    ) -> Result<Vec<Duration>, Violation> {
+        let (started_at, mut durations) = (self.get_time(), Vec::new());
+        while !servers.is_empty() && self.get_time() < started_at + duration {
+            self.run_for(Duration::from_millis(250))?;
+            let now = self.get_time();
+            for server in servers.iter() {
+                let fresh_at = self.get_view(server).and_then(|view| view.fresh_at);
+                if fresh_at.is_some_and(|fresh_at| now <= fresh_at + FRESHNESS_BOUND) {
+                    servers.remove(server);
+                    durations.push(now - started_at);
+                }
+            }
+        }
+        self.run_for((started_at + duration).saturating_sub(self.get_time()))?;
+        durations.extend(servers.iter().map(|_| Duration::MAX));
+        Ok(durations)
+    }
+
     fn list_cpu_times(&self, servers: ServerSet) -> Vec<Duration> {
         let processes =
             servers.iter().map(|server| self.servers[server.as_usize()].process.as_ref());

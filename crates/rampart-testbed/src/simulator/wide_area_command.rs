@@ -1,8 +1,8 @@
 //! The `simulate-wide-area` command: modelled latency between five sites.
 
 use super::command::parse_committee;
-use super::fault::{Fault, FaultKind, MessageClass, draw_late_starts};
-use super::latency::{LatencyReport, measure_latency};
+use super::fault::{CrashKind, Fault, FaultKind, MessageClass, draw_late_starts};
+use super::latency::{LatencyReport, get_quantile, measure_latency};
 use super::scenario::create_random;
 use super::stages::STAGE_NAMES;
 use super::traffic::KindTotals;
@@ -88,6 +88,13 @@ pub struct WideAreaArguments {
     /// Splits the servers into halves for this long, between the warm-up and the measurement.
     #[arg(long, default_value_t = 0)]
     partition_seconds: u32,
+    /// The share of the servers, at most a third, that are down between the warm-up and the
+    /// measurement. They replace as many Byzantine servers, and have no clients.
+    #[arg(long, default_value_t = 0, conflicts_with_all = ["crashed_percent", "partition_seconds"])]
+    absent_percent: usize,
+    /// The duration of `--absent-percent`.
+    #[arg(long, default_value_t = 60)]
+    absent_seconds: u32,
     /// The time to verify one byte of a batch. An average event has about 215 bytes.
     #[arg(long, default_value_t = 28, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     verification_byte_ns: u64,
@@ -128,9 +135,10 @@ impl WideAreaArguments {
     /// Runs the scenario and returns its latencies.
     pub fn run_measurement(&self) -> anyhow::Result<LatencyReport> {
         let duration = Duration::from_secs(self.seconds.max(1).into());
-        let warm_up_duration = Duration::from_secs(
-            u64::from(self.warm_up_seconds) + u64::from(self.partition_seconds),
-        );
+        let outage_seconds =
+            if self.absent_percent > 0 { self.absent_seconds } else { self.partition_seconds };
+        let warm_up_duration =
+            Duration::from_secs(u64::from(self.warm_up_seconds) + u64::from(outage_seconds));
         Ok(measure_latency(self.build_scenario()?, warm_up_duration, duration)?)
     }
 
@@ -200,6 +208,18 @@ impl WideAreaArguments {
         self.choose_faulty_servers(&mut scenario);
         scenario.onset_round = self.onset_round.map(Round);
         scenario.faults = draw_late_starts(&scenario, Duration::from_millis(self.late_start_ms));
+        if self.absent_percent > 0 {
+            let servers = std::mem::take(&mut scenario.stopped_servers);
+            scenario.faults.push(Fault {
+                start: Duration::from_secs(self.warm_up_seconds.max(1).into()),
+                duration: Duration::from_secs(self.absent_seconds.into()),
+                kind: FaultKind::Crash {
+                    servers,
+                    kind: CrashKind::Kill,
+                    after_operation_count: None,
+                },
+            });
+        }
         if self.partition_seconds > 0 {
             let senders: ServerSet = committee.iter().take(committee.get_size() / 2).collect();
             let (recipients, effect) = (committee.to_set() - senders, LinkEffect::Disconnect);
@@ -220,8 +240,8 @@ impl WideAreaArguments {
     fn choose_faulty_servers(&self, scenario: &mut Scenario) {
         let (random, max_faulty) =
             (&mut create_random(self.seed, 0), self.servers.get_max_faulty());
-        let crashed_count =
-            (self.servers.get_size() * self.crashed_percent.min(100) / 100).min(max_faulty);
+        let crashed_percent = self.crashed_percent.max(self.absent_percent).min(100);
+        let crashed_count = (self.servers.get_size() * crashed_percent / 100).min(max_faulty);
         let faulty_count = if self.behaviour.is_empty() { crashed_count } else { max_faulty };
         let is_preferred = |server: &ServerIndex| {
             let letter = SITE_LETTERS[get_site(server.as_usize())];
@@ -267,6 +287,11 @@ pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
     println!("worst server's p99: {}", format_latency(report.worst_server_p99));
     let [p50, p99] = report.busiest_server_quantiles.map(format_latency);
     println!("busiest server: p50 {p50}, p99 {p99}");
+    if let Some(slowest) = report.return_durations.last() {
+        let [median, slowest] =
+            [get_quantile(&report.return_durations, 0.5), *slowest].map(format_latency);
+        println!("returning servers are current after: p50 {median}, max {slowest}");
+    }
     println!("round: {}", format_latency(report.mean_round_duration));
     println!(
         "CPU cores of an honest server: mean {:.2}, max {:.2}",
