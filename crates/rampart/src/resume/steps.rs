@@ -9,7 +9,8 @@ use rampart_core::{Context, ShareCollector};
 use rampart_server::{Home, generate_seed};
 use rampart_storage::{LogStore, atomic_file::create_directory};
 use rampart_types::{
-    Checkpoint, Epoch, Parameters, Position, QuorumSignature, ServerIndex, ServerSet, Statement,
+    Checkpoint, CommitIndex, Epoch, Parameters, Position, QuorumSignature, ServerIndex, ServerSet,
+    Statement,
 };
 use std::{cmp::Ordering, path::PathBuf};
 
@@ -94,17 +95,13 @@ impl Resume {
                 export.excerpts.iter().for_each(|excerpt| replay.apply_excerpt(excerpt));
             }
         }
+        let replayed_index = replay.get_index();
         let start =
             self.execute_commits(&participant, store, replay.commits, participant.epoch + 1)?;
-        for (server, head) in
-            heads.into_iter().filter_map(|(server, head, _)| Some((server, head?)))
-        {
-            ensure!(
-                start.extends_checkpoint(head)?,
-                "server {server} has certified entries up to position {} that this plan would void; \
-                 create the plan on that server, or see \"After a fork\" in docs/resume.md",
-                head.log_size
-            );
+        for (server, head, last_index) in heads {
+            if let Some(head) = head {
+                check_export(&start, replayed_index, (server, head, last_index))?;
+            }
         }
         let mut summary = format!("servers {ready:?} have exported and can sign");
         if !lagging.is_empty() {
@@ -224,6 +221,28 @@ impl Resume {
             )
         })
     }
+}
+
+/// Fails if the log of `start`, which ends with the commit `replayed_index`, may lack an entry of
+/// the export of `server`: one up to its `head`, or in the commits from there to `last_index`.
+fn check_export(
+    start: &EpochStart,
+    replayed_index: CommitIndex,
+    (server, head, last_index): (ServerIndex, Checkpoint, CommitIndex),
+) -> Result<()> {
+    ensure!(
+        start.extends_checkpoint(head)?,
+        "server {server} has certified entries up to position {} that this plan would void; \
+         create the plan on that server, or see \"After a fork\" in docs/resume.md",
+        head.log_size
+    );
+    ensure!(
+        head.commit_index <= replayed_index || last_index <= head.commit_index,
+        "server {server} has exported the commits after {}, but this server's replay ends at commit \
+         {replayed_index}; create the plan on that server",
+        head.commit_index
+    );
+    Ok(())
 }
 
 /// Fails unless the checkpoint that this server has `computed` is the `planned` one.

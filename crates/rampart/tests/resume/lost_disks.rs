@@ -120,3 +120,31 @@ fn a_resume_keeps_a_receipt_whose_certificate_only_the_client_holds() {
     resume_without_server_0(&mut cluster);
     (1..4).for_each(|index| cluster.expect_entry(index, &receipt));
 }
+
+#[test]
+fn a_server_that_lacks_only_empty_commits_plans_no_log_without_the_later_ones() {
+    let mut cluster = TestCluster::start_with(4, |spec| {
+        (spec.test_account_count, spec.parameters.gc_depth) = (1, 200);
+    });
+    while cluster.save_vote(0)["certificate"]["checkpoint"]["gc_round"] == 0 {}
+    cluster.kill(0);
+    let fetch_index = || cluster.fetch_status(3)["commit_index"].as_u64().unwrap_or_default();
+    let last_index = fetch_index() + 10;
+    wait_until("commits pass", || fetch_index() > last_index);
+    let segment = cluster.get_home(3).join(format!("data/log-{:020}", 0));
+    let stored_log = fs::read(&segment).unwrap();
+    let receipt = cluster.save_vote(1);
+    cluster.save_vote(3);
+    (1..4).for_each(|index| cluster.kill(index));
+    fs::write(segment, stored_log).unwrap();
+    (1..3).for_each(|index| cluster.wipe(index));
+
+    cluster.run_steps("export", [0, 3]);
+    cluster.run_step("plan", 0).expect_failure(1, "has exported the commits after");
+
+    (1..4).for_each(|index| cluster.restart(index));
+    cluster.wait_for_cause(3, "too_many_lost_disks");
+    cluster.wait_for_equal_heads(1..4);
+    resume_without_server_0(&mut cluster);
+    (1..4).for_each(|index| cluster.expect_entry(index, &receipt));
+}
