@@ -92,12 +92,12 @@ impl AuthorQueue {
         self.buffer.remove(self.buffer.iter().position(|(header, _)| is_admitted(*header))?)
     }
 
-    /// Removes the admitted proposals whose batches are stored.
-    pub fn take_stored(&mut self, store: &BatchStore) -> impl Iterator<Item = Proposal> {
-        let is_stored = |pending: &mut PendingProposal| {
+    /// Removes an admitted proposal whose batch is stored.
+    pub fn pop_stored(&mut self, store: &BatchStore) -> Option<Proposal> {
+        let is_stored = |pending: &PendingProposal| {
             pending.is_admitted && store.get_batch(&pending.proposal.header).is_some()
         };
-        self.pending.extract_if(.., is_stored).map(|pending| pending.proposal)
+        Some(self.pending.remove(self.pending.iter().position(is_stored)?).proposal)
     }
 
     /// Drops the proposals that are invalid or expired, or were ordered without this server.
@@ -131,6 +131,17 @@ impl AuthorQueue {
             if !self.pending[index].is_admitted && self.has_arrived(store, index) {
                 is_blocked |= !self.try_admit(view, index, is_blocked);
             }
+        }
+    }
+
+    /// Admits the batches of `list`, which a quorum pins, so that no delay keeps them from their
+    /// endorsement (B6). An honest author proposes one at most once in `gc_depth` rounds.
+    pub fn admit_pinned(&mut self, view: &View, store: &BatchStore, list: &[BatchHeader]) {
+        for PendingProposal { proposal, is_admitted, .. } in &mut self.pending {
+            let Proposal { round, author, header } = *proposal;
+            let recent_rounds = round + 1 - view.get_parameters().gc_depth..round;
+            let is_recent = |it: Proposal| it.author == author && recent_rounds.contains(&it.round);
+            *is_admitted |= list.contains(&header) && !store.iter_proposals(header).any(is_recent);
         }
     }
 

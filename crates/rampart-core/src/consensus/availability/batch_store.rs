@@ -24,8 +24,10 @@ pub enum BatchState {
 #[derive(Default)]
 struct Entry {
     state: BatchState,
-    /// The highest round that proposes the batch. A stored batch has a record of this round.
+    /// The highest round that proposes the batch.
     round: Round,
+    /// The round of the batch's latest record in the write-ahead log.
+    recorded_round: Round,
     /// The slots that propose the batch.
     slots: BTreeSet<(Round, ServerIndex)>,
 }
@@ -106,16 +108,25 @@ impl BatchStore {
         self.headers_by_round.entry(round).or_default().push(batch.header);
         let entry = self.entries.entry(batch.header).or_default();
         (entry.state, entry.round) = (BatchState::Stored(batch), entry.round.max(round));
+        entry.recorded_round = entry.recorded_round.max(round);
     }
 
-    /// Keeps the batch of `proposal`, in the write-ahead log too, until its round is pruned.
-    pub fn add_proposal(&mut self, effects: &mut Effects, proposal: Proposal) {
+    /// Keeps the batch of `proposal` in memory until its round is pruned.
+    pub fn add_proposal(&mut self, proposal: Proposal) {
         let entry = self.entries.entry(proposal.header).or_default();
         entry.slots.insert((proposal.round, proposal.author));
         if proposal.round > entry.round {
             entry.round = proposal.round;
-            entry.append_record(effects);
             self.headers_by_round.entry(proposal.round).or_default().push(proposal.header);
+        }
+    }
+
+    /// Keeps a stored batch in the write-ahead log too, until the round of `proposal` is pruned.
+    /// A proposal costs its author no bandwidth, so only an admitted or ordered one causes a write.
+    pub fn persist_batch(&mut self, effects: &mut Effects, proposal: Proposal) {
+        let entry = self.entries.get_mut(&proposal.header);
+        if let Some(entry) = entry.filter(|entry| entry.recorded_round < proposal.round) {
+            entry.append_record(effects);
         }
     }
 
@@ -177,8 +188,9 @@ impl BatchStore {
 }
 
 impl Entry {
-    fn append_record(&self, effects: &mut Effects) {
+    fn append_record(&mut self, effects: &mut Effects) {
         if let BatchState::Stored(batch) = &self.state {
+            self.recorded_round = self.round;
             let payload = Payload(batch.bytes.clone());
             effects.append_record(WalRecord::Batch { round: self.round, payload });
         }

@@ -164,7 +164,7 @@ impl Availability {
         self.pool.observe_proposal(view.now);
         let Some(batch) = batch else { return };
         let (author, header) = (view.context.own_index, batch.header);
-        self.store.add_proposal(effects, Proposal { round, author, header });
+        self.store.add_proposal(Proposal { round, author, header });
         self.set_state(view, effects, header, BatchState::Stored(batch));
     }
 
@@ -291,7 +291,8 @@ impl Availability {
         for batch in &commit.batches {
             let proposal =
                 Proposal { round: batch.round, author: batch.author, header: batch.header };
-            self.store.add_proposal(effects, proposal);
+            self.store.add_proposal(proposal);
+            self.store.persist_batch(effects, proposal);
             self.store.observe_ordering(commit.index, proposal);
             if !self.store.is_missing(&batch.header) {
                 continue;
@@ -320,6 +321,9 @@ impl Availability {
         for author in self.pending_authors.iter() {
             let queue = &mut self.queues[author.as_usize()];
             queue.drop_obsolete(&self.store, &mut self.fetcher, committer);
+            if let Some(list) = self.pins.get_confirmed_lists().get(&author) {
+                queue.admit_pinned(view, &self.store, list);
+            }
             // Until a joiner has rebuilt the history it cannot tell which batches are ordered already.
             if committer.is_restored() {
                 queue.fetch_missing(view, &self.store, &mut self.fetcher);
@@ -362,7 +366,7 @@ impl Availability {
             return;
         }
         let proposal = Proposal { round, author, header };
-        self.store.add_proposal(effects, proposal);
+        self.store.add_proposal(proposal);
         let queue = &mut self.queues[author.as_usize()];
         queue.add_proposal(view, proposal, is_admitted || author == view.context.own_index);
         if let Some(bytes) = self.pins.get_batch(&header) {
@@ -378,7 +382,8 @@ impl Availability {
             self.start_verification(view, effects, header, bytes);
         }
         let queue = &mut self.queues[author.as_usize()];
-        for Proposal { round, header, .. } in queue.take_stored(&self.store) {
+        while let Some(proposal @ Proposal { round, header, .. }) = queue.pop_stored(&self.store) {
+            self.store.persist_batch(effects, proposal);
             self.available.entry(round).or_default().insert(author);
             let batch = self.store.get_batch(&header);
             self.newly_available.extend(batch.map(|batch| (round, author, batch.clone())));

@@ -141,6 +141,17 @@ impl Harness {
         batches.require_batches(view, effects, &commit);
     }
 
+    /// Removes the buffered records, and returns the rounds of those of batches.
+    fn take_batch_records(&mut self) -> Vec<Round> {
+        self.server.effects.write_ahead(1);
+        let Some(ConsensusOutput::WriteAhead(records)) = self.server.effects.take_outputs().pop()
+        else {
+            return Vec::new();
+        };
+        let batch_records = records.iter().filter(|it| matches!(it, WalRecord::Batch { .. }));
+        batch_records.map(WalRecord::get_round).collect()
+    }
+
     /// Has `sender` report that it holds `list` for [`AUTHOR`].
     fn report_pins(&mut self, sender: u16, list: &[BatchHeader]) {
         let own_list = if sender == AUTHOR.0 { list.to_vec() } else { Vec::new() };
@@ -179,6 +190,32 @@ fn each_proposal_of_a_stored_batch_counts_against_the_rate() {
     let mut harness = Harness::new(|_| {});
     (0..10).for_each(|_| _ = harness.propose_batch(0, 0));
     assert_eq!((harness.run_jobs(), harness.count_available()), (1, 3));
+}
+
+#[test]
+fn a_repeated_proposal_is_written_again_only_once_it_is_admitted_or_ordered() {
+    let mut harness = Harness::new(|_| {});
+    harness.propose_batch(0, 0);
+    harness.run_jobs();
+    let rounds: Vec<_> = (0..9).map(|_| harness.propose_batch(0, 0)).collect();
+    assert_eq!(harness.take_batch_records(), [2, 3, 4].map(Round));
+    harness.order_batch(1, rounds[8], 0);
+    assert_eq!(harness.take_batch_records(), [rounds[8]]);
+}
+
+#[test]
+fn a_batch_that_a_quorum_pins_does_not_wait_for_the_author_rate_unless_it_is_repeated() {
+    let mut harness = Harness::new(|config| config.federation_link_bytes_per_second = Some(1));
+    let rounds = [0, 1, 2, 3, 4, 4].map(|seed| harness.propose_batch(seed, 0));
+    let list = [BatchHeader::compute(&harness.sign_batch(4))];
+    (1..5).for_each(|sender| harness.report_pins(sender, &list));
+    for _ in 0..4 {
+        harness.send_batch(&harness.sign_batch(4));
+        harness.advance_time(1000);
+        harness.run_jobs();
+    }
+    let is_available = rounds.map(|it| harness.server.batches.get_available(it).contains(AUTHOR));
+    assert_eq!(is_available, [true, true, true, false, true, false]);
 }
 
 #[test]
@@ -370,12 +407,7 @@ fn an_own_batch_gets_a_record_for_the_highest_round_that_proposes_it() {
 
     assert!(batches.get_available(Round(3)).contains(AUTHOR));
     assert!(batches.get_batch(&batch.header).is_some());
-    effects.write_ahead(1);
-    let Some(ConsensusOutput::WriteAhead(records)) = effects.take_outputs().pop() else {
-        panic!("no records were written ahead");
-    };
-    let batch_records = records.iter().filter(|it| matches!(it, WalRecord::Batch { .. }));
-    assert_eq!(batch_records.map(WalRecord::get_round).collect::<Vec<_>>(), [Round(3)]);
+    assert_eq!(harness.take_batch_records(), [Round(3)]);
 }
 
 #[test]
