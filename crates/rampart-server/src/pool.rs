@@ -13,6 +13,8 @@ pub(crate) enum Priority {
     Normal,
     /// Yields to consensus and the ledger when CPU is short.
     Low,
+    /// Gets about 3% of a core that a thread of normal priority needs.
+    Background,
     /// Runs on cores that would otherwise be idle. Unlike with a high nice value, the kernel treats
     /// such a core as free when it wakes another thread.
     Lowest,
@@ -22,9 +24,13 @@ impl Priority {
     #[cfg(target_os = "linux")]
     fn apply_to_thread(self) -> io::Result<()> {
         const LOW_NICE_VALUE: i32 = 5;
+        const BACKGROUND_NICE_VALUE: i32 = 15;
         match self {
             Self::Normal => Ok(()),
             Self::Low => Ok(rustix::process::setpriority_process(None, LOW_NICE_VALUE)?),
+            Self::Background => {
+                Ok(rustix::process::setpriority_process(None, BACKGROUND_NICE_VALUE)?)
+            }
             Self::Lowest => {
                 // SAFETY: `sched_param` holds only integers, and outlives the call that reads it.
                 #[allow(unsafe_code)]

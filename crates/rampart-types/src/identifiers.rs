@@ -108,8 +108,11 @@ macro_rules! define_byte_array {
             type Err = HexError;
             fn from_str(text: &str) -> Result<Self, HexError> {
                 let mut bytes = [0; $length];
-                hex::decode_to_slice(text, &mut bytes)
-                    .map_err(|cause| HexError { digit_count: 2 * $length, cause })?;
+                // The vectorized decoder would also accept a longer text with the prefix `0x`.
+                if text.len() != 2 * $length || const_hex::decode_to_slice(text, &mut bytes).is_err() {
+                    hex::decode_to_slice(text, &mut bytes)
+                        .map_err(|cause| HexError { digit_count: 2 * $length, cause })?;
+                }
                 Ok(Self(bytes))
             }
         }

@@ -7,8 +7,8 @@ use super::request::{self, PathParameter, QueryParameters};
 use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot};
 use axum::Extension;
 use axum::body::{Body, Bytes};
-use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header, request::Parts};
 use axum::response::Response;
 use rampart_types::api::{
     BULK_EVENTS_MEDIA_TYPE, BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes,
@@ -37,9 +37,9 @@ pub(super) async fn submit_events(
     State(api): ApiState,
     Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
-    headers: HeaderMap,
-    body: Body,
+    request: Request,
 ) -> ApiResult {
+    let (Parts { headers, .. }, body) = request.into_parts();
     let wait = request::check_wait(parameters.wait_ms.unwrap_or(DEFAULT_SUBMIT_WAIT_MS))?;
     let is_bulk = request::has_media_type(&headers, header::CONTENT_TYPE, BULK_EVENTS_MEDIA_TYPE);
     let max_bytes = if is_bulk { MAX_BULK_REQUEST_BYTES } else { MAX_JSON_REQUEST_BYTES };

@@ -13,6 +13,7 @@ pub(super) struct FairQueue<T> {
     /// The cost that a connection with a permanent backlog has been served.
     virtual_time: u64,
     arrival_count: u64,
+    total_cost: u64,
 }
 
 /// The queued items of one connection.
@@ -32,13 +33,14 @@ struct QueuedItem<T> {
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (items, backlogs) = Default::default();
-        Self { items, backlogs, virtual_time: 0, arrival_count: 0 }
+        Self { items, backlogs, virtual_time: 0, arrival_count: 0, total_cost: 0 }
     }
 }
 
 impl<T> FairQueue<T> {
-    pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+    /// Returns the cost of all queued items, each of which costs at least 1.
+    pub fn get_total_cost(&self) -> usize {
+        self.total_cost as usize
     }
 
     pub fn push(&mut self, connection_id: ConnectionId, cost: usize, value: T) {
@@ -46,6 +48,7 @@ impl<T> FairQueue<T> {
         let backlog = self.backlogs.entry(connection_id).or_insert(empty_backlog);
         let (cost, previous_key) = (cost.max(1) as u64, backlog.last_key);
         self.arrival_count += 1;
+        self.total_cost += cost;
         backlog.cost += cost;
         backlog.last_key = (previous_key.0 + cost, self.arrival_count);
         self.items
@@ -71,6 +74,7 @@ impl<T> FairQueue<T> {
 
     fn complete_removal(&mut self, item: QueuedItem<T>) -> T {
         let backlog = self.backlogs.get_mut(&item.connection_id).expect("each item has a backlog");
+        self.total_cost -= item.cost;
         backlog.cost -= item.cost;
         if backlog.cost == 0 {
             self.backlogs.remove(&item.connection_id);
@@ -94,7 +98,7 @@ mod tests {
         queue.push(ConnectionId(2), 1, "quiet");
         assert_eq!([(); 2].map(|()| queue.pop_from_longest()), [Some("costly"), Some("busy 3")]);
         assert_eq!([(); 2].map(|()| queue.pop_first()), [Some("quiet"), Some("busy 2")]);
-        assert!(queue.is_empty() && queue.backlogs.is_empty());
+        assert!(queue.get_total_cost() == 0 && queue.backlogs.is_empty());
     }
 
     #[test]

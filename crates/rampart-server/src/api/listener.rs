@@ -7,20 +7,21 @@ use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use std::io::{self, IoSlice};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
-use std::{pin::Pin, time::Duration};
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
 /// The time that a client gets to send a request's headers, and so the idle timeout of HTTP/1.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A connection is closed after a whole interval without a written byte. It exceeds `MAX_WAIT_MS`.
 const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(90);
-/// The delay after a failed accept, which usually means that descriptors have run out.
+/// The delay after a failed accept, or while no socket can be closed for a new one.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The size limit of a request's headers, and of the unsent data of one reply.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
@@ -43,8 +44,7 @@ struct HttpServer {
 
 /// Serves each connection in a task of its own. Client addresses are discarded here.
 pub(super) async fn accept_connections(listener: TcpListener, api: &Arc<Api>, router: Router) {
-    let max_socket_count = api.limits.get_max_socket_count();
-    let sockets = Arc::new(Semaphore::new(max_socket_count));
+    let sockets = Arc::new(Semaphore::new(api.limits.get_max_socket_count()));
     let http2_connections = Semaphore::new(MAX_HTTP2_CONNECTION_COUNT);
     let server = Arc::new(HttpServer { api: api.clone(), router, http2_connections });
     loop {
@@ -56,9 +56,8 @@ pub(super) async fn accept_connections(listener: TcpListener, api: &Arc<Api>, ro
                 continue;
             }
         };
-        let (id, close_signal) = api.shares.add_connection(max_socket_count);
-        // At the limit, this waits until the connection that gave way has closed its socket.
-        let permit = sockets.clone().acquire_owned().await;
+        let permit = reserve_socket(api, &sockets).await;
+        let (id, close_signal) = api.shares.add_connection();
         let server = server.clone();
         tokio::spawn(async move {
             tokio::select! {
@@ -70,6 +69,18 @@ pub(super) async fn accept_connections(listener: TcpListener, api: &Arc<Api>, ro
             server.api.shares.remove_connection(id);
             drop(permit);
         });
+    }
+}
+
+/// Waits for one of `sockets`. At the limit, it closes an idle connection for that.
+async fn reserve_socket(api: &Api, sockets: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    loop {
+        if sockets.available_permits() == 0 {
+            api.shares.close_idle_connection(Instant::now());
+        }
+        if let Ok(Ok(permit)) = timeout(ACCEPT_RETRY_DELAY, sockets.clone().acquire_owned()).await {
+            return permit;
+        }
     }
 }
 

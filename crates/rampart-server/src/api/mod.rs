@@ -40,9 +40,6 @@ use std::sync::{Arc, Weak};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-/// The cost of a lookup or a proof in the queue of a read pool, where an entry of a page costs 1.
-const LOOKUP_COST: usize = 32;
-
 /// What all requests share.
 struct Api {
     handle: ServerHandle,
@@ -148,7 +145,7 @@ impl Api {
         let (pool, reader) =
             (self.read_pools.get_pool(class), self.handle.get_log_reader().clone());
         let job = move || read(&reader).map_err(convert_store_error);
-        pool.run_job(lease.connection_id, LOOKUP_COST + entry_count, job).await
+        pool.run_job(lease.connection_id, entry_count, job).await
     }
 }
 

@@ -1,26 +1,49 @@
 //! The threads on which each class of requests reads the log.
+//!
+//! Waking a thread costs more than a lookup, so under load jobs and results move in batches.
 
 use super::fair_queue::FairQueue;
 use super::shares::{ConnectionId, RequestClass};
 use crate::pool::{Priority, WorkerPool};
 use parking_lot::Mutex;
-use std::sync::Arc;
-use tokio::sync::oneshot;
+use std::{sync::Arc, time::Duration};
+use tokio::{runtime::Handle, sync::oneshot};
 
 /// The threads of a pool whose jobs are short, but may wait for the disk.
 const THREAD_COUNT: usize = 2;
 /// History gets one thread for this many workers, and at least one.
 const WORKERS_PER_HISTORY_THREAD: usize = 4;
+/// The cost of a lookup or a proof, where an entry of a page costs 1.
+const LOOKUP_COST: usize = 32;
+/// The cost of one batch, which takes about 1 ms. Each queued batch starts another thread.
+const BATCH_COST: usize = 1024;
+/// A thread that has found this many jobs lets further ones collect for [`COLLECTION_DELAY`].
+const MIN_BUSY_JOB_COUNT: usize = 4;
+const COLLECTION_DELAY: Duration = Duration::from_millis(1);
 
-type Job = Box<dyn FnOnce() + Send>;
+/// Sends a job's result to its caller.
+type Delivery = Box<dyn FnOnce() + Send>;
+
+struct Job {
+    cost: usize,
+    run: Box<dyn FnOnce() -> Option<Delivery> + Send>,
+}
+
+#[derive(Default)]
+struct PoolState {
+    jobs: FairQueue<Job>,
+    active_thread_count: usize,
+}
 
 /// Threads that serve all connections at equal cost. Leases bound its queue.
 pub(super) struct ReadPool {
     threads: Arc<WorkerPool>,
-    jobs: Arc<Mutex<FairQueue<Job>>>,
+    max_thread_count: usize,
+    state: Arc<Mutex<PoolState>>,
 }
 
-/// One pool for each class, so that no class waits for the jobs of another.
+/// One pool for each class, so that no class waits for the jobs of another. When CPU time is short,
+/// history yields first, and then point reads.
 pub(super) struct ReadPools {
     proofs: ReadPool,
     live: ReadPool,
@@ -32,14 +55,15 @@ impl ReadPools {
     pub fn new(worker_count: usize) -> Self {
         let create_pool = |name, priority, thread_count| ReadPool {
             threads: WorkerPool::new(name, priority, thread_count),
-            jobs: Arc::default(),
+            max_thread_count: thread_count,
+            state: Arc::default(),
         };
         let history_thread_count = (worker_count / WORKERS_PER_HISTORY_THREAD).max(1);
         Self {
             proofs: create_pool("api-proof", Priority::Normal, THREAD_COUNT),
             live: create_pool("api-live", Priority::Normal, THREAD_COUNT),
-            point_reads: create_pool("api-read", Priority::Normal, THREAD_COUNT),
-            history: create_pool("api-history", Priority::Low, history_thread_count),
+            point_reads: create_pool("api-read", Priority::Low, THREAD_COUNT),
+            history: create_pool("api-history", Priority::Background, history_thread_count),
         }
     }
 
@@ -54,25 +78,63 @@ impl ReadPools {
 }
 
 impl ReadPool {
-    /// Runs `job` at its connection's turn, unless its caller has gone by then.
+    /// Runs `job`, which reads about `entry_count` entries, at its connection's turn, unless its
+    /// caller has gone by then.
     pub async fn run_job<T: Send + 'static>(
         &self,
         connection_id: ConnectionId,
-        cost: usize,
+        entry_count: usize,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        let run_if_awaited = move || {
-            if !sender.is_closed() {
-                let _ = sender.send(job());
-            }
-        };
-        self.jobs.lock().push(connection_id, cost, Box::new(run_if_awaited));
-        let jobs = self.jobs.clone();
-        self.threads.spawn_job(move || {
-            let job = jobs.lock().pop_first();
-            job.expect("each call has queued a job")()
+        let run = Box::new(move || -> Option<Delivery> {
+            let result = (!sender.is_closed()).then(job)?;
+            Some(Box::new(move || drop(sender.send(result))))
         });
-        receiver.await.expect("a read job panicked")
+        self.queue_job(connection_id, Job { cost: LOOKUP_COST + entry_count, run });
+        match receiver.await {
+            Ok(result) => result,
+            // The runtime drops deliveries while it shuts down.
+            Err(_) => std::future::pending().await,
+        }
     }
+
+    fn queue_job(&self, connection_id: ConnectionId, job: Job) {
+        let mut state = self.state.lock();
+        state.jobs.push(connection_id, job.cost, job);
+        let batch_count = state.jobs.get_total_cost().div_ceil(BATCH_COST);
+        if state.active_thread_count < batch_count.min(self.max_thread_count) {
+            state.active_thread_count += 1;
+            drop(state);
+            let (state, runtime) = (self.state.clone(), Handle::current());
+            self.threads.spawn_job(move || run_until_idle(&state, &runtime));
+        }
+    }
+}
+
+fn run_until_idle(state: &Mutex<PoolState>, runtime: &Handle) {
+    loop {
+        let job_count: usize = std::iter::from_fn(|| run_batch(state, runtime)).sum();
+        if job_count >= MIN_BUSY_JOB_COUNT {
+            std::thread::sleep(COLLECTION_DELAY);
+        }
+        let mut state = state.lock();
+        if state.jobs.get_total_cost() == 0 {
+            state.active_thread_count -= 1;
+            return;
+        }
+    }
+}
+
+/// Runs the jobs of one batch, and returns their count. Returns `None` if none is queued.
+fn run_batch(state: &Mutex<PoolState>, runtime: &Handle) -> Option<usize> {
+    let (mut deliveries, mut cost) = (Vec::new(), 0);
+    while cost < BATCH_COST {
+        let Some(job) = state.lock().jobs.pop_first() else { break };
+        cost += job.cost;
+        deliveries.push((job.run)());
+    }
+    let job_count = Some(deliveries.len()).filter(|count| *count > 0)?;
+    runtime.spawn(async { deliveries.into_iter().flatten().for_each(|deliver| deliver()) });
+    Some(job_count)
 }

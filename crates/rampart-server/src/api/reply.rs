@@ -3,7 +3,7 @@
 use super::{Api, snapshot::Snapshot};
 use axum::Extension;
 use axum::body::Body;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use rampart_types::api::{
     DAY_HEADER, ErrorCode, ErrorReply, Label, Labelled, POSITION_HEADER, STATE_HEADER,
@@ -15,11 +15,19 @@ const RETRY_AFTER_SECONDS: u32 = 1;
 /// The length limit of an error message, which may quote a request.
 const MAX_MESSAGE_BYTES: usize = 500;
 
-const COMMON_HEADERS: [(&str, &str); 4] = [
-    ("access-control-allow-origin", "*"),
-    ("access-control-expose-headers", "Rampart-Position, Rampart-Day, Rampart-State, Retry-After"),
-    ("cache-control", "no-store"),
-    ("x-content-type-options", "nosniff"),
+/// Holds a typical receipt, so that its buffer never grows.
+const INITIAL_JSON_BYTES: usize = 2560;
+/// The most headers that a reply has.
+const HEADER_CAPACITY: usize = 10;
+
+const COMMON_HEADERS: [(HeaderName, HeaderValue); 4] = [
+    (header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*")),
+    (
+        header::ACCESS_CONTROL_EXPOSE_HEADERS,
+        HeaderValue::from_static("Rampart-Position, Rampart-Day, Rampart-State, Retry-After"),
+    ),
+    (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
+    (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
 ];
 const PREFLIGHT_HEADERS: [(&str, &str); 3] = [
     ("access-control-allow-methods", "GET, POST"),
@@ -67,14 +75,21 @@ pub(super) fn finish_reply(api: &Api, mut response: Response) -> Response {
 
 fn insert_label(response: &mut Response, label: Label) {
     let headers = response.headers_mut();
-    headers.insert(POSITION_HEADER, label.committed_position.0.into());
-    headers.insert(DAY_HEADER, label.day.0.into());
-    headers.insert(STATE_HEADER, HeaderValue::from_static(label.state.as_str()));
+    headers.insert(
+        const { HeaderName::from_static(POSITION_HEADER) },
+        label.committed_position.0.into(),
+    );
+    headers.insert(const { HeaderName::from_static(DAY_HEADER) }, label.day.0.into());
+    headers.insert(
+        const { HeaderName::from_static(STATE_HEADER) },
+        HeaderValue::from_static(label.state.as_str()),
+    );
 }
 
 /// Returns a reply of status 200 with `label` in its headers.
 pub(super) fn build_reply(label: Label, media_type: &'static str, body: Body) -> Response {
     let mut response = Response::new(body);
+    response.headers_mut().reserve(HEADER_CAPACITY);
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(media_type));
     insert_label(&mut response, label);
     response
@@ -82,7 +97,7 @@ pub(super) fn build_reply(label: Label, media_type: &'static str, body: Body) ->
 
 /// Returns the JSON object with the fields of `label` and `body`.
 pub(super) fn encode_json(label: Label, body: impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(INITIAL_JSON_BYTES);
     append_json(&mut bytes, label, body);
     bytes
 }

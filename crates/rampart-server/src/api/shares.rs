@@ -7,13 +7,16 @@
 
 use parking_lot::Mutex;
 use rampart_types::api::{ErrorCode, ErrorReply};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 /// The denominator of [`ShareLimit::reserved_connection_parts`].
 const CONNECTION_PART_COUNT: usize = 64;
+/// A connection is not replaced sooner, because its request may be on the way or not read yet.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 
 /// A kind of request that has its own share of each resource.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +34,7 @@ pub(super) enum RequestClass {
 }
 
 /// Distinguishes the connections of one process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct ConnectionId(pub u64);
 
 pub(super) type ConnectionMap<T> = HashMap<ConnectionId, T, foldhash::fast::RandomState>;
@@ -55,8 +58,8 @@ struct Share {
 
 struct Connection {
     lease_count: usize,
-    /// Its key in `idle_connections` while `lease_count` is 0.
-    idle_sequence: u64,
+    /// When `lease_count` last became 0.
+    idle_since: Instant,
     /// Dropping it closes the connection.
     _close_signal: oneshot::Sender<()>,
 }
@@ -67,8 +70,8 @@ struct TableState {
     max_connection_count: usize,
     connections: ConnectionMap<Connection>,
     /// The connections without an admitted request, longest idle first.
-    idle_connections: BTreeMap<u64, ConnectionId>,
-    next_sequence: u64,
+    idle_connections: BTreeSet<(Instant, ConnectionId)>,
+    last_id: ConnectionId,
 }
 
 /// The shares of all classes, and the open connections.
@@ -106,27 +109,31 @@ impl ShareTable {
             shares: RequestClass::ALL.map(create_share),
             max_connection_count,
             connections: HashMap::default(),
-            idle_connections: BTreeMap::new(),
-            next_sequence: 0,
+            idle_connections: BTreeSet::new(),
+            last_id: ConnectionId(0),
         })))
     }
 
-    /// Adds an idle connection, which must close when the receiver completes. If `max_open_count`
-    /// connections are open, the longest idle one is closed first.
-    pub fn add_connection(&self, max_open_count: usize) -> (ConnectionId, oneshot::Receiver<()>) {
+    /// Adds an idle connection, which must close when the receiver completes.
+    pub fn add_connection(&self) -> (ConnectionId, oneshot::Receiver<()>) {
         let mut state = self.0.lock();
-        if state.connections.len() >= max_open_count
-            && let Some((_, idle_id)) = state.idle_connections.pop_first()
-        {
-            state.remove_connection(idle_id);
-        }
-        state.next_sequence += 1;
-        let (idle_sequence, (sender, receiver)) = (state.next_sequence, oneshot::channel());
-        let id = ConnectionId(idle_sequence);
-        let connection = Connection { lease_count: 0, idle_sequence, _close_signal: sender };
+        state.last_id.0 += 1;
+        let (id, idle_since, (sender, receiver)) =
+            (state.last_id, Instant::now(), oneshot::channel());
+        let connection = Connection { lease_count: 0, idle_since, _close_signal: sender };
         state.connections.insert(id, connection);
-        state.idle_connections.insert(idle_sequence, id);
+        state.idle_connections.insert((idle_since, id));
         (id, receiver)
+    }
+
+    /// Closes the longest idle connection, if it has been idle for [`MIN_IDLE_DURATION`] at `now`.
+    pub fn close_idle_connection(&self, now: Instant) {
+        let mut state = self.0.lock();
+        if let Some(&(idle_since, id)) = state.idle_connections.first()
+            && now >= idle_since + MIN_IDLE_DURATION
+        {
+            state.remove_connection(id);
+        }
     }
 
     /// Removes a connection, and releases all that it holds.
@@ -147,7 +154,7 @@ impl ShareTable {
             && let Some(connection) = state.connections.get_mut(&connection_id)
         {
             connection.lease_count += 1;
-            state.idle_connections.remove(&connection.idle_sequence);
+            state.idle_connections.remove(&(connection.idle_since, connection_id));
         }
         Ok(Arc::new(Lease { table: self.clone(), class, connection_id, amount: amount.into() }))
     }
@@ -235,7 +242,7 @@ impl TableState {
 
     fn remove_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
-        self.idle_connections.remove(&connection.idle_sequence);
+        self.idle_connections.remove(&(connection.idle_since, id));
         for share in &mut self.shares {
             share.used_amount -= share.holders.remove(&id).unwrap_or(0);
         }
@@ -271,9 +278,8 @@ impl Drop for Lease {
         }
         connection.lease_count -= 1;
         if connection.lease_count == 0 {
-            state.next_sequence += 1;
-            connection.idle_sequence = state.next_sequence;
-            state.idle_connections.insert(state.next_sequence, id);
+            connection.idle_since = Instant::now();
+            state.idle_connections.insert((connection.idle_since, id));
         }
     }
 }

@@ -33,6 +33,10 @@ impl Snapshot {
 
     /// Captures the log once it reaches `position`, or else after `timeout`.
     pub async fn capture_at(handle: &ServerHandle, position: Position, timeout: Duration) -> Self {
+        let snapshot = Self::capture(handle);
+        if snapshot.position >= position {
+            return snapshot;
+        }
         let mut head = handle.watch_head();
         let wait_for_position = async {
             while handle.get_label().committed_position < position && head.changed().await.is_ok() {

@@ -38,7 +38,6 @@ struct JobQueue {
     submissions: FairQueue<(Submission, u64)>,
     /// When each queued submission arrived, oldest first.
     arrival_times: BTreeMap<u64, Instant>,
-    event_count: usize,
     permits: Arc<Semaphore>,
     pooling_interval: Duration,
     next_job_at: Instant,
@@ -49,11 +48,14 @@ impl JobQueue {
         Self {
             submissions: FairQueue::default(),
             arrival_times: BTreeMap::new(),
-            event_count: 0,
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_JOB_COUNT)),
             pooling_interval,
             next_job_at: Instant::now(),
         }
+    }
+
+    fn get_event_count(&self) -> usize {
+        self.submissions.get_total_cost()
     }
 
     fn push(&mut self, submission: Submission, now: Instant) {
@@ -61,14 +63,12 @@ impl JobQueue {
         self.arrival_times.insert(key, now);
         let (connection_id, event_count) =
             (submission.lease.connection_id, submission.events.len());
-        self.event_count += event_count;
         self.submissions.push(connection_id, event_count, (submission, key));
     }
 
-    /// Updates the counts for an item that has left `submissions`.
+    /// Forgets the arrival of an item that has left `submissions`.
     fn complete_removal(&mut self, (submission, key): (Submission, u64)) -> Submission {
         self.arrival_times.remove(&key);
-        self.event_count -= submission.events.len();
         submission
     }
 
@@ -76,19 +76,19 @@ impl JobQueue {
         let Some((_, since)) = self.arrival_times.first_key_value() else { return false };
         BACKLOG_LIMITS
             .iter()
-            .any(|(count, delay)| self.event_count > *count && now > *since + *delay)
+            .any(|(count, delay)| self.get_event_count() > *count && now > *since + *delay)
     }
 
     /// Waits until a job may start, and removes its submissions. Cancellation loses none.
     /// A job that `is_exclusive` counts as a small one.
     async fn take_job(&mut self, is_exclusive: bool) -> (Vec<Submission>, OwnedSemaphorePermit) {
-        if self.submissions.is_empty() {
+        if self.get_event_count() == 0 {
             std::future::pending::<()>().await;
         }
-        if self.event_count < JOB_EVENT_COUNT && Instant::now() < self.next_job_at {
+        if self.get_event_count() < JOB_EVENT_COUNT && Instant::now() < self.next_job_at {
             sleep_until(self.next_job_at).await;
         }
-        let is_small = is_exclusive || self.event_count < JOB_EVENT_COUNT;
+        let is_small = is_exclusive || self.get_event_count() < JOB_EVENT_COUNT;
         let permit_count = if is_small { SMALL_JOB_PERMIT_COUNT } else { 1 };
         let permit = self.permits.clone().acquire_many_owned(permit_count).await;
         let permit = permit.expect("it is never closed");
@@ -130,12 +130,12 @@ impl SubmissionQueues {
             return self.refusals.push(submission, now);
         }
         let queue = &mut self.verifications;
-        let event_count = queue.event_count;
+        let event_count = queue.get_event_count();
         let is_full = now < self.short_queue_until && event_count >= JOB_EVENT_COUNT
             || queue.is_backlogged(now);
         queue.push(submission, now);
         while is_full
-            && queue.event_count > event_count
+            && queue.get_event_count() > event_count
             && let Some(item) = queue.submissions.pop_from_longest()
         {
             self.refusals.push(queue.complete_removal(item), now);
@@ -197,7 +197,7 @@ mod tests {
             events: vec![event; event_count],
             outcomes: mpsc::unbounded_channel().0,
             is_checked: tokio::sync::oneshot::channel().0,
-            lease: TABLE.acquire_lease(Write, TABLE.add_connection(usize::MAX).0, 1).unwrap(),
+            lease: TABLE.acquire_lease(Write, TABLE.add_connection().0, 1).unwrap(),
         }
     }
 
@@ -248,7 +248,8 @@ mod tests {
         for event_count in [3 * JOB_EVENT_COUNT, 1] {
             queues.push(build_submission(event_count), false, now + 2 * BACKLOG_LIMITS[0].1);
         }
-        let event_counts = [&queues.verifications, &queues.refusals].map(|queue| queue.event_count);
+        let event_counts =
+            [&queues.verifications, &queues.refusals].map(|queue| queue.get_event_count());
         assert_eq!(event_counts, [1, 5 * JOB_EVENT_COUNT]);
     }
 

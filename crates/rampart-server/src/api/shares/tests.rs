@@ -14,7 +14,7 @@ fn is_closed(close_signal: &mut oneshot::Receiver<()>) -> bool {
 
 /// Opens connections with one lease each until `class` refuses.
 fn fill_connections(table: &Arc<ShareTable>, class: RequestClass) -> Vec<Arc<Lease>> {
-    let acquire_lease = || table.acquire_lease(class, table.add_connection(usize::MAX).0, 1).ok();
+    let acquire_lease = || table.acquire_lease(class, table.add_connection().0, 1).ok();
     std::iter::from_fn(acquire_lease).collect()
 }
 
@@ -22,7 +22,7 @@ fn fill_connections(table: &Arc<ShareTable>, class: RequestClass) -> Vec<Arc<Lea
 fn each_connection_gets_its_guarantee_whatever_earlier_ones_hold() {
     let (table, mut connections) = (create_table(1024), Vec::new());
     for connection_count in 1..=100 {
-        let (id, close_signal) = table.add_connection(usize::MAX);
+        let (id, close_signal) = table.add_connection();
         let leases: Vec<_> =
             std::iter::from_fn(|| table.acquire_lease(Write, id, 1).ok()).collect();
         let expected_amounts = SHARE_AMOUNT / (2 * connection_count)..=SHARE_AMOUNT / 2;
@@ -42,19 +42,21 @@ fn no_class_takes_the_connections_that_another_has_reserved() {
     let leases = [Stream, Write, LivePage, PointRead, History, Health]
         .map(|class| fill_connections(&table, class));
     assert_eq!(leases.each_ref().map(Vec::len), [44, 4, 4, 4, 4, 4]);
-    assert!(table.acquire_lease(Refusal, table.add_connection(usize::MAX).0, 1).is_ok());
+    assert!(table.acquire_lease(Refusal, table.add_connection().0, 1).is_ok());
     drop(leases);
     assert_eq!(fill_connections(&table, History).len(), 32);
 }
 
 #[test]
-fn a_new_connection_replaces_the_longest_idle_one() {
-    let table = create_table(64);
-    let [mut busy, mut reused, mut refused] = [(); 3].map(|()| table.add_connection(3));
+fn the_longest_idle_connection_is_closed_unless_it_is_new() {
+    let (table, started_at) = (create_table(64), Instant::now());
+    let [mut busy, mut reused, mut refused] = [(); 3].map(|()| table.add_connection());
     let _leases = [(Write, busy.0), (Refusal, refused.0)]
         .map(|(class, id)| table.acquire_lease(class, id, 1).unwrap());
     drop(table.acquire_lease(Write, reused.0, 1).unwrap());
-    table.add_connection(3);
+    table.close_idle_connection(started_at);
+    assert_eq!(table.get_connection_count(), 3);
+    table.close_idle_connection(Instant::now() + MIN_IDLE_DURATION);
     assert_eq!([&mut busy.1, &mut reused.1, &mut refused.1].map(is_closed), [false, false, true]);
     assert!(table.acquire_lease(Write, refused.0, 1).is_err());
 }
