@@ -17,7 +17,8 @@ use rampart_types::api::{
     Receipt, ReceiptReply, SavedGroup, list_multiproof_ranges,
 };
 use rampart_types::{
-    CommitCertificate, Entry, EntryContent, Event, EventError, EventId, FederationId, Signature,
+    CommitCertificate, Digest, Entry, EntryContent, Event, EventError, EventId, FederationId,
+    Position, Signature,
 };
 use serde::Deserialize;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
@@ -153,10 +154,11 @@ async fn reply_in_json(api: &Api, mut outcomes: OutcomeReceiver, event: Event) -
             let entry = Entry { position, day, content: EntryContent::Event { event, verdict } };
             let mut entry = JsonEntry::from(&entry);
             entry.event.iter_mut().for_each(|event| event.signature = signature);
-            // An error status would claim a refusal of an event that is saved.
-            build_receipt_reply(api, &outcomes.lease, &snapshot, entry)
-                .await
-                .unwrap_or_else(|_| build_pending_reply(&snapshot, id))
+            match prove_inclusion(api, &outcomes.lease, position, snapshot.position).await {
+                Ok(proof) => build_receipt_reply(&snapshot, entry, proof),
+                // An error status would claim a refusal of an event that is saved.
+                Err(_) => build_pending_reply(&snapshot, id),
+            }
         }
         Some((_, Outcome::Refused(code))) => {
             build_refusal(code, describe_refusal(api, &snapshot, &event, code))
@@ -193,16 +195,21 @@ fn get_certificate(snapshot: &Snapshot) -> CommitCertificate {
     snapshot.certificate.as_deref().expect("every served entry is certified").clone()
 }
 
-async fn build_receipt_reply(
+async fn prove_inclusion(
     api: &Api,
     lease: &Lease,
-    snapshot: &Snapshot,
-    entry: JsonEntry,
-) -> ApiResult {
-    let (position, log_size) = (entry.position, snapshot.position);
-    let proof = api.read_log(lease, move |log| log.prove_inclusion(position, log_size)).await?;
+    position: Position,
+    log_size: Position,
+) -> Result<Vec<Digest>, ErrorReply> {
+    match api.handle.get_log_reader().prove_recent_inclusion(position, log_size) {
+        Some(proof) => Ok(proof),
+        None => api.read_log(lease, move |log| log.prove_inclusion(position, log_size)).await,
+    }
+}
+
+fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Response {
     let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot) };
-    Ok(snapshot.build_json(ReceiptReply { receipt }))
+    snapshot.build_json(ReceiptReply { receipt })
 }
 
 fn reply_in_bulk(
@@ -329,9 +336,9 @@ pub(super) async fn get_event(
     // In this order, an event that leaves the table meanwhile is within the snapshot.
     let is_pending = api.pending.lock().get_event(&id).is_some();
     let snapshot = Snapshot::capture(&api.handle);
-    let entry = api.read_log(&lease, move |log| log.find_entry(&id)).await?;
-    match entry.filter(|entry| entry.position <= snapshot.position) {
-        Some(entry) => build_receipt_reply(&api, &lease, &snapshot, (&entry).into()).await,
+    let log_size = snapshot.position;
+    match api.read_log(&lease, move |log| log.find_entry_with_proof(&id, log_size)).await? {
+        Some((entry, proof)) => Ok(build_receipt_reply(&snapshot, (&entry).into(), proof)),
         None if is_pending => Ok(build_pending_reply(&snapshot, id)),
         None => {
             Ok(snapshot.build_not_found(format!("event {id} is neither saved nor pending here")))

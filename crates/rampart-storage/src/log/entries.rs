@@ -15,6 +15,8 @@ use std::{io, ops::RangeInclusive};
 
 /// The limit on remembered corrupt frames. Others are found again when they are next read.
 const MAX_CORRUPT_FRAME_COUNT: usize = 1024;
+/// A search for a frame interpolates this many times, each with one read, before it bisects.
+const MAX_INTERPOLATION_COUNT: usize = 6;
 
 impl Log {
     /// Returns a record of the frame index. Corrupt records are rebuilt by following the frames
@@ -51,13 +53,21 @@ impl Log {
             _ => [min_index, min_index + 1],
         };
         let mut first_probes = first_probes.into_iter();
+        // The last positions before the frames `low` and `high + 1`.
+        let (mut low_position, mut high_position) = (0, tip.get_log_size().0);
+        let mut interpolations = 0..MAX_INTERPOLATION_COUNT;
         while low < high {
-            let probe = first_probes.find(|index| (low..high).contains(index));
-            let index = probe.unwrap_or(low.midpoint(high));
-            if self.read_frame_header(index)?.last_position < position {
-                low = index + 1;
-            } else {
-                high = index;
+            let interpolate = |_| {
+                let fraction = position.0.saturating_sub(low_position) as f64
+                    / (high_position - low_position + 1) as f64;
+                low + ((fraction * (high - low + 1) as f64) as u64).min(high - low - 1)
+            };
+            let index = (first_probes.find(|index| (low..high).contains(index)))
+                .or_else(|| interpolations.next().map(interpolate))
+                .unwrap_or(low.midpoint(high));
+            match self.read_frame_header(index)?.last_position {
+                last if last < position => (low, low_position) = (index + 1, last.0),
+                last => (high, high_position) = (index, last.0),
             }
         }
         Ok(low)
@@ -126,8 +136,20 @@ impl Log {
         id: &EventId,
         positions: RangeInclusive<Position>,
     ) -> LogResult<Option<Entry>> {
+        self.find_entry_with(id, positions, |position| {
+            self.read_entry(&self.get_served_tip(), position)
+        })
+    }
+
+    /// Returns the result of [`Self::find_entry`], and reads each candidate with `read_entry`.
+    pub(super) fn find_entry_with(
+        &self,
+        id: &EventId,
+        positions: RangeInclusive<Position>,
+        mut read_entry: impl FnMut(Position) -> LogResult<Option<Entry>>,
+    ) -> LogResult<Option<Entry>> {
         for record in self.ids.find_records(&id.0, positions)? {
-            let entry = self.read_entry(&self.get_served_tip(), record.position)?;
+            let entry = read_entry(record.position)?;
             if entry.as_ref().is_some_and(|entry| entry.get_id() == *id) {
                 return Ok(entry);
             }

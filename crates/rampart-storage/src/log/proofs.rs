@@ -15,8 +15,16 @@ use std::ops::Range;
 pub(super) struct NodeReader<'a> {
     log: &'a Log,
     tip: &'a LogTip,
-    /// The index and leaf hashes of the last tile read, which a proof needs several times.
-    cached_tile: Option<(u64, Vec<Digest>)>,
+    /// The last tile read, which a proof needs several times.
+    cached_tile: Option<Tile>,
+}
+
+/// The entries below one node of [`TILE_LEVEL`], or fewer at the end of the log.
+struct Tile {
+    index: u64,
+    entries: Vec<Entry>,
+    /// The complete nodes of each level, from the leaves up.
+    levels: Vec<Vec<Digest>>,
 }
 
 impl<'a> NodeReader<'a> {
@@ -95,23 +103,36 @@ impl<'a> NodeReader<'a> {
         Ok(hash)
     }
 
+    /// Returns the entry at `position`, from its tile if its proof needs that tile too.
+    pub fn read_entry(&mut self, position: Position) -> LogResult<Option<Entry>> {
+        let leaf_index = position.0.saturating_sub(1);
+        if self.log.tree.get_recent_node(0, leaf_index).is_some() {
+            return self.log.read_entry(self.tip, position);
+        }
+        let entries = &self.read_tile(leaf_index >> TILE_LEVEL)?.entries;
+        Ok(entries.iter().find(|entry| entry.position == position).cloned())
+    }
+
     fn compute_from_entries(&mut self, level: u8, index: u64) -> LogResult<Digest> {
-        let first_leaf_index = index << level;
-        let tile_index = first_leaf_index >> TILE_LEVEL;
-        let leaf_hashes = match self.cached_tile.take() {
-            Some((cached_index, leaf_hashes)) if cached_index == tile_index => leaf_hashes,
+        let node_count = 1 << (TILE_LEVEL - level);
+        let tile = self.read_tile(index / node_count)?;
+        Ok(tile.levels[usize::from(level)][(index % node_count) as usize])
+    }
+
+    fn read_tile(&mut self, index: u64) -> LogResult<&Tile> {
+        let tile = match self.cached_tile.take() {
+            Some(tile) if tile.index == index => tile,
             _ => {
-                let first_position = Position(tile_index << TILE_LEVEL) + 1;
-                let positions = first_position..=Position((tile_index + 1) << TILE_LEVEL);
+                let first_position = Position(index << TILE_LEVEL) + 1;
+                let positions = first_position..=Position((index + 1) << TILE_LEVEL);
                 let entries = self.log.read_entries(self.tip, positions, usize::MAX)?;
-                entries.iter().map(Entry::compute_leaf_hash).collect()
+                let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+                let mut levels = MerkleFrontier::default().extend(&leaf_hashes);
+                levels.insert(0, leaf_hashes);
+                Tile { index, entries, levels }
             }
         };
-        let mut frontier = MerkleFrontier::default();
-        let start = first_leaf_index as usize % (1 << TILE_LEVEL);
-        leaf_hashes[start..][..1 << level].iter().for_each(|hash| frontier.push(*hash));
-        self.cached_tile = Some((tile_index, leaf_hashes));
-        Ok(frontier.compute_root())
+        Ok(self.cached_tile.insert(tile))
     }
 }
 

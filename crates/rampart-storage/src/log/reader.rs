@@ -4,7 +4,7 @@ use super::{Log, LogResult, proofs::NodeReader};
 use bytes::Bytes;
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_types::{
-    AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Event, EventId, Position,
+    AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Event, EventId, Position, merkle,
 };
 use std::{
     io,
@@ -91,6 +91,33 @@ impl LogReader {
         log_size: Position,
     ) -> Result<Vec<Digest>, StoreError> {
         NodeReader::new(&self.0, &self.0.get_served_tip()).prove_inclusion(position, log_size)
+    }
+
+    /// Returns the result of [`Self::prove_inclusion`] if it needs no disk read.
+    pub fn prove_recent_inclusion(
+        &self,
+        position: Position,
+        log_size: Position,
+    ) -> Option<Vec<Digest>> {
+        let read_node = |level, index| self.0.tree.get_recent_node(level, index).ok_or(());
+        let proof = merkle::prove_inclusion(position.0.checked_sub(1)?, log_size.0, read_node);
+        proof.ok().filter(|_| log_size <= self.get_log_size())
+    }
+
+    /// Returns the entry with `id` in the log of `log_size`, and its audit path in that log.
+    pub fn find_entry_with_proof(
+        &self,
+        id: &EventId,
+        log_size: Position,
+    ) -> Result<Option<(Entry, Vec<Digest>)>, StoreError> {
+        let tip = self.0.get_served_tip();
+        let mut nodes = NodeReader::new(&self.0, &tip);
+        let read_entry = |position| nodes.read_entry(position);
+        let Some(entry) = self.0.find_entry_with(id, Position(1)..=log_size, read_entry)? else {
+            return Ok(None);
+        };
+        let proof = nodes.prove_inclusion(entry.position, log_size)?;
+        Ok(Some((entry, proof)))
     }
 
     /// Returns the consistency proof, for `1 <= old_size <= new_size <= served size`.
