@@ -4,6 +4,7 @@
 //! advances before a block is broadcast. So if the label has not moved between the two steps, the
 //! event's block comes after the registration; and if it has, the event is looked up again.
 
+use super::outcome_channel::OutcomeSender;
 use super::pending::{Outcome, SavedFields, Waiter};
 use super::{Api, convert_store_error, quotas::AccountAge, shares::Lease};
 use crate::{pool::WorkerPool, read_clock};
@@ -15,12 +16,12 @@ use rampart_types::api::{ErrorCode, Label, ServerState};
 use rampart_types::{Event, Position, VerifiedEvent};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::broadcast;
 
 /// The events of a job are divided among the workers in parts of at least this size, at which
 /// batch verification has nearly its full speed.
 const MIN_EVENTS_PER_WORKER: usize = 512;
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(5);
 /// The longest time for which a `current` server holds submissions until it can propose again.
 const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(3);
 const AVAILABILITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -28,9 +29,7 @@ const AVAILABILITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The events of one request.
 pub(super) struct Submission {
     pub events: Vec<Event>,
-    pub outcomes: mpsc::UnboundedSender<(u16, Outcome)>,
-    /// Signalled once each event is pending or has its outcome.
-    pub is_checked: oneshot::Sender<()>,
+    pub outcomes: OutcomeSender,
     pub lease: Arc<Lease>,
 }
 
@@ -86,7 +85,7 @@ pub(super) async fn process_submissions(
         recheck_events(api, pool, registered_events).await;
     }
     for submission in submissions {
-        let _ = submission.is_checked.send(());
+        submission.outcomes.complete_checks();
     }
 }
 
@@ -196,6 +195,7 @@ fn register_events(
     });
     let (now, timestamp) = (Instant::now(), read_clock());
     let (mut registered_events, mut new_events) = (Vec::new(), Vec::new());
+    let is_queue_half_full = api.handle.get_consensus_status().is_queue_half_full;
     let (mut pending, mut quotas) = (api.pending.lock(), api.quotas.lock());
     for (waiter, check) in waiters.zip(checks) {
         let (event, age) = match check {
@@ -211,7 +211,12 @@ fn register_events(
         } else if is_new && pending.is_full() {
             waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
         } else if is_new
-            && let Err(error) = quotas.admit_event(&event, age, pending.is_half_full(), timestamp)
+            && let Err(error) = quotas.admit_event(
+                &event,
+                age,
+                is_queue_half_full || pending.is_half_full(),
+                timestamp,
+            )
         {
             waiter.notify(Outcome::BeyondQuota(error));
         } else {

@@ -1,6 +1,7 @@
 //! `POST /v1/events` in JSON and in bulk, and `GET /v1/events/{id}`.
 
 use super::admission::Submission;
+use super::outcome_channel::OutcomeChannel;
 use super::pending::{Outcome, SavedFields};
 use super::reply::{self, ApiError, ApiResult};
 use super::request::{self, PathParameter, QueryParameters};
@@ -8,7 +9,7 @@ use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot};
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header, request::Parts};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::Response;
 use rampart_types::api::{
     BULK_EVENTS_MEDIA_TYPE, BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes,
@@ -22,7 +23,6 @@ use rampart_types::{
 };
 use serde::Deserialize;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
-use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 /// The memory that an event of a bulk request needs beside its bytes, until its outcome is sent.
@@ -34,15 +34,19 @@ pub(super) struct SubmitParameters {
     wait_ms: Option<u64>,
 }
 
+/// Returns whether `headers` announce the bulk form.
+pub(super) fn is_bulk(headers: &HeaderMap) -> bool {
+    request::has_media_type(headers, header::CONTENT_TYPE, BULK_EVENTS_MEDIA_TYPE)
+}
+
 pub(super) async fn submit_events(
     State(api): ApiState,
     Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     request: Request,
 ) -> ApiResult {
-    let (Parts { headers, .. }, body) = request.into_parts();
+    let (is_bulk, body) = (is_bulk(request.headers()), request.into_body());
     let wait = request::check_wait(parameters.wait_ms.unwrap_or(DEFAULT_SUBMIT_WAIT_MS))?;
-    let is_bulk = request::has_media_type(&headers, header::CONTENT_TYPE, BULK_EVENTS_MEDIA_TYPE);
     let max_bytes = if is_bulk { MAX_BULK_REQUEST_BYTES } else { MAX_JSON_REQUEST_BYTES };
     let bytes = request::read_body(&lease, body, max_bytes).await?;
     let federation_id = &api.handle.get_federation().id;
@@ -53,11 +57,12 @@ pub(super) async fn submit_events(
             api.metrics.count_refusals(error.code, events.len());
         })?;
         let signatures = events.iter().map(Event::get_signature).collect();
-        let outcomes = OutcomeReceiver::submit(&api, events, lease, deadline).await?;
+        let outcomes = OutcomeReceiver::submit(&api, events, lease, deadline)?;
+        outcomes.channel.wait_for_checks().await;
         reply_in_bulk(api, outcomes, signatures)
     } else {
         let event = decode_json_event(federation_id, bytes)?;
-        let outcomes = OutcomeReceiver::submit(&api, vec![event.clone()], lease, deadline).await?;
+        let outcomes = OutcomeReceiver::submit(&api, vec![event.clone()], lease, deadline)?;
         Ok(reply_in_json(&api, outcomes, event).await)
     }
 }
@@ -105,43 +110,37 @@ fn get_error_code(error: &FieldError) -> ErrorCode {
 
 /// The outcomes of one request's events.
 struct OutcomeReceiver {
-    receiver: mpsc::UnboundedReceiver<(u16, Outcome)>,
+    channel: OutcomeChannel,
     deadline: Instant,
     lease: Arc<Lease>,
 }
 
 impl OutcomeReceiver {
-    /// Returns once each event is pending or has its outcome, however early `deadline` is.
-    async fn submit(
+    /// Queues `events` for their checks.
+    fn submit(
         api: &Api,
         events: Vec<Event>,
         lease: Arc<Lease>,
         deadline: Instant,
     ) -> Result<Self, ApiError> {
-        let (outcomes, receiver) = mpsc::unbounded_channel();
-        let (is_checked, checks_completed) = oneshot::channel();
-        let submission = Submission { events, outcomes, is_checked, lease: lease.clone() };
+        let channel = OutcomeChannel::new(events.len());
+        let submission =
+            Submission { events, outcomes: channel.create_sender(), lease: lease.clone() };
         api.submissions.send(submission).map_err(|_| ErrorCode::Unavailable)?;
-        // A failure leaves the outcomes unknown.
-        let _ = checks_completed.await;
-        Ok(Self { receiver, deadline, lease })
+        Ok(Self { channel, deadline, lease })
     }
 
-    /// Waits for further outcomes. Returns none at the deadline, or once all have been returned.
-    async fn receive_outcomes(&mut self) -> Vec<(u16, Outcome)> {
-        let mut outcomes = Vec::new();
-        let receive = self.receiver.recv_many(&mut outcomes, MAX_BULK_EVENT_COUNT);
-        let _ = timeout_at(self.deadline, receive).await;
-        outcomes
-    }
-
-    /// Returns the outcomes that are known already.
-    fn take_known_outcomes(&mut self) -> Vec<(u16, Outcome)> {
-        std::iter::from_fn(|| self.receiver.try_recv().ok()).collect()
+    /// Waits for further outcomes. Returns none once all have been returned, or at the deadline,
+    /// but never before the checks have ended.
+    async fn receive_outcomes(&self) -> Vec<(u16, Outcome)> {
+        if timeout_at(self.deadline, self.channel.wait_for_outcomes()).await.is_err() {
+            self.channel.wait_for_checks().await;
+        }
+        self.channel.take_outcomes()
     }
 }
 
-async fn reply_in_json(api: &Api, mut outcomes: OutcomeReceiver, event: Event) -> Response {
+async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Response {
     let id = event.get_id();
     let outcome = outcomes.receive_outcomes().await.pop();
     let snapshot = Snapshot::capture(&api.handle);
@@ -214,10 +213,10 @@ fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>
 
 fn reply_in_bulk(
     api: Arc<Api>,
-    mut receiver: OutcomeReceiver,
+    receiver: OutcomeReceiver,
     signatures: Vec<Signature>,
 ) -> ApiResult {
-    let outcomes = receiver.take_known_outcomes();
+    let outcomes = receiver.channel.take_outcomes();
     if let Some(code) = find_common_refusal(&outcomes, signatures.len()) {
         api.metrics.count_refusals(code, signatures.len());
         return Err(match outcomes[0] {

@@ -11,6 +11,7 @@ mod limits;
 mod listener;
 mod live_window;
 mod metrics;
+mod outcome_channel;
 mod pending;
 mod quotas;
 mod read_pool;

@@ -1,13 +1,13 @@
 //! The admitted events that are neither saved nor expired, and the requests that await them.
 
-use super::quotas::QuotaError;
+use super::{outcome_channel::OutcomeSender, quotas::QuotaError};
 use rampart_types::api::ErrorCode;
 use rampart_types::{
     Day, Entry, EntryContent, Event, EventId, Position, Signature, Verdict, VerifiedEvent,
 };
+use smallvec::SmallVec;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
-use tokio::sync::mpsc;
 
 /// The limit on the bytes of all pending events.
 const MAX_PENDING_BYTES: usize = 128 << 20;
@@ -58,19 +58,18 @@ impl Outcome {
 /// One event of one request. It gets at most one outcome, which bounds the request's channel.
 pub(super) struct Waiter {
     pub event_index: u16,
-    pub sender: mpsc::UnboundedSender<(u16, Outcome)>,
+    pub sender: OutcomeSender,
 }
 
 impl Waiter {
     pub fn notify(self, outcome: Outcome) {
-        // An error means that the request has ended.
-        let _ = self.sender.send((self.event_index, outcome));
+        self.sender.send_outcome(self.event_index, outcome);
     }
 }
 
 struct PendingEvent {
     event: VerifiedEvent,
-    waiters: Vec<Waiter>,
+    waiters: SmallVec<[Waiter; 1]>,
     admitted_at: Instant,
     submitted_at: Instant,
 }
@@ -112,7 +111,7 @@ impl PendingTable {
             self.byte_count += event.as_bytes().len();
             self.min_expiry_position =
                 self.min_expiry_position.min(event.get_header().expiry_position);
-            let waiters = Vec::with_capacity(1);
+            let waiters = SmallVec::new();
             let event = event.clone();
             Box::new(PendingEvent { event, waiters, admitted_at: now, submitted_at: now })
         });

@@ -195,8 +195,7 @@ mod tests {
             .unwrap();
         Submission {
             events: vec![event; event_count],
-            outcomes: mpsc::unbounded_channel().0,
-            is_checked: tokio::sync::oneshot::channel().0,
+            outcomes: Default::default(),
             lease: TABLE.acquire_lease(Write, TABLE.add_connection().0, 1).unwrap(),
         }
     }
