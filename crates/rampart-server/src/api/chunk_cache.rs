@@ -10,10 +10,12 @@ use std::{collections::VecDeque, io::Write, sync::Arc};
 use tokio::sync::OnceCell;
 
 /// The size of a chunk's entries in binary. Their JSON is two to five times as long.
-const CHUNK_BYTES: usize = 32 << 10;
-/// The number of typical entries in a chunk.
-const CHUNK_ENTRY_COUNT: usize = 150;
-const MAX_CHUNK_COUNT: usize = 128;
+const HISTORY_CHUNK_BYTES: usize = 32 << 10;
+/// Each chunk takes a turn of the event loop, so a live stream needs larger ones to keep up.
+const LIVE_CHUNK_BYTES: usize = 256 << 10;
+/// The size in binary of the chunks of one list, if all are full.
+const LIST_BYTES: usize = 8 << 20;
+const TYPICAL_ENTRY_BYTES: usize = 220;
 /// A stream copies whole events up to this size at a time, or one longer event. So a slow reader
 /// keeps no chunk in memory.
 const PIECE_BYTES: usize = 32 << 10;
@@ -51,15 +53,15 @@ impl ChunkCache {
         lease: &Lease,
         position: Position,
     ) -> Result<(Bytes, Position), ErrorReply> {
-        let (chunks, class) = match api.live_window.lock().is_live(position) {
-            true => (&self.live, RequestClass::Stream),
-            false => (&self.history, RequestClass::History),
+        let (chunks, class, chunk_bytes) = match api.live_window.lock().is_live(position) {
+            true => (&self.live, RequestClass::Stream, LIVE_CHUNK_BYTES),
+            false => (&self.history, RequestClass::History, HISTORY_CHUNK_BYTES),
         };
-        let (first_position, cell) = chunks.find_or_insert(position);
+        let (first_position, cell) = chunks.find_or_insert(position, LIST_BYTES / chunk_bytes);
         let load_chunk = || {
             let positions = first_position..=api.handle.get_label().committed_position;
-            api.read_entries(class, lease, CHUNK_ENTRY_COUNT, |log| {
-                Ok(encode_chunk(&log.read_entries(positions, CHUNK_BYTES)?))
+            api.read_entries(class, lease, chunk_bytes / TYPICAL_ENTRY_BYTES, move |log| {
+                Ok(encode_chunk(&log.read_entries(positions, chunk_bytes)?))
             })
         };
         let chunk = cell.get_or_try_init(load_chunk).await?;
@@ -71,14 +73,18 @@ impl ChunkCache {
 }
 
 impl ChunkList {
-    fn find_or_insert(&self, position: Position) -> (Position, Arc<OnceCell<Chunk>>) {
+    fn find_or_insert(
+        &self,
+        position: Position,
+        max_chunk_count: usize,
+    ) -> (Position, Arc<OnceCell<Chunk>>) {
         let mut chunks = self.0.lock();
         let found_chunk = chunks.iter().rev().find(|(first_position, cell)| {
             let entry_count = cell.get().map_or(1, |chunk| chunk.offsets.len() as u64 - 1);
             (*first_position..*first_position + entry_count).contains(&position)
         });
         found_chunk.cloned().unwrap_or_else(|| {
-            if chunks.len() == MAX_CHUNK_COUNT {
+            if chunks.len() == max_chunk_count {
                 chunks.pop_front();
             }
             let chunk = (position, Arc::default());

@@ -67,6 +67,11 @@ impl ApiLimits {
             RequestClass::Health => (8 << 20, "bytes for health checks", 1),
             RequestClass::Refusal => (32 << 20, "bytes for refusals", 0),
         };
-        ShareLimit { amount, unit, reserved_connection_parts }
+        let shedding_connection_parts = match class {
+            RequestClass::History => 32,
+            RequestClass::Write | RequestClass::Health => 64,
+            _ => 54,
+        };
+        ShareLimit { amount, unit, reserved_connection_parts, shedding_connection_parts }
     }
 }

@@ -47,6 +47,8 @@ pub(super) struct ShareLimit {
     pub unit: &'static str,
     /// The 64ths of the connection limit that no other class can take.
     pub reserved_connection_parts: usize,
+    /// The class gets unreserved connections while fewer 64ths than this are in use by all classes.
+    pub shedding_connection_parts: usize,
 }
 
 struct Share {
@@ -219,7 +221,7 @@ impl TableState {
     }
 
     /// Checks that `class` may use one more connection: a reserved one, or one that no class has
-    /// reserved. History gets the latter only while half of all connections are unused.
+    /// reserved.
     fn check_new_holder(&self, class: RequestClass, id: ConnectionId) -> Result<(), ErrorReply> {
         let limit = self.max_connection_count;
         let count_reserved =
@@ -231,7 +233,9 @@ impl TableState {
         let share = &self.shares[class as usize];
         let has_room = class == RequestClass::Refusal
             || share.holders.len() < count_reserved(share)
-            || taken_count < limit && (class != RequestClass::History || 2 * used_count < limit);
+            || taken_count < limit
+                && used_count * CONNECTION_PART_COUNT
+                    < limit * share.limit.shedding_connection_parts;
         if !has_room || !self.connections.contains_key(&id) {
             let message =
                 format!("requests of this kind use their part of the limit of {limit} connections");

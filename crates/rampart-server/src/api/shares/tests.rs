@@ -4,8 +4,12 @@ use tokio::sync::oneshot::error::TryRecvError;
 const SHARE_AMOUNT: usize = 1200;
 
 fn create_table(max_connection_count: usize) -> Arc<ShareTable> {
-    let limit = ShareLimit { amount: SHARE_AMOUNT, unit: "bytes", reserved_connection_parts: 4 };
-    ShareTable::new(max_connection_count, |_| limit)
+    ShareTable::new(max_connection_count, |class| ShareLimit {
+        amount: SHARE_AMOUNT,
+        unit: "bytes",
+        reserved_connection_parts: 4,
+        shedding_connection_parts: if class == History { 32 } else { 64 },
+    })
 }
 
 fn is_closed(close_signal: &mut oneshot::Receiver<()>) -> bool {
