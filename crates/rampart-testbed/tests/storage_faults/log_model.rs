@@ -131,11 +131,7 @@ impl LogModel {
         ];
         for entry in served.iter().rev().step_by(step) {
             results.extend(check_lookups(reader, entry, true));
-            results.push(reader.prove_inclusion(entry.position, head.log_size).map(|proof| {
-                let (leaf_hash, leaf_index) = (entry.compute_leaf_hash(), entry.position.0 - 1);
-                verify_inclusion(&leaf_hash, leaf_index, head.log_size.0, &head.log_root, &proof)
-                    .unwrap();
-            }));
+            results.extend(check_proofs(reader, entry, &head));
         }
         for entry in unserved.iter().take(20) {
             results.extend(check_lookups(reader, entry, false));
@@ -177,6 +173,29 @@ pub fn get_expected_registration(entry: &Entry) -> Option<(AccountKey, Option<i6
     let header = event.get_header();
     let is_registered = header.kind == EventKind::Registration && *verdict == Verdict::Accepted;
     Some((header.account, is_registered.then_some(i64::from(entry.day.0))))
+}
+
+fn check_proofs(
+    reader: &LogReader,
+    entry: &Entry,
+    head: &Checkpoint,
+) -> [Result<(), StoreError>; 3] {
+    let (id, position) = (entry.get_id(), entry.position);
+    let check_proof = |proof: Vec<Digest>| {
+        let leaf_hash = entry.compute_leaf_hash();
+        verify_inclusion(&leaf_hash, position.0 - 1, head.log_size.0, &head.log_root, &proof)
+            .unwrap();
+    };
+    reader.prove_recent_inclusion(position, head.log_size).into_iter().for_each(check_proof);
+    [
+        reader.prove_inclusion(position, head.log_size).map(check_proof),
+        reader.find_entry_with_proof(&id, position - 1).map(|found| assert_eq!(found, None)),
+        reader.find_entry_with_proof(&id, head.log_size).map(|found| {
+            let (found_entry, proof) = found.unwrap();
+            assert_eq!(found_entry, *entry);
+            check_proof(proof);
+        }),
+    ]
 }
 
 fn check_lookups(
