@@ -9,7 +9,7 @@ use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot};
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{StatusCode, header};
 use axum::response::Response;
 use rampart_types::api::{
     BULK_EVENTS_MEDIA_TYPE, BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes,
@@ -34,21 +34,17 @@ pub(super) struct SubmitParameters {
     wait_ms: Option<u64>,
 }
 
-/// Returns whether `headers` announce the bulk form.
-pub(super) fn is_bulk(headers: &HeaderMap) -> bool {
-    request::has_media_type(headers, header::CONTENT_TYPE, BULK_EVENTS_MEDIA_TYPE)
-}
-
 pub(super) async fn submit_events(
     State(api): ApiState,
     Extension(lease): RequestLease,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     request: Request,
 ) -> ApiResult {
-    let (is_bulk, body) = (is_bulk(request.headers()), request.into_body());
+    let is_bulk =
+        request::has_media_type(request.headers(), header::CONTENT_TYPE, BULK_EVENTS_MEDIA_TYPE);
     let wait = request::check_wait(parameters.wait_ms.unwrap_or(DEFAULT_SUBMIT_WAIT_MS))?;
     let max_bytes = if is_bulk { MAX_BULK_REQUEST_BYTES } else { MAX_JSON_REQUEST_BYTES };
-    let bytes = request::read_body(&lease, body, max_bytes).await?;
+    let bytes = request::read_body(&lease, request.into_body(), max_bytes).await?;
     let federation_id = &api.handle.get_federation().id;
     let deadline = Instant::now() + wait;
     if is_bulk {
@@ -230,7 +226,7 @@ fn reply_in_bulk(
         let frames = reply.produce_frames(outcomes).await?;
         Some((Ok::<_, Infallible>(frames), (reply, Vec::new())))
     });
-    Ok(reply::build_reply(label, BULK_OUTCOMES_MEDIA_TYPE, Body::from_stream(frames)))
+    Ok(reply::build_streamed_reply(label, BULK_OUTCOMES_MEDIA_TYPE, Body::from_stream(frames)))
 }
 
 /// The reply to a bulk request. It builds frames only when its connection can take them.

@@ -95,6 +95,12 @@ pub(super) fn build_reply(label: Label, media_type: &'static str, body: Body) ->
     response
 }
 
+/// Returns the result of [`build_reply`] for a body whose parts a proxy must pass on at once.
+pub(super) fn build_streamed_reply(label: Label, media_type: &'static str, body: Body) -> Response {
+    // nginx would otherwise hold the parts back until its buffer is full.
+    ([("x-accel-buffering", "no")], build_reply(label, media_type, body)).into_response()
+}
+
 /// Returns the JSON object with the fields of `label` and `body`.
 pub(super) fn encode_json(label: Label, body: impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(INITIAL_JSON_BYTES);

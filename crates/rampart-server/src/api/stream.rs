@@ -12,7 +12,6 @@ use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::response::IntoResponse;
 use rampart_types::api::{
     CheckpointReply, ErrorReply, FAILURE_EVENT_NAME, HEARTBEAT_EVENT_NAME, HEARTBEAT_INTERVAL_MS,
 };
@@ -90,9 +89,7 @@ fn start_stream(api: Arc<Api>, lease: Arc<Lease>, cursor: Cursor) -> ApiResult {
     let messages = futures::stream::unfold(subscriber, async |mut subscriber| {
         Some((Ok::<_, Infallible>(subscriber.produce_messages().await?), subscriber))
     });
-    let response = reply::build_reply(label, "text/event-stream", Body::from_stream(messages));
-    // nginx would otherwise hold events back until its buffer is full.
-    Ok(([("x-accel-buffering", "no")], response).into_response())
+    Ok(reply::build_streamed_reply(label, "text/event-stream", Body::from_stream(messages)))
 }
 
 impl Subscriber {

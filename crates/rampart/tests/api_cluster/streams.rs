@@ -4,6 +4,7 @@ use crate::http::read_head;
 use crate::support::wait_until;
 use crate::{TIMEOUT, TestCluster};
 use rampart_client::{ServerClient, StreamMessage, TransportConfig};
+use rampart_types::api::BULK_EVENTS_MEDIA_TYPE;
 use rampart_types::api::JsonEntry;
 use rampart_types::{Entry, Position};
 use std::io::BufRead;
@@ -105,5 +106,18 @@ async fn checkpoint_stream_sends_ascending_certificates_with_their_labels() {
         if checkpoint.log_size == Position(10) {
             break;
         }
+    }
+}
+
+#[test]
+fn streamed_replies_tell_a_proxy_not_to_buffer() {
+    let cluster = TestCluster::start(1, 1);
+    let (event, headers) =
+        (cluster.sign_vote(0), format!("Content-Type: {BULK_EVENTS_MEDIA_TYPE}\r\n"));
+    for request in [
+        cluster.send_request(0, "POST /v1/events", &headers, event.as_bytes()),
+        cluster.send_request(0, "GET /v1/stream", "", b""),
+    ] {
+        assert_eq!(read_head(request).headers["x-accel-buffering"], "no");
     }
 }
