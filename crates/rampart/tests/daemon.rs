@@ -3,8 +3,10 @@
 
 mod support;
 
-use rampart::cluster::{LOG_FILE_NAME, ServerProcess, Signal, calibrate_day_iterations};
-use rampart_server::PEER_PROTOCOL_VERSION;
+use rampart::cluster::{
+    LOG_FILE_NAME, ServerProcess, Signal, calibrate_day_iterations, find_free_ports,
+};
+use rampart_server::{Home, PEER_PROTOCOL_VERSION};
 use rampart_types::api::{CauseCode, ServerState};
 use rustix::fs::{CWD, Mode, OFlags, fcntl_setfl, mkfifoat};
 use rustix::process::{Pid, Resource, Rlimit, kill_process, prlimit};
@@ -14,7 +16,7 @@ use std::os::unix::net::UnixDatagram;
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::{fs, thread, time::Duration};
-use support::command::run_rampart;
+use support::command::{RunningCommand, run_rampart};
 use support::{PROGRAM, TIMEOUT, TestCluster, probe::Probe, wait_until};
 
 /// A server process with a customized command. Dropping it kills the process.
@@ -75,7 +77,7 @@ fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
     let mut server = CustomServer::replace(&mut cluster, 0, |command| _ = command.stderr(writer));
     let probe = Probe::new(&cluster, 0);
     probe.wait_for_state(ServerState::Current);
-    let config = rampart_server::Home::new(cluster.get_home(0)).read_config().unwrap();
+    let config = Home::new(cluster.get_home(0)).read_config().unwrap();
     // Each connection that closes without a handshake causes one line.
     wait_until("the lines exceed the queue limit", || {
         (0..200).for_each(|_| drop(std::net::TcpStream::connect(config.peer_listen_address)));
@@ -154,6 +156,35 @@ fn a_storage_error_fails_the_liveness_check_and_stops_the_watchdog_notifications
     assert!(probe.wait_for_cause(CauseCode::StorageError).message.contains("File too large"));
     assert_eq!(probe.fetch_http_status("/livez"), 503);
     wait_until("the notifications end", || receive_message(Duration::from_secs(3)).is_none());
+}
+
+#[test]
+fn a_server_whose_key_a_second_process_has_used_reports_it_and_refuses_submissions() {
+    let cluster = TestCluster::start(4, 1);
+    let (home, directory) = (cluster.get_home(0), cluster.get_directory());
+    let status = Command::new("cp").arg("-r").arg(&home).arg(directory.join("copy")).status();
+    assert!(status.unwrap().success());
+    let (copy, ports) = (Home::new(directory.join("copy")), find_free_ports(2).unwrap());
+    fs::remove_dir_all(copy.get_data_directory()).unwrap();
+    let mut config = copy.read_config().unwrap();
+    config.peer_listen_address.set_port(ports.base_port);
+    config.api_listen_address.set_port(ports.base_port + 1);
+    copy.write_config(&config).unwrap();
+
+    let second_process = RunningCommand::start(directory, "run --home copy");
+    wait_until("a peer has the proof", || {
+        !Probe::new(&cluster, 1).fetch_status().body.equivocators.is_empty()
+    });
+    drop(second_process);
+    let probe = Probe::new(&cluster, 0);
+    probe.wait_for_cause(CauseCode::Excluded);
+    wait_until("the cause is logged", || cluster.read_log(0).contains("cause=\"excluded\""));
+    run_rampart(directory, "keygen --output key.json --test-account 0").expect_success();
+    let arguments = format!(
+        "submit --server {} --key key.json --kind vote --timeout-seconds 5 --json",
+        cluster.get_url(0)
+    );
+    assert_eq!(run_rampart(directory, &arguments).expect_json(3)["code"], "unavailable");
 }
 
 #[test]

@@ -1,14 +1,16 @@
-//! Real servers on unusual networks, each in a private namespace that has only loopback addresses.
+//! Real servers on unusual networks and disks, each in a private namespace that has only loopback
+//! addresses.
 
 #![cfg(target_os = "linux")]
 
 mod support;
 
 use rampart_server::Home;
+use rampart_types::api::CauseCode;
 use std::time::{Duration, Instant};
 use std::{fs, net::SocketAddr, path::Path, process::Command, sync::Arc, sync::mpsc, thread};
 use support::command::{RunningCommand, run_rampart};
-use support::{TestCluster, wait_until};
+use support::{TestCluster, probe::Probe, wait_until};
 
 const NAMESPACE_VARIABLE: &str = "RAMPART_TEST_NAMESPACE";
 
@@ -122,5 +124,23 @@ fn servers_whose_names_have_only_ipv6_addresses_become_current() {
                 status["state"] == "current" && status["peers"]["connected_count"] == 3
             });
         }
+    });
+}
+
+#[test]
+fn a_nearly_full_disk_is_reported_while_the_server_still_works() {
+    run_in_namespace(|| {
+        let mut cluster = TestCluster::start(4, 0);
+        cluster.kill(0);
+        let data_directory = Home::new(cluster.get_home(0)).get_data_directory();
+        run_shell(&format!("mount -t tmpfs -o size=500m tmpfs {}", data_directory.display()));
+        cluster.restart(0);
+        cluster.wait_until_current(&[0]);
+        let probe = Probe::new(&cluster, 0);
+        assert!(probe.wait_for_cause(CauseCode::LowDiskSpace).message.contains("of 0.52 GB"));
+        assert!((4e8..5.25e8).contains(&probe.read_metric("disk_free_bytes")));
+        wait_until("the cause is logged", || cluster.read_log(0).contains("low_disk_space"));
+        cluster.kill(0);
+        run_shell(&format!("umount {}", data_directory.display()));
     });
 }
