@@ -35,7 +35,9 @@ paths:
         "408": { $ref: "#/components/responses/Error" }
         "410": { $ref: "#/components/responses/Error" }
         "413": { $ref: "#/components/responses/Error" }
-        "429": { $ref: "#/components/responses/Error" }
+        "429":
+          $ref: "#/components/responses/Error"
+          description: A queue, the share of writes or an account quota is full
         "503": { $ref: "#/components/responses/Error" }
   /v1/events/{id}:
     get:
@@ -341,7 +343,9 @@ components:
       additionalProperties: false
       required: [commit_index, gc_round, log_size, log_root, day, committee_digest, resume_digest]
       properties:
-        commit_index: { $ref: "#/components/schemas/Count" }
+        commit_index:
+          $ref: "#/components/schemas/Count"
+          description: The epoch times 10^12, plus the number of commits in that epoch
         gc_round: { $ref: "#/components/schemas/Count" }
         log_size: { $ref: "#/components/schemas/Count" }
         log_root: { $ref: "#/components/schemas/Hex32" }
