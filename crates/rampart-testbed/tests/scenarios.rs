@@ -55,6 +55,8 @@ define_scenario_tests! {
     payload_store_survives_faults: "payload-written-once",
     twin_process_is_named: "twin-process",
     torn_tail_loses_nothing_saved: "torn-tail",
+    forged_headers_in_torn_tails_are_no_lost_disks: "forged-tail",
+    paused_relays_do_not_ban_a_busy_origin: "paused-relays",
     repeated_kills_leave_servers_in_agreement: "repeated-kills",
     full_disk_halts_until_restart: "full-disk",
     slow_link_and_withheld_batches_stall_nobody: "slow-link",

@@ -1,6 +1,7 @@
 //! Faults of a server's files.
 
 use super::file::TailKind;
+use crate::forged_frames::{forge_group_headers, forge_state_header};
 use anyhow::{Context, Result, ensure};
 use std::{
     fs::{self, OpenOptions},
@@ -58,10 +59,21 @@ pub(super) fn tear_tails(directory: &Path, kind: TailKind) -> Result<()> {
             TailKind::Truncated => record,
             TailKind::Zeroed => vec![0; BLOCK_BYTES],
             TailKind::Holed => [vec![0; BLOCK_BYTES], record].concat(),
+            TailKind::Forged => [record, forge_headers(&path)?].concat(),
         };
         OpenOptions::new().append(true).open(path)?.write_all(&tail)?;
     }
     Ok(())
+}
+
+/// Returns the headers that a client, who lacks the salts, can forge for the tail of `path`.
+fn forge_headers(path: &Path) -> Result<Vec<u8>> {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let Some(segment_offset) = name.strip_prefix("log-") else {
+        return Ok(forge_group_headers(BLOCK_BYTES, [0; 8]));
+    };
+    let end_offset = segment_offset.parse::<u64>()? + fs::metadata(path)?.len();
+    Ok(forge_state_header(end_offset + TRUNCATED_WRITE_BYTES as u64, [0; 16]))
 }
 
 /// Lists the non-empty files whose name starts with `prefix`. A fault that hits none is an error.

@@ -183,6 +183,8 @@ pub(super) enum TailKind {
     Zeroed,
     /// A write whose first block is missing.
     Holed,
+    /// The first part of a write whose event body imitates the headers of later writes.
+    Forged,
 }
 
 impl Scenario {
