@@ -40,4 +40,5 @@ pub use network::{LinkEffect, LinkRule, NetworkModel, RuleId, SlowDownlink};
 pub use scenario::{Hardware, Load, PlantedBug, ROUND_INTERVAL, Scenario, SlowServers};
 pub use server::ProcessView;
 pub use simulation::{SentMessage, Simulation};
+pub use wide_area::get_site_round_trip;
 pub use wide_area_command::{WideAreaArguments, run_wide_area};

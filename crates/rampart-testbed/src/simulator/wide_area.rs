@@ -26,6 +26,11 @@ pub fn get_site(server: usize) -> usize {
     SITE_CYCLE[server % SITE_CYCLE.len()]
 }
 
+/// Returns the round-trip time between the sites of two servers.
+pub fn get_site_round_trip(first: usize, second: usize) -> Duration {
+    Duration::from_millis(ROUND_TRIPS_MS[get_site(first)][get_site(second)])
+}
+
 /// One TCP connection for each pair, and an uplink and a downlink of equal rate for each server.
 pub struct WideAreaLinks {
     /// The times at which each uplink and each downlink has passed its queued writes.
@@ -58,7 +63,7 @@ impl WideAreaLinks {
 
     /// Returns the round-trip time between the sites of two servers.
     pub fn get_round_trip(&self, first: usize, second: usize) -> Duration {
-        Duration::from_millis(ROUND_TRIPS_MS[get_site(first)][get_site(second)])
+        get_site_round_trip(first, second)
     }
 
     /// Queues `transmission` on its recipient's downlink, where nothing overtakes, and returns the
