@@ -180,6 +180,7 @@ impl Availability {
             return effects.report_misbehaviour(sender, "oversized batch");
         }
         let header = BatchHeader::compute(&bytes);
+        self.pool.observe_arrival(view);
         self.pins.receive_batch(header, &bytes);
         let mut authors = match self.store.get_state(&header) {
             None | Some(BatchState::Missing) => self.store.get_authors(header),

@@ -39,7 +39,8 @@ struct Backlog {
 pub struct VerificationPool {
     payloads: VecDeque<QueuedPayload>,
     byte_count: usize,
-    due_at: Timestamp,
+    /// The pooling delay after the first arrival since the queue was last emptied.
+    due_at: Option<Timestamp>,
     /// Until this time, a job that is not full would finish well before the next proposal.
     held_until: Timestamp,
     /// When each running job started.
@@ -64,7 +65,7 @@ impl VerificationPool {
         Self {
             payloads: VecDeque::new(),
             byte_count: 0,
-            due_at: Timestamp::ZERO,
+            due_at: None,
             held_until: Timestamp::ZERO,
             job_start_times: VecDeque::new(),
             max_job_count: config.verification_job_count,
@@ -84,15 +85,18 @@ impl VerificationPool {
         self.byte_count
     }
 
+    /// Starts the pooling delay. A batch may be queued later, when its vertex has been verified.
+    pub fn observe_arrival(&mut self, view: &View) {
+        self.due_at.get_or_insert(view.now + view.timing.get_pooling_delay());
+    }
+
     /// Queues `bytes` for verification.
     pub fn push(&mut self, view: &View, purpose: PayloadPurpose, bytes: Bytes) {
         self.enqueue_payload(view, QueuedPayload { purpose, bytes, is_overdue: false });
     }
 
     fn enqueue_payload(&mut self, view: &View, payload: QueuedPayload) {
-        if self.payloads.is_empty() {
-            self.due_at = view.now + view.timing.get_pooling_delay();
-        }
+        self.observe_arrival(view);
         self.byte_count += payload.bytes.len();
         match payload.purpose {
             PayloadPurpose::Batch(_) => self.payloads.push_back(payload),
@@ -156,9 +160,9 @@ impl VerificationPool {
     /// Returns when a job that is not full starts. It never runs beside another job.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         match self.payloads.front().filter(|_| self.job_start_times.is_empty())?.purpose {
-            PayloadPurpose::Batch(_) => Some(self.due_at.max(self.held_until)),
+            PayloadPurpose::Batch(_) => self.due_at.max(Some(self.held_until)),
             // Forwarded events that miss the proposal lose a whole round.
-            PayloadPurpose::Forward { .. } => Some(self.due_at),
+            PayloadPurpose::Forward { .. } => self.due_at,
         }
     }
 
@@ -202,6 +206,7 @@ impl VerificationPool {
                     }
                 }
             }
+            self.due_at.take_if(|_| self.payloads.is_empty());
             self.job_start_times.push_back(view.now);
             effects.push(ConsensusOutput::Verify(job));
         }

@@ -114,6 +114,11 @@ impl Proposer {
         self.creation_times = self.creation_times.split_off(&floor);
     }
 
+    /// Returns the time before which [`Self::select_parents`] returns [`ProposalWait::Timer`].
+    pub fn get_due_time(&self, view: &View, backlog_deadline: Timestamp) -> Timestamp {
+        self.pacer.get_due_time(view, backlog_deadline)
+    }
+
     /// Returns the round and the strong parents of the next vertex if it is due, and the caller must
     /// then call [`Self::sign_vertex`].
     ///
@@ -124,7 +129,7 @@ impl Proposer {
         view: &View,
         backlog_deadline: Timestamp,
     ) -> Result<(Round, ServerSet), ProposalWait> {
-        let due_at = self.pacer.get_due_time(view, backlog_deadline);
+        let due_at = self.get_due_time(view, backlog_deadline);
         let (quorum_round, own_round) = (view.dag.get_quorum_round(), view.get_own_round());
         if view.now < due_at {
             return Err(ProposalWait::Timer(due_at));

@@ -4,6 +4,7 @@ use super::allowance::Allowances;
 use super::fetcher::{Dependency, Fetcher, request_versions};
 use super::parents::verify_differences;
 use super::pending::{PendingSet, PendingVertex};
+use super::unverified::UnverifiedVertices;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use rampart_types::{Committee, Digest, Round, ServerIndex, ServerSet, Vertex, VertexId};
@@ -23,7 +24,7 @@ pub struct VerifiedVertex {
 
 /// The path from a received vertex to the DAG.
 pub struct Synchronizer {
-    unverified: Vec<(ServerIndex, Arc<Vertex>)>,
+    unverified: UnverifiedVertices,
     pending: PendingSet,
     allowances: Allowances,
     fetcher: Fetcher,
@@ -33,7 +34,7 @@ impl Synchronizer {
     /// Starts without vertices. `seed` is random.
     pub fn new(committee: Committee, seed: u64) -> Self {
         Self {
-            unverified: Vec::new(),
+            unverified: UnverifiedVertices::default(),
             pending: PendingSet::default(),
             allowances: Allowances::new(committee),
             fetcher: Fetcher::new(committee, seed),
@@ -48,6 +49,11 @@ impl Synchronizer {
     /// Returns when [`Self::send_requests`] next has work.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.fetcher.get_deadline()
+    }
+
+    /// Returns when [`Self::verify_vertices`] is due, if a vertex waits for it.
+    pub fn get_verification_deadline(&self) -> Option<Timestamp> {
+        self.unverified.get_deadline()
     }
 
     /// Queues a valid vertex that may be useful, for batch verification.
@@ -65,7 +71,7 @@ impl Synchronizer {
         if is_of_interest(view, &vertex.get_id())
             && !self.merge_duplicate(view, sender, &vertex.get_id())
         {
-            self.unverified.push((sender, vertex));
+            self.unverified.push(view, &self.pending, sender, vertex);
         }
     }
 
@@ -117,10 +123,7 @@ impl Synchronizer {
         effects: &mut Effects,
         max_round: Round,
     ) -> Vec<VerifiedVertex> {
-        if self.unverified.is_empty() {
-            return Vec::new();
-        }
-        let (mut received, excluded) = (std::mem::take(&mut self.unverified), view.get_excluded());
+        let (mut received, excluded) = (self.unverified.take_all(view), view.get_excluded());
         let mut future_vertices: Vec<_> =
             received.extract_if(.., |(_, vertex)| vertex.round > max_round).collect();
         received.retain(|(sender, vertex)| {

@@ -7,6 +7,7 @@ mod parents;
 mod pending;
 mod proofs;
 mod replies;
+mod unverified;
 
 pub use intake::{PENDING_WINDOW_ROUNDS, Synchronizer, compute_window};
 pub use proofs::{gossip_proof, resend_proofs, verify_proof};

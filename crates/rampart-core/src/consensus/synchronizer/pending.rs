@@ -66,6 +66,11 @@ impl PendingSet {
         ((id.round, id.author) == (round, author)).then_some(pending)
     }
 
+    /// Returns whether a version of (`round`, `author`) would trigger a pending vertex.
+    pub fn is_awaited(&self, round: Round, author: ServerIndex) -> bool {
+        self.find_waiting((round, Some(author))).is_some()
+    }
+
     /// Adds a vertex from `sender` that is neither pending nor accepted.
     pub fn insert(
         &mut self,
@@ -109,11 +114,7 @@ impl PendingSet {
 
     /// Notes that the DAG has accepted `id`, and returns that vertex if it was pending.
     pub fn remove_accepted(&mut self, id: &VertexId) -> Option<Box<PendingVertex>> {
-        let (trigger, lowest_id) =
-            ((id.round, Some(id.author)), get_lowest_id(Round(0), ServerIndex(0)));
-        while let Some(&entry) = self.waiting_ids.range((trigger, lowest_id)..).next()
-            && entry.0 == trigger
-        {
+        while let Some(entry) = self.find_waiting((id.round, Some(id.author))) {
             self.waiting_ids.remove(&entry);
             self.triggered_ids.insert(entry.1);
         }
@@ -165,6 +166,11 @@ impl PendingSet {
         let retained = self.waiting_ids.split_off(&((floor + 1, None), lowest_id));
         let released = std::mem::replace(&mut self.waiting_ids, retained);
         self.triggered_ids.extend(released.into_iter().map(|(_, id)| id));
+    }
+
+    fn find_waiting(&self, trigger: Trigger) -> Option<(Trigger, VertexId)> {
+        let lowest_entry = (trigger, get_lowest_id(Round(0), ServerIndex(0)));
+        self.waiting_ids.range(lowest_entry..).next().copied().filter(|entry| entry.0 == trigger)
     }
 }
 
