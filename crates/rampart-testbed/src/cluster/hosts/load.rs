@@ -47,6 +47,10 @@ pub struct LoadArguments {
     /// Events of a host's servers beyond this rate are sent by the following hosts.
     #[arg(long, default_value_t = 2000)]
     max_host_rate: u32,
+    /// Observes the servers for at most this time after the last send, even if the log still grows.
+    /// An event that some server has not served by then has infinite latency [default: the event timeout].
+    #[arg(long, value_name = "MILLISECONDS")]
+    observation_timeout_ms: Option<u64>,
     #[command(flatten)]
     shape: Shape,
     #[command(flatten)]
@@ -68,6 +72,8 @@ pub(super) fn run_load(arguments: LoadArguments) -> Result<()> {
     let runtime = build_runtime(workload.compute_equivalent_rate(duration, &clients))?;
     // A pending event of another host is sent again within the retry timeout.
     let quiet_period = Duration::from_millis(clients.retry_timeout_ms + 1000);
+    let observation_timeout_ms =
+        arguments.observation_timeout_ms.unwrap_or(clients.event_timeout_ms);
     let plan = LoadPlan {
         cluster,
         observed_servers: layout.list_local_servers().subtract(&exclude),
@@ -83,7 +89,7 @@ pub(super) fn run_load(arguments: LoadArguments) -> Result<()> {
     let history = runtime.block_on(async {
         let mut load = Load::start(plan).await?;
         let summary = load.wait_for_outcomes().await?;
-        load.wait_for_quiet_log(quiet_period).await;
+        load.wait_for_quiet_log(quiet_period, observation_timeout_ms).await;
         load.finish(summary, &ServerList::default()).await
     })?;
     let [offered_count, refused_count, unknown_count] =

@@ -220,12 +220,12 @@ impl Load {
     }
 
     /// Waits until the log has not grown for `quiet_period`, which shows that other generators
-    /// have finished too, or until their last events have timed out.
-    pub async fn wait_for_quiet_log(&self, quiet_period: Duration) {
+    /// have finished too, or until `timeout_ms` after the end of the load.
+    pub async fn wait_for_quiet_log(&self, quiet_period: Duration, timeout_ms: u64) {
         let recorder = &self.session.recorder;
         let end_ms = recorder.get_header().duration_ms as TimeMs;
         recorder.clock.sleep_until(end_ms).await;
-        let deadline_ms = end_ms + self.session.options.event_timeout_ms as TimeMs;
+        let deadline_ms = end_ms.saturating_add_unsigned(timeout_ms);
         let (mut position, mut grown_at) = (Position(0), Instant::now());
         while grown_at.elapsed() < quiet_period && recorder.clock.get_time() < deadline_ms {
             if recorder.get_known_position() > position {
