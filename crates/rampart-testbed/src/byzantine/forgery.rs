@@ -43,13 +43,21 @@ pub(super) fn build_round_messages(
         if let Some(payload) = archive.fill_payload(number >> 8, max_bytes) {
             let events = Payload(payload);
             messages.push(ConsensusMessage::Batch(events.clone()));
-            messages.push(ConsensusMessage::Forward { forward_id: vertex.round.0, events });
+            messages.push(ConsensusMessage::Forward {
+                forward_id: vertex.round.0,
+                is_overdue: true,
+                events,
+            });
         }
     } else if plan.is_withholding(Behaviour::FloodWithinRules, vertex.round) {
         let max_bytes = plan.context.federation.get_author_bytes_per_round() / 3;
         let events = archive.fill_payload(number >> 8, max_bytes).map(Payload);
         let forward_id = vertex.round.0;
-        messages.extend(events.map(|events| ConsensusMessage::Forward { forward_id, events }));
+        messages.extend(events.map(|events| ConsensusMessage::Forward {
+            forward_id,
+            is_overdue: true,
+            events,
+        }));
     }
     if plan.is_flooding() {
         for depth in 1..=FLOODED_ROUND_COUNT {

@@ -35,7 +35,11 @@ pub(super) fn build_forward_flood(
     let nonce = Nonce((round.0 << 16 | u64::from(plan.context.own_index.0)).to_le_bytes());
     let build_forward = |body_bytes| {
         let event = sign_event(expiry_position, nonce, &vec![0; body_bytes]);
-        ConsensusMessage::Forward { forward_id: round.0, events: Payload(event.as_bytes().clone()) }
+        ConsensusMessage::Forward {
+            forward_id: round.0,
+            is_overdue: true,
+            events: Payload(event.as_bytes().clone()),
+        }
     };
     plan.is_withholding(Behaviour::FloodForwards, round)
         .then(|| build_envelope(plan.honest, FLOOD_BODY_BYTES.map(build_forward)))

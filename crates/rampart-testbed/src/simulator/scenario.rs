@@ -54,6 +54,9 @@ pub struct Hardware {
 #[derive(Clone, Debug)]
 pub struct Load {
     pub events_per_second: f64,
+    /// The time before which the rate is `initial_rate_factor` times `events_per_second`.
+    pub step_time: Duration,
+    pub initial_rate_factor: f64,
     /// The busiest server's share of the events. The others follow Zipf's law.
     pub busiest_server_share: f64,
     /// The probability that an event is also submitted to a second server, then or later.
@@ -197,6 +200,8 @@ impl Scenario {
             onset_round: None,
             load: Load {
                 events_per_second: 40.0,
+                step_time: Duration::ZERO,
+                initial_rate_factor: 1.0,
                 busiest_server_share: 0.25,
                 resubmission_probability: 0.1,
                 early_expiry_probability: 0.0,
@@ -264,6 +269,8 @@ impl Scenario {
         }
         self.load = Load {
             events_per_second: choose(random, &[2.0, 20.0, 20.0, 40.0, 100.0]),
+            step_time: Duration::ZERO,
+            initial_rate_factor: 1.0,
             busiest_server_share: choose(random, &[0.0, 0.25, 0.9]),
             resubmission_probability: 0.15,
             early_expiry_probability: 0.05,

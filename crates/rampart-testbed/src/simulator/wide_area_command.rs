@@ -40,6 +40,9 @@ pub struct WideAreaArguments {
     /// The time before the measurement, in which timers and scores adapt.
     #[arg(long, default_value_t = 4)]
     warm_up_seconds: u32,
+    /// Events a second during the warm-up [default: `--rate`].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    warm_up_rate: Option<u32>,
     /// Seeds keys, load, loss and the choice of faulty servers.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -198,6 +201,10 @@ impl WideAreaArguments {
         }
         scenario.load = Load {
             events_per_second: self.rate.into(),
+            step_time: Duration::from_secs(self.warm_up_seconds.into()),
+            initial_rate_factor: self
+                .warm_up_rate
+                .map_or(1.0, |it| f64::from(it) / f64::from(self.rate)),
             busiest_server_share: 0.25,
             resubmission_probability: 0.0,
             early_expiry_probability: 0.0,

@@ -80,7 +80,9 @@ impl Workload {
 /// Returns the events a second at `now`.
 fn compute_rate(load: &Load, now: Duration) -> f64 {
     let burst_share = BURST_DURATION_MS as f64 / BURST_PERIOD_MS as f64;
-    let base_rate = load.events_per_second / (1.0 + (load.burst_factor - 1.0) * burst_share);
+    let step_factor = if now < load.step_time { load.initial_rate_factor } else { 1.0 };
+    let base_rate =
+        load.events_per_second * step_factor / (1.0 + (load.burst_factor - 1.0) * burst_share);
     let is_burst = now.as_millis() % BURST_PERIOD_MS >= BURST_PERIOD_MS - BURST_DURATION_MS;
     if is_burst { base_rate * load.burst_factor } else { base_rate }
 }

@@ -108,6 +108,7 @@ pub enum ConsensusOutput {
 pub struct ForwardHeader {
     pub origin: ServerIndex,
     pub forward_id: u64,
+    pub is_overdue: bool,
     pub size: usize,
 }
 

@@ -7,8 +7,14 @@ use rampart_types::{Batch, ServerIndex};
 use std::sync::Arc;
 
 impl Consensus {
-    pub(super) fn handle_forward(&mut self, origin: ServerIndex, forward_id: u64, events: Payload) {
-        let header = ForwardHeader { origin, forward_id, size: events.0.len() };
+    pub(super) fn handle_forward(
+        &mut self,
+        origin: ServerIndex,
+        forward_id: u64,
+        is_overdue: bool,
+        events: Payload,
+    ) {
+        let header = ForwardHeader { origin, forward_id, is_overdue, size: events.0.len() };
         let may_propose = self.get_admission() != Admission::Unavailable;
         let Self { view, effects, .. } = self;
         if self.relay.try_accept_forward(view, effects, &mut self.mempool, header, may_propose) {

@@ -49,8 +49,7 @@ impl Consensus {
             round_advanced_at: self.view.timing.get_round_advanced_at(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
-            is_queue_half_full: 2 * self.mempool.get_own_bytes()
-                > self.mempool.get_admission_limit(&self.view),
+            is_queue_half_full: self.mempool.is_backlogged(&self.view),
             pending_vertex_count: self.synchronizer.get_pending_count(),
             latest_rounds: self
                 .view

@@ -1,6 +1,6 @@
 //! Decides how many bytes this server proposes (docs/policy.md, journal/overload.md).
 //!
-//! A token bucket applies the known limits: the author rate and the configured uplink. Two
+//! Two token buckets apply the known limits: the author rate and the configured uplink. Two
 //! [`Window`]s apply the unknown ones, because a shortage of CPU time, disk or link capacity delays
 //! either the acknowledgements of a batch or the storage of its commit.
 
@@ -12,8 +12,8 @@ use std::{collections::VecDeque, time::Duration};
 
 /// The share of the uplink for own batches and forwards.
 const PAYLOAD_SHARE_OF_UPLINK: f64 = 0.78;
-/// The time for which unused rate accrues, if two rounds are shorter.
-const MIN_BURST_DURATION: Duration = Duration::from_millis(500);
+/// The shortest period for which one batch may take the uplink's rate.
+const MIN_BATCH_PERIOD: Duration = Duration::from_millis(250);
 /// The target delay from a proposal to a quorum of acknowledgements, in unloaded rounds. The usual
 /// delay is two.
 const ACKNOWLEDGEMENT_ROUNDS: u32 = 6;
@@ -29,7 +29,10 @@ const MIN_WINDOW_DIVISOR: usize = 16;
 pub(super) struct BatchController {
     author_rate: AuthorRate,
     upload_bytes_per_second: f64,
-    bucket: TokenBucket,
+    author_bucket: TokenBucket,
+    /// Holds one batch period, so that a burst waits in the mempool, where relays can still take
+    /// it, and not in the uplink.
+    uplink_bucket: TokenBucket,
     clock: RoundClock,
     unacknowledged: Window,
     unstored: Window,
@@ -42,7 +45,7 @@ pub(super) struct BatchController {
 }
 
 impl BatchController {
-    /// Starts with a full bucket and empty windows.
+    /// Starts with full buckets and empty windows.
     pub fn new(config: &ConsensusConfig, federation: &Federation) -> Self {
         let author_rate =
             AuthorRate::for_author(federation, config.federation_link_bytes_per_second);
@@ -50,7 +53,8 @@ impl BatchController {
         Self {
             author_rate,
             upload_bytes_per_second: config.upload_bytes_per_second as f64,
-            bucket: TokenBucket::new(author_rate.bytes_per_second),
+            author_bucket: TokenBucket::new(author_rate.bytes_per_second),
+            uplink_bucket: TokenBucket::new(author_rate.bytes_per_second),
             clock: RoundClock::default(),
             unacknowledged: Window::default(),
             unstored: Window::default(),
@@ -69,19 +73,25 @@ impl BatchController {
     /// Returns the rate that the author rate, the uplink and any congestion allow.
     pub fn get_bytes_per_second(&self) -> f64 {
         let capacity = self.unacknowledged.get_capacity(self.min_window_bytes);
-        self.bucket.get_bytes_per_second().min(capacity.unwrap_or(f64::MAX))
+        let known_rate = self.uplink_bucket.get_bytes_per_second();
+        known_rate.min(self.author_rate.bytes_per_second).min(capacity.unwrap_or(f64::MAX))
     }
 
-    /// Returns the capacity of the bucket.
-    pub fn get_burst_bytes(&self, view: &View) -> usize {
-        let duration = (view.timing.get_active_round_duration() * 2).max(MIN_BURST_DURATION);
-        let byte_count = (self.bucket.get_bytes_per_second() * duration.as_secs_f64()) as usize;
-        (byte_count + MAX_EVENT_BYTES).min(self.author_rate.burst_bytes)
+    /// Returns the size that no batch exceeds at `time`, if `share` of the author's burst is usable.
+    pub fn get_balance(&self, view: &View, time: Timestamp, share: f64) -> usize {
+        let burst_bytes = (self.author_rate.burst_bytes as f64 * share) as usize;
+        match self.get_uplink_bytes(view, time) {
+            0 => 0,
+            uplink_bytes => (self.author_bucket.get_balance(burst_bytes, view.now))
+                .min(uplink_bytes + MAX_EVENT_BYTES),
+        }
     }
 
-    /// Returns the balance of the bucket, if `share` of its capacity is usable. No batch exceeds it.
-    pub fn get_balance(&self, view: &View, share: f64) -> usize {
-        self.bucket.get_balance((self.get_burst_bytes(view) as f64 * share) as usize, view.now)
+    /// Returns the bytes that the uplink takes at `time`. A batch may exceed them by one item.
+    pub fn get_uplink_bytes(&self, view: &View, time: Timestamp) -> usize {
+        let period = (view.timing.get_active_round_duration() * 5 / 4).max(MIN_BATCH_PERIOD);
+        let burst_bytes = self.uplink_bucket.get_bytes_per_second() * period.as_secs_f64();
+        self.uplink_bucket.get_balance(burst_bytes.ceil() as usize, time)
     }
 
     /// Returns the free bytes in `share` of both windows. A batch may exceed them by one item.
@@ -100,15 +110,14 @@ impl BatchController {
 
     /// Returns the size at which the next batch is full.
     pub fn get_batch_bytes(&self, view: &View) -> usize {
-        self.get_balance(view, 1.0).min(self.get_window_bytes(view, 1.0))
+        self.get_balance(view, view.now, 1.0).min(self.get_window_bytes(view, 1.0))
     }
 
     /// Updates the rate and the windows.
     pub fn adjust_limits(&mut self, view: &View) {
         let uplink_rate =
             self.upload_bytes_per_second * PAYLOAD_SHARE_OF_UPLINK / count_recipients(view) as f64;
-        self.bucket
-            .set_bytes_per_second(uplink_rate.min(self.author_rate.bytes_per_second), view.now);
+        self.uplink_bucket.set_bytes_per_second(uplink_rate, view.now);
 
         self.clock.advance_time(view);
         let target_delay = compute_target_delay(view);
@@ -135,7 +144,8 @@ impl BatchController {
 
     /// Charges a proposal. Receivers count a repeated one against the author rate too.
     pub fn charge_batch(&mut self, view: &View, header: BatchHeader, is_new: bool) {
-        self.bucket.spend(header.size as usize, view.now);
+        self.author_bucket.spend(header.size as usize, view.now);
+        self.uplink_bucket.spend(header.size as usize, view.now);
         if is_new {
             self.unacknowledged.add_batch(header, self.get_time());
             self.unstored.add_batch(header, self.get_time());

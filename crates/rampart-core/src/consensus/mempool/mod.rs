@@ -11,7 +11,7 @@ mod window;
 pub use event_queue::QueuedEvent;
 
 use crate::Timestamp;
-use crate::consensus::common::{ConsensusConfig, Effects, View};
+use crate::consensus::common::{ConsensusConfig, Effects, ForwardHeader, View};
 use batch_controller::BatchController;
 use bytes::Bytes;
 use event_queue::EventQueue;
@@ -119,8 +119,15 @@ impl Mempool {
 
     /// Returns the size of own events above which submissions must be refused.
     pub fn get_admission_limit(&self, view: &View) -> usize {
-        (self.drained.get_byte_count() + self.controller.get_batch_bytes(view))
-            .min(MAX_QUEUED_BYTES)
+        let limit = self.drained.get_byte_count() + self.controller.get_batch_bytes(view);
+        // What a stall admits is a backlog after it, beside the forwards and batches that it has lost.
+        let divisor = if view.timing.is_stalled(view.now) { 3 } else { 1 };
+        (limit / divisor).min(MAX_QUEUED_BYTES)
+    }
+
+    /// Returns whether the own events exceed half of the admission limit.
+    pub fn is_backlogged(&self, view: &View) -> bool {
+        2 * self.get_own_bytes() > self.get_admission_limit(view)
     }
 
     /// Returns the size of the own events that the next batch gets ordered, which is none while
@@ -142,14 +149,24 @@ impl Mempool {
         self.controller.get_bytes_per_second()
     }
 
-    /// Reserves `size` bytes of the next batch for a forward, if they fit `share` of its limits
+    /// Reserves room for `forward` in the next batch, if it fits `share` of that batch's limits
     /// behind all queued events.
-    pub fn try_reserve_relayed(&mut self, view: &View, size: usize, share: f64) -> bool {
-        let queued_bytes = self.get_queued_bytes();
-        let fits = queued_bytes + size <= self.controller.get_balance(view, share)
-            && queued_bytes < self.controller.get_window_bytes(view, share)
-            && !self.own_batches.needs_reproposal();
-        self.relayed_bytes += if fits { size } else { 0 };
+    ///
+    /// An overdue forward may also take half of the rate from a backlog of own events. When a surge
+    /// fills all relays with their own clients' events, a hot origin could not otherwise save what
+    /// it has admitted at its earlier rate.
+    pub fn try_reserve_relayed(&mut self, view: &View, forward: ForwardHeader, share: f64) -> bool {
+        let round_duration = view.timing.get_active_round_duration();
+        let (queued_bytes, batch_time) = (self.get_queued_bytes(), view.now + round_duration);
+        let is_spare = queued_bytes + forward.size
+            <= self.controller.get_balance(view, batch_time, share)
+            && queued_bytes < self.controller.get_uplink_bytes(view, batch_time)
+            && queued_bytes < self.controller.get_window_bytes(view, share);
+        let round_bytes = (self.get_bytes_per_second() * round_duration.as_secs_f64()) as usize;
+        let has_priority =
+            forward.is_overdue && self.is_backlogged(view) && 2 * self.relayed_bytes < round_bytes;
+        let fits = (is_spare || has_priority) && !self.own_batches.needs_reproposal();
+        self.relayed_bytes += if fits { forward.size } else { 0 };
         fits
     }
 
@@ -190,7 +207,7 @@ impl Mempool {
         round: Round,
     ) -> Option<ProposedBatch> {
         self.adjust_batch_limits(view);
-        let max_bytes = self.controller.get_balance(view, 1.0);
+        let max_bytes = self.controller.get_balance(view, view.now, 1.0);
         let is_new = !self.own_batches.needs_reproposal();
         let batch = if is_new {
             let batch = self.build_batch(view, max_bytes)?;
@@ -213,13 +230,16 @@ impl Mempool {
             bytes.extend_from_slice(&events);
         }
         self.relayed_bytes -= bytes.len();
+        // Own events can reclaim the capacity of forwards, unless those have had priority.
+        let displacing_bytes = if self.is_backlogged(view) { bytes.len() } else { 0 };
         // A window can shrink tenfold after an admission. The work is due anyway, so overdue events
         // exceed it, and later submissions are refused in their place.
         let cutoff = view.now.saturating_sub(compute_max_queue_delay(view));
         let overdue_bytes: usize = self.queues.iter().map(|it| it.count_bytes_before(cutoff)).sum();
         let allowed_bytes = self.controller.get_batch_bytes(view);
-        let target_bytes = allowed_bytes.max(bytes.len() + overdue_bytes).min(max_bytes);
-        for queue in &mut self.queues {
+        let target_bytes = (allowed_bytes.max(bytes.len() + overdue_bytes).min(max_bytes))
+            .min(self.controller.get_uplink_bytes(view, view.now));
+        for queue in self.queues.iter_mut().filter(|_| self.relayed.is_empty()) {
             if bytes.len() < target_bytes {
                 for queued in
                     queue.take_events(0, target_bytes - bytes.len(), max_bytes - bytes.len())
@@ -235,7 +255,8 @@ impl Mempool {
         if bytes.is_empty() {
             return None;
         }
-        self.drained.add_bytes(bytes.len().min(allowed_bytes), self.controller.get_time());
+        let drained_bytes = bytes.len().min(allowed_bytes).saturating_sub(displacing_bytes);
+        self.drained.add_bytes(drained_bytes, self.controller.get_time());
         let batch = Batch::decode(&view.context.federation.id, bytes.into());
         Some(Arc::new(batch.expect("the bytes are a concatenation of events")))
     }
@@ -271,4 +292,9 @@ impl Mempool {
 
 fn compute_max_queue_delay(view: &View) -> Duration {
     MAX_QUEUE_DELAY.max(view.timing.get_active_round_duration() * 2)
+}
+
+/// Returns the admission time before which a forward is overdue. A full queue stays below that age.
+pub fn compute_overdue_cutoff(view: &View) -> Timestamp {
+    view.now.saturating_sub(compute_max_queue_delay(view) * 3 / 2)
 }

@@ -6,7 +6,7 @@
 use super::forward::{Forward, Progress, find_settled_round};
 use super::relay_table::{RelayTable, get_forwarding_round};
 use crate::consensus::common::{Effects, View};
-use crate::consensus::mempool::{Attempt, Mempool, QueuedEvent};
+use crate::consensus::mempool::{Attempt, Mempool, QueuedEvent, compute_overdue_cutoff};
 use crate::protocol::{ConsensusMessage, Payload};
 use rampart_types::{Batch, Committee, Round, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -114,7 +114,8 @@ impl Forwarder {
         self.next_forward_id = forward_id.wrapping_add(1);
         self.relays.add_unproposed(view, relay, size);
         effects.counters.forwarded_event_count += events.len() as u64;
-        effects.send(relay, ConsensusMessage::Forward { forward_id, events: payload });
+        let is_overdue = events[0].admitted_at < compute_overdue_cutoff(view);
+        effects.send(relay, ConsensusMessage::Forward { forward_id, is_overdue, events: payload });
         let (sent_at, sent_round) = (view.now, view.get_base_round());
         let forward =
             Forward { events, size, is_probe, sent_at, sent_round, progress: Progress::Sent };

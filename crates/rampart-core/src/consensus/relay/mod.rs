@@ -23,13 +23,12 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Starts with equal reservations.
+    /// Starts without reservations.
     pub fn new(committee: Committee) -> Self {
         Self { reservations: Reservations::new(committee) }
     }
 
-    /// Reserves a part of the next batch for a forward, or refuses it at once. Neither costs its
-    /// origin anything later.
+    /// Reserves a part of the next batch for a forward, or refuses it at once.
     pub fn try_accept_forward(
         &mut self,
         view: &View,
@@ -38,11 +37,11 @@ impl Relay {
         header: ForwardHeader,
         may_propose: bool,
     ) -> bool {
-        let ForwardHeader { origin, forward_id, size } = header;
+        let ForwardHeader { origin, forward_id, size, .. } = header;
         let bytes_per_second = mempool.get_bytes_per_second();
         let try_accept = |is_reserved| {
             let share = if is_reserved { 1.0 } else { UNRESERVED_SHARE };
-            mempool.try_reserve_relayed(view, size, share)
+            mempool.try_reserve_relayed(view, header, share)
         };
         let is_accepted = may_propose
             && size >= EVENT_OVERHEAD_BYTES

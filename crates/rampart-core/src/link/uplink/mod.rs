@@ -23,7 +23,7 @@ use std::{cmp::Reverse, ops::RangeInclusive, time::Duration};
 
 /// The size of one write. It is the minimum after a full socket, because nothing overtakes
 /// encrypted data.
-const WRITE_BYTES: RangeInclusive<usize> = 16 << 10..=128 << 10;
+const WRITE_BYTES: RangeInclusive<usize> = 4 << 10..=128 << 10;
 /// The uplink time that the same lane of all peers may hold, within [`LANE_BYTES`] for each.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(8);
 const LANE_BYTES: RangeInclusive<usize> = 1 << 20..=32 << 20;
