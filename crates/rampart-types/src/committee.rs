@@ -51,6 +51,6 @@ impl Committee {
 
     /// Returns the set of all members.
     pub fn to_set(self) -> ServerSet {
-        self.iter().collect()
+        ServerSet::from_prefix(self.get_size())
     }
 }

@@ -20,6 +20,13 @@ impl ServerSet {
     /// The set without members.
     pub const EMPTY: Self = Self([0; WORD_COUNT]);
 
+    /// Returns the set of the indexes below `server_count`.
+    pub fn from_prefix(server_count: usize) -> Self {
+        Self(std::array::from_fn(|index| {
+            !u64::MAX.unbounded_shl(server_count.saturating_sub(64 * index) as u32)
+        }))
+    }
+
     /// Adds `server` and returns whether it was absent. Panics at or above [`MAX_SERVER_COUNT`].
     pub fn insert(&mut self, server: ServerIndex) -> bool {
         let was_absent = !self.contains(server);

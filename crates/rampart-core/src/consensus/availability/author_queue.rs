@@ -197,7 +197,7 @@ impl AuthorQueue {
             (view.get_committee(), pending.proposal.count_acknowledgers(view));
         // Colluding peers can pass on a banned author's batches, each of which would fail a pooled job.
         let is_suspect = view.peers.is_banned(pending.proposal.author)
-            && acknowledger_count < committee.get_weak_quorum();
+            && !pending.proposal.has_honest_verifier(view);
         pending.is_admitted = !is_blocked
             && !is_suspect
             && size <= self.bucket.get_balance(self.burst_bytes, view.now)

@@ -1,6 +1,6 @@
-//! Holds verified batches by content, so that a late copy counts for a new proposal (B4).
+//! Holds batches by content, so that a late copy counts for a new proposal (B4).
 
-use super::Proposal;
+use super::{Proposal, verifiers::select_verifiers};
 use crate::consensus::common::{Effects, View};
 use crate::protocol::{Payload, WalRecord};
 use foldhash::quality::FixedState;
@@ -21,9 +21,19 @@ pub enum BatchState {
     Stored(Arc<Batch>),
 }
 
+/// Whether this process has verified a stored batch itself, which an endorsement requires (B6).
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum SignatureCheck {
+    #[default]
+    Skipped,
+    Started,
+    Passed,
+}
+
 #[derive(Default)]
 struct Entry {
     state: BatchState,
+    signature_check: SignatureCheck,
     /// The highest round that proposes the batch.
     round: Round,
     /// The round of the batch's latest record in the write-ahead log.
@@ -76,7 +86,7 @@ impl BatchStore {
         matches!(self.get_state(header), Some(BatchState::Missing))
     }
 
-    /// Returns the verified batch with `header`.
+    /// Returns the stored batch with `header`.
     pub fn get_batch(&self, header: &BatchHeader) -> Option<&Arc<Batch>> {
         match self.get_state(header)? {
             BatchState::Stored(batch) => Some(batch),
@@ -95,12 +105,21 @@ impl BatchStore {
         self.iter_proposals(header).map(|proposal| proposal.author).collect()
     }
 
-    /// Returns whether `f + 1` servers acknowledge the batch `header`, so that an honest one has
-    /// verified its signatures.
-    pub fn has_honest_verifier(&self, view: &View, header: BatchHeader) -> bool {
-        let weak_quorum = view.get_committee().get_weak_quorum();
-        self.iter_proposals(header)
-            .any(|proposal| proposal.count_acknowledgers(view) >= weak_quorum)
+    /// Returns the state of the own signature check of the batch `header`.
+    pub fn get_signature_check(&self, header: &BatchHeader) -> SignatureCheck {
+        self.entries.get(header).map(|entry| entry.signature_check).unwrap_or_default()
+    }
+
+    /// Changes the result of [`Self::get_signature_check`], if a vertex proposes the batch.
+    pub fn set_signature_check(&mut self, header: BatchHeader, check: SignatureCheck) {
+        self.entries.entry(header).and_modify(|entry| entry.signature_check = check);
+    }
+
+    /// Returns whether this server may acknowledge the batch `header` without verifying it (B2).
+    pub fn may_skip_signatures(&self, view: &View, header: BatchHeader) -> bool {
+        self.get_signature_check(&header) != SignatureCheck::Started
+            && (!select_verifiers(view.get_committee(), header).contains(view.context.own_index)
+                || self.iter_proposals(header).any(|it| it.has_honest_verifier(view)))
     }
 
     /// Restores a batch whose record in the write-ahead log has `round`.

@@ -10,8 +10,10 @@ mod batch_pauses;
 mod batch_pins;
 mod batch_store;
 mod verification_pool;
+mod verifiers;
 
 pub use batch_pauses::BatchPauses;
+pub use verifiers::select_verifiers;
 
 use crate::Timestamp;
 use crate::consensus::committer::{Committer, OrderedCommit};
@@ -20,7 +22,7 @@ use crate::protocol::PinReport;
 use author_queue::AuthorQueue;
 use batch_fetcher::BatchFetcher;
 use batch_pins::BatchPins;
-use batch_store::{BatchState, BatchStore};
+use batch_store::{BatchState, BatchStore, SignatureCheck};
 use bytes::Bytes;
 use rampart_types::{
     AuthorRate, Batch, BatchHeader, CommitIndex, Federation, Round, ServerIndex, ServerSet, Vertex,
@@ -45,6 +47,16 @@ impl Proposal {
     fn count_acknowledgers(&self, view: &View) -> usize {
         view.dag.count_acknowledgers(self.round, self.author)
     }
+
+    /// Returns whether `f + 1` verifiers acknowledge the batch, so that its signatures are valid.
+    fn has_honest_verifier(&self, view: &View) -> bool {
+        let (committee, count) = (view.get_committee(), self.count_acknowledgers(view));
+        if !(committee.get_weak_quorum()..committee.get_quorum()).contains(&count) {
+            return count >= committee.get_quorum();
+        }
+        let servers = view.dag.get_referenced_round(self.round).get_acknowledgers(self.author);
+        (servers & select_verifiers(committee, self.header)).len() >= committee.get_weak_quorum()
+    }
 }
 
 /// The batches of all authors.
@@ -56,7 +68,7 @@ pub struct Availability {
     store: BatchStore,
     fetcher: BatchFetcher,
     pins: BatchPins,
-    /// For each round, the authors whose first version's batch is admitted, verified and stored.
+    /// For each round, the authors whose first version's batch is admitted and stored.
     available: BTreeMap<Round, ServerSet>,
     newly_available: Vec<(Round, ServerIndex, Arc<Batch>)>,
     next_review_at: Timestamp,
@@ -83,7 +95,7 @@ impl Availability {
         }
     }
 
-    /// Returns the verified batch with `header`.
+    /// Returns the stored batch with `header`.
     pub fn get_batch(&self, header: &BatchHeader) -> Option<&Arc<Batch>> {
         self.store.get_batch(header)
     }
@@ -105,7 +117,8 @@ impl Availability {
         }
         let confirmed = self.pins.get_confirmed_lists().iter().filter_map(|(author, list)| {
             let header = view.dag.get_first_version(round, *author)?.batch?;
-            list.contains(&header).then_some(*author)
+            let is_verified = self.store.get_signature_check(&header) == SignatureCheck::Passed;
+            (is_verified && list.contains(&header)).then_some(*author)
         });
         self.get_available(round) & confirmed.collect()
     }
@@ -165,6 +178,7 @@ impl Availability {
         let Some(batch) = batch else { return };
         let (author, header) = (view.context.own_index, batch.header);
         self.store.add_proposal(Proposal { round, author, header });
+        self.store.set_signature_check(header, SignatureCheck::Passed);
         self.set_state(view, effects, header, BatchState::Stored(batch));
     }
 
@@ -265,7 +279,9 @@ impl Availability {
         header: BatchHeader,
         batch: Option<Arc<Batch>>,
     ) {
-        if batch.is_none() {
+        if batch.is_some() {
+            self.store.set_signature_check(header, SignatureCheck::Passed);
+        } else {
             for author in self.store.get_authors(header).iter() {
                 effects.report_misbehaviour(author, "batch with an invalid event");
             }
@@ -278,10 +294,10 @@ impl Availability {
         );
     }
 
-    /// Stores the deferred batches that `f + 1` servers acknowledge.
+    /// Stores the deferred batches whose signatures this server may skip.
     pub fn store_deferred(&mut self, view: &View, effects: &mut Effects) {
         let store = &self.store;
-        for batch in self.pool.review_deferred(view, |it| store.has_honest_verifier(view, it)) {
+        for batch in self.pool.review_deferred(view, |it| store.may_skip_signatures(view, it)) {
             effects.counters.unverified_batch_count += 1;
             self.set_state(view, effects, batch.header, BatchState::Stored(batch));
         }
@@ -319,6 +335,7 @@ impl Availability {
         }
         self.next_review_at = view.now + view.timing.get_repair_interval();
         self.store_deferred(view, effects);
+        self.verify_pinned(view);
         for author in self.pending_authors.iter() {
             let queue = &mut self.queues[author.as_usize()];
             queue.drop_obsolete(&self.store, &mut self.fetcher, committer);
@@ -342,7 +359,7 @@ impl Availability {
         proposal_due_at: Option<Timestamp>,
     ) {
         self.pool.set_proposal_time(view, proposal_due_at);
-        self.pool.start_jobs(view, effects, |header| self.store.has_honest_verifier(view, header));
+        self.pool.start_jobs(view, effects, |header| self.store.may_skip_signatures(view, header));
     }
 
     /// Deletes what the log, which is stored up to the commit `stored_index`, makes obsolete (C6).
@@ -392,6 +409,19 @@ impl Availability {
         match queue.is_empty() {
             true => self.pending_authors.remove(author),
             false => _ = self.pending_authors.insert(author),
+        }
+    }
+
+    /// Verifies the stored batches that a quorum pins. Their `f + 1` endorsers may include no honest
+    /// verifier.
+    fn verify_pinned(&mut self, view: &View) {
+        for header in self.pins.get_confirmed_lists().values().flatten() {
+            if self.store.get_signature_check(header) == SignatureCheck::Skipped
+                && let Some(batch) = self.store.get_batch(header)
+            {
+                self.pool.push_overdue(view, batch);
+                self.store.set_signature_check(*header, SignatureCheck::Started);
+            }
         }
     }
 

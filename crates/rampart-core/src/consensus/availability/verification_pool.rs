@@ -1,8 +1,10 @@
 //! Pools payloads across authors, because signature verification is fast only in large batches.
 //!
-//! A batch needs only `f + 1` verifiers, because all others may rely on their acknowledgements. That
-//! costs a round or two, so a server also verifies unassigned batches within a budget of time (B2).
+//! Only `f + 1` of a batch's verifiers must check it, because the others may rely on their
+//! acknowledgements. That can cost a round, so a verifier also checks unassigned batches within a
+//! budget of time (B2).
 
+use super::verifiers::select_verifiers;
 use crate::consensus::common::{
     ConsensusConfig, ConsensusOutput, Effects, PayloadPurpose, VerificationJob, View,
 };
@@ -13,7 +15,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// The payload size at which a job starts without waiting: about 1,000 typical events.
 const JOB_BYTES: usize = 256 << 10;
-/// The number of live servers that are assigned to a batch, as a multiple of `f + 1`.
+/// The number of live verifiers that are assigned to a batch, as a multiple of `f + 1`.
 const VERIFIER_FACTOR: f64 = 1.35;
 /// 2^32 divided by the golden ratio. Its multiples are evenly spread for any range of indexes.
 const INDEX_MULTIPLIER: u32 = 0x9e37_79b9;
@@ -95,6 +97,12 @@ impl VerificationPool {
         self.enqueue_payload(view, QueuedPayload { purpose, bytes, is_overdue: false });
     }
 
+    /// Queues a decoded `batch` for verification, whether or not it is assigned to this server.
+    pub fn push_overdue(&mut self, view: &View, batch: &Batch) {
+        let (purpose, bytes) = (PayloadPurpose::Batch(batch.header), batch.bytes.clone());
+        self.enqueue_payload(view, QueuedPayload { purpose, bytes, is_overdue: true });
+    }
+
     fn enqueue_payload(&mut self, view: &View, payload: QueuedPayload) {
         self.observe_arrival(view);
         self.byte_count += payload.bytes.len();
@@ -171,15 +179,13 @@ impl VerificationPool {
         !self.deferred_batches.is_empty()
     }
 
-    /// Starts the jobs that are due.
-    ///
-    /// A server that is short of CPU gets to some batches only when `has_honest_verifier` holds for
-    /// them. It then skips their signatures, which are most of its work, and so keeps up.
+    /// Starts the jobs that are due. Those batches for which `may_skip_signatures` holds are only
+    /// decoded. A server that is short of CPU gets to more of them that late, and so keeps up.
     pub fn start_jobs(
         &mut self,
         view: &View,
         effects: &mut Effects,
-        has_honest_verifier: impl Fn(BatchHeader) -> bool,
+        may_skip_signatures: impl Fn(BatchHeader) -> bool,
     ) {
         while (self.byte_count >= JOB_BYTES && self.job_start_times.len() < self.max_job_count)
             || self.get_deadline().is_some_and(|due_at| due_at <= view.now)
@@ -195,7 +201,7 @@ impl VerificationPool {
                 self.backlog.payload_count = self.backlog.payload_count.saturating_sub(1);
                 match purpose {
                     PayloadPurpose::Batch(header)
-                        if has_honest_verifier(header)
+                        if may_skip_signatures(header)
                             || !(has_budget || is_overdue || is_assigned(view, header)) =>
                     {
                         job.deferred_payloads.push((header, bytes));
@@ -213,24 +219,23 @@ impl VerificationPool {
     }
 
     /// Queues the overdue deferred batches for verification, and returns those for which
-    /// `has_honest_verifier` holds.
+    /// `may_skip_signatures` holds.
     pub fn review_deferred(
         &mut self,
         view: &View,
-        has_honest_verifier: impl Fn(BatchHeader) -> bool,
+        may_skip_signatures: impl Fn(BatchHeader) -> bool,
     ) -> Vec<Arc<Batch>> {
-        let mut verified_batches = Vec::new();
+        let mut storable_batches = Vec::new();
         for (due_at, batch) in std::mem::take(&mut self.deferred_batches) {
-            if has_honest_verifier(batch.header) {
-                verified_batches.push(batch);
+            if may_skip_signatures(batch.header) {
+                storable_batches.push(batch);
             } else if due_at <= view.now {
-                let (purpose, bytes) = (PayloadPurpose::Batch(batch.header), batch.bytes.clone());
-                self.enqueue_payload(view, QueuedPayload { purpose, bytes, is_overdue: true });
+                self.push_overdue(view, &batch);
             } else {
                 self.deferred_batches.push((due_at, batch));
             }
         }
-        verified_batches
+        storable_batches
     }
 
     /// Returns the capacity of `time_budget`: its refill in a round, and in at least half a second.
@@ -240,12 +245,15 @@ impl VerificationPool {
     }
 }
 
-/// Returns whether this server is one of the verifiers that the digest of `header` selects.
+/// Returns whether this server is one of the verifiers of `header` that check it in any case.
 fn is_assigned(view: &View, header: BatchHeader) -> bool {
     let offset = u32::from_le_bytes(header.digest.0.as_chunks().0[0]);
     let rank =
         offset.wrapping_add(u32::from(view.context.own_index.0).wrapping_mul(INDEX_MULTIPLIER));
-    let live_count = view.dag.get_authors(view.dag.get_quorum_round() - 2).len();
+    let (committee, mut live_servers) =
+        (view.get_committee(), view.dag.get_authors(view.dag.get_quorum_round() - 2));
+    live_servers.insert(view.context.own_index);
+    let live_count = (live_servers & select_verifiers(committee, header)).len();
     f64::from(rank) / f64::from(u32::MAX) * live_count as f64
-        <= VERIFIER_FACTOR * view.get_committee().get_weak_quorum() as f64
+        <= VERIFIER_FACTOR * committee.get_weak_quorum() as f64
 }

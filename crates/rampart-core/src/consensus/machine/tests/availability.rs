@@ -3,7 +3,7 @@
 use super::*;
 use crate::consensus::common::VerificationJob;
 use crate::consensus::{
-    availability::Availability,
+    availability::{Availability, select_verifiers},
     committer::{OrderedBatch, OrderedCommit},
 };
 use crate::protocol::{Payload, PinReport};
@@ -41,12 +41,27 @@ impl Harness {
         Self { fixture, server, last_round, now, jobs, requests, pin_reports }
     }
 
+    /// Returns a batch whose verifiers are the servers 0 to 4.
     fn sign_batch(&self, seed: u8) -> Bytes {
-        let id = &self.fixture.contexts[0].federation.id;
+        self.sign_batch_without_verifiers(seed, [5, 6])
+    }
+
+    fn sign_batch_without_verifiers(&self, seed: u8, servers: [u16; 2]) -> Bytes {
+        let Federation { id, committee, .. } = &*self.fixture.contexts[0].federation;
         let body = [seed; BATCH_BYTES - EVENT_OVERHEAD_BYTES];
         let signer = AccountSigner::for_test_account(0);
-        let event = signer.sign_event(id, EventKind::Post, Position(10), Nonce::default(), &body);
-        event.unwrap().as_bytes().clone()
+        let mut batches = (10..).map(|expiry| {
+            let event =
+                signer.sign_event(id, EventKind::Post, Position(expiry), Nonce::default(), &body);
+            event.unwrap().as_bytes().clone()
+        });
+        let is_selected = |batch: &Bytes| {
+            let header = BatchHeader::compute(batch);
+            servers
+                .iter()
+                .all(|it| !select_verifiers(*committee, header).contains(ServerIndex(*it)))
+        };
+        batches.find(is_selected).unwrap()
     }
 
     /// Adds a round that proposes `batch`, and in which servers 1 to `acknowledger_count`
@@ -330,7 +345,7 @@ fn a_pin_list_above_the_maximum_batch_size_earns_a_ban() {
 
 #[test]
 fn a_server_above_its_time_budget_defers_unassigned_batches_until_they_are_overdue() {
-    for (job_duration_ms, expected_counts) in [(0, 30..=30), (2000, 15..=25)] {
+    for (job_duration_ms, expected_counts) in [(0, 30..=30), (2000, 19..=29)] {
         let mut harness = Harness::new(remove_rate_limit);
         harness.propose_batch(0, 0);
         harness.advance_time(1);
@@ -353,6 +368,38 @@ fn signatures_are_skipped_only_on_f_plus_one_acknowledgements() {
         harness.add_round(None, acknowledger_count);
         assert_eq!((harness.run_jobs(), harness.count_available()), (verified_count, 1));
     }
+}
+
+#[test]
+fn only_the_acknowledgements_of_verifiers_replace_a_signature_check() {
+    for (acknowledger_count, verified_count) in [(4, 1), (5, 0)] {
+        let mut harness = Harness::new(|_| {});
+        let batch = harness.sign_batch_without_verifiers(0, [2, 3]);
+        harness.send_batch(&batch);
+        harness.add_round(Some(&batch), 0);
+        harness.add_round(None, acknowledger_count);
+        assert_eq!((harness.run_jobs(), harness.count_available()), (verified_count, 1));
+    }
+}
+
+#[test]
+fn a_server_that_is_no_verifier_acknowledges_at_once_but_verifies_before_it_endorses() {
+    let mut harness = Harness::new(|_| {});
+    let batch = harness.sign_batch_without_verifiers(0, [6, 0]);
+    harness.send_batch(&batch);
+    let round = harness.add_round(Some(&batch), 0);
+    assert_eq!((harness.run_jobs(), harness.count_available()), (0, 1));
+
+    for sender in 1..=4 {
+        harness.report_pins(sender, &[BatchHeader::compute(&batch)]);
+    }
+    (0..2).for_each(|_| harness.advance_time(1000));
+    let is_endorsed = |Consensus { view, batches, .. }: &Consensus| {
+        batches.get_acknowledgeable(view, round, 30).contains(AUTHOR)
+    };
+    assert!(!is_endorsed(&harness.server));
+    assert_eq!(harness.run_jobs(), 1);
+    assert!(is_endorsed(&harness.server));
 }
 
 #[test]
