@@ -67,7 +67,8 @@ pub struct RequestTracker<Key> {
     outstanding_count: usize,
     sources: Vec<Source>,
     timeout_count: u64,
-    /// The longest time for which an item without a free source is not examined, in half timeouts.
+    /// The longest time for which an item without a free source is not examined, and the shortest
+    /// between two passes, in half timeouts.
     idle_factor: u32,
     random: ChaCha8Rng,
 }
@@ -88,8 +89,9 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         }
     }
 
-    /// Makes items without a free source cheap: they are rarely examined, because the caller calls
-    /// [`Self::insert`] when one gains a source.
+    /// For sources that have reported holding their item: the caller calls [`Self::insert`] when an
+    /// item gains one. An item without a free source is then rarely examined, and a silent source is
+    /// rarely asked again, because it has probably queued the request and would answer both.
     pub fn with_reported_sources(self) -> Self {
         Self { idle_factor: 16, ..self }
     }
@@ -188,13 +190,14 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
     ) -> Vec<(ServerIndex, Key)> {
         self.expire_deadlines(now);
         let (mut requests, mut costs) = (Vec::new(), None);
+        let idle_duration = policy.timeout / 2 * self.idle_factor;
         while self.outstanding_count < policy.max_outstanding_count
             && let Some(key) = self.ready_keys.pop_first()
         {
             let costs = costs.get_or_insert_with(|| self.draw_costs(peers, policy));
             let item = self.items.entry(key).or_default();
-            let candidates =
-                item.find_unasked(get_sources(key) & peers.get_reachable(), policy.timeout, now);
+            let sources = get_sources(key) & peers.get_reachable();
+            let candidates = item.find_unasked(sources, policy.timeout, idle_duration, now);
             let fan_out = (policy.fan_out.start())
                 .saturating_mul(2usize.saturating_pow(item.timeout_count))
                 .min(*policy.fan_out.end());
@@ -210,7 +213,7 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             self.outstanding_count += usize::from(round_trip.is_some());
             // Without a free source, the item is examined again, because it may gain one.
             let next_pass_at = item.next_pass_at.filter(|it| *it > now).unwrap_or(Timestamp::MAX);
-            let idle_until = next_pass_at.min(now + policy.timeout / 2 * self.idle_factor);
+            let idle_until = next_pass_at.min(now + idle_duration);
             self.set_deadline(key, round_trip.map_or(idle_until, |it| now + it + policy.timeout));
         }
         requests
@@ -272,14 +275,18 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
 
 impl Item {
     /// Returns the `sources` that the current pass has not asked. Once it has asked all, the next
-    /// pass starts after a back-off, which does not delay the request to a new source.
-    fn find_unasked(&mut self, sources: ServerSet, timeout: Duration, now: Timestamp) -> ServerSet {
+    /// pass starts after a back-off of at least `min_delay`, which does not delay a new source.
+    fn find_unasked(
+        &mut self,
+        sources: ServerSet,
+        timeout: Duration,
+        min_delay: Duration,
+        now: Timestamp,
+    ) -> ServerSet {
+        let take_start = || now + self.backoff.take_delay(timeout / 2).max(min_delay);
         if !sources.is_empty()
             && sources.is_subset(&self.asked)
-            && now
-                >= *self
-                    .next_pass_at
-                    .get_or_insert_with(|| now + self.backoff.take_delay(timeout / 2))
+            && now >= *self.next_pass_at.get_or_insert_with(take_start)
         {
             (self.asked, self.next_pass_at) = (ServerSet::EMPTY, None);
         }

@@ -27,6 +27,9 @@ pub struct SearchArguments {
     /// Seeds the mutations.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The behaviours to combine, separated by commas [default: all].
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    behaviour: Vec<Behaviour>,
     /// The options of `simulate-wide-area` that all runs have in common.
     #[arg(last = true, value_name = "MODEL_OPTIONS")]
     model_options: Vec<String>,
@@ -59,7 +62,7 @@ impl Attack {
         }
     }
 
-    fn draw_mutation(&self, random: &mut ChaCha8Rng) -> Self {
+    fn draw_mutation(&self, candidates: &[Behaviour], random: &mut ChaCha8Rng) -> Self {
         let mut attack = self.clone();
         match random.random_range(0..10) {
             0 | 1 => attack.seed = random.random_range(0..1000),
@@ -72,7 +75,7 @@ impl Attack {
                     let behaviours = Vec::from_iter(attack.behaviours.iter().copied());
                     attack.behaviours.remove(&choose(random, &behaviours));
                 }
-                attack.behaviours.insert(choose(random, Behaviour::list_concrete()));
+                attack.behaviours.insert(choose(random, candidates));
             }
         }
         attack
@@ -130,10 +133,14 @@ fn select_survivors(outcomes: &[Outcome]) -> Vec<&Outcome> {
 }
 
 /// Mutates the survivors, and combines the behaviours of two in every fourth attack.
-fn draw_generation(outcomes: &[Outcome], random: &mut ChaCha8Rng) -> Vec<Attack> {
+fn draw_generation(
+    outcomes: &[Outcome],
+    candidates: &[Behaviour],
+    random: &mut ChaCha8Rng,
+) -> Vec<Attack> {
     let (survivors, mut generation) = (select_survivors(outcomes), BTreeSet::new());
     while generation.len() < GENERATION_SIZE {
-        let mut attack = choose(random, &survivors).0.draw_mutation(random);
+        let mut attack = choose(random, &survivors).0.draw_mutation(candidates, random);
         if random.random_bool(0.25) {
             attack.behaviours.extend(&choose(random, &survivors).0.behaviours);
         }
@@ -159,16 +166,24 @@ pub fn run_search(arguments: SearchArguments) -> anyhow::Result<()> {
         outcome
     };
     let (random, mut outcomes) = (&mut create_random(arguments.seed, 0), Vec::new());
-    let behaviours = Behaviour::list_mixed().into_iter();
+    let candidates = match &arguments.behaviour[..] {
+        [] => Behaviour::list_concrete(),
+        selected => selected,
+    };
+    let behaviours = Behaviour::list_mixed().into_iter().filter(|it| candidates.contains(it));
     let mut generation: Vec<_> =
         behaviours.map(|behaviour| Attack::new(behaviour, random)).collect();
+    anyhow::ensure!(
+        !generation.is_empty(),
+        "--behaviour names only modifiers; expected one that acts alone"
+    );
     generation.shuffle(random);
     while outcomes.len() < arguments.runs {
         generation.truncate(arguments.runs - outcomes.len());
         pool.install(|| {
             outcomes.par_extend(generation.into_par_iter().with_max_len(1).map(run_attack))
         });
-        generation = draw_generation(&outcomes, random);
+        generation = draw_generation(&outcomes, candidates, random);
     }
     select_survivors(&outcomes)
         .into_iter()

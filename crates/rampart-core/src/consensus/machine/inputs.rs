@@ -109,6 +109,9 @@ impl Consensus {
     }
 
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
+        if let ConsensusMessage::VerticesRequest { authors, .. } = request {
+            self.proposer.observe_request(**authors);
+        }
         let Self { view, effects, .. } = self;
         answer_request(view, effects, &self.batches, &self.certifier, sender, request);
     }

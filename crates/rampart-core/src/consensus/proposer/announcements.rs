@@ -55,20 +55,23 @@ impl Announcements {
 
     /// Iterates over those of `authors` whose vertex of `round` a majority holds, each with its number
     /// of holders. Of the `avoided` servers, which may vouch for each other, only its author counts.
+    /// They may also all be honest, so the honest servers that must remain are always enough.
     pub fn iter_widely_held(
         &self,
         view: &View,
         (round, authors): (Round, ServerSet),
         avoided: ServerSet,
     ) -> impl Iterator<Item = (ServerIndex, usize)> {
-        let (announcements, majority) =
-            (self.rounds.get(&round), view.get_committee().get_majority());
+        let (announcements, committee) = (self.rounds.get(&round), view.get_committee());
+        let min_holder_count = committee
+            .get_majority()
+            .min((committee.get_quorum() + 1).saturating_sub(avoided.len()));
         authors.iter().filter_map(move |author| {
             let holders = Some(&announcements?.holders)
-                .filter(|it| it.count_column(author) + 1 >= majority)?;
+                .filter(|it| it.count_column(author) + 1 >= min_holder_count)?;
             let holder_count =
                 ((holders.get_column(author) - avoided) | ServerSet::from_iter([author])).len();
-            (holder_count >= majority).then_some((author, holder_count))
+            (holder_count >= min_holder_count).then_some((author, holder_count))
         })
     }
 

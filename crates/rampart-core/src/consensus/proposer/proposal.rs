@@ -70,6 +70,11 @@ impl Proposer {
         }
     }
 
+    /// Notes that a peer has requested vertices of `authors`.
+    pub fn observe_request(&mut self, authors: ServerSet) {
+        self.suspicion.observe_request(authors);
+    }
+
     /// Notes that `sender` holds the vertices of `slots`.
     pub fn receive_announcement(
         &mut self,
@@ -139,7 +144,10 @@ impl Proposer {
         }
         let avoided = match self.blocked_since {
             Some(_) => self.get_avoided() | view.get_excluded(),
-            None => self.suspicion.find_avoided(view),
+            None => {
+                self.suspicion.count_missing_edges(view);
+                self.suspicion.find_avoided(view)
+            }
         };
         self.selector.classify_vertices(view, avoided);
         let filled_count = if self.creation_times.is_empty() { 0 } else { MAX_FILLED_ROUND_COUNT };

@@ -2,6 +2,7 @@
 //! which optional edges this server chooses.
 
 use crate::consensus::common::View;
+use crate::consensus::dag::NodeSet;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
 
 /// The score for a vertex that had to be fetched, or references an excluded author.
@@ -10,7 +11,9 @@ const FETCH_POINTS: u8 = 16;
 /// The rounds after the start of an exclusion in which an honest peer may still lack the proof.
 const GOSSIP_ROUND_COUNT: u64 = 1;
 /// The highest score, which bounds the time to recover.
-const MAX_SCORE: u8 = 128;
+const MAX_SCORE: u8 = 8 * FETCH_POINTS;
+/// The inverse of the share of the servers whose requests in one round make this server a main source.
+const REQUESTER_DIVISOR: usize = 16;
 
 /// What one author has sent to this server.
 #[derive(Clone, Default)]
@@ -19,6 +22,12 @@ struct AuthorState {
     latest_round: Round,
     /// The `suspected` field of the vertex of `latest_round`.
     report: ServerSet,
+    /// The requests for the author's vertices since this server's last proposal.
+    request_count: usize,
+    /// The servers that lacked a vertex which this server referenced and had to supply.
+    lacking_count: u16,
+    /// The own round below which `lacking_count` stands in for the reports.
+    lacking_until: Round,
 }
 
 /// This server's score of each author, and the reports of its peers.
@@ -63,6 +72,39 @@ impl Suspicion {
         }
     }
 
+    /// Notes that a peer has requested vertices of `authors`.
+    pub fn observe_request(&mut self, authors: ServerSet) {
+        for author in authors.iter() {
+            if let Some(state) = self.authors.get_mut(author.as_usize()) {
+                state.request_count += 1;
+            }
+        }
+    }
+
+    /// Counts, for each much requested strong parent of this server's latest vertex, the other
+    /// vertices of that round without an edge to it. Their authors' reports come two rounds later,
+    /// and until then the only holder of `f` authors' vertices would send `2f * f` of them a round.
+    pub fn count_missing_edges(&mut self, view: &View) {
+        let (committee, round) = (view.get_committee(), view.get_own_round());
+        let own_vertex = view.dag.get_first_version(round, view.context.own_index);
+        let parents = own_vertex.map_or(ServerSet::EMPTY, |it| it.get_strong_parents());
+        for (author, state) in committee.iter().zip(&mut self.authors) {
+            let request_count = std::mem::take(&mut state.request_count);
+            if request_count > committee.get_size() / REQUESTER_DIVISOR
+                && parents.contains(author)
+                && let Some(vertices) = view.dag.get_round(round)
+            {
+                let parent = NodeSet {
+                    first_versions: [author].into_iter().collect(),
+                    ..NodeSet::default()
+                };
+                let children = vertices.find_children(&parent, 1).first_versions;
+                state.lacking_count = (vertices.authors - children).len() as u16;
+                state.lacking_until = round + 2;
+            }
+        }
+    }
+
     /// Returns the report for the proposal of `round`: the excluded authors, those with a score, and
     /// those without a vertex in the two rounds below, whose next one may have a hidden history.
     pub fn build_report(&self, view: &View, round: Round) -> ServerSet {
@@ -79,12 +121,20 @@ impl Suspicion {
     /// `f` in all.
     pub fn find_avoided(&self, view: &View) -> ServerSet {
         let (committee, excluded) = (view.get_committee(), view.get_excluded());
-        let mut counts = self.report_counts.clone();
-        excluded.iter().for_each(|author| counts[author.as_usize()] = u16::MAX);
+        let get_count = |author: ServerIndex| {
+            let state = &self.authors[author.as_usize()];
+            match self.report_counts[author.as_usize()] {
+                _ if excluded.contains(author) => u16::MAX,
+                count if view.get_own_round() < state.lacking_until => {
+                    count.max(state.lacking_count)
+                }
+                count => count,
+            }
+        };
+        let mut counts: Vec<_> = committee.iter().map(get_count).collect();
         let quorum_count = *counts.select_nth_unstable(committee.get_quorum() - 1).1;
         let max_count = quorum_count.max(committee.get_majority() as u16 - 1);
-        let others = view.get_other_servers().iter();
-        excluded | others.filter(|it| self.report_counts[it.as_usize()] > max_count).collect()
+        excluded | view.get_other_servers().iter().filter(|it| get_count(*it) > max_count).collect()
     }
 }
 

@@ -42,12 +42,13 @@ impl Allowances {
         }
     }
 
-    /// Returns whether `peer` may supply more. During a stall the quorum may need any twin, so only
-    /// the limit on bytes applies.
+    /// Returns whether `peer` may supply more. During a stall, or behind an honest server's
+    /// quorum, the next quorum may need any twin, so only the limit on bytes applies.
     pub fn has_balance(&self, view: &View, peer: ServerIndex) -> bool {
         let usage = self.usages[peer.as_usize()];
-        let is_regular =
-            usage.twin_count < self.max_usage.twin_count && !view.get_excluded().contains(peer);
+        let is_behind = view.authors.get_network_round() > view.get_base_round() + 1;
+        let is_regular = (is_behind || usage.twin_count < self.max_usage.twin_count)
+            && !view.get_excluded().contains(peer);
         usage.byte_count < self.max_usage.byte_count
             && (is_regular || view.timing.is_stalled(view.now))
     }

@@ -117,10 +117,8 @@ impl Fetcher {
                 self.dependencies.insert(Dependency::Slot(round, author), due_at);
             }
         }
-        for (depth, twin_parents) in &pending.mismatches {
-            // The replies for other vertices probably carry the same twins.
-            let due_at = if twin_parents.is_some() { view.now + interval } else { view.now };
-            self.dependencies.insert(Dependency::Twins(vertex.get_id(), *depth), due_at);
+        for depth in pending.mismatches.keys() {
+            self.dependencies.insert(Dependency::Twins(vertex.get_id(), *depth), view.now);
         }
     }
 
@@ -133,8 +131,11 @@ impl Fetcher {
         allowances: &Allowances,
     ) {
         let get_sources = |dependency| match dependency {
+            // A round above the network round has no quorum yet, so a reference to it is invented.
             Dependency::Slot(round, _)
-                if round > view.get_base_round() + 1 && self.rounds.contains(round) =>
+                if round > view.get_base_round() + 1
+                    && (self.rounds.contains(round)
+                        || round > view.authors.get_network_round()) =>
             {
                 ServerSet::EMPTY
             }

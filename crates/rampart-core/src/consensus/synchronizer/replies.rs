@@ -4,14 +4,10 @@ use super::fetcher::MAX_REQUESTED_VERSION_COUNT;
 use crate::consensus::common::{Effects, View};
 use crate::protocol::{ConsensusMessage, TrafficClass};
 use rampart_types::{ServerIndex, Vertex};
-use rand::seq::IndexedRandom;
 use std::sync::Arc;
 
 /// The size of a reply at which further vertices are omitted. The next request names them again.
 const MAX_REPLY_BYTES: usize = 256 << 10;
-/// The number of random twins that accompany a `Parents` reply. A few twins then need no second round
-/// trip, and if there are many, the replies for a whole round of vertices together hold all of them.
-const ATTACHED_TWIN_COUNT: usize = 8;
 
 /// Sends `peer` the vertices that `request` asks for. Returns whether one is missing that the floor
 /// has passed, so that `peer` needs the certificate instead (V3).
@@ -22,7 +18,6 @@ pub fn answer_vertex_request(
     request: &ConsensusMessage,
 ) -> bool {
     let (dag, floor) = (&view.dag, view.dag.get_floor());
-    let find_vertex = |id| Some(&dag.find_node(id)?.1.vertex);
     match request {
         ConsensusMessage::VerticesRequest { round, authors } => {
             let vertices = authors.iter().filter_map(|it| dag.get_first_version(*round, it));
@@ -31,7 +26,7 @@ pub fn answer_vertex_request(
         }
         ConsensusMessage::VersionsRequest(ids) => {
             let mut ids = ids.iter().take(MAX_REQUESTED_VERSION_COUNT);
-            let vertices = ids.clone().filter_map(find_vertex);
+            let vertices = ids.clone().filter_map(|id| Some(&dag.find_node(id)?.1.vertex));
             send_vertices(effects, peer, vertices);
             ids.any(|id| id.round <= floor && dag.find_node(id).is_none())
         }
@@ -39,14 +34,8 @@ pub fn answer_vertex_request(
             let Some(parents) = dag.find_parents(&request.vertex, request.depth) else {
                 return request.vertex.round - u64::from(request.depth) <= floor;
             };
-            let differences = request.find_differences(parents);
-            effects.send_replies(
-                peer,
-                TrafficClass::Repair,
-                vec![request.build_reply(&differences)],
-            );
-            let ids = differences.sample(&mut effects.random, ATTACHED_TWIN_COUNT);
-            send_vertices(effects, peer, ids.filter_map(find_vertex));
+            let reply = request.build_reply(&request.find_differences(parents));
+            effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
             false
         }
         _ => false,

@@ -49,6 +49,20 @@ impl Fixture {
 }
 
 #[test]
+fn f_peers_with_the_shortest_round_trips_do_not_attract_all_nearby_requests() {
+    let committee = Committee::new(100).unwrap();
+    let (mut peers, mut random) = (PeerTable::new(committee), ChaCha8Rng::seed_from_u64(1));
+    for peer in committee.iter() {
+        let round_trip = Duration::from_millis(if peer.0 < 33 { 0 } else { peer.0.into() });
+        peers.handle_link_event(peer, LinkEvent::Connected);
+        peers.handle_link_event(peer, LinkEvent::RoundTrip(round_trip));
+    }
+    let draws = (0..1000).filter_map(|_| peers.draw_nearby(committee.to_set(), &mut random));
+    let honest_count = draws.filter(|peer| peer.0 >= 33).count();
+    assert!((150..250).contains(&honest_count), "{honest_count} of 1000 draws");
+}
+
+#[test]
 fn a_faked_round_trip_does_not_delay_the_next_source() {
     let (mut fixture, faulty_peer) = (Fixture::new(4), ServerIndex(1));
     fixture.peers.handle_link_event(faulty_peer, LinkEvent::RoundTrip(Duration::from_secs(3600)));

@@ -63,10 +63,8 @@ fn count_exchanges(twin_count: usize) -> Option<u32> {
 }
 
 #[test]
-fn resolves_a_few_twin_parents_in_one_round_trip_and_f_in_two() {
-    assert_eq!(count_exchanges(8), Some(1));
-    // The second request waits a repair interval for the twins in other replies.
-    assert_eq!(count_exchanges(13), Some(3));
+fn resolves_up_to_f_twin_parents_in_two_round_trips() {
+    assert_eq!([1, 13].map(count_exchanges), [Some(2); 2]);
 }
 
 #[test]
@@ -128,6 +126,25 @@ fn versions_with_invented_parents_take_bounded_memory() {
     let stalled_count = supply_versions(Duration::from_secs(10), 100..3000);
     assert!((1000..2500).contains(&stalled_count), "{stalled_count} pending versions");
     assert_eq!(supply_versions(Duration::from_secs(3600), 3000..3100), stalled_count);
+}
+
+#[test]
+fn accepts_twins_beyond_the_regular_count_while_f_plus_one_authors_are_ahead() {
+    let fixture = Fixture::new();
+    let first_round = fixture.sign_round(&[]);
+    let third_round = fixture.sign_round(&fixture.sign_round(&first_round));
+    for (leader_count, expected_count) in [(1, 17), (2, 40)] {
+        let mut server = fixture.start_server(build_records(&first_round));
+        receive_broadcasts(&mut server, Timestamp::ZERO, &third_round[..leader_count]);
+        server.poll_outputs(Timestamp::ZERO);
+        for version in 1..=40 {
+            let twin = sign_twin(&fixture, &first_round[2], version);
+            receive_message(&mut server, STEP, 1, ConsensusMessage::Vertex(twin));
+        }
+        server.poll_outputs(STEP);
+        let versions = server.get_dag().get_round(Round(1)).unwrap().get_versions(ServerIndex(3));
+        assert_eq!(versions.len(), 1 + expected_count);
+    }
 }
 
 #[test]

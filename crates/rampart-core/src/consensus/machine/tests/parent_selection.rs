@@ -21,7 +21,7 @@ pub(super) fn finish_recovery(server: &mut Consensus) {
     }
 }
 
-/// Server 0 of 7, which has proposed in round 1.
+/// Server 0, by default of 7, which has proposed in round 1.
 struct TestProposer {
     fixture: Fixture,
     server: Consensus,
@@ -31,7 +31,11 @@ struct TestProposer {
 
 impl TestProposer {
     fn new() -> Self {
-        let fixture = Fixture::with_size(7);
+        Self::with_size(7)
+    }
+
+    fn with_size(server_count: usize) -> Self {
+        let fixture = Fixture::with_size(server_count);
         let mut server = fixture.start_server(Vec::new());
         finish_recovery(&mut server);
         let mut proposer =
@@ -40,7 +44,7 @@ impl TestProposer {
         proposer
     }
 
-    /// Signs a round of the six peers, of which the first `report_count` report `suspected`.
+    /// Signs a round of all peers, of which the first `report_count` report `suspected`.
     fn sign_reports(
         &self,
         parents: &[Arc<Vertex>],
@@ -52,7 +56,9 @@ impl TestProposer {
                 body.suspected = suspected;
             }
         };
-        (1..7).map(|author| self.fixture.sign_vertex(author, parents, edit)).collect()
+        (1..self.fixture.contexts.len() as u16)
+            .map(|author| self.fixture.sign_vertex(author, parents, edit))
+            .collect()
     }
 
     /// Signs a round in which a majority reports [`SUSPECT`].
@@ -157,6 +163,81 @@ fn releases_a_vertex_at_once_if_a_quorum_holds_it_and_periodically_if_a_majority
         });
         assert_eq!(child.map(|child| child.round), expected_round, "{senders:?}");
     }
+}
+
+#[test]
+fn releases_the_vertex_of_one_of_f_avoided_authors_without_the_faulty_servers() {
+    let mut proposer = TestProposer::with_size(10);
+    let avoided = (7..10).map(ServerIndex).collect();
+    let mut vertices = proposer.sign_reports(&[], 6, avoided);
+    let held = vertices[8].clone();
+    assert!(!has_edge(&proposer.propose_after(&vertices).unwrap(), &held));
+    // Servers 4 to 6 are faulty, and announce nothing.
+    proposer.announce_slot(&[1, 2, 3], 1, 9);
+    assert!((0..4).any(|_| {
+        vertices = proposer.sign_reports(&vertices[..7], 6, avoided);
+        proposer.propose_after(&vertices[..7]).is_some_and(|it| has_edge(&it, &held))
+    }));
+}
+
+#[test]
+fn avoids_a_requested_parent_that_a_majority_lacks_before_any_report() {
+    for (is_requested, lacking_count, is_avoided) in
+        [(true, 4, true), (true, 3, false), (false, 4, false)]
+    {
+        let mut proposer = TestProposer::new();
+        let first_round = proposer.fixture.sign_round(&[]);
+        proposer.propose_after(&first_round).unwrap();
+        let mut vertices = proposer.fixture.sign_round(&first_round);
+        vertices[..lacking_count]
+            .clone_from_slice(&proposer.fixture.sign_round(&first_round[..5])[..lacking_count]);
+        if is_requested {
+            let authors = Box::new(ServerSet::from_iter([SUSPECT]));
+            let request = ConsensusMessage::VerticesRequest { round: Round(1), authors };
+            receive_message(&mut proposer.server, proposer.now, 1, request);
+        }
+        let avoided_flags = [(); 3].map(|()| {
+            let proposal = proposer.propose_after(&vertices).unwrap();
+            vertices = proposer.fixture.sign_round(&vertices[..5]);
+            !proposal.get_strong_parents().contains(SUSPECT)
+        });
+        assert_eq!(
+            avoided_flags,
+            [is_avoided, is_avoided, false],
+            "{is_requested} {lacking_count}"
+        );
+    }
+}
+
+#[test]
+fn reports_an_author_that_references_an_equivocator_after_the_gossip() {
+    let mut proposer = TestProposer::new();
+    let mut vertices = proposer.fixture.sign_round(&[]);
+    let versions = [vertices[5].clone(), sign_twin(&proposer.fixture, &vertices[5], 1)];
+    receive_message(
+        &mut proposer.server,
+        proposer.now,
+        1,
+        ConsensusMessage::Equivocation(versions),
+    );
+    let reports = [(); 4].map(|()| {
+        let suspected = proposer.propose_after(&vertices).unwrap().suspected;
+        let children = proposer.fixture.sign_round(&vertices[..5]);
+        vertices = [&children[..4], &proposer.fixture.sign_round(&vertices)[4..]].concat();
+        suspected.contains(ServerIndex(5))
+    });
+    assert_eq!(reports, [false, false, false, true]);
+}
+
+#[test]
+fn fills_a_round_whose_quorum_would_otherwise_need_a_held_vertex() {
+    let mut proposer = TestProposer::new();
+    let first_round = proposer.sign_round(&[]);
+    let second_round = proposer.sign_round(&first_round[..5]);
+    let vertices = [&first_round, &second_round[1..]].concat();
+    assert_eq!(proposer.propose_after(&vertices).unwrap().round, Round(2));
+    let proposal = proposer.propose_after(&[]).unwrap();
+    assert!(proposal.round == Round(3) && !has_edge(&proposal, &second_round[5]));
 }
 
 #[test]

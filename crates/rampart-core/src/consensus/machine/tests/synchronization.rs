@@ -68,6 +68,7 @@ fn unanswered_requests_back_off_but_a_new_source_is_asked_at_once() {
         .filter(|step| !poll_slot_requests(&mut server, STEP * *step).is_empty())
         .collect();
     assert!((5..20).contains(&steps.len()), "{steps:?}");
+    assert!(steps[1] >= steps[0] + 50, "a silent source is asked again too soon: {steps:?}");
 
     let mut later_steps = 1000..;
     later_steps.find(|step| !poll_slot_requests(&mut server, STEP * *step).is_empty());
@@ -106,6 +107,36 @@ fn fetches_whole_rounds_while_f_plus_one_authors_are_far_ahead() {
     };
     assert!(!requests_first_round(Timestamp::ZERO, &last_round[..1]));
     assert!(requests_first_round(STEP * 2, &last_round[1..2]));
+}
+
+#[test]
+fn requests_invented_parents_only_up_to_the_next_round_and_soon_from_one_author_at_a_time() {
+    let fixture = Fixture::with_size(13);
+    let mut server = fixture.start_server(Vec::new());
+    let (mut parents, mut max_peer_counts) = (Vec::new(), [0; 2]);
+    for round in 1..=16 {
+        parents = fixture.sign_round(&parents)[..9].to_vec();
+        let invent_parents = |body: &mut VertexBody| {
+            let (parents, unacknowledged) =
+                (fixture.contexts[0].federation.members, ServerSet::EMPTY);
+            let parents_digest = Digest([1; 32]);
+            body.edges = vec![EdgeGroup { depth: 1, parents, unacknowledged, parents_digest }];
+            body.round = Round(u64::from(round) + 3);
+        };
+        let invented = [10, 11, 12].map(|author| fixture.sign_vertex(author, &[], invent_parents));
+        receive_broadcasts(&mut server, STEP * 10 * round, &[&parents, &invented[..]].concat());
+        for step in 10 * round..10 * round + 10 {
+            let requests = poll_slot_requests(&mut server, STEP * step);
+            assert!(
+                requests.iter().all(|it| it.1 <= u64::from(round) + 1),
+                "{round}: {requests:?}"
+            );
+            let peers: ServerSet = requests.iter().map(|it| ServerIndex(it.0)).collect();
+            let max_count = &mut max_peer_counts[usize::from(round > 7)];
+            *max_count = peers.len().max(*max_count);
+        }
+    }
+    assert!(max_peer_counts[0] > 1 && max_peer_counts[1] == 1, "{max_peer_counts:?}");
 }
 
 #[test]
