@@ -110,7 +110,12 @@ fn is_loopback(url: &Url) -> bool {
 pub(crate) async fn check_response(response: Response) -> Result<(Label, Response), ErrorCause> {
     let status = response.status();
     let label = read_label(&response).ok_or_else(|| {
-        ErrorCause::InvalidReply(format!("HTTP status {status} without Rampart's label headers"))
+        let reason = format!("HTTP status {status} without Rampart's label headers");
+        match status.as_u16() {
+            // A proxy has lost its connection to the server, or has timed out.
+            502..=504 => ErrorCause::Transport(reason),
+            _ => ErrorCause::InvalidReply(reason),
+        }
     })?;
     if status.is_success() {
         return Ok((label, response));
