@@ -37,7 +37,7 @@ def start_nginx(directory: pathlib.Path, port: int, server_port: int) -> Iterato
     modules = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
     temporary_paths = "".join(f"{module}_temp_path {directory}/{module};" for module in modules)
     (directory / "nginx.conf").write_text(
-        f"daemon off; pid {directory}/nginx.pid; worker_processes 4; worker_rlimit_nofile {file_count};"
+        f"daemon off; pid {directory}/nginx.pid; worker_processes 2; worker_rlimit_nofile {file_count};"
         f"events {{ worker_connections {file_count}; }} http {{ {temporary_paths} {site} }}"
     )
     with subprocess.Popen(["nginx", "-e", "stderr", "-c", directory / "nginx.conf"]) as process:

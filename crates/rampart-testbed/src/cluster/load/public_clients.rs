@@ -10,10 +10,13 @@ use rampart_types::api::{JsonEntry, MAX_PAGE_ENTRY_COUNT};
 use rampart_types::{Entry, EntryContent, Position, ServerIndex, Verdict};
 use std::time::{Duration, Instant};
 use std::{convert::Infallible, iter::repeat_n, sync::Arc};
-use tokio::task::JoinSet;
+use tokio::{sync::Semaphore, task::JoinSet};
 
 /// Point reads choose among this many saved entries. A new entry replaces a random one.
 const MAX_TARGET_COUNT: usize = 50_000;
+/// Further point reads wait, and that time counts as latency. Otherwise a burst of reads takes the
+/// descriptors that this process needs for submissions.
+const MAX_OPEN_READ_COUNT: usize = 2048;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The HTTP/1.1 connections to the public server, and the results of its reads.
@@ -22,6 +25,7 @@ pub(super) struct PublicClients {
     pub client: ServerClient,
     /// Entries whose receipts came from `server`, so that it must serve them.
     targets: Mutex<Vec<Entry>>,
+    open_reads: Semaphore,
     summary: Mutex<ReadSummary>,
     read_times_us: Mutex<Histogram<u64>>,
 }
@@ -29,7 +33,9 @@ pub(super) struct PublicClients {
 impl PublicClients {
     pub fn new(server: ServerIndex, client: ServerClient) -> Result<Self> {
         let (targets, summary) = Default::default();
-        Ok(Self { server, client, targets, summary, read_times_us: Histogram::new(2)?.into() })
+        let (open_reads, read_times_us) =
+            (Semaphore::new(MAX_OPEN_READ_COUNT), Histogram::new(2)?.into());
+        Ok(Self { server, client, targets, open_reads, summary, read_times_us })
     }
 
     /// Makes `entry`, which the public server has saved, a target of point reads.
@@ -45,6 +51,7 @@ impl PublicClients {
     pub async fn run_point_read(&self, session: &Session) {
         let Some(entry) = self.draw_target() else { return };
         let started_at = Instant::now();
+        let _permit = self.open_reads.acquire().await;
         let result = self.check_point_read(session, &entry).await;
         let mut summary = self.summary.lock();
         summary.point_read_count += 1;
