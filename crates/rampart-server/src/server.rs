@@ -47,10 +47,10 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
     }
     let log_output = LogOutput::start(&config).context("cannot start the log-output thread")?;
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    let api_thread_count = config.get_worker_thread_count() / WORKERS_PER_API_THREAD;
+    let api_thread_count = count_api_threads(config.get_worker_thread_count());
     if api_thread_count > 1 {
         builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(api_thread_count.min(MAX_API_THREAD_COUNT));
+        builder.worker_threads(api_thread_count);
     }
     let runtime = builder
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
@@ -65,6 +65,10 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
     }
     log_output.flush_queue();
     result
+}
+
+pub(crate) fn count_api_threads(worker_count: usize) -> usize {
+    (worker_count / WORKERS_PER_API_THREAD).clamp(1, MAX_API_THREAD_COUNT)
 }
 
 /// What a server reads from its home before it listens.

@@ -11,7 +11,7 @@ use tokio::sync::OnceCell;
 
 /// The size of a chunk's entries in binary. Their JSON is two to five times as long.
 const HISTORY_CHUNK_BYTES: usize = 32 << 10;
-/// Each chunk takes a turn of the event loop, so a live stream needs larger ones to keep up.
+/// Each chunk takes two thread switches, so a live stream needs larger ones to keep up.
 const LIVE_CHUNK_BYTES: usize = 256 << 10;
 /// The size in binary of the chunks of one list, if all are full.
 const LIST_BYTES: usize = 8 << 20;

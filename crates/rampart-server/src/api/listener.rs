@@ -1,7 +1,7 @@
 //! Accepts HTTP/1.1 and cleartext HTTP/2 connections, and closes those of stalled clients.
 
 use super::shares::ConnectionId;
-use super::{Api, service};
+use super::{Api, service, stream_threads};
 use axum::Router;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
@@ -58,17 +58,20 @@ pub(super) async fn accept_connections(listener: TcpListener, api: &Arc<Api>, ro
         };
         let permit = reserve_socket(api, &sockets).await;
         let (id, close_signal) = api.shares.add_connection();
-        let server = server.clone();
-        tokio::spawn(async move {
+        let (server, has_stream) = (server.clone(), Arc::new(AtomicBool::new(false)));
+        let stream_flag = has_stream.clone();
+        let connection = async move {
             tokio::select! {
                 biased;
                 _ = close_signal => {}
                 // An error concerns that client alone.
-                _ = server.serve_connection(stream, id) => {}
+                _ = server.serve_connection(stream, id, &stream_flag) => {}
             }
             server.api.shares.remove_connection(id);
             drop(permit);
-        });
+        };
+        let has_stream = move || has_stream.load(Ordering::Relaxed);
+        tokio::spawn(stream_threads::run_connection(connection, has_stream));
     }
 }
 
@@ -85,7 +88,13 @@ async fn reserve_socket(api: &Api, sockets: &Arc<Semaphore>) -> OwnedSemaphorePe
 }
 
 impl HttpServer {
-    async fn serve_connection(&self, stream: TcpStream, id: ConnectionId) -> anyhow::Result<()> {
+    /// Sets `has_stream` when a request of HTTP/1 asks for a stream.
+    async fn serve_connection(
+        &self,
+        stream: TcpStream,
+        id: ConnectionId,
+        has_stream: &AtomicBool,
+    ) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
@@ -93,8 +102,11 @@ impl HttpServer {
         timeout(HEADER_TIMEOUT, stream.peek(&mut prefix)).await??;
         let has_written = Arc::new(AtomicBool::new(true));
         let socket = TokioIo::new(MonitoredSocket { stream, has_written: has_written.clone() });
-        let service =
-            service_fn(|request| service::handle_request(&self.api, &self.router, id, request));
+        let service = service_fn(|request| {
+            let is_stream = prefix != HTTP2_PREFIX && service::is_stream(&request);
+            has_stream.store(is_stream, Ordering::Relaxed);
+            service::handle_request(&self.api, &self.router, id, request)
+        });
         let serve_requests = async {
             if prefix == HTTP2_PREFIX {
                 let _permit = self.http2_connections.try_acquire()?;

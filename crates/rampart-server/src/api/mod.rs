@@ -24,6 +24,7 @@ mod signature_check;
 mod snapshot;
 mod status;
 mod stream;
+mod stream_threads;
 mod submission_queue;
 
 pub use limits::MIN_DESCRIPTOR_COUNT;

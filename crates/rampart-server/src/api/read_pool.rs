@@ -1,15 +1,13 @@
 //! The threads on which each class of requests reads the log.
 //!
-//! Waking a thread costs more than a lookup, so under load jobs and results move in batches. The
-//! API thread takes one batch of each pool in a turn of its event loop. So a backlog of reads waits
-//! here, and not in the run queue ahead of submissions, streams and health checks.
+//! Waking a thread costs more than a lookup, so under load jobs and results move in batches.
 
 use super::fair_queue::FairQueue;
 use super::shares::{ConnectionId, RequestClass};
 use crate::pool::{Priority, WorkerPool};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{runtime::Handle, sync::oneshot};
 
 /// The threads of a pool whose jobs are short, but may wait for the disk.
 const THREAD_COUNT: usize = 2;
@@ -22,8 +20,6 @@ const BATCH_COST: usize = 1024;
 /// A thread that has found this many jobs lets further ones collect for [`COLLECTION_DELAY`].
 const MIN_BUSY_JOB_COUNT: usize = 4;
 const COLLECTION_DELAY: Duration = Duration::from_millis(1);
-/// The threads of a pool wait while the API thread has not taken this many batches.
-const MAX_UNDELIVERED_BATCH_COUNT: usize = 4;
 
 /// Sends a job's result to its caller.
 type Delivery = Box<dyn FnOnce() + Send>;
@@ -44,7 +40,6 @@ pub(super) struct ReadPool {
     threads: Arc<WorkerPool>,
     max_thread_count: usize,
     state: Arc<Mutex<PoolState>>,
-    batches: mpsc::Sender<Vec<Delivery>>,
 }
 
 /// One pool for each class, so that no class waits for the jobs of another. When CPU time is short,
@@ -58,12 +53,17 @@ pub(super) struct ReadPools {
 
 impl ReadPools {
     pub fn new(worker_count: usize) -> Self {
+        let create_pool = |name, priority, thread_count| ReadPool {
+            threads: WorkerPool::new(name, priority, thread_count),
+            max_thread_count: thread_count,
+            state: Arc::default(),
+        };
         let history_thread_count = (worker_count / WORKERS_PER_HISTORY_THREAD).max(1);
         Self {
-            proofs: ReadPool::new("api-proof", Priority::Normal, THREAD_COUNT),
-            live: ReadPool::new("api-live", Priority::Normal, THREAD_COUNT),
-            point_reads: ReadPool::new("api-read", Priority::Low, THREAD_COUNT),
-            history: ReadPool::new("api-history", Priority::Background, history_thread_count),
+            proofs: create_pool("api-proof", Priority::Normal, THREAD_COUNT),
+            live: create_pool("api-live", Priority::Normal, THREAD_COUNT),
+            point_reads: create_pool("api-read", Priority::Low, THREAD_COUNT),
+            history: create_pool("api-history", Priority::Background, history_thread_count),
         }
     }
 
@@ -78,18 +78,6 @@ impl ReadPools {
 }
 
 impl ReadPool {
-    fn new(name: &'static str, priority: Priority, max_thread_count: usize) -> Self {
-        let (batches, mut receiver) = mpsc::channel::<Vec<Delivery>>(MAX_UNDELIVERED_BATCH_COUNT);
-        tokio::spawn(async move {
-            while let Some(batch) = receiver.recv().await {
-                batch.into_iter().for_each(|deliver| deliver());
-                tokio::task::yield_now().await;
-            }
-        });
-        let threads = WorkerPool::new(name, priority, max_thread_count);
-        Self { threads, max_thread_count, state: Arc::default(), batches }
-    }
-
     /// Runs `job`, which reads about `entry_count` entries, at its connection's turn, unless its
     /// caller has gone by then.
     pub async fn run_job<T: Send + 'static>(
@@ -118,20 +106,15 @@ impl ReadPool {
         if state.active_thread_count < batch_count.min(self.max_thread_count) {
             state.active_thread_count += 1;
             drop(state);
-            let (state, batches) = (self.state.clone(), self.batches.clone());
-            self.threads.spawn_job(move || run_until_idle(&state, &batches));
+            let (state, runtime) = (self.state.clone(), Handle::current());
+            self.threads.spawn_job(move || run_until_idle(&state, &runtime));
         }
     }
 }
 
-fn run_until_idle(state: &Mutex<PoolState>, batches: &mpsc::Sender<Vec<Delivery>>) {
+fn run_until_idle(state: &Mutex<PoolState>, runtime: &Handle) {
     loop {
-        let mut job_count = 0;
-        while let Some(batch) = run_batch(state) {
-            job_count += batch.len();
-            // An error means that the server is stopping.
-            let _ = batches.blocking_send(batch);
-        }
+        let job_count: usize = std::iter::from_fn(|| run_batch(state, runtime)).sum();
         if job_count >= MIN_BUSY_JOB_COUNT {
             std::thread::sleep(COLLECTION_DELAY);
         }
@@ -143,34 +126,20 @@ fn run_until_idle(state: &Mutex<PoolState>, batches: &mpsc::Sender<Vec<Delivery>
     }
 }
 
-/// Runs the jobs of one batch, and returns their results. Returns `None` if none is queued.
-fn run_batch(state: &Mutex<PoolState>) -> Option<Vec<Delivery>> {
+/// Runs the jobs of one batch, and returns their count. Returns `None` if none is queued.
+fn run_batch(state: &Mutex<PoolState>, runtime: &Handle) -> Option<usize> {
     let (mut deliveries, mut cost) = (Vec::new(), 0);
     while cost < BATCH_COST {
         let Some(job) = state.lock().jobs.pop_first() else { break };
         cost += job.cost;
-        deliveries.extend((job.run)());
+        deliveries.push((job.run)());
     }
-    (cost > 0).then_some(deliveries)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use futures::FutureExt;
-
-    #[tokio::test]
-    async fn a_backlog_of_results_arrives_one_batch_in_each_turn() {
-        let pool = ReadPool::new("test", Priority::Normal, 1);
-        let mut jobs: Vec<_> =
-            (0..1000).map(|index| Box::pin(pool.run_job(ConnectionId(index), 0, || ()))).collect();
-        while !jobs.is_empty() {
-            let job_count = jobs.len();
-            jobs.retain_mut(|job| tokio::task::unconstrained(job).now_or_never().is_none());
-            // This task and the delivering one may change their order between two turns.
-            assert!(job_count - jobs.len() <= 2 * BATCH_COST / LOOKUP_COST);
-            std::thread::sleep(COLLECTION_DELAY);
-            tokio::task::yield_now().await;
-        }
+    let job_count = Some(deliveries.len()).filter(|count| *count > 0)?;
+    let deliver_all = || deliveries.into_iter().flatten().for_each(|deliver| deliver());
+    match job_count {
+        // A stream's chunk is a batch of its own, and must not wait for the API's run queue.
+        1 => deliver_all(),
+        _ => drop(runtime.spawn(async { deliver_all() })),
     }
+    Some(job_count)
 }

@@ -58,10 +58,14 @@ pub(super) fn handle_request(
     })
 }
 
+pub(super) fn is_stream(request: &Request<Incoming>) -> bool {
+    matches!(request.uri().path(), "/v1/stream" | "/v1/checkpoint/stream")
+}
+
 fn classify_request(api: &Api, request: &Request<Incoming>) -> RequestClass {
     match request.uri().path() {
         "/v1/events" => RequestClass::Write,
-        "/v1/stream" | "/v1/checkpoint/stream" => RequestClass::Stream,
+        _ if is_stream(request) => RequestClass::Stream,
         "/v1/entries" if reads::is_live_page(api, request.uri()) => RequestClass::LivePage,
         "/v1/entries" | "/v1/genesis" | "/v1/diagnostics" => RequestClass::History,
         path if path.starts_with("/v1/days/") => RequestClass::History,

@@ -1,0 +1,52 @@
+//! The threads that serve HTTP/1 connections once they carry a stream.
+//!
+//! A stream sends at most a socket buffer in each turn of an event loop. Beside thousands of short
+//! requests a turn takes 50 ms or more, and a subscriber got a tenth of the peak feed.
+
+use crate::server::count_api_threads;
+use std::sync::LazyLock;
+use std::{future::poll_fn, task::Poll, thread};
+use tokio::runtime::{Builder, Runtime};
+
+/// Sockets stay registered with the API's runtime, which polls them many times in a turn.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(count_api_threads(core_count)).thread_name("api-stream").enable_time();
+    builder.build().expect("cannot start the threads of streams")
+});
+
+/// Runs `connection` in the calling task until `has_stream` holds, and then on a stream thread.
+pub(super) async fn run_connection(
+    connection: impl Future<Output = ()> + Send + 'static,
+    has_stream: impl Fn() -> bool,
+) {
+    let mut connection = Box::pin(connection);
+    let is_open = poll_fn(|context| match connection.as_mut().poll(context) {
+        Poll::Ready(()) => Poll::Ready(false),
+        Poll::Pending if has_stream() => Poll::Ready(true),
+        Poll::Pending => Poll::Pending,
+    });
+    if is_open.await {
+        RUNTIME.spawn(connection);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc;
+
+    #[tokio::test]
+    async fn only_a_connection_with_a_stream_leaves_the_calling_thread() {
+        for has_stream in [false, true] {
+            let (sender, receiver) = mpsc::channel();
+            let connection = async move {
+                tokio::task::yield_now().await;
+                sender.send(thread::current().id()).unwrap();
+            };
+            run_connection(connection, || has_stream).await;
+            assert_eq!(receiver.recv().unwrap() != thread::current().id(), has_stream);
+        }
+    }
+}
