@@ -3,7 +3,7 @@
 use super::stages::StageIndex;
 use super::traffic::KindTotals;
 use super::workload::Obligation;
-use super::{FaultKind, Scenario, Simulation, Violation};
+use super::{Scenario, Simulation, Violation};
 use rampart_core::consensus::ConsensusCounters;
 use rampart_types::{Position, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
@@ -25,8 +25,7 @@ pub struct LatencyReport {
     pub worst_server_p99: Duration,
     /// The quantiles 0.5 and 0.99 of the server that admitted the most events.
     pub busiest_server_quantiles: [Duration; 2],
-    /// For each server that a crash has kept down until the measurement, the sorted times until it
-    /// is `current`. The latencies do not cover these servers.
+    /// The sorted times until the `absent_servers` are `current`. No latency covers those servers.
     pub return_durations: Vec<Duration>,
     pub mean_round_duration: Duration,
     /// The mean and the maximum of the running honest servers' modelled CPU use, in cores.
@@ -63,10 +62,7 @@ pub fn measure_latency(
     duration: Duration,
 ) -> Result<LatencyReport, Violation> {
     let stopped_servers = scenario.stopped_servers;
-    let absent_servers = scenario.faults.iter().fold(ServerSet::EMPTY, |all, it| match it.kind {
-        FaultKind::Crash { servers, .. } if it.start > Duration::ZERO => all | servers,
-        _ => all,
-    });
+    let absent_servers = scenario.absent_servers;
     let servers = scenario.get_honest_set() - stopped_servers - absent_servers;
     let mut simulation = Simulation::new(scenario)?;
     simulation.workload.exclude_servers(absent_servers);

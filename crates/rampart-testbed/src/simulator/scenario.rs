@@ -136,6 +136,8 @@ pub struct Scenario {
     pub fault_duration: Duration,
     /// Servers that stop permanently when the faults end. They and the liars are at most `f`.
     pub stopped_servers: ServerSet,
+    /// The servers that have no clients, and whose return a latency measurement times.
+    pub absent_servers: ServerSet,
     pub slow_servers: Option<SlowServers>,
     pub planted_bug: Option<PlantedBug>,
 }
@@ -212,6 +214,7 @@ impl Scenario {
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
             stopped_servers: ServerSet::EMPTY,
+            absent_servers: ServerSet::EMPTY,
             slow_servers: None,
             planted_bug: None,
         }

@@ -1,7 +1,7 @@
 //! The `simulate-wide-area` command: modelled latency between five sites.
 
 use super::command::parse_committee;
-use super::fault::{CrashKind, Fault, FaultKind, MessageClass, draw_late_starts};
+use super::fault::{Fault, FaultKind, MessageClass, draw_late_starts};
 use super::latency::{LatencyReport, get_quantile, measure_latency};
 use super::scenario::create_random;
 use super::stages::STAGE_NAMES;
@@ -91,7 +91,7 @@ pub struct WideAreaArguments {
     /// Splits the servers into halves for this long, between the warm-up and the measurement.
     #[arg(long, default_value_t = 0)]
     partition_seconds: u32,
-    /// The share of the servers, at most a third, that are down between the warm-up and the
+    /// The share of the servers, at most a third, that have no links between the warm-up and the
     /// measurement. They replace as many Byzantine servers, and have no clients.
     #[arg(long, default_value_t = 0, conflicts_with_all = ["crashed_percent", "partition_seconds"])]
     absent_percent: usize,
@@ -138,11 +138,16 @@ impl WideAreaArguments {
     /// Runs the scenario and returns its latencies.
     pub fn run_measurement(&self) -> anyhow::Result<LatencyReport> {
         let duration = Duration::from_secs(self.seconds.max(1).into());
-        let outage_seconds =
-            if self.absent_percent > 0 { self.absent_seconds } else { self.partition_seconds };
         let warm_up_duration =
-            Duration::from_secs(u64::from(self.warm_up_seconds) + u64::from(outage_seconds));
+            Duration::from_secs(self.warm_up_seconds.into()) + self.get_outage_duration();
         Ok(measure_latency(self.build_scenario()?, warm_up_duration, duration)?)
+    }
+
+    /// Returns the time between the warm-up and the measurement.
+    fn get_outage_duration(&self) -> Duration {
+        let seconds =
+            if self.absent_percent > 0 { self.absent_seconds } else { self.partition_seconds };
+        Duration::from_secs(seconds.into())
     }
 
     /// Returns the scenario, whose `stopped_servers` crash when the measurement starts.
@@ -215,24 +220,19 @@ impl WideAreaArguments {
         self.choose_faulty_servers(&mut scenario);
         scenario.onset_round = self.onset_round.map(Round);
         scenario.faults = draw_late_starts(&scenario, Duration::from_millis(self.late_start_ms));
+        let mut partition = (self.partition_seconds > 0).then(|| {
+            let half: ServerSet = committee.iter().take(committee.get_size() / 2).collect();
+            (half, committee.to_set() - half)
+        });
         if self.absent_percent > 0 {
-            let servers = std::mem::take(&mut scenario.stopped_servers);
-            scenario.faults.push(Fault {
-                start: Duration::from_secs(self.warm_up_seconds.max(1).into()),
-                duration: Duration::from_secs(self.absent_seconds.into()),
-                kind: FaultKind::Crash {
-                    servers,
-                    kind: CrashKind::Kill,
-                    after_operation_count: None,
-                },
-            });
+            scenario.absent_servers = std::mem::take(&mut scenario.stopped_servers);
+            partition = Some((scenario.absent_servers, committee.to_set()));
         }
-        if self.partition_seconds > 0 {
-            let senders: ServerSet = committee.iter().take(committee.get_size() / 2).collect();
-            let (recipients, effect) = (committee.to_set() - senders, LinkEffect::Disconnect);
+        if let Some((senders, recipients)) = partition {
+            let effect = LinkEffect::Disconnect;
             scenario.faults.push(Fault {
                 start: Duration::from_secs(self.warm_up_seconds.into()),
-                duration: Duration::from_secs(self.partition_seconds.into()),
+                duration: self.get_outage_duration(),
                 kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
             });
         }
