@@ -6,8 +6,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
-/// The limit on a vertex's edges, divided by the committee size. A proposer needs at most two
-/// edges to a vertex, and the limit bounds the hashing that accepting a liar's vertex costs.
+/// The limit on a vertex's edges, divided by the committee size. A proposer needs at most three
+/// edges to a vertex, and the limit bounds the hashing that accepting a faulty author's vertex costs.
 pub const MAX_EDGES_PER_SERVER: usize = 4;
 
 /// Identifies one version of a (round, author).

@@ -18,8 +18,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 /// A poll starts no further commit after this many events, so that certificates are not delayed.
 const MAX_EVENTS_PER_POLL: usize = 20_000;
-/// The limit on the detached blocks that wait for one fsync.
-const MAX_REATTACHED_BLOCK_COUNT: usize = 32;
+/// The limit on the downloaded chunks, or the detached blocks, that wait for one fsync.
+pub(super) const MAX_CHUNKS_PER_SYNC: usize = 32;
 
 /// The end of the stored log. All fields are 0 before the first block.
 #[derive(Clone, Copy, Debug, Default)]
@@ -282,7 +282,7 @@ impl Log {
 
     /// Appends the intact blocks that followed a damaged one, once the log has reached them (R1).
     pub fn reattach_blocks(&mut self) -> Result<(), HaltReason> {
-        while self.unsynced_blocks.len() < MAX_REATTACHED_BLOCK_COUNT
+        while self.unsynced_blocks.len() < MAX_CHUNKS_PER_SYNC
             && let Some(block) = self.store.read_detached_block()?
         {
             self.append_downloaded(block)?;

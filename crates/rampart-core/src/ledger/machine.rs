@@ -18,8 +18,6 @@ use std::time::Duration;
 /// The longest time between two `Status` outputs. Corruption that the API's readers have found
 /// is noticed within the same time.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
-/// The time between the empty polls of a halted machine.
-const HALTED_POLL_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The ledger state machine. Blocking calls of its store are its only effects besides outputs.
 pub struct Ledger {
@@ -262,7 +260,7 @@ impl Machine for Ledger {
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<LedgerOutput> {
         self.effects.now = now;
-        self.effects.deadline = now + HALTED_POLL_INTERVAL;
+        self.effects.deadline = now + STATUS_INTERVAL;
         if !self.is_halted
             && let Err(reason) = self.poll_components()
         {

@@ -13,7 +13,7 @@ const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_ROUND_IN_IDLE_INTERVALS: u32 = 10;
 /// The `gc_depth` rounds last at least this many round trips to the farthest peer.
 const MIN_ROUND_TRIPS_IN_GC_DEPTH: u32 = 6;
-/// The longest round trip that pacing allows for, which bounds what a liar gains by faking one.
+/// The longest round trip that pacing allows for, which bounds the gain from a false one.
 const MAX_PACED_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// The pacing interval and the estimated duration of a round.

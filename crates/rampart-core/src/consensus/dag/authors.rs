@@ -69,7 +69,7 @@ impl Authors {
         self.latest_rounds[author.as_usize()]
     }
 
-    /// Returns the highest round that `f + 1` authors have reached, which liars cannot inflate.
+    /// Returns the highest round that `f + 1` authors have reached, which Byzantine servers cannot inflate.
     pub fn get_network_round(&self) -> Round {
         self.network_round
     }

@@ -1,15 +1,13 @@
 //! Exchanges the shares of the current day's certificate (D4).
 
 use crate::ledger::effects::Effects;
+use crate::link::Backoff;
 use crate::protocol::{LedgerMessage, LedgerReport};
 use crate::{Context, ShareCollector, Timestamp};
 use rampart_types::{
     Day, DayCertificate, Digest, ServerIndex, ServerSet, SignatureShare, Statement,
 };
 use std::time::Duration;
-
-/// The limit on the time between requests for missing shares, in request timeouts.
-const MAX_RETRY_TIMEOUT_COUNT: u32 = 32;
 
 /// A signer sends its share to everyone once, and then asks for the shares that it lacks. So a
 /// lost message or a restart delays a day by a retry only, and a normal day costs `n - 1` messages.
@@ -23,7 +21,7 @@ pub(in crate::ledger) struct DayShares {
     invalid_signers: ServerSet,
     own_share: Option<SignatureShare>,
     is_certified: bool,
-    retry_interval: Duration,
+    backoff: Backoff,
     retry_at: Timestamp,
 }
 
@@ -38,7 +36,7 @@ impl DayShares {
             invalid_signers: ServerSet::EMPTY,
             own_share: None,
             is_certified: false,
-            retry_interval: request_timeout,
+            backoff: Backoff::default(),
             retry_at: Timestamp::ZERO,
         }
     }
@@ -102,7 +100,7 @@ impl DayShares {
             self.own_share = Some(share);
             self.shares.insert(self.context.own_index, share);
             self.send_own_share(members, false, effects);
-            self.retry_at = effects.now + self.retry_interval;
+            self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
         }
         let quorum =
             self.shares.try_aggregate(&self.context, &statement, &mut self.invalid_signers);
@@ -112,9 +110,7 @@ impl DayShares {
             self.is_certified = true;
         } else if effects.check_deadline(self.retry_at) {
             self.send_own_share(members - self.shares.get_senders(), true, effects);
-            let max_interval = self.request_timeout * MAX_RETRY_TIMEOUT_COUNT;
-            self.retry_interval = max_interval.min(2 * self.retry_interval);
-            self.retry_at = effects.now + self.retry_interval;
+            self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
             effects.schedule_poll(self.retry_at);
         }
     }

@@ -4,7 +4,7 @@ use super::chunk::verify_state;
 use super::download::Download;
 use super::{ChunkResult, Sources};
 use crate::ledger::effects::Effects;
-use crate::ledger::log::{Log, LogHead};
+use crate::ledger::log::{Log, LogHead, MAX_CHUNKS_PER_SYNC};
 use crate::ledger::{HaltReason, LedgerConfig};
 use crate::protocol::{DataRequest, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
@@ -13,8 +13,6 @@ use std::collections::BTreeMap;
 
 /// The limit on verified states that wait for their entries. The highest are dropped.
 const MAX_STATE_COUNT: usize = 1024;
-/// The limit on the chunks that are verified and stored before their fsync starts.
-const MAX_CHUNKS_PER_SYNC: usize = 32;
 
 pub(in crate::ledger) struct CatchUp {
     context: Context,
