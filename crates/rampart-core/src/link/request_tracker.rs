@@ -126,6 +126,11 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         self.items.contains_key(&key)
     }
 
+    /// Iterates over the tracked keys.
+    pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
+        self.items.keys().copied()
+    }
+
     /// Returns the number of tracked keys.
     pub fn get_item_count(&self) -> usize {
         self.items.len()

@@ -177,3 +177,14 @@ fn events_in_flight_over_day_boundaries_get_the_same_day_on_lagging_servers() ->
     assert!(crossed_days.len() >= 3, "events crossed only into {crossed_days:?}");
     Ok(())
 }
+
+#[test]
+fn a_quarter_of_the_servers_returns_together_at_the_peak_load() {
+    let report = crate::bandwidth::run_model(
+        "--servers 19 --uplink-mbit 9.5 --rate 1400 --seconds 25 --absent-percent 25 \
+         --absent-seconds 25 --behaviour false-history,stall-history",
+    );
+    assert_eq!(report.return_durations.len(), 4);
+    assert!(report.return_durations.iter().all(|it| *it < Duration::MAX), "{report:?}");
+    assert!(report.worst_server_p99 < Duration::from_secs(3), "{report:?}");
+}

@@ -1,14 +1,15 @@
 //! Admits one author's batches at the author rate (B5), and finds those that are overdue.
 //!
 //! A batch is verified, stored and acknowledged only after its admission. So the rate bounds the
-//! CPU time and the disk space that an author takes, and the replies that its batches cause.
+//! CPU time and the disk space that an author takes, and the replies that its batches cause. A
+//! window bounds the admitted batches that lack a quorum, which colluding peers can get ordered at once.
 
 use super::batch_store::{BatchState, BatchStore};
 use super::{Proposal, batch_fetcher::BatchFetcher};
 use crate::consensus::{committer::Committer, common::View, synchronizer::PENDING_WINDOW_ROUNDS};
 use crate::{Timestamp, link::TokenBucket};
 use bytes::Bytes;
-use rampart_types::{AuthorRate, BatchHeader};
+use rampart_types::{AuthorRate, BatchHeader, Federation};
 use std::{collections::VecDeque, time::Duration};
 
 /// The limit on the batches of one author that wait for their vertices or their admission.
@@ -32,16 +33,21 @@ pub struct AuthorQueue {
     buffer: VecDeque<(BatchHeader, Bytes)>,
     bucket: TokenBucket,
     burst_bytes: usize,
+    /// The admitted proposals that lacked a quorum at the last admission.
+    window: Vec<Proposal>,
+    max_window_bytes: usize,
 }
 
 impl AuthorQueue {
     /// Returns an empty queue with a full bucket.
-    pub fn new(rate: AuthorRate) -> Self {
+    pub fn new(rate: AuthorRate, federation: &Federation) -> Self {
         Self {
             pending: Vec::new(),
             buffer: VecDeque::new(),
             bucket: TokenBucket::new(rate.bytes_per_second),
             burst_bytes: rate.burst_bytes,
+            window: Vec::new(),
+            max_window_bytes: rate.get_window_bytes(federation),
         }
     }
 
@@ -147,11 +153,11 @@ impl AuthorQueue {
 
     /// Starts the fetches of the missing batches (B2).
     ///
-    /// Those below a quorum have a window of one maximum batch. They are admitted first, so that an
-    /// author cannot keep them from this server with other batches and then have all ordered at once.
+    /// Those below a quorum total at most one maximum batch. They are admitted first, so that an
+    /// author cannot keep them from this server with other batches.
     pub fn fetch_missing(&mut self, view: &View, store: &BatchStore, fetcher: &mut BatchFetcher) {
         let committee = view.get_committee();
-        let mut window_bytes = view.context.federation.get_max_batch_bytes();
+        let mut spare_bytes = view.context.federation.get_max_batch_bytes();
         let mut is_author_asked = false;
         for index in 0..self.pending.len() {
             if self.has_arrived(store, index) {
@@ -168,10 +174,10 @@ impl AuthorQueue {
                 if !std::mem::replace(&mut is_author_asked, true) {
                     fetcher.fetch_overdue(proposal, view.now);
                 }
-            } else if proposal.get_size() <= window_bytes
+            } else if proposal.get_size() <= spare_bytes
                 && (is_admitted || self.try_admit(view, index, false))
             {
-                window_bytes -= proposal.get_size();
+                spare_bytes -= proposal.get_size();
                 fetcher.fetch_overdue(proposal, view.now);
             }
         }
@@ -191,21 +197,32 @@ impl AuthorQueue {
     /// A batch that a quorum acknowledges is ordered anyway, so it never waits. It still counts, up
     /// to a debt of one batch, or an author could use the full rate at each half of the servers.
     fn try_admit(&mut self, view: &View, index: usize, is_blocked: bool) -> bool {
-        let pending = &mut self.pending[index];
-        let size = pending.proposal.get_size();
-        let (committee, acknowledger_count) =
-            (view.get_committee(), pending.proposal.count_acknowledgers(view));
-        // Colluding peers can pass on a banned author's batches, each of which would fail a pooled job.
-        let is_suspect = view.peers.is_banned(pending.proposal.author)
-            && !pending.proposal.has_honest_verifier(view);
-        pending.is_admitted = !is_blocked
-            && !is_suspect
-            && size <= self.bucket.get_balance(self.burst_bytes, view.now)
-            || acknowledger_count >= committee.get_quorum();
-        if pending.is_admitted {
-            let max_bytes = self.burst_bytes + view.context.federation.get_max_batch_bytes();
-            self.bucket.spend(size.min(self.bucket.get_balance(max_bytes, view.now)), view.now);
+        let proposal = self.pending[index].proposal;
+        let (committee, size) = (view.get_committee(), proposal.get_size());
+        let acknowledger_count = proposal.count_acknowledgers(view);
+        if acknowledger_count < committee.get_quorum() {
+            // Colluding peers can pass on a banned author's batches, each of which would fail a pooled job.
+            let is_suspect =
+                view.peers.is_banned(proposal.author) && !proposal.has_honest_verifier(view);
+            if is_blocked
+                || is_suspect
+                || size > self.bucket.get_balance(self.burst_bytes, view.now)
+                || size + self.count_window_bytes(view) > self.max_window_bytes
+            {
+                return false;
+            }
+            self.window.push(proposal);
         }
-        pending.is_admitted
+        let max_bytes = self.burst_bytes + view.context.federation.get_max_batch_bytes();
+        self.bucket.spend(size.min(self.bucket.get_balance(max_bytes, view.now)), view.now);
+        self.pending[index].is_admitted = true;
+        true
+    }
+
+    /// Returns the size of the window, after it has dropped what has a quorum or has expired.
+    fn count_window_bytes(&mut self, view: &View) -> usize {
+        let (floor, quorum) = (view.dag.get_floor(), view.get_committee().get_quorum());
+        self.window.retain(|it| it.round > floor && it.count_acknowledgers(view) < quorum);
+        self.window.iter().map(Proposal::get_size).sum()
     }
 }

@@ -5,8 +5,8 @@ use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::link::{RequestPolicy, RequestTracker};
 use crate::protocol::ConsensusMessage;
-use rampart_types::{BatchHeader, CommitIndex, Committee, ServerIndex, ServerSet};
-use std::collections::BTreeMap;
+use rampart_types::{AuthorRate, BatchHeader, CommitIndex, Committee, ServerIndex, ServerSet};
+use std::{collections::BTreeMap, time::Duration};
 
 /// The limit to which timeouts double the sources of an urgent request. Half of them are honest.
 const MAX_FAN_OUT: usize = 8;
@@ -21,13 +21,20 @@ pub struct BatchFetcher {
     overdue: RequestTracker<Proposal>,
     /// The commit that waits for each ordered batch, and the servers that may hold the batch.
     ordered: BTreeMap<Proposal, (CommitIndex, ServerSet)>,
+    /// The rate at which a holder can supply this server when every requester uses its share.
+    source_bytes_per_second: f64,
 }
 
 impl BatchFetcher {
     /// Starts without fetches. `seeds` are random.
-    pub fn new(committee: Committee, seeds: [u64; 2]) -> Self {
+    pub fn new(committee: Committee, rate: AuthorRate, seeds: [u64; 2]) -> Self {
         let [urgent, overdue] = seeds.map(|seed| RequestTracker::new(committee, seed));
-        Self { urgent, overdue, ordered: BTreeMap::new() }
+        Self {
+            urgent,
+            overdue,
+            ordered: BTreeMap::new(),
+            source_bytes_per_second: rate.bytes_per_second,
+        }
     }
 
     /// Returns whether a commit waits for a missing batch.
@@ -87,25 +94,18 @@ impl BatchFetcher {
         self.ordered.remove(&proposal);
     }
 
-    /// Ends the fetches for the commits up to `stored_index`, whose batches peers may have deleted.
-    pub fn skip_to(&mut self, stored_index: CommitIndex) {
-        for (proposal, _) in self.ordered.extract_if(.., |_, (index, _)| *index <= stored_index) {
+    /// Ends the fetches for the commits up to `last_index`, whose entries are stored or being downloaded.
+    pub fn skip_to(&mut self, last_index: CommitIndex) {
+        for (proposal, _) in self.ordered.extract_if(.., |_, (index, _)| *index <= last_index) {
             self.urgent.remove(proposal);
         }
     }
 
     /// Sends the requests that are due.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects) {
-        let round_duration = view.timing.get_active_round_duration();
-        let urgent_policy = RequestPolicy {
-            timeout: round_duration,
-            fan_out: 1..=MAX_FAN_OUT,
-            reply_duration: round_duration / 2,
-            max_outstanding_count: 2 * view.get_committee().get_size(),
-            max_requests_per_source: MAX_REQUESTS_PER_SOURCE,
-        };
-        let overdue_policy =
-            RequestPolicy { timeout: 2 * round_duration, fan_out: 1..=1, ..urgent_policy };
+        let urgent_policy = self.build_urgent_policy(view);
+        let timeout = 2 * view.timing.get_active_round_duration();
+        let overdue_policy = RequestPolicy { timeout, fan_out: 1..=1, ..urgent_policy };
         let get_sources = |proposal: Proposal| {
             let mut sources = self.ordered.get(&proposal).map_or(ServerSet::EMPTY, |it| it.1);
             sources.insert(proposal.author);
@@ -123,6 +123,27 @@ impl BatchFetcher {
             {
                 send_request(effects, peer, proposal.header, is_urgent);
             }
+        }
+    }
+
+    /// Allows for the time in which `f + 1` holders supply all urgent batches. Requests that
+    /// time out in their queues are still answered, so hedging a backlog would multiply it.
+    fn build_urgent_policy(&self, view: &View) -> RequestPolicy {
+        let (committee, round_duration) =
+            (view.get_committee(), view.timing.get_active_round_duration());
+        let byte_count: usize = self.urgent.iter_keys().map(|proposal| proposal.get_size()).sum();
+        let source_count =
+            committee.get_weak_quorum().max(self.urgent.get_item_count() / MAX_REQUESTS_PER_SOURCE);
+        let backlog_duration = Duration::from_secs_f64(
+            byte_count as f64 / source_count as f64 / self.source_bytes_per_second,
+        );
+        let max_fan_out = round_duration.div_duration_f64(backlog_duration) as usize;
+        RequestPolicy {
+            timeout: round_duration + backlog_duration,
+            fan_out: 1..=max_fan_out.clamp(1, MAX_FAN_OUT),
+            reply_duration: round_duration / 2,
+            max_outstanding_count: 2 * committee.get_size(),
+            max_requests_per_source: MAX_REQUESTS_PER_SOURCE,
         }
     }
 }

@@ -83,11 +83,15 @@ impl Availability {
     ) -> Self {
         let rate = AuthorRate::for_receiver(federation, config.federation_link_bytes_per_second);
         Self {
-            queues: federation.committee.iter().map(|_| AuthorQueue::new(rate)).collect(),
+            queues: federation
+                .committee
+                .iter()
+                .map(|_| AuthorQueue::new(rate, federation))
+                .collect(),
             pending_authors: ServerSet::EMPTY,
             pool: VerificationPool::new(config),
             store: BatchStore::new(config.retained_batch_bytes, draw_seed()),
-            fetcher: BatchFetcher::new(federation.committee, [draw_seed(), draw_seed()]),
+            fetcher: BatchFetcher::new(federation.committee, rate, [draw_seed(), draw_seed()]),
             pins: BatchPins::default(),
             available: BTreeMap::new(),
             newly_available: Vec::new(),
@@ -328,22 +332,30 @@ impl Availability {
     }
 
     /// Once in each repair interval, admits and stores the batches that have waited for time or for
-    /// acknowledgements, and requests the missing ones.
-    pub fn review_batches(&mut self, view: &View, effects: &mut Effects, committer: &Committer) {
+    /// acknowledgements, and requests the missing ones. The ledger downloads the commits up to
+    /// `catch_up_index`, so a request for their batches would only take its bandwidth.
+    pub fn review_batches(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        committer: &Committer,
+        catch_up_index: CommitIndex,
+    ) {
         if view.now < self.next_review_at {
             return;
         }
         self.next_review_at = view.now + view.timing.get_repair_interval();
         self.store_deferred(view, effects);
         self.verify_pinned(view);
+        self.fetcher.skip_to(catch_up_index);
         for author in self.pending_authors.iter() {
             let queue = &mut self.queues[author.as_usize()];
             queue.drop_obsolete(&self.store, &mut self.fetcher, committer);
             if let Some(list) = self.pins.get_confirmed_lists().get(&author) {
                 queue.admit_pinned(view, &self.store, list);
             }
-            // Until a joiner has rebuilt the history it cannot tell which batches are ordered already.
-            if committer.is_restored() {
+            // Until a joiner has computed those commits it cannot tell which batches they order.
+            if committer.is_restored() && committer.get_index() >= catch_up_index {
                 queue.fetch_missing(view, &self.store, &mut self.fetcher);
             }
             self.advance_queue(view, effects, author);

@@ -77,6 +77,11 @@ impl Certifier {
         self.executed_index
     }
 
+    /// Returns the index up to which the ledger has been told to download the log.
+    pub fn get_catch_up_index(&self) -> CommitIndex {
+        self.catch_up_index
+    }
+
     /// Returns when the oldest uncertified checkpoint was executed.
     pub fn get_oldest_execution(&self) -> Option<Timestamp> {
         self.executed.values().next().map(|commit| commit.executed_at)

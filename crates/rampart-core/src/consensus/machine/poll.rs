@@ -10,7 +10,7 @@ use std::time::Duration;
 
 /// The shortest life of a segment of the write-ahead log.
 const MIN_SEGMENT_DURATION: Duration = Duration::from_secs(1);
-/// The limit of one `Tips` message, which exceeds what the twin budgets let liars add.
+/// The limit of one `Tips` message, which exceeds what the twin allowances admit.
 const MAX_TIP_COUNT: usize = 32_768;
 
 impl Consensus {
@@ -69,7 +69,12 @@ impl Consensus {
     fn run_availability(&mut self) {
         let proposal_due_at = self.get_proposal_time();
         let Self { view, effects, .. } = self;
-        self.batches.review_batches(view, effects, &self.committer);
+        self.batches.review_batches(
+            view,
+            effects,
+            &self.committer,
+            self.certifier.get_catch_up_index(),
+        );
         self.batches.start_jobs(view, effects, proposal_due_at);
         self.batches.send_pin_report(view, effects, self.mempool.iter_expired_batches());
     }

@@ -194,10 +194,25 @@ fn batches_above_the_author_rate_wait_and_earn_no_ban() {
     batches.iter().for_each(|batch| harness.send_batch(batch));
     assert_eq!((harness.run_jobs(), harness.count_available()), (3, 3));
     for expected_count in 4..8 {
+        // The oldest batch expires, so that only the rate delays the next one.
+        harness.server.view.dag.raise_floor(Round(expected_count as u64 - 2), Round(0));
         harness.advance_time(1000);
         assert_eq!((harness.run_jobs(), harness.count_available()), (1, expected_count));
     }
     assert!(harness.server.view.peers.get_banned().is_empty());
+}
+
+#[test]
+fn an_author_gets_only_a_window_of_batches_admitted_without_a_quorum() {
+    for (acknowledger_count, expected_count) in [(4, 4), (5, 10)] {
+        let mut harness = Harness::new(|_| {});
+        for seed in 0..10 {
+            harness.propose_batch(seed, acknowledger_count);
+            harness.run_jobs();
+            harness.advance_time(2000);
+        }
+        assert_eq!(harness.count_available(), expected_count);
+    }
 }
 
 #[test]
@@ -278,6 +293,16 @@ fn the_acknowledgements_of_a_missing_batch_select_its_sources_and_its_urgency() 
             (1..=source_count).map(|peer| (peer, BatchHeader::compute(&batch), is_urgent));
         assert_eq!(harness.requests, expected.collect::<Vec<_>>());
     }
+}
+
+#[test]
+fn a_backlog_of_urgent_batches_is_not_hedged_and_gets_longer_timeouts() {
+    let mut harness = Harness::new(|_| {});
+    (0..12).for_each(|seed| _ = harness.add_round(Some(&harness.sign_batch(seed)), 5));
+    harness.add_round(None, 5);
+    // Three holders need 3.8 s for these batches.
+    (0..60).for_each(|_| harness.advance_time(100));
+    assert_eq!(harness.requests.len(), 2 * 12);
 }
 
 #[test]
