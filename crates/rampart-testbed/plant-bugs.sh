@@ -43,18 +43,21 @@ plant_bug send-before-fsync $consensus/common/effects.rs \
   'self.outputs.extend(Vec::into_iter(envelopes).map(ConsensusOutput::Send));
    self.push(ConsensusOutput::Write(PendingWrite::new(write, Vec::new())));'
 plant_bug wal-without-fsync rampart-storage/src/wal/mod.rs 'file.sync()?;' ''
-plant_bug log-without-fsync rampart-storage/src/log/store.rs \
-  'Ok(log.segments.locate(end_offset)?.0.sync()?)' 'Ok(())'
-plant_bug lost-disk-ignored $consensus/recovery/signing_guard.rs 'self.phase = Phase::Recovering;' \
-  'self.phase = Phase::Signing;'
+plant_bug log-without-fsync rampart-storage/src/log/mod.rs \
+  'Ok(self.segments.locate(end_offset - 1)?.0.sync()?)' 'Ok(())'
+plant_bug lost-disk-ignored $consensus/recovery/signing_guard.rs \
+  'self.store_phase(Phase::Recovering,' 'self.store_phase(Phase::Signing,'
 plant_bug skip-on-too-few-abstentions $consensus/committer/decision.rs \
   'self.abstainers.len() >= quorum' 'self.abstainers.len() >= self.committee.get_max_faulty()'
 plant_bug anchor-always-skips $consensus/committer/decision.rs \
   'certified.map_or(Decision::Skip, Decision::Commit)' 'certified.map_or(Decision::Skip, |_| Decision::Skip)'
 plant_bug acknowledge-without-batch $consensus/proposer/edge_selector.rs \
   '(parents & vertices.batch_authors) - available' 'ServerSet::EMPTY'
-plant_bug batch-never-proposed-again $consensus/mempool/own_batches.rs 'self.expired.push_back(' 'drop('
+plant_bug batch-never-proposed-again $consensus/mempool/own_batches.rs \
+  '.find(|own| own.round.is_none())?;' '.find(|_| false)?;'
 plant_bug tips-never-announced $consensus/machine/poll.rs 'tips.truncate(MAX_TIP_COUNT);' 'tips.clear();'
+plant_bug peer-controls-timeout rampart-core/src/link/peer_table.rs \
+  '.min(self.get_round_trip_bound())' ''
 plant_bug duplicates-take-positions rampart-core/src/ledger/executor.rs \
   'if !self.replay_set.insert(event)' 'if !self.replay_set.insert(event) && false'
 plant_bug day-clock-ignored rampart-core/src/ledger/day/current_day.rs \

@@ -69,5 +69,6 @@ define_scenario_tests! {
     absent_server_resumes_catch_up: "long-absence",
     server_catches_up_over_saturated_uplinks: "saturated-uplinks",
     batches_for_few_servers_stall_nobody: "partial-batches",
+    vertex_attacks_that_start_under_load_stall_nobody: "vertex-attacks",
     fast_liars_cannot_shorten_days: "fast-liars",
 }

@@ -1,6 +1,10 @@
 //! The processes and links of a scenario.
 
-use super::{disk::copy_directory, file::Scenario, proxy::Network};
+use super::{
+    disk::copy_directory,
+    file::{LiarSection, Scenario},
+    proxy::Network,
+};
 use crate::{launch::build_liar_command, server_list::ServerList, settings::override_parameters};
 use anyhow::{Context, Result, bail};
 use rampart::cluster::{
@@ -23,7 +27,7 @@ pub(super) struct ScenarioCluster {
     pub processes: BTreeMap<ServerIndex, ServerProcess>,
     twins: Vec<ServerProcess>,
     program: PathBuf,
-    behaviours: BTreeMap<ServerIndex, String>,
+    behaviours: BTreeMap<ServerIndex, LiarSection>,
     /// Two ports for each server, two for each twin, and one for each ordered pair.
     ports: PortRange,
 }
@@ -48,7 +52,7 @@ impl ScenarioCluster {
         let behaviours = scenario
             .liars
             .iter()
-            .flat_map(|liar| liar.servers.iter().map(|server| (server, liar.behaviour.clone())));
+            .flat_map(|liar| liar.servers.iter().map(|server| (server, liar.clone())));
         let mut this = Self {
             cluster: create_federation(directory, &spec)?,
             network: Network::new(&servers),
@@ -124,11 +128,11 @@ impl ScenarioCluster {
 
     fn start_process(&self, server: ServerIndex, home: &Path) -> Result<ServerProcess> {
         let command = match self.behaviours.get(&server) {
-            Some(behaviour) => build_liar_command(
+            Some(liar) => build_liar_command(
                 home,
-                behaviour,
+                &liar.behaviour,
                 &self.behaviours.keys().copied().collect(),
-                None,
+                liar.onset_round,
             )?,
             None => ServerProcess::build_command(&self.program, home),
         };

@@ -55,11 +55,12 @@ pub(super) struct LoadSection {
     pub clients: ClientOptions,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct LiarSection {
     pub servers: ServerList,
     pub behaviour: String,
+    pub onset_round: Option<u64>,
 }
 
 /// One step. Steps run in order, and each starts when the previous one has finished.
