@@ -1,0 +1,73 @@
+# Bounds for vertices in place of heuristics
+
+## Problem
+
+At `920c0be` one liar paused all commits for as long as the round trip that it had made a server measure. Twins of twins took 3.8 GiB in a stall
+of 44 s. `withhold-in-turn` gave a p99 of 6.3 s on 400 servers, mostly through two scores on which servers disagreed. And all simulation tests passed
+with twin guesses, ancestry hints, prefetching, fork exposure and proof requests switched off together.
+
+## Design
+
+| Removed | Replaced by |
+|---|---|
+| Four retry loops, each timed by the source's round trip | The request tracker, whose timeout counts a round trip only up to the `(f + 1)`-th longest |
+| An allowance that counted twins and grew during a stall | A charge in bytes, until the round leaves memory |
+| Guesses, hints, digest lists, ancestry requests, prefetching | One request with fingerprints, and an edge to everything that a vertex adds to its author's history |
+| Lateness and selectiveness scores, fork exposure, the fork timeout, timed holds | One report in each vertex, and a majority of reports |
+
+## Each rule's gain
+
+All figures are predictions of the wide-area model: p99 in seconds, with the attack starting inside the measurement, and one rule switched off at a time.
+Runs that differ only in their course differ by about 0.3 s.
+
+- **70:** `--servers 70 --uplink-mbit 35 --rate 700 --cpu-percent 22`, seed 21.
+- **160:** `--servers 160 --uplink-mbit 20 --rate 200 --cpu-percent 35`, mean of seeds 3, 10 and 21. Both have 200 ms rounds and `--poll-delay-ms 12`.
+- **400:** `--servers 400 --uplink-mbit 130 --rate 2000 --cpu-percent 75`, seed 21.
+
+| Rule | Attack, size | With | Without | Outcome |
+|---|---|---|---|---|
+| Avoid authors that a majority reports | `reveal-to-one`, 400 | 5.6 | Nothing saved | Kept |
+| | `reveal-selectively`, 400 | 3.2 | 2.1 | Its cost: avoided liars act as crashed ones, after a slow change |
+| | `withhold-in-turn`, 400 | 2.8 | 2.2 | The same |
+| Report absent authors | `reveal-to-one`, 160 | 2.9 | 3.1 | Kept |
+| Report those that reference an equivocator | `equivocate-in-turn`, 70 | 2.1 | 3.2 | Kept |
+| Wait before held vertices complete a quorum | `equivocate-in-turn`, 70 | 2.1 | 5.9 | Kept |
+| Fill the last two rounds | `equivocate-in-turn`, 70 | 2.1 | 4.1 | Kept |
+| Release on a majority only in every fourth round | `withhold-in-turn`, 160 | 2.7 | 3.6 | Kept |
+| That release adds no equivocator | `equivocate-in-turn`, 160 | 3.1 | 4.5 | Kept |
+| Suspend sources with old pending vertices | `future-vertices`, 70 | 1.8 | Infinite, 140 times the requests | Kept |
+| Request no slot above the network round | `future-vertices`, 400 with rate 500 | 3.0, 0.31 core | 3.0, 0.37 core | Kept |
+| Request the last vertices of a quorum | 133 crashed, 400 with 200 Mbit/s, two seeds | 2.23; p99.9 2.9 | 2.26; p99.9 3.2 | Kept |
+| Delay the request for a broadcast in flight | 53 crashed, 160 | 1.9 | 2.0, 12% more requests | Kept |
+| Gossip proofs | `equivocate-in-turn`, 160 | 3.1 | 2.9, 20% more requests | Kept: operators need the proof |
+| Hold the child of a held vertex | `equivocate-in-turn`, 160 | 3.1 | 2.7 | Kept for its bound: without it, any liar's optional edge brings unlimited twins into an honest history |
+| Count edges as announcements | `equivocate-in-turn`, 160 | 3.1 | 2.5 | Kept by argument only: servers that avoid different authors would otherwise never release each other's vertices |
+| Request no slot that has a recent pending version | `equivocate-randomly`, 160 | 2.5 | 2.4 | See below |
+| Attach eight twins to a `Parents` reply | `equivocate-randomly`, 160 | 2.5 | 2.4, 7% fewer bytes | Deleted |
+
+At 70 servers the reports gained nothing against any attack, and we nearly deleted them. That model had scaled the uplink with `n`, but a sole holder
+supplies `2f * f` vertices. Only a model whose uplink falls with `n²` shows it.
+
+## The sole holder
+
+Under `reveal-to-one`, one honest server references 133 vertices that nobody else has, and every quorum needs its vertex. A trace at 400 servers
+(110 Mbit/s, rate 500) showed three such rounds before a majority's reports reached it, and each source answering the same request several times.
+
+| Version | p99.9 | Cost |
+|---|---|---|
+| Before | 6.4 | |
+| A silent source is asked again only after eight timeouts | 5.5 | A dropped request to the only source costs 0.5 s |
+| Also at most 4 sources in an attempt, not 16 | 5.6 | Not kept |
+| Instead, report an author that is absent from one round, not two | 4.2 | Not kept: 8 to 11% on the p99 of 70 contended servers without faults |
+| Instead, the holder avoids a requested parent that a majority's vertices lack. Chosen | 3.8; 4.8 on another seed | It needs requests, so it is inactive in calm rounds |
+
+The last row had an onset one round later. On the other seed a hidden vertex was a leader, and its slot was decided indirectly.
+
+## Failures
+
+- **A lagging server never caught up** (seed 253) while every quorum needed equivocators. Its honest suppliers had used up their `16 + f` twins, so it advanced one round for
+  each stall timeout, more slowly than the others. Being behind `f + 1` authors now counts as a stall for suppliers that are not excluded. The slowest convergence of
+  3,000 seeds fell from 48 to 12 s.
+- **Liars can get honest authors reported,** by relaying their vertices ahead of the broadcast. With `f` of them avoided, the other honest servers are no majority, so
+  nothing released their vertices. The threshold is now at most the honest servers that remain.
+- **"A nearby peer" was always a liar** if the liars had the shortest round trips, because the minimum of 133 random delays is almost zero.
