@@ -42,7 +42,7 @@ pub struct LatencyReport {
 }
 
 type CounterReader = fn(&ConsensusCounters) -> u64;
-const COUNTERS: [(&str, CounterReader); 10] = [
+const COUNTERS: [(&str, CounterReader); 11] = [
     ("supplied_coin_count", |counters| counters.supplied_coin_count),
     ("proposed_vertex_count", |counters| counters.proposed_vertex_count),
     ("proposed_vertex_bytes", |counters| counters.proposed_vertex_bytes),
@@ -52,6 +52,7 @@ const COUNTERS: [(&str, CounterReader); 10] = [
     ("repair_request_count", |counters| counters.repair_request_count),
     ("forwarded_event_count", |counters| counters.forwarded_event_count),
     ("forward_retry_count", |counters| counters.forward_retry_count),
+    ("unverified_batch_count", |counters| counters.unverified_batch_count),
     ("reproposed_batch_count", |counters| counters.reproposed_batch_count),
 ];
 
