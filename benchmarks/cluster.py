@@ -49,6 +49,7 @@ def print_report(name: str, report: JsonObject) -> None:
         p50=latency["p50"],
         p99=latency["p99"],
         p999=latency["p999"],
+        receipt_p99=report["receipt_latency_ms"]["p99"],
         refused=report["refused_count"],
         unknown=report["unknown_count"],
         violations=report["violation_count"],

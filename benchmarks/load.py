@@ -37,8 +37,11 @@ def print_round_costs(initial: dict[str, float], final: dict[str, float]) -> Non
     round_count = max(increases["round"], 1)
     print_figures(
         "  round",
+        interval_ms=final.get("round_interval_ms"),
         messages=increases["peer_received_messages_total"] / round_count,
         repairs=increases["repair_requests_total"] / round_count,
+        indirect=increases["indirect_decisions_total"] / round_count,
+        deferred=increases["unverified_batches_total"] / round_count,
         polls=increases["consensus_poll_seconds_count"] / round_count,
         wal_ms=1e3 * increases["wal_write_seconds_sum"] / round_count,
         ledger_ms=1e3 * increases["ledger_poll_seconds_sum"] / round_count,

@@ -28,3 +28,22 @@ pub(crate) fn read_thread_cpu_time() -> Duration {
 fn read(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().expect("monotonic clocks are not negative")
 }
+
+/// Measures how long the steps of the calling thread wait for a core.
+pub(crate) struct CpuWaitMeter {
+    completed_at: Timestamp,
+    cpu_time: Duration,
+}
+
+impl CpuWaitMeter {
+    pub fn new() -> Self {
+        Self { completed_at: read_clock(), cpu_time: read_thread_cpu_time() }
+    }
+
+    /// Ends a step that was due at `due_at`, and returns the time since then without CPU use.
+    pub fn complete_step(&mut self, due_at: Timestamp) -> Duration {
+        let previous = std::mem::replace(self, Self::new());
+        let elapsed = self.completed_at.saturating_sub(due_at.max(previous.completed_at));
+        elapsed.saturating_sub(self.cpu_time - previous.cpu_time)
+    }
+}

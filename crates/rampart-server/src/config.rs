@@ -68,9 +68,7 @@ pub struct Config {
     pub round_interval_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::idle_round_interval`].
     pub idle_round_interval_ms: Option<u64>,
-    /// Sets [`ConsensusConfig::max_round_interval`], which lets a saturated federation spend its CPU
-    /// time on events instead of rounds. It is off because one slow server can then lengthen the
-    /// rounds of a bare quorum; set it where servers share a machine. See `journal/event-cost.md`.
+    /// Overrides [`ConsensusConfig::max_round_interval`].
     pub max_round_interval_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::upload_bytes_per_second`].
     pub upload_bytes_per_second: Option<u64>,
@@ -243,8 +241,10 @@ impl Config {
     /// Returns the defaults for `committee` with this configuration's overrides.
     pub fn build_consensus_config(&self, committee: Committee) -> ConsensusConfig {
         let mut config = self.build_paced_config(committee);
-        config.max_round_interval =
-            self.max_round_interval_ms.map_or(config.max_round_interval, Duration::from_millis);
+        config.max_round_interval = self.max_round_interval_ms.map_or(
+            config.round_interval * ConsensusConfig::DEFAULT_MAX_ROUND_INTERVAL_FACTOR,
+            Duration::from_millis,
+        );
         config.upload_bytes_per_second =
             self.upload_bytes_per_second.unwrap_or(config.upload_bytes_per_second);
         config.federation_link_bytes_per_second = self.federation_link_bytes_per_second;
@@ -302,7 +302,7 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 20] = [
     (
         "max_round_interval_ms",
         "600",
-        "Rounds lengthen up to this while signature checks lag. Default: they do not.",
+        "Rounds lengthen up to this while CPU time is short. Default: twice round_interval_ms.",
     ),
     (
         "upload_bytes_per_second",

@@ -1,5 +1,6 @@
 //! The loops that carry inputs and outputs between the two machines, the disk and the network.
 
+use crate::clock::CpuWaitMeter;
 use crate::health::StallDetector;
 use crate::mailbox::Mailbox;
 use crate::network::{Network, QueuedInput};
@@ -98,9 +99,10 @@ impl Drivers {
             (&shared.inboxes.consensus, &shared.metrics.consensus_poll_seconds);
         let detector = &shared.health.consensus_step;
         let (mut deadline, mut banned_peers) = (Timestamp::ZERO, ServerSet::EMPTY);
-        while let Some((outputs, answered_peers)) =
-            run_step(&mut *machine, inbox, deadline, poll_seconds, detector)
-        {
+        let (mut meter, mut cpu_wait) = (CpuWaitMeter::new(), Duration::ZERO);
+        while let Some((mut inputs, due_at)) = inbox.take_all_with_due_time(deadline) {
+            inputs.push(ConsensusInput::CpuWait(cpu_wait).into());
+            let (outputs, answered_peers) = run_step(&mut *machine, inputs, poll_seconds, detector);
             let (mut envelopes, mut requests) = (Vec::new(), Vec::new());
             for output in outputs {
                 match output {
@@ -120,6 +122,7 @@ impl Drivers {
                             banned_peers = status.banned_peers;
                             self.network.set_banned(banned_peers);
                         }
+                        self.network.set_round_interval(status.round_interval);
                         *shared.consensus_status.lock() = status.into()
                     }
                 }
@@ -127,6 +130,7 @@ impl Drivers {
             self.network.send_with_answers(envelopes, answered_peers);
             shared.inboxes.ledger.extend(requests);
             deadline = machine.get_deadline();
+            cpu_wait = meter.complete_step(due_at);
         }
     }
 
@@ -185,9 +189,8 @@ impl Drivers {
         let (inbox, poll_seconds) = (&shared.inboxes.ledger, &shared.metrics.ledger_poll_seconds);
         let detector = &shared.health.ledger_step;
         let mut deadline = Timestamp::ZERO;
-        while let Some((outputs, answered_peers)) =
-            run_step(&mut *machine, inbox, deadline, poll_seconds, detector)
-        {
+        while let Some(inputs) = inbox.take_all(deadline) {
+            let (outputs, answered_peers) = run_step(&mut *machine, inputs, poll_seconds, detector);
             let (mut envelopes, mut reports) = (Vec::new(), Vec::new());
             for output in outputs {
                 match output {
@@ -242,16 +245,14 @@ impl Drivers {
     }
 }
 
-/// Waits for inputs or `deadline`, and polls `machine`. Returns its outputs and the peers whose
-/// requests it has answered, or `None` once `inbox` is closed.
+/// Gives `inputs` to `machine` and polls it. Returns its outputs and the peers whose requests it
+/// has answered.
 fn run_step<M: Machine + ?Sized>(
     machine: &mut M,
-    inbox: &Mailbox<QueuedInput<M::Input>>,
-    deadline: Timestamp,
+    inputs: Vec<QueuedInput<M::Input>>,
     duration_seconds: &Histogram,
     detector: &StallDetector,
-) -> Option<(Vec<M::Output>, ServerSet)> {
-    let inputs = inbox.take_all(deadline)?;
+) -> (Vec<M::Output>, ServerSet) {
     let started_at = read_clock();
     let answered_peers = inputs.iter().filter_map(|input| input.answered_peer).collect();
     let outputs = detector.watch_operation(|| {
@@ -261,5 +262,5 @@ fn run_step<M: Machine + ?Sized>(
         machine.poll_outputs(read_clock())
     });
     duration_seconds.observe((read_clock() - started_at).as_secs_f64());
-    Some((outputs, answered_peers))
+    (outputs, answered_peers)
 }

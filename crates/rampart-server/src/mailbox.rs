@@ -11,13 +11,20 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A queue whose one consumer takes all items at once. Each producer bounds its own items.
 pub(crate) struct Mailbox<T> {
     /// `None` once the mailbox is closed.
-    items: Mutex<Option<Vec<T>>>,
+    queue: Mutex<Option<Queue<T>>>,
     changed: Condvar,
+}
+
+struct Queue<T> {
+    items: Vec<T>,
+    /// When the oldest of `items` was pushed.
+    filled_at: Timestamp,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Self { items: Mutex::new(Some(Vec::new())), changed: Condvar::new() }
+        let queue = Queue { items: Vec::new(), filled_at: Timestamp::ZERO };
+        Self { queue: Mutex::new(Some(queue)), changed: Condvar::new() }
     }
 }
 
@@ -29,9 +36,12 @@ impl<T> Mailbox<T> {
 
     /// Appends `new_items` with at most one wake-up, or drops them if the mailbox is closed.
     pub fn extend(&self, new_items: impl IntoIterator<Item = T>) {
-        let has_items = self.items.lock().as_mut().is_some_and(|items| {
-            items.extend(new_items);
-            !items.is_empty()
+        let has_items = self.queue.lock().as_mut().is_some_and(|queue| {
+            if queue.items.is_empty() {
+                queue.filled_at = read_clock();
+            }
+            queue.items.extend(new_items);
+            !queue.items.is_empty()
         });
         if has_items {
             self.changed.notify_one();
@@ -40,26 +50,54 @@ impl<T> Mailbox<T> {
 
     /// Waits for an item or `deadline`, and takes all items. Returns `None` once closed.
     pub fn take_all(&self, deadline: Timestamp) -> Option<Vec<T>> {
-        let mut items = self.items.lock();
-        while items.as_ref()?.is_empty() {
+        self.take_all_with_due_time(deadline).map(|(items, _)| items)
+    }
+
+    /// Like [`Self::take_all`]. Also returns when a consumer with a free core would have woken.
+    pub fn take_all_with_due_time(&self, deadline: Timestamp) -> Option<(Vec<T>, Timestamp)> {
+        let mut guard = self.queue.lock();
+        while guard.as_ref()?.items.is_empty() {
             let timeout = deadline.saturating_sub(read_clock());
             if timeout.is_zero() {
                 break;
             }
-            self.changed.wait_for(&mut items, timeout.min(MAX_WAIT));
+            self.changed.wait_for(&mut guard, timeout.min(MAX_WAIT));
         }
-        items.as_mut().map(std::mem::take)
+        let queue = guard.as_mut()?;
+        let due_at = if queue.items.is_empty() { deadline } else { deadline.min(queue.filled_at) };
+        Some((std::mem::take(&mut queue.items), due_at))
     }
 
     /// Drops all present and future items, and wakes the consumer.
     pub fn close(&self) {
-        let dropped_items = self.items.lock().take();
+        let dropped_items = self.queue.lock().take();
         self.changed.notify_one();
         drop(dropped_items);
     }
 
     /// Returns the number of waiting items.
     pub fn get_length(&self) -> usize {
-        self.items.lock().as_ref().map_or(0, Vec::len)
+        self.queue.lock().as_ref().map_or(0, |queue| queue.items.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_due_time_is_the_earlier_of_the_first_push_and_the_deadline() {
+        let (mailbox, started_at) = (Mailbox::default(), read_clock());
+        mailbox.push(1);
+        let pushed_at = read_clock();
+        std::thread::sleep(Duration::from_millis(1));
+        mailbox.push(2);
+        let (items, due_at) = mailbox.take_all_with_due_time(Timestamp::MAX).unwrap();
+        assert_eq!(items, [1, 2]);
+        assert!((started_at..=pushed_at).contains(&due_at));
+
+        assert_eq!(mailbox.take_all_with_due_time(pushed_at), Some((vec![], pushed_at)));
+        mailbox.push(3);
+        assert_eq!(mailbox.take_all_with_due_time(pushed_at), Some((vec![3], pushed_at)));
     }
 }

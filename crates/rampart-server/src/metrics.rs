@@ -142,6 +142,11 @@ impl MetricWriter<'_> {
         let counters = status.counters;
         for (name, help, value) in [
             ("round", "Highest round with a quorum of vertices", status.round.0),
+            (
+                "round_interval_ms",
+                "Shortest round under load that the CPU time allows",
+                status.round_interval.as_millis() as u64,
+            ),
             ("commit_index", "Last ordered commit", status.commit_index.0),
             ("recovering", "1 while a lost or stale disk is rebuilt", status.is_recovering.into()),
             ("queued_event_bytes", "Events not yet proposed", status.queued_event_bytes as u64),

@@ -148,12 +148,7 @@ pub(super) async fn admit_submissions(
     api: &Arc<Api>,
     mut receiver: mpsc::UnboundedReceiver<Submission>,
 ) {
-    let config =
-        api.handle.get_config().build_consensus_config(api.handle.get_federation().committee);
-    let mut queues = SubmissionQueues::new(
-        (config.round_interval / POOLING_INTERVALS_PER_ROUND)
-            .clamp(MIN_POOLING_INTERVAL, MAX_POOLING_INTERVAL),
-    );
+    let mut queues = SubmissionQueues::new(MIN_POOLING_INTERVAL);
     loop {
         let is_queue_short = Instant::now() < queues.short_queue_until;
         // Receiving first lets a job take all that has arrived. Budgets bound that amount.
@@ -167,6 +162,9 @@ pub(super) async fn admit_submissions(
             job = queues.refusals.take_job(false) => (job, true),
             job = queues.verifications.take_job(is_queue_short) => (job, false),
         };
+        let round_interval = api.handle.get_consensus_status().round_interval;
+        queues.verifications.pooling_interval = (round_interval / POOLING_INTERVALS_PER_ROUND)
+            .clamp(MIN_POOLING_INTERVAL, MAX_POOLING_INTERVAL);
         let api = api.clone();
         tokio::spawn(async move {
             process_submissions(&api, submissions, is_refusing).await;

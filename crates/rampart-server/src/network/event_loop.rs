@@ -5,14 +5,14 @@ use super::handshake::Connection;
 use super::inbound::Inbound;
 use super::link::{Link, LinkContext, LinkError, READ_BUFFER_BYTES, ReadOutcome};
 use super::read_limiter::ReadLimiter;
-use super::{Command, NetworkSetup};
-use crate::{mailbox::Mailbox, read_clock};
+use super::{Command, Network, NetworkSetup};
+use crate::read_clock;
 use mio::{Events, Interest, Poll, Token};
 use rampart_core::link::{Turn, UplinkScheduler};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
 use rand::SeedableRng;
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, time::Duration};
 
 /// Every other token is a server index.
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -25,7 +25,7 @@ const TIMER_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct EventLoop {
     poll: Poll,
-    commands: Arc<Mailbox<Command>>,
+    network: Network,
     links: Vec<Option<Box<Link>>>,
     context: LinkContext,
     /// The peers to read in the next pass. Those that have waited longest come first.
@@ -40,16 +40,11 @@ pub(super) struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new(
-        setup: NetworkSetup,
-        poll: Poll,
-        commands: Arc<Mailbox<Command>>,
-        seed: [u8; 32],
-    ) -> Self {
+    pub fn new(setup: NetworkSetup, poll: Poll, network: Network, seed: [u8; 32]) -> Self {
         let (committee, now) = (setup.federation.committee, read_clock());
         Self {
             poll,
-            commands,
+            network,
             links: committee.iter().map(|_| None).collect(),
             context: LinkContext {
                 inbound: Inbound::new(setup.inboxes, committee),
@@ -89,13 +84,16 @@ impl EventLoop {
         result
     }
 
-    /// Reads at most once in each coalescing delay. In between it waits for commands alone, so
-    /// that arriving messages accumulate without any wake-up.
+    /// Reads at most once in each read delay. In between it waits only for commands and paced
+    /// writes, so that arriving messages accumulate without any wake-up.
     fn run_passes(&mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_SERVER_COUNT + 1);
         // The earliest and the latest time of the next read.
         let (mut next_read_at, mut deadline) = (Timestamp::ZERO, Timestamp::ZERO);
-        while let Some(mut commands) = self.commands.take_all(next_read_at) {
+        let mut next_write_at = Timestamp::MAX;
+        while let Some(mut commands) =
+            self.network.commands.take_all(next_read_at.min(next_write_at))
+        {
             self.context.now = read_clock();
             let is_read_due = self.context.now >= next_read_at;
             if is_read_due {
@@ -105,8 +103,11 @@ impl EventLoop {
                     _ => self.context.now = read_clock(),
                 }
                 events.iter().for_each(|event| self.record_event(event));
-                commands.extend(self.commands.take_all(Timestamp::ZERO).into_iter().flatten());
-                next_read_at = self.context.now + self.context.settings.coalescing_delay;
+                commands
+                    .extend(self.network.commands.take_all(Timestamp::ZERO).into_iter().flatten());
+                let LinkContext { now, settings, .. } = &self.context;
+                next_read_at =
+                    *now + settings.compute_read_delay(self.network.get_round_interval());
             }
             commands.into_iter().for_each(|command| self.handle_command(command));
             let mut is_unfinished = self.write_links();
@@ -120,8 +121,11 @@ impl EventLoop {
 
             let now = self.context.now;
             let throttle_end = (!self.read_order.is_empty()).then_some(now + MIN_THROTTLE_DELAY);
-            let deadlines =
-                [self.context.uplink.get_deadline(), throttle_end].into_iter().flatten();
+            let uplink_deadline = self.context.uplink.get_deadline();
+            next_write_at = uplink_deadline.map_or(Timestamp::MAX, |time| {
+                time.max(now + self.context.settings.coalescing_delay)
+            });
+            let deadlines = [uplink_deadline, throttle_end].into_iter().flatten();
             deadline = deadlines.fold(self.timers_checked_at + TIMER_INTERVAL, Ord::min);
             if is_unfinished {
                 (next_read_at, deadline) = (now, now);

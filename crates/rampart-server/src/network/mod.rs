@@ -31,7 +31,8 @@ use prometheus_client::metrics::counter::Counter;
 use rampart_core::link::OutgoingMessage;
 use rampart_core::protocol::{DataRequest, Envelope, LedgerMessage, Message, TrafficClass};
 use rampart_types::{Federation, ServerIndex, ServerSet, encode};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
 
 /// Totals over all links.
 #[derive(Clone)]
@@ -101,6 +102,8 @@ enum Command {
 pub(crate) struct Network {
     commands: Arc<Mailbox<Command>>,
     waker: Arc<mio::Waker>,
+    /// The current round interval of consensus.
+    round_interval_us: Arc<AtomicU64>,
     connector_tasks: Arc<parking_lot::Mutex<tokio::task::JoinSet<()>>>,
 }
 
@@ -116,11 +119,12 @@ impl Network {
         let network = Self {
             commands: Arc::default(),
             waker: Arc::new(mio::Waker::new(poll.registry(), event_loop::WAKER_TOKEN)?),
+            round_interval_us: Arc::default(),
             connector_tasks: Arc::default(),
         };
         *network.connector_tasks.lock() =
             connector::spawn_tasks(&setup, identity, listener, network.clone());
-        let event_loop = EventLoop::new(setup, poll, network.commands.clone(), generate_seed()?);
+        let event_loop = EventLoop::new(setup, poll, network.clone(), generate_seed()?);
         Ok((network, move || event_loop.run()))
     }
 
@@ -157,6 +161,15 @@ impl Network {
     /// Closes the links of `peers`, and neither dials nor accepts them until the next call.
     pub fn set_banned(&self, peers: ServerSet) {
         self.push_commands(vec![Command::SetBanned(peers)]);
+    }
+
+    /// Scales the delay between two passes over the sockets to `interval`.
+    pub fn set_round_interval(&self, interval: Duration) {
+        self.round_interval_us.store(interval.as_micros() as u64, Relaxed);
+    }
+
+    fn get_round_interval(&self) -> Duration {
+        Duration::from_micros(self.round_interval_us.load(Relaxed))
     }
 
     /// Closes the listener and all links.

@@ -11,6 +11,9 @@ const MESSAGE_SLACK_BYTES: usize = 64 << 10;
 /// Below this size, a wake-up for each message costs less than any delay.
 const MIN_COALESCING_SERVER_COUNT: usize = 24;
 const WAKE_UPS_PER_ROUND: u32 = 24;
+/// The same for the time by which a shortage of CPU lengthens a round. Each wake-up then finds cold
+/// caches; see `journal/pacing-by-cpu-time.md`.
+const WAKE_UPS_PER_EXTENSION: u32 = 6;
 
 /// Timers and limits that depend on the federation or the configuration.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +22,7 @@ pub(crate) struct LinkSettings {
     pub max_message_bytes: usize,
     /// The pacing interval of consensus.
     pub round_interval: Duration,
-    /// The shortest time between two passes over readable sockets.
+    /// The shortest time between two passes over the sockets while rounds take `round_interval`.
     pub coalescing_delay: Duration,
     /// The longest time without a write. All liveness timeouts are multiples of it.
     pub keepalive_interval: Duration,
@@ -50,7 +53,9 @@ impl LinkSettings {
                 ..MIN_COALESCING_SERVER_COUNT => Duration::ZERO,
                 _ => round_interval / WAKE_UPS_PER_ROUND,
             },
-            keepalive_interval: (round_interval * 6).max(Duration::from_secs(1)),
+            keepalive_interval: (round_interval * 6)
+                .max(consensus.max_round_interval)
+                .max(Duration::from_secs(1)),
             ping_interval: (round_interval * 30).max(Duration::from_secs(2)),
             max_dial_backoff: (round_interval * 20).max(Duration::from_secs(1)),
             shortest_round,
@@ -59,6 +64,15 @@ impl LinkSettings {
                 .max(federation.get_link_bytes_per_second()),
             upload_bytes_per_second: consensus.upload_bytes_per_second,
         }
+    }
+
+    /// Returns the shortest time between two reads of the sockets while rounds take `interval`.
+    pub fn compute_read_delay(&self, interval: Duration) -> Duration {
+        if self.coalescing_delay.is_zero() {
+            return Duration::ZERO;
+        }
+        self.coalescing_delay
+            + interval.saturating_sub(self.round_interval) / WAKE_UPS_PER_EXTENSION
     }
 
     /// Returns the silence after which a peer does not count toward a reachable quorum.

@@ -17,16 +17,12 @@ pub const TEST_ACCOUNT_AGE: u32 = 90;
 const CHAIN_CPU_SHARE: f64 = 0.03;
 /// The largest share of a day that a chain takes, so that a slowed prover still finishes in time.
 const MAX_CHAIN_DAY_SHARE: f64 = 0.1;
-/// The share of a machine's cores that empty rounds take, which leaves the rest for events.
-const ROUND_CPU_SHARE: f64 = 0.4;
-/// The same on one or two cores, where clients and a few thousand events a second need the rest.
-const SMALL_MACHINE_ROUND_CPU_SHARE: f64 = 0.2;
 /// The share of a machine's cores for which verification jobs may run or wait.
-const VERIFICATION_CPU_SHARE: f64 = 0.3;
-/// Below this load, skipping signatures would cost more latency than it saves.
-const MIN_VERIFICATION_PERCENT: i64 = 8;
-/// Rounds lengthen up to this many intervals while signature checks lag.
-const MAX_ROUND_INTERVAL_FACTOR: i64 = 3;
+const VERIFICATION_CPU_SHARE: f64 = 0.1;
+/// Rounds lengthen up to this many intervals while CPU time is short.
+const MAX_ROUND_INTERVAL_FACTOR: i64 = 10;
+/// The range of that limit. Other programs can take most of the machine from a small cluster too.
+const MAX_ROUND_INTERVALS_MS: [i64; 2] = [500, 180_000];
 /// From this many servers on one disk, its bandwidth limits the event rate before the CPU does.
 const MIN_SHARED_DISK_SERVER_COUNT: usize = 16;
 /// High enough that no server on loopback forwards events for lack of bandwidth.
@@ -104,7 +100,7 @@ impl FederationSpec {
         spec.set_config("worker_thread_count", thread_count as i64);
         if cores_per_server < 1.0 {
             let percent = (VERIFICATION_CPU_SHARE * cores_per_server * 100.0) as i64;
-            spec.set_config("verification_load_percent", percent.max(MIN_VERIFICATION_PERCENT));
+            spec.set_config("verification_load_percent", percent.max(1));
         }
         if server_count >= MIN_SHARED_DISK_SERVER_COUNT {
             spec.set_config("write_payload_once", true);
@@ -130,9 +126,15 @@ impl FederationSpec {
         let idle_interval_ms = (4 * round_interval_ms).clamp(50, 500).max(round_interval_ms);
         self.set_config("round_interval_ms", round_interval_ms);
         self.set_config("idle_round_interval_ms", idle_interval_ms);
-        self.set_config("max_round_interval_ms", MAX_ROUND_INTERVAL_FACTOR * round_interval_ms);
+        let [lowest_ms, highest_ms] = MAX_ROUND_INTERVALS_MS;
+        let max_interval_ms =
+            (MAX_ROUND_INTERVAL_FACTOR * round_interval_ms).clamp(lowest_ms, highest_ms);
+        self.set_config("max_round_interval_ms", max_interval_ms);
         // A vertex is served about 10 rounds after its creation.
-        self.set_config("freshness_bound_ms", (25 * idle_interval_ms).max(5000));
+        self.set_config(
+            "freshness_bound_ms",
+            (25 * idle_interval_ms).max(10 * max_interval_ms).max(5000),
+        );
     }
 
     /// Checks everything that [`super::create_federation`] would otherwise reject midway.
@@ -177,12 +179,11 @@ pub fn calibrate_day_iterations(chain_duration: Duration) -> u64 {
     (iterations as u64).clamp(1, MAX_JSON_INTEGER)
 }
 
-/// A round costs each server about 2 ms of CPU time, plus 0.17 ms for each peer, on a busy
-/// machine without AVX-512. A shorter interval would take the time that events need.
+/// Returns a lower bound: on the fastest machines a round costs each server about 3 ms of CPU time,
+/// plus 0.04 ms for each peer. The servers lengthen their rounds to what the machine allows.
 fn compute_round_interval_ms(server_count: usize, core_count: usize) -> u32 {
-    let round_cpu_ms = server_count as f64 * (0.17 * server_count as f64 + 2.0);
-    let share = if core_count <= 2 { SMALL_MACHINE_ROUND_CPU_SHARE } else { ROUND_CPU_SHARE };
-    (round_cpu_ms / core_count as f64 / share).clamp(5.0, 60_000.0).round() as u32
+    let round_cpu_ms = server_count as f64 * (0.04 * server_count as f64 + 3.0);
+    (round_cpu_ms / core_count as f64).clamp(5.0, 60_000.0).round() as u32
 }
 
 fn validate_server_count(server_count: usize) -> Result<()> {
@@ -209,7 +210,7 @@ mod tests {
     fn round_interval_grows_with_servers_per_core() {
         let intervals = [(4, 32), (4, 2), (100, 32), (400, 32), (1000, 32), (1000, 1)]
             .map(|(server_count, core_count)| compute_round_interval_ms(server_count, core_count));
-        assert_eq!(intervals, [5, 27, 148, 2188, 13_438, 60_000]);
+        assert_eq!(intervals, [5, 6, 22, 238, 1344, 43_000]);
     }
 
     #[test]

@@ -19,10 +19,8 @@ pub struct ConsensusConfig {
     pub round_interval: Duration,
     /// The shortest time between two proposals while the federation is idle.
     pub idle_round_interval: Duration,
-    /// The time up to which a round is lengthened while this server's verification is more than
-    /// a round behind, so that a saturated federation spends its CPU time on events instead of
-    /// rounds. It is zero (off) by default, because one slow server can then lengthen the rounds of
-    /// a bare quorum. Set it where servers share a machine; see `journal/event-cost.md`.
+    /// The limit up to which a shortage of CPU time lengthens rounds: waits for a core, or
+    /// verification that is more than a round behind. See `journal/pacing-by-cpu-time.md`.
     pub max_round_interval: Duration,
     /// The capacity of this server's uplink. Events that do not fit it are forwarded to peers.
     pub upload_bytes_per_second: u64,
@@ -40,6 +38,9 @@ pub struct ConsensusConfig {
 }
 
 impl ConsensusConfig {
+    /// The default of [`Self::max_round_interval`], in round intervals.
+    pub const DEFAULT_MAX_ROUND_INTERVAL_FACTOR: u32 = 2;
+
     /// Returns the defaults for a server with one core and a 200 Mbit/s link.
     pub fn for_committee(committee: Committee) -> Self {
         let round_interval =
@@ -47,7 +48,7 @@ impl ConsensusConfig {
         Self {
             round_interval,
             idle_round_interval: round_interval.max(Duration::from_millis(200)),
-            max_round_interval: Duration::ZERO,
+            max_round_interval: round_interval * Self::DEFAULT_MAX_ROUND_INTERVAL_FACTOR,
             upload_bytes_per_second: 25_000_000,
             federation_link_bytes_per_second: None,
             verification_job_count: 1,
@@ -83,6 +84,8 @@ pub enum ConsensusInput {
     /// The result of [`VerificationJob::run`].
     Verified(VerificationResult),
     Ledger(LedgerReport),
+    /// The time for which the previous poll was due or running and had no core.
+    CpuWait(Duration),
 }
 
 /// An output of the consensus machine.
@@ -178,6 +181,8 @@ pub struct ConsensusStatus {
     pub round: Round,
     /// When `round` last increased.
     pub round_advanced_at: Timestamp,
+    /// The configured round interval, or the longer one that this server's CPU time allows.
+    pub round_interval: Duration,
     /// The last commit that consensus has ordered.
     pub commit_index: CommitIndex,
     pub queued_event_bytes: usize,

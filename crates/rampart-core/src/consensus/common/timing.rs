@@ -15,6 +15,8 @@ const MAX_ROUND_IN_IDLE_INTERVALS: u32 = 10;
 const MIN_ROUND_TRIPS_IN_GC_DEPTH: u32 = 6;
 /// The longest round trip that pacing allows for, which bounds the gain from a false one.
 const MAX_PACED_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// A round lasts at least this many times as long as the consensus thread waits for a core in it.
+const CPU_WAIT_FACTOR: u32 = 4;
 
 /// The pacing interval and the estimated duration of a round.
 pub struct Timing {
@@ -22,6 +24,10 @@ pub struct Timing {
     round: Round,
     round_advanced_at: Timestamp,
     round_duration: Duration,
+    /// The consensus thread's wait for a core since `round_advanced_at`.
+    cpu_wait: Duration,
+    /// The moving average of that wait in a round, times [`CPU_WAIT_FACTOR`].
+    cpu_interval: Duration,
     longest_round_trip: Duration,
     /// The shortest pacing interval that the farthest peer can follow.
     distance_interval: Duration,
@@ -38,6 +44,8 @@ impl Timing {
             round: Round(0),
             round_advanced_at: now,
             round_duration: config.round_interval,
+            cpu_wait: Duration::ZERO,
+            cpu_interval: config.round_interval,
             longest_round_trip: Duration::ZERO,
             distance_interval: Duration::ZERO,
             is_active: false,
@@ -53,22 +61,42 @@ impl Timing {
         }
         let round_count = u32::try_from(quorum_round.0 - self.round.0).unwrap_or(u32::MAX);
         let elapsed = now.saturating_sub(self.round_advanced_at) / round_count;
+        let cpu_wait = std::mem::take(&mut self.cpu_wait) / round_count;
+        let cpu_sample = (cpu_wait * CPU_WAIT_FACTOR).min(self.config.max_round_interval);
+        self.cpu_interval = (self.cpu_interval * 3 + cpu_sample) / 4;
+        let interval = self.get_round_interval();
+        let idle_interval = self.config.idle_round_interval.max(interval);
         // An idle round is a sample only if something other than pacing made it slow.
-        let is_paced = elapsed < self.config.idle_round_interval * 3 / 2;
+        let is_paced = elapsed < idle_interval * 3 / 2;
         if !(std::mem::replace(&mut self.was_idle, !self.is_active) && is_paced) {
             let sample = elapsed.min(self.round_duration * 3);
-            let limit = self.config.idle_round_interval.max(self.config.round_interval)
-                * MAX_ROUND_IN_IDLE_INTERVALS;
-            self.round_duration =
-                ((self.round_duration * 7 + sample) / 8).clamp(self.config.round_interval, limit);
+            let limit = idle_interval * MAX_ROUND_IN_IDLE_INTERVALS;
+            self.round_duration = ((self.round_duration * 7 + sample) / 8).clamp(interval, limit);
         } else {
-            self.round_duration = self
-                .round_duration
-                .min((self.round_duration * 7 + elapsed) / 8)
-                .max(self.config.round_interval);
+            self.round_duration =
+                self.round_duration.min((self.round_duration * 7 + elapsed) / 8).max(interval);
         }
         (self.round, self.round_advanced_at) = (quorum_round, now);
         true
+    }
+
+    /// Counts time for which the consensus thread has waited for a core.
+    pub fn add_cpu_wait(&mut self, duration: Duration) {
+        self.cpu_wait += duration;
+    }
+
+    /// Returns the shortest round under load that this server's CPU time allows, from
+    /// `round_interval` to `max_round_interval`.
+    pub fn get_round_interval(&self) -> Duration {
+        self.config.round_interval.max(self.cpu_interval)
+    }
+
+    /// Returns how long a proposal waits beyond the pacing interval for the remaining vertices of a
+    /// round. It is zero unless CPU time is short, when slower servers would otherwise fall behind.
+    pub fn get_straggler_timeout(&self) -> Duration {
+        let extension = self.get_round_interval() - self.config.round_interval;
+        (extension * 2)
+            .min(self.config.max_round_interval.saturating_sub(self.get_pacing_interval()))
     }
 
     /// Selects the pacing interval.
@@ -92,10 +120,8 @@ impl Timing {
 
     /// Returns the shortest time between two proposals at the present load.
     pub fn get_pacing_interval(&self) -> Duration {
-        let config = &self.config;
-        let interval =
-            if self.is_active { config.round_interval } else { config.idle_round_interval };
-        interval.max(self.distance_interval)
+        let interval = self.get_round_interval().max(self.distance_interval);
+        if self.is_active { interval } else { interval.max(self.config.idle_round_interval) }
     }
 
     /// Returns the estimated duration of a round at the present load.
@@ -110,7 +136,7 @@ impl Timing {
 
     /// Returns the duration of a round that only pacing and the distances between servers limit.
     pub fn get_unloaded_round_duration(&self) -> Duration {
-        self.config.round_interval.max(self.longest_round_trip.min(MAX_PACED_ROUND_TRIP) / 2)
+        self.get_round_interval().max(self.longest_round_trip.min(MAX_PACED_ROUND_TRIP) / 2)
     }
 
     /// Returns the period of repair, and the time for which missing data counts as in flight.
@@ -120,7 +146,7 @@ impl Timing {
 
     /// Returns the time for which payloads accumulate before their signatures are verified together.
     pub fn get_pooling_delay(&self) -> Duration {
-        self.config.round_interval / 12
+        self.get_round_interval() / 12
     }
 
     /// Returns the time without progress after which this server repeats its requests to all peers.
@@ -131,5 +157,30 @@ impl Timing {
     /// Returns whether the quorum round has not increased for the stall timeout.
     pub fn is_stalled(&self, now: Timestamp) -> bool {
         now >= self.round_advanced_at + self.get_stall_timeout()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rampart_types::Committee;
+
+    /// Runs 40 paced rounds that each have a CPU wait of `wait_ms`, and returns the pacing interval.
+    fn settle_interval_ms(timing: &mut Timing, wait_ms: u64) -> u128 {
+        timing.set_active(true);
+        for _ in 0..40 {
+            timing.add_cpu_wait(Duration::from_millis(wait_ms));
+            let now = timing.round_advanced_at + timing.get_pacing_interval();
+            timing.observe_round(timing.round + 1, now);
+        }
+        (timing.get_pacing_interval() + Duration::from_micros(500)).as_millis()
+    }
+
+    #[test]
+    fn the_interval_follows_the_cpu_wait_within_the_configured_range() {
+        let config = ConsensusConfig::for_committee(Committee::new(400).unwrap());
+        let mut timing = Timing::new(config, Timestamp::ZERO);
+        let intervals = [40, 75, 5000, 40].map(|wait_ms| settle_interval_ms(&mut timing, wait_ms));
+        assert_eq!(intervals, [200, 300, 400, 200]);
     }
 }

@@ -23,6 +23,7 @@ impl Consensus {
                 self.effects.complete_write();
                 self.certifier.complete_write(&self.view, &mut self.effects);
             }
+            ConsensusInput::CpuWait(duration) => self.view.timing.add_cpu_wait(duration),
             ConsensusInput::Verified(result) => self.handle_verification(result),
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.certifier.add_checkpoint(&self.view, checkpoint)

@@ -205,7 +205,7 @@ impl Consensus {
     fn get_proposal_time(&self) -> Option<Timestamp> {
         match self.proposal_wait {
             ProposalWait::Timer(due_at) => Some(due_at),
-            ProposalWait::Input | ProposalWait::Quorum { .. } => None,
+            ProposalWait::Input | ProposalWait::Backlog(_) | ProposalWait::Quorum { .. } => None,
         }
     }
 
@@ -216,7 +216,7 @@ impl Consensus {
             || (matches!(self.proposal_wait, ProposalWait::Quorum { .. })
                 && !self.view.timing.is_stalled(self.view.now));
         let proposal_due_at = match self.proposal_wait {
-            ProposalWait::Timer(due_at) => Some(due_at),
+            ProposalWait::Timer(due_at) | ProposalWait::Backlog(due_at) => Some(due_at),
             ProposalWait::Quorum { timeout_at, .. } => timeout_at,
             ProposalWait::Input => None,
         };

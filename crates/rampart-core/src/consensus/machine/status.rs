@@ -47,6 +47,7 @@ impl Consensus {
             resume_cause: self.recovery.find_resume_cause(&self.view),
             round: dag.get_quorum_round(),
             round_advanced_at: self.view.timing.get_round_advanced_at(),
+            round_interval: self.view.timing.get_round_interval(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
             is_queue_half_full: self.mempool.is_backlogged(&self.view),

@@ -120,7 +120,7 @@ impl Consensus {
         let Some(due_at) = self.synchronizer.get_verification_deadline() else { return false };
         let (view, now) = (&self.view, self.view.now);
         let is_proposal_due = view.dag.get_quorum_round() >= view.get_own_round()
-            && self.proposer.get_due_time(view, self.batches.get_backlog_deadline()) <= now;
+            && self.proposer.get_due_time(view) <= now;
         due_at.min(self.schedule.next_repair_at) <= now
             || self.get_vertex_request_deadline().is_some_and(|due_at| due_at <= now)
             || is_proposal_due && self.may_propose() && !self.effects.is_writing()

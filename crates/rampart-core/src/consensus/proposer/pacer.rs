@@ -3,7 +3,7 @@
 use crate::Timestamp;
 use crate::consensus::common::View;
 use rampart_types::{Round, ServerIndex};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The number of rounds above the base round for which send times are kept.
 const LOOKAHEAD_ROUND_COUNT: u64 = 3;
@@ -37,8 +37,8 @@ impl Pacer {
     }
 
     /// Returns when the next proposal is due: at once if others have overtaken this server, and
-    /// otherwise after the pacing interval and `backlog_deadline`.
-    pub fn get_due_time(&self, view: &View, backlog_deadline: Timestamp) -> Timestamp {
+    /// otherwise after the pacing interval, which is longer while a vertex `is_expected`.
+    pub fn get_due_time(&self, view: &View, is_expected: bool) -> Timestamp {
         let (own_round, weak_quorum) =
             (view.get_own_round(), view.get_committee().get_weak_quorum());
         let is_overtaken = view.dag.get_quorum_round() > own_round
@@ -52,6 +52,8 @@ impl Pacer {
         let phase = round_start.map_or(proposed_at, |start| {
             (*start).clamp(proposed_at.saturating_sub(interval / 2), proposed_at)
         });
-        (phase + interval).max(backlog_deadline)
+        phase
+            + interval
+            + if is_expected { view.timing.get_straggler_timeout() } else { Duration::ZERO }
     }
 }

@@ -23,6 +23,8 @@ pub enum ProposalWait {
     Input,
     /// The pacing interval, which ends at this time.
     Timer(Timestamp),
+    /// The verification of payloads from before the previous proposal, at most until this time.
+    Backlog(Timestamp),
     /// A quorum of eligible vertices in `round`. Held ones complete it from `timeout_at` on.
     Quorum { round: Round, timeout_at: Option<Timestamp> },
 }
@@ -120,8 +122,8 @@ impl Proposer {
     }
 
     /// Returns the time before which [`Self::select_parents`] returns [`ProposalWait::Timer`].
-    pub fn get_due_time(&self, view: &View, backlog_deadline: Timestamp) -> Timestamp {
-        self.pacer.get_due_time(view, backlog_deadline)
+    pub fn get_due_time(&self, view: &View) -> Timestamp {
+        self.pacer.get_due_time(view, !self.find_expected(view, view.get_own_round()).is_empty())
     }
 
     /// Returns the round and the strong parents of the next vertex if it is due, and the caller must
@@ -134,10 +136,14 @@ impl Proposer {
         view: &View,
         backlog_deadline: Timestamp,
     ) -> Result<(Round, ServerSet), ProposalWait> {
-        let due_at = self.get_due_time(view, backlog_deadline);
+        let due_at = self.get_due_time(view);
         let (quorum_round, own_round) = (view.dag.get_quorum_round(), view.get_own_round());
         if view.now < due_at {
             return Err(ProposalWait::Timer(due_at));
+        }
+        // A batch needs a quorum of acknowledgements, so `f + 1` fast verifiers do not end this wait.
+        if quorum_round == own_round && view.now < backlog_deadline {
+            return Err(ProposalWait::Backlog(backlog_deadline));
         }
         if quorum_round < own_round {
             return Err(ProposalWait::Quorum { round: own_round, timeout_at: None });

@@ -3,7 +3,8 @@
 use super::equivocation::sign_twin;
 use super::synchronization::receive_broadcasts;
 use super::*;
-use crate::protocol::RecoveryReply;
+use crate::consensus::common::Timing;
+use crate::protocol::{Payload, RecoveryReply};
 
 /// The time between two rounds, which is the idle pacing interval.
 const ROUND_DURATION: Duration = Duration::from_millis(200);
@@ -80,7 +81,15 @@ impl TestProposer {
 
     /// Delivers `vertices` a round later, and returns the vertex that the server then broadcasts.
     fn propose_after(&mut self, vertices: &[Arc<Vertex>]) -> Option<Arc<Vertex>> {
-        self.now += ROUND_DURATION;
+        self.propose_with_delay(ROUND_DURATION, vertices)
+    }
+
+    fn propose_with_delay(
+        &mut self,
+        delay: Duration,
+        vertices: &[Arc<Vertex>],
+    ) -> Option<Arc<Vertex>> {
+        self.now += delay;
         receive_broadcasts(&mut self.server, self.now, vertices);
         let mut proposal = None;
         for output in self.server.poll_outputs(self.now) {
@@ -313,5 +322,50 @@ fn serves_an_own_vertex_only_once_it_is_durable() {
         let vertices = messages.filter(|(_, it)| matches!(it, ConsensusMessage::Vertex(_)));
         assert_eq!(vertices.count(), expected_count);
         server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
+    }
+}
+
+#[test]
+fn a_verification_backlog_delays_a_proposal_until_a_quorum_is_ahead_or_the_limit_passes() {
+    let limit = ConsensusConfig::for_committee(Committee::new(7).unwrap()).max_round_interval;
+    for (ahead_count, delay, is_proposed) in
+        [(4, limit / 2, false), (4, limit, true), (5, limit / 2, true)]
+    {
+        let mut proposer = TestProposer::new();
+        let (fixture, server) = (&proposer.fixture, &mut proposer.server);
+        let batch = fixture.sign_event().as_bytes().clone();
+        let mut first_round = fixture.sign_round(&[]);
+        first_round[0] =
+            fixture.sign_vertex(1, &[], |body| body.batch = Some(BatchHeader::compute(&batch)));
+        let second_round = fixture.sign_round(&first_round);
+        let third_round = fixture.sign_round(&second_round);
+        receive_message(server, proposer.now, 1, ConsensusMessage::Batch(Payload(batch)));
+        assert!(proposer.propose_with_delay(Duration::ZERO, &first_round).is_none());
+        assert!(proposer.propose_after(&[]).is_some());
+
+        let vertices = [&second_round, &third_round[..ahead_count]].concat();
+        let proposal = proposer.propose_with_delay(delay, &vertices);
+
+        assert_eq!(proposal.is_some(), is_proposed, "{ahead_count} {delay:?}");
+    }
+}
+
+#[test]
+fn a_proposal_waits_for_an_expected_vertex_only_while_cpu_time_is_short() {
+    for (cpu_wait_ms, vertex_count, is_proposed) in [(0, 5, true), (150, 5, false), (150, 6, true)]
+    {
+        let mut proposer = TestProposer::new();
+        let mut config = ConsensusConfig::for_committee(Committee::new(7).unwrap());
+        config.max_round_interval = Duration::from_secs(1);
+        proposer.server.view.timing = Timing::new(config, proposer.now);
+        let first_round = proposer.fixture.sign_round(&[]);
+        let second_round = proposer.fixture.sign_round(&first_round);
+        let input = ConsensusInput::CpuWait(Duration::from_millis(cpu_wait_ms));
+        proposer.server.handle_input(proposer.now, input);
+        proposer.propose_after(&first_round).unwrap();
+
+        let proposal = proposer.propose_after(&second_round[..vertex_count]);
+
+        assert_eq!(proposal.is_some(), is_proposed, "{cpu_wait_ms} {vertex_count}");
     }
 }
