@@ -259,7 +259,7 @@ async fn peers_get_a_vertex_and_its_paced_batch_in_one_write() {
     // Only the peers can connect, so no second connection replaces a link.
     let unused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     setup.addresses[1..].fill(unused_listener.local_addr().unwrap().into());
-    setup.settings.upload_bytes_per_second = 200_000;
+    setup.settings.upload_bytes_per_second = 50_000;
     setup.settings.round_interval = Duration::from_millis(1200);
     let sender = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
     let mut receivers: Vec<_> = (1..4).map(|index| fixture.start_server(index)).collect();
@@ -267,7 +267,7 @@ async fn peers_get_a_vertex_and_its_paced_batch_in_one_write() {
 
     // Each write takes 89 ms of the uplink.
     let started_at = read_clock();
-    sender.send(&[1, 2, 3], vec![build_marker(1), build_batch(15_000)]);
+    sender.send(&[1, 2, 3], vec![build_marker(1), build_batch(3750)]);
     while receivers.iter().any(|receiver| receiver.messages.is_empty()) {
         assert!(read_clock() < started_at + TEST_TIMEOUT);
         for receiver in &mut receivers {
