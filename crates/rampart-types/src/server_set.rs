@@ -28,6 +28,7 @@ impl ServerSet {
     }
 
     /// Adds `server` and returns whether it was absent. Panics at or above [`MAX_SERVER_COUNT`].
+    #[inline]
     pub fn insert(&mut self, server: ServerIndex) -> bool {
         let was_absent = !self.contains(server);
         self.0[server.as_usize() / 64] |= 1 << (server.0 % 64);
@@ -35,11 +36,13 @@ impl ServerSet {
     }
 
     /// Removes `server`. Panics at or above [`MAX_SERVER_COUNT`].
+    #[inline]
     pub fn remove(&mut self, server: ServerIndex) {
         self.0[server.as_usize() / 64] &= !(1 << (server.0 % 64));
     }
 
     /// Returns whether `server` is a member.
+    #[inline]
     pub fn contains(&self, server: ServerIndex) -> bool {
         let word = self.0.get(server.as_usize() / 64);
         word.is_some_and(|word| word >> (server.0 % 64) & 1 == 1)
@@ -58,16 +61,19 @@ impl ServerSet {
     }
 
     /// Returns whether the set has no member.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.iter().fold(0, |union, word| union | word) == 0
     }
 
     /// Returns whether every member is also in `other`.
+    #[inline]
     pub fn is_subset(&self, other: &Self) -> bool {
         (*self - *other).is_empty()
     }
 
     /// Iterates over the members in ascending order.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = ServerIndex> + use<> {
         let mut words = self.0;
         let mut word_index = 0;
@@ -93,11 +99,13 @@ impl ServerSet {
     }
 
     /// Returns the bitmap. Bit `i` of word `w` is server `64 w + i`.
+    #[inline]
     pub fn as_words(&self) -> &[u64] {
         &self.0
     }
 
     /// Reads the leading words of a bitmap, as [`Self::as_words`] returns them.
+    #[inline]
     pub fn from_words(mut words: impl Iterator<Item = u64>) -> Self {
         Self(std::array::from_fn(|_| words.next().unwrap_or(0)))
     }
@@ -126,6 +134,7 @@ macro_rules! implement_set_operator {
     ($operator:ident, $method:ident, $assign:ident, $assign_method:ident, $combine:expr) => {
         impl ops::$operator for ServerSet {
             type Output = Self;
+            #[inline]
             fn $method(self, other: Self) -> Self {
                 let combine: fn(u64, u64) -> u64 = $combine;
                 Self(std::array::from_fn(|index| combine(self.0[index], other.0[index])))
@@ -133,6 +142,7 @@ macro_rules! implement_set_operator {
         }
 
         impl ops::$assign for ServerSet {
+            #[inline]
             fn $assign_method(&mut self, other: Self) {
                 *self = ops::$operator::$method(*self, other);
             }
@@ -142,6 +152,7 @@ macro_rules! implement_set_operator {
 
 implement_set_operator!(BitOr, bitor, BitOrAssign, bitor_assign, |left, right| left | right);
 implement_set_operator!(BitAnd, bitand, BitAndAssign, bitand_assign, |left, right| left & right);
+implement_set_operator!(BitXor, bitxor, BitXorAssign, bitxor_assign, |left, right| left ^ right);
 implement_set_operator!(Sub, sub, SubAssign, sub_assign, |left, right| left & !right);
 
 impl FromIterator<ServerIndex> for ServerSet {

@@ -56,6 +56,13 @@ impl AuthorQueue {
         self.pending.is_empty()
     }
 
+    /// Returns whether every pending proposal waits only for a verification job.
+    pub fn is_verifying(&self, store: &BatchStore) -> bool {
+        self.pending.iter().all(|PendingProposal { proposal, is_admitted, .. }| {
+            *is_admitted && matches!(store.get_state(&proposal.header), Some(BatchState::Verifying))
+        })
+    }
+
     /// Queues `proposal`. If it `is_admitted` already, the author is not charged for it.
     pub fn add_proposal(&mut self, view: &View, proposal: Proposal, is_admitted: bool) {
         self.pending.push(PendingProposal { proposal, in_transit_since: view.now, is_admitted });

@@ -64,6 +64,8 @@ pub struct Availability {
     queues: Vec<AuthorQueue>,
     /// The authors whose queues have a pending proposal.
     pending_authors: ServerSet,
+    /// Those whose proposals all wait for the pool, and need no review until the next pruning.
+    verifying_authors: ServerSet,
     pool: VerificationPool,
     store: BatchStore,
     fetcher: BatchFetcher,
@@ -89,6 +91,7 @@ impl Availability {
                 .map(|_| AuthorQueue::new(rate, federation))
                 .collect(),
             pending_authors: ServerSet::EMPTY,
+            verifying_authors: ServerSet::EMPTY,
             pool: VerificationPool::new(config),
             store: BatchStore::new(config.retained_batch_bytes, draw_seed()),
             fetcher: BatchFetcher::new(federation.committee, rate, [draw_seed(), draw_seed()]),
@@ -348,7 +351,7 @@ impl Availability {
         self.store_deferred(view, effects);
         self.verify_pinned(view);
         self.fetcher.skip_to(catch_up_index);
-        for author in self.pending_authors.iter() {
+        for author in (self.pending_authors - self.verifying_authors).iter() {
             let queue = &mut self.queues[author.as_usize()];
             queue.drop_obsolete(&self.store, &mut self.fetcher, committer);
             if let Some(list) = self.pins.get_confirmed_lists().get(&author) {
@@ -379,6 +382,7 @@ impl Availability {
         self.fetcher.skip_to(stored_index);
         self.available = self.available.split_off(&(prune_round + 1));
         self.store.prune(prune_round);
+        self.verifying_authors = ServerSet::EMPTY;
         self.store.release_stored(view, stored_index);
         self.pool.drop_pruned(|header| self.store.get_state(&header).is_none());
     }
@@ -417,6 +421,10 @@ impl Availability {
             self.available.entry(round).or_default().insert(author);
             let batch = self.store.get_batch(&header);
             self.newly_available.extend(batch.map(|batch| (round, author, batch.clone())));
+        }
+        match queue.is_verifying(&self.store) {
+            true => _ = self.verifying_authors.insert(author),
+            false => self.verifying_authors.remove(author),
         }
         match queue.is_empty() {
             true => self.pending_authors.remove(author),

@@ -42,17 +42,20 @@ fn find_unvoted_slots(
         while !slots.is_empty()
             && let Some(key) = keys.next()
         {
-            slots -= parent_vertices.get_node(key).vertex.get_strong_parents();
+            slots -= parent_vertices.get_strong_parents(key).get_authors();
         }
         slots
     };
     let parent_sets: Vec<_> =
-        voters.iter().map(|voter| vertices.get_node(voter).get_strong_parents()).collect();
+        voters.iter().map(|voter| vertices.get_strong_parents(voter)).collect();
     // The voters share most parents, which are read once.
     let first_versions = parent_sets.iter().map(|it| it.first_versions).reduce(|a, b| a & b);
     let Some(first_versions) = first_versions else { return ServerSet::EMPTY };
     let shared_parents = NodeSet { first_versions, ..NodeSet::default() };
     let slots = remove_supported(committee.to_set(), &shared_parents);
+    if slots.is_empty() {
+        return slots;
+    }
     parent_sets.iter().fold(ServerSet::EMPTY, |unvoted, parents| {
         unvoted | remove_supported(slots - unvoted, &parents.subtract(&shared_parents))
     })

@@ -65,6 +65,11 @@ impl NodeSet {
         self.first_versions.len() + self.twins.len()
     }
 
+    /// Returns whether the set has no member.
+    pub fn is_empty(&self) -> bool {
+        self.first_versions.is_empty() && self.twins.is_empty()
+    }
+
     /// Returns the distinct authors of the members.
     pub fn get_authors(&self) -> ServerSet {
         self.first_versions | self.twins.iter().map(|key| key.author).collect()
@@ -265,6 +270,19 @@ impl DagRound {
             }
         }
         children
+    }
+
+    /// Returns [`Node::get_strong_parents`] of `key`, without reading its vertex if no twin is involved.
+    pub fn get_strong_parents(&self, key: NodeKey) -> NodeSet {
+        if key.version > 0 || self.forked_nodes.first_versions.contains(key.author) {
+            return self.get_node(key).get_strong_parents();
+        }
+        let word_count = self.versions.len().div_ceil(64);
+        let words = &self.strong_edge_words[key.author.as_usize() * word_count..][..word_count];
+        NodeSet {
+            first_versions: ServerSet::from_words(words.iter().copied()),
+            ..NodeSet::default()
+        }
     }
 
     /// Returns all versions of all authors.

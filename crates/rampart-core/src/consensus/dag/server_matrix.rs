@@ -1,60 +1,64 @@
 //! A bit matrix whose rows and columns are servers, such as who acknowledges whose batch.
 
-use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
-
-/// The number of bits in a column's count.
-const COUNT_BITS: usize = MAX_SERVER_COUNT.ilog2() as usize + 1;
-
-/// 64 adjacent columns.
-#[derive(Clone)]
-struct Block {
-    /// Word `k` holds bit `k` of each column's count, so one addition updates all 64.
-    count_words: [u64; COUNT_BITS],
-    rows: Box<[u64]>,
-}
+use rampart_types::{ServerIndex, ServerSet};
 
 /// Is written by row and read by column.
 ///
 /// A round has `n²` edges, so an edge group is stored and counted as its bitmap words.
 #[derive(Default)]
 pub struct ServerMatrix {
-    /// Empty until a bit is set.
-    blocks: Vec<Block>,
+    server_count: usize,
+    /// For each 64 adjacent columns, their word of every row. Empty until a bit is set.
+    words: Vec<u64>,
+    /// Set `k` holds bit `k` of each column's count, so one addition updates all columns.
+    count_bits: Vec<ServerSet>,
 }
 
 impl ServerMatrix {
     /// Sets the bits of `columns` in `row`.
     pub fn insert(&mut self, server_count: usize, row: ServerIndex, columns: &ServerSet) {
-        if self.blocks.is_empty() && !columns.is_empty() {
-            let block = Block { count_words: [0; COUNT_BITS], rows: vec![0; server_count].into() };
-            self.blocks = vec![block; server_count.div_ceil(64)];
+        if columns.is_empty() {
+            return;
         }
-        for (block, word) in self.blocks.iter_mut().zip(columns.as_words()).filter(|it| *it.1 != 0)
-        {
-            let mut carries = word & !block.rows[row.as_usize()];
-            block.rows[row.as_usize()] |= word;
-            for count_word in &mut block.count_words {
-                (*count_word, carries) = (*count_word ^ carries, *count_word & carries);
-            }
+        if self.words.is_empty() {
+            *self = Self {
+                server_count,
+                words: vec![0; server_count * server_count.div_ceil(64)],
+                count_bits: vec![ServerSet::EMPTY; server_count.ilog2() as usize + 1],
+            };
+        }
+        let row_words = self.words[row.as_usize()..].iter_mut().step_by(server_count);
+        let new_words = row_words
+            .zip(columns.as_words())
+            .map(|(stored, word)| word & !std::mem::replace(stored, *stored | word));
+        let mut carries = ServerSet::from_words(new_words);
+        for bits in &mut self.count_bits {
+            (*bits, carries) = (*bits ^ carries, *bits & carries);
         }
     }
 
     /// Returns the number of rows whose bit in `column` is set.
     pub fn count_column(&self, column: ServerIndex) -> usize {
-        let block = self.blocks.get(column.as_usize() / 64);
-        block.map_or(0, |block| gather_bits(&block.count_words, column) as usize)
+        self.count_bits
+            .iter()
+            .rfold(0, |count, bits| count << 1 | usize::from(bits.contains(column)))
     }
 
     /// Returns the rows whose bit in `column` is set. It reads a word of every row.
     pub fn get_column(&self, column: ServerIndex) -> ServerSet {
-        let Some(block) = self.blocks.get(column.as_usize() / 64) else { return ServerSet::EMPTY };
-        ServerSet::from_words(block.rows.chunks(64).map(|words| gather_bits(words, column)))
+        let block = self.words.chunks(self.server_count.max(1)).nth(column.as_usize() / 64);
+        let chunks = block.unwrap_or_default().chunks(64);
+        ServerSet::from_words(chunks.map(|words| gather_bits(words, column)))
     }
 }
 
 /// Returns the word whose bit `i` is the bit of `column` in `words[i]`.
 fn gather_bits(words: &[u64], column: ServerIndex) -> u64 {
-    words.iter().rfold(0, |bits, word| bits << 1 | word >> (column.0 % 64) & 1)
+    // The bytes do not depend on each other, so the processor gathers several at a time.
+    let gather_byte =
+        |words: &[u64]| words.iter().rfold(0, |bits, word| bits << 1 | word >> (column.0 % 64) & 1);
+    let (chunks, rest) = words.as_chunks::<8>();
+    chunks.iter().rfold(gather_byte(rest), |bits, words| bits << 8 | gather_byte(words))
 }
 
 #[cfg(test)]

@@ -171,10 +171,11 @@ impl EdgeSelector {
         nodes: NodeSet,
     ) -> NodeSet {
         let mut held = NodeSet { first_versions: nodes.first_versions & self.avoided, ..nodes };
-        for author in (nodes.first_versions - self.avoided).iter() {
-            if self.has_held_parent(view, &vertices.get_versions(author)[0]) {
-                held.first_versions.insert(author);
-            }
+        // Usually nothing is held, and then no vertex is read.
+        if self.holds.values().any(|holds| !holds.held.is_empty()) {
+            let authors = (nodes.first_versions - self.avoided).iter();
+            let is_held = |it: &_| self.has_held_parent(view, &vertices.get_versions(*it)[0]);
+            held.first_versions |= authors.filter(is_held).collect();
         }
         let candidates = held.first_versions - self.unreleasable - view.get_excluded();
         let is_release_round = view.get_own_round().0.is_multiple_of(RELEASE_ROUND_COUNT as u64);
