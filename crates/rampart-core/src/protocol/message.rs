@@ -29,7 +29,7 @@ pub enum TrafficClass {
     OrderedBatch,
     /// Stored entries and day proofs.
     History,
-    /// Everything that can wait for idle capacity.
+    /// Batches that no commit needs yet.
     Spare,
 }
 

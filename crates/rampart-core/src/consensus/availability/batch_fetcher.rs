@@ -3,21 +3,22 @@
 use super::Proposal;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
-use crate::link::{RequestPolicy, RequestTracker};
+use crate::link::{MAX_BATCH_REQUEST_COUNT, RequestPolicy, RequestTracker};
 use crate::protocol::ConsensusMessage;
 use rampart_types::{AuthorRate, BatchHeader, CommitIndex, Committee, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The limit to which timeouts double the sources of an urgent request. Half of them are honest.
-const MAX_FAN_OUT: usize = 8;
-/// The limit on the outstanding requests to one peer, for each of the two priorities.
-const MAX_REQUESTS_PER_SOURCE: usize = 8;
+const MAX_FAN_OUT: usize = 4;
+/// The timeout of an overdue request. Such a batch may still get its quorum without this server, and
+/// is then requested again, so eager requests would double the replies.
+const OVERDUE_TIMEOUT_ROUNDS: u32 = 8;
 
 /// The missing batches that are being requested.
 pub struct BatchFetcher {
     /// Batches that are ordered or that a quorum acknowledges.
     urgent: RequestTracker<Proposal>,
-    /// Other batches, whose replies use only spare capacity.
+    /// Other batches, whose replies wait for all others to this server.
     overdue: RequestTracker<Proposal>,
     /// The commit that waits for each ordered batch, and the servers that may hold the batch.
     ordered: BTreeMap<Proposal, (CommitIndex, ServerSet)>,
@@ -104,8 +105,12 @@ impl BatchFetcher {
     /// Sends the requests that are due.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects) {
         let urgent_policy = self.build_urgent_policy(view);
-        let timeout = 2 * view.timing.get_active_round_duration();
-        let overdue_policy = RequestPolicy { timeout, fan_out: 1..=1, ..urgent_policy };
+        let overdue_policy = RequestPolicy {
+            timeout: OVERDUE_TIMEOUT_ROUNDS * view.timing.get_active_round_duration(),
+            fan_out: 1..=1,
+            max_requests_per_source: 1,
+            ..urgent_policy
+        };
         let get_sources = |proposal: Proposal| {
             let mut sources = self.ordered.get(&proposal).map_or(ServerSet::EMPTY, |it| it.1);
             sources.insert(proposal.author);
@@ -127,13 +132,13 @@ impl BatchFetcher {
     }
 
     /// Allows for the time in which `f + 1` holders supply all urgent batches. Requests that
-    /// time out in their queues are still answered, so hedging a backlog would multiply it.
+    /// time out in their queues may still be answered, so hedging a backlog would multiply it.
     fn build_urgent_policy(&self, view: &View) -> RequestPolicy {
         let (committee, round_duration) =
             (view.get_committee(), view.timing.get_active_round_duration());
         let byte_count: usize = self.urgent.iter_keys().map(|proposal| proposal.get_size()).sum();
         let source_count =
-            committee.get_weak_quorum().max(self.urgent.get_item_count() / MAX_REQUESTS_PER_SOURCE);
+            committee.get_weak_quorum().max(self.urgent.get_item_count() / MAX_BATCH_REQUEST_COUNT);
         let backlog_duration = Duration::from_secs_f64(
             byte_count as f64 / source_count as f64 / self.source_bytes_per_second,
         );
@@ -141,9 +146,9 @@ impl BatchFetcher {
         RequestPolicy {
             timeout: round_duration + backlog_duration,
             fan_out: 1..=max_fan_out.clamp(1, MAX_FAN_OUT),
-            reply_duration: round_duration / 2,
+            reply_duration: round_duration,
             max_outstanding_count: 2 * committee.get_size(),
-            max_requests_per_source: MAX_REQUESTS_PER_SOURCE,
+            max_requests_per_source: MAX_BATCH_REQUEST_COUNT,
         }
     }
 }

@@ -3,10 +3,11 @@
 //! Control messages leave at once. Everything else is paced below the uplink's rate, because a
 //! backlog in a router's queue would delay the vertices behind it. Each requesting peer gets one
 //! share of the paced rate, own batches get `2f` shares, and an unused share goes to the others.
-//! `docs/policy.md` has the resulting bounds.
+//! Replies also have a limit of their own. `docs/policy.md` has the resulting bounds.
 
 mod lane;
 mod pacer;
+mod reply_limiter;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use crate::{LinkEvent, Timestamp};
 use lane::LaneQueue;
 use pacer::{MIN_BURST_DURATION, Pacer};
 use rampart_types::{Committee, ServerIndex, ServerSet};
+use reply_limiter::ReplyLimiter;
 use std::collections::{BTreeSet, VecDeque};
 use std::{cmp::Reverse, ops::RangeInclusive, time::Duration};
 
@@ -27,25 +29,18 @@ const WRITE_BYTES: RangeInclusive<usize> = 4 << 10..=128 << 10;
 /// The uplink time that the same lane of all peers may hold, within [`LANE_BYTES`] for each.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(8);
 const LANE_BYTES: RangeInclusive<usize> = 1 << 20..=32 << 20;
-/// The uplink time that all peers together can save up for replies that precede the others.
-const REPLY_CREDIT_DURATION: Duration = Duration::from_millis(500);
 /// The limit on one peer's queued requests.
 pub const MAX_QUEUED_REQUEST_COUNT: usize = 64;
+/// The limit on an honest peer's outstanding batch requests of one class. It has abandoned any older one.
+pub const MAX_BATCH_REQUEST_COUNT: usize = 3;
 /// A larger request is dropped.
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
-/// The limit on the requests of one turn, and on the history requests that are being answered.
+/// The limit on the repair requests of one turn, and on the history requests that are being answered.
 const MAX_ANSWERED_REQUEST_COUNT: usize = 4;
 /// The least that a history reply is charged, which bounds the rate of disk reads.
 const MIN_HISTORY_REPLY_BYTES: usize = 16 << 10;
-
-/// Returns the inverse of the weight of `class`.
-fn get_cost_factor(class: TrafficClass) -> usize {
-    match class {
-        TrafficClass::History => 2,
-        TrafficClass::Spare => 8,
-        _ => 1,
-    }
-}
+/// The least that another reply is charged, which bounds the CPU time of small ones.
+const MIN_REPLY_BYTES: usize = 2 << 10;
 
 /// What the driver does next.
 #[derive(Debug)]
@@ -87,7 +82,7 @@ pub struct UplinkScheduler<P> {
     round_interval: Duration,
     write_bytes: usize,
     lane_bytes: usize,
-    reply_credit: u64,
+    reply_limiter: ReplyLimiter,
 
     peers: Vec<Peer<P>>,
     connected_peers: ServerSet,
@@ -110,8 +105,6 @@ pub struct UplinkScheduler<P> {
     batch_peers: ServerSet,
     /// The peers that wait for a reply, by `reply_usage`.
     reply_order: BTreeSet<(u64, ServerIndex)>,
-    /// The highest `reply_usage` at which a turn has started.
-    virtual_time: u64,
     /// The cost by which own batches are behind replies since both have had a backlog.
     batch_deficit: i64,
     segments: Vec<Segment<P>>,
@@ -136,7 +129,7 @@ impl<P: Clone> UplinkScheduler<P> {
             round_interval,
             write_bytes: clamp_bytes(to_bytes(MIN_BURST_DURATION / 16), WRITE_BYTES),
             lane_bytes: clamp_bytes(to_bytes(MAX_BACKLOG_DURATION) / server_count, LANE_BYTES),
-            reply_credit: (to_bytes(REPLY_CREDIT_DURATION) / server_count) as u64,
+            reply_limiter: ReplyLimiter::new(committee, upload_bytes_per_second),
             peers: committee.iter().map(|_| Peer::new(0)).collect(),
             connected_peers: ServerSet::EMPTY,
             blocked_peers: ServerSet::EMPTY,
@@ -150,7 +143,6 @@ impl<P: Clone> UplinkScheduler<P> {
             batch_order: VecDeque::new(),
             batch_peers: ServerSet::EMPTY,
             reply_order: BTreeSet::new(),
-            virtual_time: 0,
             batch_deficit: 0,
             pacer,
             segments: Vec::new(),
@@ -234,6 +226,12 @@ impl<P: Clone> UplinkScheduler<P> {
         }
         let requests = &mut self.peers[peer.as_usize()].requests;
         requests.insert(requests.partition_point(|(other, _)| *other <= class), (class, request));
+        let first_index = requests.partition_point(|(other, _)| *other < class);
+        if matches!(class, TrafficClass::OrderedBatch | TrafficClass::Spare)
+            && requests.get(first_index + MAX_BATCH_REQUEST_COUNT).is_some_and(|it| it.0 == class)
+        {
+            requests.remove(first_index);
+        }
         if requests.len() > MAX_QUEUED_REQUEST_COUNT {
             return requests.pop_back().and_then(|(_, request)| request.into_refusal());
         }
@@ -250,6 +248,7 @@ impl<P: Clone> UplinkScheduler<P> {
 
     /// Returns the next turn that is due at `now`.
     pub fn poll_turn(&mut self, now: Timestamp) -> Option<Turn<'_, P>> {
+        self.reply_limiter.advance_time(now);
         if now >= self.deferred_until && !self.deferred_peers.is_empty() {
             self.control_peers |= std::mem::take(&mut self.deferred_peers);
         }
@@ -271,9 +270,11 @@ impl<P: Clone> UplinkScheduler<P> {
     /// Returns the time of the next turn if nothing is pushed first, once [`Self::poll_turn`] has
     /// returned `None`.
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        let has_backlog = !self.batch_order.is_empty() || self.find_reply_peer().is_some();
+        let reply_due_at =
+            self.find_reply_peer().map(|(usage, _)| self.reply_limiter.get_due_time(usage));
+        let due_at = if self.batch_order.is_empty() { reply_due_at } else { Some(Timestamp::ZERO) };
         let deferral_end = (!self.deferred_peers.is_empty()).then_some(self.deferred_until);
-        has_backlog.then_some(self.pacer.get_paused_until()).into_iter().chain(deferral_end).min()
+        due_at.map(|it| it.max(self.pacer.get_paused_until())).into_iter().chain(deferral_end).min()
     }
 
     /// Returns `peers` with the farthest first, because their deliveries end the round. Ties start
@@ -329,13 +330,15 @@ impl<P: Clone> UplinkScheduler<P> {
         if !self.pacer.poll_budget(now) {
             return None;
         }
-        let reply_peer = self.find_reply_peer();
+        let reply_peer = self
+            .find_reply_peer()
+            .filter(|(usage, _)| self.reply_limiter.get_due_time(*usage) <= now);
         if reply_peer.is_none() || self.batch_order.is_empty() {
             self.batch_deficit = 0;
         }
         if let Some((usage, peer)) = reply_peer.filter(|_| self.batch_deficit <= 0) {
             self.reply_order.remove(&(usage, peer));
-            self.virtual_time = self.virtual_time.max(usage);
+            self.reply_limiter.start_turn(usage);
             return Some((peer, Lane::Reply));
         }
         let peer = self.batch_order.pop_front()?;
@@ -355,12 +358,12 @@ impl<P: Clone> UplinkScheduler<P> {
 
     fn pop_requests(&mut self, peer: ServerIndex) -> Vec<Message> {
         let requests = &mut self.peers[peer.as_usize()].requests;
-        let (class, mut max_count) = (requests[0].0, MAX_ANSWERED_REQUEST_COUNT);
+        let class = requests[0].0;
         self.answered_peers.insert(peer);
         if class == TrafficClass::History {
             self.history_peers.insert(peer);
-            max_count = 1;
         }
+        let max_count = if class == TrafficClass::Repair { MAX_ANSWERED_REQUEST_COUNT } else { 1 };
         let request_count = requests.partition_point(|(other, _)| *other == class).min(max_count);
         requests.drain(..request_count).map(|(_, request)| request).collect()
     }
@@ -379,18 +382,17 @@ impl<P: Clone> UplinkScheduler<P> {
             state.lanes[lane as usize].pop_segments(max_bytes, &mut self.segments);
         }
 
-        let compute_cost =
-            |segment| count_charged_bytes(segment) * get_cost_factor(segment.message.class);
-        let cost: usize = self.segments[control_count..].iter().map(compute_cost).sum();
+        let paced_segments = &self.segments[control_count..];
         if lane == Lane::Reply {
-            state.reply_usage += compute_wire_bytes(cost) as u64;
+            let cost = compute_reply_cost(paced_segments);
+            state.reply_usage += cost as u64;
+            self.reply_limiter.charge_reply(cost);
             self.schedule_reply(peer);
-            self.batch_deficit +=
-                (compute_wire_bytes(cost) * self.batch_weight / self.compute_reply_weight()) as i64;
+            self.batch_deficit += (cost * self.batch_weight / self.compute_reply_weight()) as i64;
         } else {
-            self.batch_deficit -= compute_wire_bytes(cost) as i64;
+            self.batch_deficit -= compute_wire_bytes(count_bytes(paced_segments)) as i64;
         }
-        let byte_count = self.segments.iter().map(count_charged_bytes).sum();
+        let byte_count = count_bytes(&self.segments);
         match lane {
             Lane::Control => self.pacer.charge_control_write(now, byte_count),
             Lane::OwnBatch | Lane::Reply => self.pacer.charge_paced_write(now, byte_count),
@@ -415,19 +417,27 @@ impl<P: Clone> UplinkScheduler<P> {
         self.reply_order.remove(&(state.reply_usage, peer));
         let has_request = !state.requests.is_empty() && !self.answered_peers.contains(peer);
         if (has_request || state.has_messages(Lane::Reply)) && !self.blocked_peers.contains(peer) {
-            state.reply_usage =
-                state.reply_usage.max(self.virtual_time.saturating_sub(self.reply_credit));
+            state.reply_usage = state.reply_usage.max(self.reply_limiter.get_min_usage());
             self.reply_order.insert((state.reply_usage, peer));
         }
     }
 }
 
-fn count_charged_bytes<P>(segment: &Segment<P>) -> usize {
-    let padding_bytes = match segment.message.class {
-        TrafficClass::History if segment.is_last() => {
-            MIN_HISTORY_REPLY_BYTES.saturating_sub(segment.message.byte_count)
-        }
-        _ => 0,
+fn count_bytes<P>(segments: &[Segment<P>]) -> usize {
+    segments.iter().map(|segment| segment.range.len()).sum()
+}
+
+/// Returns the charge for one write of replies. Its minimum bounds the rate of writes.
+fn compute_reply_cost<P>(segments: &[Segment<P>]) -> usize {
+    let compute_cost = |segment: &Segment<P>| {
+        let OutgoingMessage { class, byte_count, .. } = segment.message;
+        let overhead_bytes = match class {
+            _ if !segment.is_last() => 0,
+            TrafficClass::History => MIN_HISTORY_REPLY_BYTES.saturating_sub(byte_count),
+            _ => MIN_REPLY_BYTES.saturating_sub(byte_count),
+        };
+        segment.range.len() + overhead_bytes
     };
-    segment.range.len() + padding_bytes
+    let cost: usize = segments.iter().map(compute_cost).sum();
+    compute_wire_bytes(cost.max(*WRITE_BYTES.start()))
 }

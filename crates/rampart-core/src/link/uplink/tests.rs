@@ -165,13 +165,10 @@ fn a_vertex_waits_only_within_its_slack_whatever_round_trips_other_peers_claim()
 
 #[test]
 fn classes_share_the_uplink_by_weight_and_leave_the_router_queue_short() {
-    for (peer_count, class, expected_percents) in [
-        (399, TrafficClass::OrderedBatch, [42.0, 42.0]),
-        (266, TrafficClass::OrderedBatch, [42.0, 42.0]),
-        (133, TrafficClass::OrderedBatch, [56.0, 28.0]),
-        (133, TrafficClass::History, [68.0, 17.0]),
-        (133, TrafficClass::Spare, [80.0, 5.0]),
-    ] {
+    for (peer_count, expected_percents) in
+        [(399, [42.0, 42.0]), (266, [42.0, 42.0]), (133, [56.0, 28.0])]
+    {
+        let class = TrafficClass::History;
         let mut driver = Driver::new();
         driver.start_flood(1..=peer_count, class, 100_000);
         driver.push_proposal(1_000_000);
@@ -179,27 +176,42 @@ fn classes_share_the_uplink_by_weight_and_leave_the_router_queue_short() {
         let percents =
             [TrafficClass::OwnBatch, class].map(|it| driver.compute_percent(1..=399, it));
         let is_close = |index: usize| (percents[index] - expected_percents[index]).abs() <= 1.0;
-        assert!(is_close(0) && is_close(1), "{class:?}: {percents:?}");
+        assert!(is_close(0) && is_close(1), "{peer_count}: {percents:?}");
         assert!(driver.compute_router_delay() <= MIN_BURST_DURATION);
     }
 }
 
 #[test]
-fn one_peer_with_the_lowest_class_can_use_an_idle_uplink() {
-    let mut driver = Driver::new();
-    driver.start_flood(1..=1, TrafficClass::Spare, 250_000);
-    driver.run_for(Duration::from_millis(700));
-    assert!(driver.compute_percent(1..=1, TrafficClass::Spare) >= 84.0);
+fn up_to_f_requesters_get_a_third_of_an_idle_uplink() {
+    for peer_count in [1, 133] {
+        let mut driver = Driver::new();
+        driver.start_flood(1..=peer_count, TrafficClass::History, 2_000_000);
+        driver.run_for(Duration::from_secs(10));
+        let percent = driver.compute_percent(1..=peer_count, TrafficClass::History);
+        assert!((31.0..=35.0).contains(&percent), "{peer_count}: {percent}");
+    }
 }
 
 #[test]
 fn flooders_get_one_share_each_whatever_classes_and_sizes_they_request() {
     let mut driver = Driver::new();
     driver.start_flood(1..=133, TrafficClass::Repair, 250_000);
-    driver.start_flood(134..=266, TrafficClass::OrderedBatch, 20_000);
+    driver.start_flood(134..=266, TrafficClass::History, 20_000);
     driver.run_for(Duration::from_secs(10));
-    let percent = driver.compute_percent(134..=266, TrafficClass::OrderedBatch);
-    assert!(percent >= 41.0, "{percent}");
+    let percents = [(1..=133, TrafficClass::Repair), (134..=266, TrafficClass::History)]
+        .map(|(peers, class)| driver.compute_percent(peers, class));
+    assert!(percents.iter().all(|percent| (31.0..=35.0).contains(percent)), "{percents:?}");
+}
+
+#[test]
+fn only_the_newest_batch_requests_of_a_peer_are_answered() {
+    let mut driver = Driver::new();
+    for reply_bytes in 100..110 {
+        assert!(driver.push_request(1, TrafficClass::OrderedBatch, reply_bytes).is_none());
+    }
+    driver.run_for(ROUND_INTERVAL);
+    let segments = driver.writes.iter().flat_map(|write| &write.segments);
+    assert!(segments.map(|segment| segment.message.byte_count).eq(107..110));
 }
 
 #[test]
@@ -229,8 +241,8 @@ fn control_messages_above_the_uplink_rate_do_not_starve_batches() {
 #[test]
 fn a_full_queue_refuses_its_least_urgent_request() {
     let mut driver = Driver::new();
-    driver.start_flood(1..=1, TrafficClass::Spare, 100);
-    for (class, expected_nonce) in [(TrafficClass::Spare, 64), (TrafficClass::Repair, 63)] {
+    driver.start_flood(1..=1, TrafficClass::History, 100);
+    for (class, expected_nonce) in [(TrafficClass::History, 64), (TrafficClass::Repair, 63)] {
         let refusal = driver.push_request(1, class, 100);
         assert!(matches!(refusal,
             Some(Message::Refusal(ConsensusMessage::RecoveryRequest { nonce })) if nonce == expected_nonce));
@@ -253,11 +265,19 @@ fn no_reply_is_built_for_a_full_socket_or_beyond_the_limits_of_a_busy_machine() 
 }
 
 #[test]
-fn small_history_replies_have_a_bounded_rate() {
-    let mut driver = Driver::new();
-    driver.start_flood(1..=133, TrafficClass::History, 100);
-    driver.run_for(Duration::from_secs(1));
-    assert!((1000..1600).contains(&driver.answer_count), "{}", driver.answer_count);
+fn small_replies_have_a_bounded_rate() {
+    for (class, expected_counts) in
+        [(TrafficClass::History, 600..900), (TrafficClass::Repair, 5000..7000)]
+    {
+        let mut driver = Driver::new();
+        driver.start_flood(1..=133, class, 100);
+        driver.run_for(Duration::from_secs(1));
+        assert!(
+            expected_counts.contains(&driver.answer_count),
+            "{class:?}: {}",
+            driver.answer_count
+        );
+    }
 }
 
 #[test]
