@@ -119,7 +119,12 @@ impl Mempool {
 
     /// Returns the size of own events above which submissions must be refused.
     pub fn get_admission_limit(&self, view: &View) -> usize {
-        let limit = self.drained.get_byte_count() + self.controller.get_batch_bytes(view);
+        // An idle server has drained nothing, and its window covers only a few short rounds.
+        let min_limit = ((self.get_bytes_per_second() * MAX_QUEUE_DELAY.as_secs_f64() / 2.0)
+            as usize)
+            .min(view.context.federation.get_author_bytes_per_round());
+        let limit =
+            (self.drained.get_byte_count() + self.controller.get_batch_bytes(view)).max(min_limit);
         // What a stall admits is a backlog after it, beside the forwards and batches that it has lost.
         let divisor = if view.timing.is_stalled(view.now) { 3 } else { 1 };
         (limit / divisor).min(MAX_QUEUED_BYTES)
