@@ -8,8 +8,6 @@ use crate::protocol::ConsensusMessage;
 use rampart_types::{AuthorRate, BatchHeader, CommitIndex, Committee, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
 
-/// The limit to which timeouts double the sources of an urgent request. Half of them are honest.
-const MAX_FAN_OUT: usize = 4;
 /// The timeout of an overdue request. Such a batch may still get its quorum without this server, and
 /// is then requested again, so eager requests would double the replies.
 const OVERDUE_TIMEOUT_ROUNDS: u32 = 8;
@@ -142,10 +140,11 @@ impl BatchFetcher {
         let backlog_duration = Duration::from_secs_f64(
             byte_count as f64 / source_count as f64 / self.source_bytes_per_second,
         );
-        let max_fan_out = round_duration.div_duration_f64(backlog_duration) as usize;
+        // A holder guarantees 1.6 times the author rate, and usually gives more.
+        let timeout = (2 * round_duration).max(backlog_duration / 2);
         RequestPolicy {
-            timeout: round_duration + backlog_duration,
-            fan_out: 1..=max_fan_out.clamp(1, MAX_FAN_OUT),
+            timeout,
+            fan_out: 1..=if backlog_duration < 2 * round_duration { 2 } else { 1 },
             reply_duration: round_duration,
             max_outstanding_count: 2 * committee.get_size(),
             max_requests_per_source: MAX_BATCH_REQUEST_COUNT,

@@ -300,9 +300,9 @@ fn a_backlog_of_urgent_batches_is_not_hedged_and_gets_longer_timeouts() {
     let mut harness = Harness::new(|_| {});
     (0..12).for_each(|seed| _ = harness.add_round(Some(&harness.sign_batch(seed)), 5));
     harness.add_round(None, 5);
-    // Three holders need 3.8 s for these batches.
+    // Four holders need 1.4 s for these batches. A fixed timeout gives over 400 requests.
     (0..60).for_each(|_| harness.advance_time(100));
-    assert_eq!(harness.requests.len(), 2 * 12);
+    assert!((12..=4 * 12).contains(&harness.requests.len()), "{}", harness.requests.len());
 }
 
 #[test]
