@@ -13,8 +13,9 @@ use std::time::Duration;
 const MIN_CHUNK_BYTES: usize = 16 << 10;
 /// The number of requests that may always be outstanding.
 const MIN_REQUEST_COUNT: usize = 4;
-/// Chunks shrink until the window holds this many, so that none outlasts its timeout.
-const CHUNKS_PER_WINDOW: usize = 16;
+/// Chunks shrink until the window holds this many, so that none outlasts its timeout, and at least
+/// `f + 1`, because a busy source gives each requester only a small share of its uplink.
+const MIN_CHUNKS_PER_WINDOW: usize = 24;
 /// The limit on the requests to one source. Only in a small committee may it exceed two.
 const MAX_REQUESTS_PER_SOURCE: usize = 8;
 
@@ -26,6 +27,7 @@ const MAX_REQUESTS_PER_SOURCE: usize = 8;
 pub(in crate::ledger) struct Sources {
     request_timeout: Duration,
     max_chunk_bytes: usize,
+    chunks_per_window: usize,
     max_requests_per_source: usize,
     peers: PeerTable,
     tracker: RequestTracker<DataRequest>,
@@ -40,7 +42,8 @@ impl Sources {
         Self {
             request_timeout: config.request_timeout,
             max_chunk_bytes: config.chunk_bytes.clamp(1, crate::protocol::MAX_CHUNK_BYTES),
-            max_requests_per_source: (4 * CHUNKS_PER_WINDOW / committee.get_weak_quorum())
+            chunks_per_window: MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()),
+            max_requests_per_source: (4 * MIN_CHUNKS_PER_WINDOW / committee.get_weak_quorum())
                 .clamp(2, MAX_REQUESTS_PER_SOURCE),
             peers: PeerTable::new(committee),
             tracker: RequestTracker::new(committee, seed),
@@ -60,7 +63,7 @@ impl Sources {
 
     /// Returns the size of the next chunk to request.
     pub fn compute_chunk_bytes(&self) -> usize {
-        (self.count_window_bytes() / CHUNKS_PER_WINDOW)
+        (self.count_window_bytes() / self.chunks_per_window)
             .max(MIN_CHUNK_BYTES)
             .min(self.max_chunk_bytes)
     }
@@ -130,7 +133,7 @@ impl Sources {
         let policy = RequestPolicy {
             timeout: 2 * period,
             fan_out: 1..=1,
-            reply_duration: period / CHUNKS_PER_WINDOW as u32,
+            reply_duration: period / 2,
             max_outstanding_count: self.compute_request_limit(),
             max_requests_per_source: self.max_requests_per_source,
         };
