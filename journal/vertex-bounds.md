@@ -41,8 +41,8 @@ Runs that differ only in their course differ by about 0.3 s.
 | Delay the request for a broadcast in flight | 53 crashed, 160 | 1.9 | 2.0, 12% more requests | Kept |
 | Gossip proofs | `equivocate-in-turn`, 160 | 3.1 | 2.9, 20% more requests | Kept: operators need the proof |
 | Hold the child of a held vertex | `equivocate-in-turn`, 160 | 3.1 | 2.7 | Kept for its bound: without it, any liar's optional edge brings unlimited twins into an honest history |
-| Count edges as announcements | `equivocate-in-turn`, 160 | 3.1 | 2.5 | Kept by argument only: servers that avoid different authors would otherwise never release each other's vertices |
-| Request no slot that has a recent pending version | `equivocate-randomly`, 160 | 2.5 | 2.4 | See below |
+| Count edges as announcements | `equivocate-in-turn`, 160 | 3.1 | 2.5 | Deleted. Servers that avoid different authors need each other for a quorum anyway |
+| Request no slot that has a recent pending version | `equivocate-randomly`, 160 | 2.5 | 2.4 | Kept: a lagging server would request its pending vertices again. Only a unit test shows that |
 | Attach eight twins to a `Parents` reply | `equivocate-randomly`, 160 | 2.5 | 2.4, 7% fewer bytes | Deleted |
 
 At 70 servers the reports gained nothing against any attack, and we nearly deleted them. That model had scaled the uplink with `n`, but a sole holder

@@ -64,12 +64,6 @@ impl Proposer {
     /// Notes that the DAG has accepted `vertex`.
     pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
         self.suspicion.observe_acceptance(view, vertex, was_fetched);
-        // A server that avoids other authors than this one references what this one announces.
-        if !self.get_avoided().is_empty() {
-            let slots =
-                view.dag.get_live_groups(vertex).map(|(round, group)| (round, group.parents));
-            self.selector.announcements.add_slots(view, vertex.author, slots);
-        }
     }
 
     /// Notes that a peer has requested vertices of `authors`.

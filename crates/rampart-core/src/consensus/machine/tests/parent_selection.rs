@@ -250,7 +250,7 @@ fn fills_a_round_whose_quorum_would_otherwise_need_a_held_vertex() {
 }
 
 #[test]
-fn holds_the_child_of_a_held_vertex_unless_edges_show_that_a_quorum_holds_it() {
+fn holds_the_child_of_a_held_vertex_unless_the_quorum_needs_it() {
     for (child_count, is_released) in [(1, false), (3, true)] {
         let mut proposer = TestProposer::new();
         let first_round = proposer.sign_round(&[]);
@@ -259,6 +259,35 @@ fn holds_the_child_of_a_held_vertex_unless_edges_show_that_a_quorum_holds_it() {
         vertices[..child_count].clone_from_slice(&proposer.sign_round(&first_round)[..child_count]);
         let proposal = proposer.propose_after(&vertices).unwrap();
         assert_eq!(has_edge(&proposal, &vertices[0]), is_released);
+    }
+}
+
+#[test]
+fn releases_a_vertex_that_adds_an_equivocators_only_if_a_quorum_holds_it() {
+    for (senders, is_released) in [(&[1, 2][..], false), (&[1, 2, 3], true)] {
+        let mut proposer = TestProposer::new();
+        let first_round = proposer.fixture.sign_round(&[]);
+        let versions = [first_round[5].clone(), sign_twin(&proposer.fixture, &first_round[5], 1)];
+        receive_message(
+            &mut proposer.server,
+            proposer.now,
+            1,
+            ConsensusMessage::Equivocation(versions),
+        );
+        let own_vertex = proposer.propose_after(&first_round).unwrap();
+        let held = proposer.fixture.sign_vertex(5, &first_round, |_| {});
+        let mut vertices = proposer.fixture.sign_round(&first_round[..5]);
+        vertices[4] = held.clone();
+        let mut parents = [&[own_vertex], &vertices[..4]].concat();
+        let mut proposal = proposer.propose_after(&vertices[..5]).unwrap();
+        proposer.announce_slot(senders, 2, 5);
+        let has_held_edge = (0..4).any(|_| {
+            let vertices = proposer.fixture.sign_round(&parents);
+            parents = [&[proposal.clone()], &vertices[..4]].concat();
+            proposal = proposer.propose_after(&vertices[..4]).unwrap();
+            has_edge(&proposal, &held)
+        });
+        assert_eq!(has_held_edge, is_released, "{senders:?}");
     }
 }
 
