@@ -68,6 +68,9 @@ The last row had an onset one round later. On the other seed a hidden vertex was
 - **A lagging server never caught up** (seed 253) while every quorum needed equivocators. Its honest suppliers had used up their `16 + f` twins, so it advanced one round for
   each stall timeout, more slowly than the others. Being behind `f + 1` authors now counts as a stall for suppliers that are not excluded. The slowest convergence of
   3,000 seeds fell from 48 to 12 s.
+- **Nor did one that was 11 rounds behind** (seed 100976). Its absence made the others build on an equivocator, and each round of twins cost it three round trips, so
+  the state sustained itself. The rewrite had dropped the wait for absent authors with the fork timeout. A quorum that needs an excluded author now waits the stall timeout
+  for connected peers. That seed converges in 1 s, and seed 102979 in 5 s instead of 162. The cost: with `f` equivocators and one more server that is connected but silent, every round takes a stall timeout.
 - **Liars can get honest authors reported,** by relaying their vertices ahead of the broadcast. With `f` of them avoided, the other honest servers are no majority, so
   nothing released their vertices. The threshold is now at most the honest servers that remain.
 - **"A nearby peer" was always a liar** if the liars had the shortest round trips, because the minimum of 133 random delays is almost zero.

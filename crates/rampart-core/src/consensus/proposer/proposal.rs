@@ -212,14 +212,30 @@ impl Proposer {
         let [accepted_count, next_count] =
             [round, round + 1].map(|it| (view.dag.get_authors(it) - avoided).len());
         let missing_count = committee.get_quorum().saturating_sub(accepted_count);
+        let is_awaiting_peers = can_replace_excluded(view, round);
         let timeout = match (1..=expected_count).contains(&missing_count) {
+            _ if is_awaiting_peers => view.timing.get_stall_timeout(),
             true => view.timing.get_stall_timeout(),
             false => view.timing.get_pacing_interval() / 2,
         };
         let timeout_at = *self.blocked_since.get_or_insert(view.now) + timeout;
-        if expected_count > 0 && next_count < committee.get_weak_quorum() && view.now < timeout_at {
+        if (expected_count > 0 || is_awaiting_peers)
+            && next_count < committee.get_weak_quorum()
+            && view.now < timeout_at
+        {
             return Err(ProposalWait::Quorum { round, timeout_at: Some(timeout_at) });
         }
         Ok(())
     }
+}
+
+/// Returns whether the quorum of `round` needs excluded authors only because connected peers lag.
+/// Twins cost those peers three round trips a round, so they catch up only if the others wait.
+fn can_replace_excluded(view: &View, round: Round) -> bool {
+    let accepted = view.dag.get_authors(round);
+    let possible = accepted | (view.peers.get_reachable() - view.dag.get_authors(round + 1));
+    let has_quorum = |authors: ServerSet| {
+        (authors - view.get_excluded()).len() >= view.get_committee().get_quorum()
+    };
+    round > Round(0) && !has_quorum(accepted) && has_quorum(possible)
 }
