@@ -1,17 +1,24 @@
 //! Limits the twins, and the edges to twins, that each peer may supply (V8, P7).
 
+use super::fetcher::MAX_REQUESTED_GROUP_COUNT;
 use crate::consensus::common::View;
 use rampart_types::{Committee, EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::collections::BTreeMap;
 
-/// The memory, and the size of the log records, that any `f` suppliers can cause together.
+/// The memory, and the size of the log records, that any `f` suppliers can cause together, apart from
+/// [`TWINS_PER_EQUIVOCATOR`].
 const MAX_FAULTY_BYTES: usize = 256 << 20;
 /// The limit for one supplier in a small committee.
 const MAX_SUPPLIER_BYTES: usize = 4 << 20;
 /// The memory of a pending twin with its index entries, without its edge groups.
 const TWIN_BYTES: usize = 1024;
-/// The memory of an edge group, and of the request for its parents.
-const GROUP_BYTES: usize = size_of::<EdgeGroup>() + 768;
+/// The memory of an edge group, and of the entry for its mismatch.
+const GROUP_BYTES: usize = size_of::<EdgeGroup>() + 40;
+/// The memory of the request for the parents of an edge group.
+const REQUEST_BYTES: usize = 768;
+/// The twins of the largest size that a peer may also supply for each excluded author. An honest
+/// peer references every faulty author's version until it gets the proof, and only it may hold them.
+const TWINS_PER_EQUIVOCATOR: usize = 2;
 /// The twins that a peer may supply outside a stall, in addition to one of every faulty author.
 const SPARE_TWIN_COUNT: usize = 16;
 
@@ -49,8 +56,15 @@ impl Allowances {
         let is_behind = view.authors.get_network_round() > view.get_base_round() + 1;
         let is_regular = (is_behind || usage.twin_count < self.max_usage.twin_count)
             && !view.get_excluded().contains(peer);
-        usage.byte_count < self.max_usage.byte_count
+        usage.byte_count < self.compute_max_bytes(view, peer)
             && (is_regular || view.timing.is_stalled(view.now))
+    }
+
+    fn compute_max_bytes(&self, view: &View, peer: ServerIndex) -> usize {
+        let excluded = view.get_excluded();
+        let equivocator_count = if excluded.contains(peer) { 0 } else { excluded.len() };
+        let max_twin_bytes = compute_twin_bytes(view.get_parameters().gc_depth as usize);
+        self.max_usage.byte_count + equivocator_count * TWINS_PER_EQUIVOCATOR * max_twin_bytes
     }
 
     /// Returns those of `peers` that have a balance.
@@ -60,13 +74,13 @@ impl Allowances {
 
     /// Charges `twin` to `supplier`.
     pub fn charge_twin(&mut self, supplier: ServerIndex, twin: &Vertex) {
-        let byte_count = TWIN_BYTES + twin.edges.len() * GROUP_BYTES;
+        let byte_count = compute_twin_bytes(twin.edges.len());
         self.add_charge(supplier, twin.round, Usage { twin_count: 1, byte_count });
     }
 
     /// Charges `supplier` for naming `parent_count` twins as parents of a vertex of `round`.
     pub fn charge_parents(&mut self, supplier: ServerIndex, round: Round, parent_count: usize) {
-        let byte_count = parent_count * size_of::<VertexId>();
+        let byte_count = REQUEST_BYTES + parent_count * size_of::<VertexId>();
         self.add_charge(supplier, round, Usage { twin_count: 0, byte_count });
     }
 
@@ -87,4 +101,10 @@ impl Allowances {
         usage.byte_count += charge.byte_count;
         self.charges.entry(round).or_default().push((supplier, charge));
     }
+}
+
+/// Returns the memory of a pending twin with `group_count` edge groups.
+fn compute_twin_bytes(group_count: usize) -> usize {
+    let request_count = group_count.min(MAX_REQUESTED_GROUP_COUNT);
+    TWIN_BYTES + group_count * GROUP_BYTES + request_count * REQUEST_BYTES
 }

@@ -8,7 +8,7 @@ use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::ServerMatrix;
 use crate::link::{Backoff, RequestPolicy, RequestTracker};
-use crate::protocol::ConsensusMessage;
+use crate::protocol::{ConsensusMessage, TrafficClass};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -23,6 +23,8 @@ const RECENT_ROUND_COUNT: u64 = 2;
 const MAX_FAN_OUT: usize = 16;
 /// The time that a peer is expected to need for sending one vertex.
 const VERTEX_REPLY_DURATION: Duration = Duration::from_micros(100);
+/// The limit on the edge groups of one vertex whose parents are requested at a time.
+pub(super) const MAX_REQUESTED_GROUP_COUNT: usize = 4;
 /// The limit on the IDs in one `VersionsRequest`.
 pub const MAX_REQUESTED_VERSION_COUNT: usize = 256;
 
@@ -117,7 +119,9 @@ impl Fetcher {
                 self.dependencies.insert(Dependency::Slot(round, author), due_at);
             }
         }
-        for depth in pending.mismatches.keys() {
+        let known = pending.mismatches.iter().filter(|(_, ids)| ids.is_some());
+        let unknown = pending.mismatches.iter().filter(|(_, ids)| ids.is_none());
+        for (depth, _) in known.chain(unknown.take(MAX_REQUESTED_GROUP_COUNT)) {
             self.dependencies.insert(Dependency::Twins(vertex.get_id(), *depth), view.now);
         }
     }
@@ -174,11 +178,10 @@ impl Fetcher {
                     } else if let Some(request) =
                         build_request(&view.dag, &pending.vertex, depth, effects.random.next_u64())
                     {
-                        send_request(
-                            effects,
-                            peer,
-                            ConsensusMessage::ParentsRequest(request.into()),
-                        );
+                        // A peer causes these large requests at will, so they use its share (S1).
+                        let request = ConsensusMessage::ParentsRequest(request.into());
+                        effects.counters.repair_request_count += 1;
+                        effects.send_replies(peer, TrafficClass::Repair, vec![request]);
                     }
                 }
             }

@@ -2,6 +2,7 @@
 
 use super::synchronization::{STEP, receive_broadcasts};
 use super::*;
+use crate::protocol::TrafficClass;
 
 pub(super) fn sign_twin(fixture: &Fixture, vertex: &Vertex, version: u32) -> Arc<Vertex> {
     fixture.sign_vertex(vertex.author.0, &[], |body| {
@@ -175,6 +176,76 @@ fn twins_of_twins_stay_within_their_suppliers_share_of_512_mib_in_a_long_stall()
         (1 << 20..(512 << 20) / 133).contains(&record_bytes),
         "{record_bytes} bytes of records"
     );
+}
+
+fn build_group(depth: u16, vertices: &[Arc<Vertex>]) -> EdgeGroup {
+    let digests: Vec<_> = vertices.iter().map(|vertex| vertex.get_digest().0).collect();
+    let parents = vertices.iter().map(|vertex| vertex.author).collect();
+    EdgeGroup { depth, parents, unacknowledged: parents, parents_digest: hash_parents(&digests) }
+}
+
+fn sign_rounds(fixture: &Fixture, round_count: usize) -> Vec<Vec<Arc<Vertex>>> {
+    let rounds = std::iter::successors(Some(Vec::new()), |it| Some(fixture.sign_round(it)));
+    rounds.skip(1).take(round_count).collect()
+}
+
+/// Signs the vertex of `author` after `rounds`, with an edge group for each of them.
+fn sign_wide_vertex(fixture: &Fixture, author: u16, rounds: &[Vec<Arc<Vertex>>]) -> Arc<Vertex> {
+    fixture.sign_vertex(author, rounds.last().unwrap(), |body| {
+        let earlier_rounds = (1..).zip(rounds.iter().rev()).skip(1);
+        body.edges.extend(earlier_rounds.map(|(depth, it)| build_group(depth, &it[..1])));
+    })
+}
+
+#[test]
+fn accepts_an_honest_vertex_with_edges_to_two_of_the_widest_twins_of_every_faulty_author() {
+    let fixture = Fixture::with_size(400);
+    let rounds = sign_rounds(&fixture, 41);
+    let mut records = build_records(rounds.iter().flatten());
+    let mut server = fixture.start_server(records.clone());
+    // Only server 1 has these versions, and their authors are silent.
+    let [earlier_twins, twins] = [39, 40].map(|round_count| -> Vec<_> {
+        (267..400).map(|it| sign_wide_vertex(&fixture, it, &rounds[..round_count])).collect()
+    });
+    let parents = [&rounds[40][..266], &twins].concat();
+    let child =
+        fixture.sign_vertex(1, &parents, |it| it.edges.push(build_group(2, &earlier_twins)));
+    records.extend(build_records(earlier_twins.iter().chain(&twins)));
+    let twin_parents = earlier_twins.iter().chain(&twins).map(|it| it.get_id()).collect();
+    records.push(WalRecord::Vertex { vertex: child.clone(), twin_parents });
+    let mut holder = fixture.start_server(records);
+    for peer in (2..400).map(ServerIndex) {
+        let input = ConsensusInput::Link { peer, event: LinkEvent::Disconnected };
+        server.handle_input(Timestamp::ZERO, input);
+    }
+
+    receive_message(&mut server, Timestamp::ZERO, 1, ConsensusMessage::Vertex(child.clone()));
+    let is_accepted = (0..60).any(|step| {
+        exchange_messages(&mut server, &mut holder, Duration::from_secs(step));
+        server.get_dag().find_node(&child.get_id()).is_some()
+    });
+    assert!(is_accepted, "{} vertices are pending", server.synchronizer.get_pending_count());
+}
+
+#[test]
+fn invented_edge_hashes_cause_few_requests_and_those_use_the_share_of_their_source() {
+    let fixture = Fixture::with_size(13);
+    let rounds = sign_rounds(&fixture, 20);
+    let mut server = fixture.start_server(build_records(rounds.iter().flatten()));
+    let wide_vertex = sign_wide_vertex(&fixture, 12, &rounds);
+    let vertex = fixture.sign_vertex(12, &rounds[19], |body| {
+        body.edges.clone_from(&wide_vertex.edges);
+        body.edges.iter_mut().for_each(|group| group.parents_digest = Digest([1; 32]));
+    });
+    receive_broadcasts(&mut server, Timestamp::ZERO, &[vertex]);
+    let mut classes = Vec::new();
+    for output in server.poll_outputs(Timestamp::ZERO) {
+        let ConsensusOutput::Send(envelope) = output else { continue };
+        let is_request =
+            |it: &&Message| matches!(it, Message::Consensus(ConsensusMessage::ParentsRequest(_)));
+        classes.extend(envelope.messages.iter().filter(is_request).map(|_| envelope.class));
+    }
+    assert_eq!(classes, [TrafficClass::Repair; 4]);
 }
 
 #[test]
