@@ -106,6 +106,8 @@ pub enum Behaviour {
     FloodForwards,
     /// Passes the vertices of `f` honest authors on at once, so that they overtake their broadcasts.
     RelayVertices,
+    /// Delays each vertex to all honest servers by four measured rounds, from ten rounds after the onset.
+    SlowVertices,
     /// Limits the `reveal` and `withhold` behaviours for vertices to 4 of every 48 rounds.
     Intermittent,
     /// Like `intermittent`, but each server has its own phase.

@@ -263,6 +263,15 @@ impl LyingConsensus {
             self.delayed.push(now + delay, build_envelope(delayed_recipients, messages));
             recipients -= delayed_recipients;
         }
+        // The other behaviours first get ten rounds in which to make honest authors avoided.
+        if self.plan.is_withholding(Behaviour::SlowVertices, vertex.round - 10)
+            && vertex.round == self.round
+        {
+            let messages = [ConsensusMessage::Vertex(vertex.clone())];
+            let envelope = build_envelope(recipients & self.plan.honest, messages);
+            self.delayed.push(now + self.round_duration * 4, envelope);
+            recipients -= self.plan.honest;
+        }
         let is_late = is_active(Behaviour::RevealLate) && vertex.round + 3 > self.round;
         if !is_selective && !is_late {
             return recipients;

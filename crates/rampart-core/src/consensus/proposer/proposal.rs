@@ -5,16 +5,20 @@ use super::pacer::Pacer;
 use super::suspicion::Suspicion;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
+use crate::link::TokenBucket;
 use crate::protocol::ConsensusMessage;
 use rampart_types::{
     BatchHeader, Committee, DayCertificate, Round, ServerIndex, ServerSet, Vertex, VertexBody,
     encode,
 };
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// The rounds below the quorum round on which a proposal may still build.
 const MAX_FILLED_ROUND_COUNT: u64 = 2;
+/// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
+/// out of their quorums. Those may be honest, and faulty authors then control the wait.
+const MAX_WAITING_SHARE: f64 = 0.125;
 
 /// What the next proposal waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +41,8 @@ pub struct Proposer {
     day_certificate: Option<Box<DayCertificate>>,
     /// Since when only held vertices complete the quorum of the next proposal.
     blocked_since: Option<Timestamp>,
+    /// The microseconds of [`MAX_WAITING_SHARE`].
+    wait_budget: TokenBucket,
     /// When this process created each of its recent vertices (R5).
     creation_times: BTreeMap<Round, Timestamp>,
 }
@@ -50,12 +56,14 @@ impl Proposer {
             selector: EdgeSelector::default(),
             day_certificate: None,
             blocked_since: None,
+            wait_budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
             creation_times: BTreeMap::new(),
         }
     }
 
     /// Notes that `vertex` came from its author.
     pub fn observe_direct_vertex(&mut self, view: &View, vertex: &Vertex) {
+        self.suspicion.observe_direct_copy(view, vertex);
         if self.suspicion.observe_report(view, vertex) {
             self.pacer.observe_arrival(view, vertex.round, vertex.author);
         }
@@ -161,7 +169,11 @@ impl Proposer {
             Some(round) => round,
             None => self.wait_for_expected(view, lowest_round).map(|()| lowest_round)?,
         };
-        self.blocked_since = None;
+        if let Some(blocked_since) = self.blocked_since.take() {
+            let short_wait_end = blocked_since + view.timing.get_pacing_interval() / 2;
+            let duration = view.now.saturating_sub(short_wait_end).min(self.get_wait_balance(view));
+            self.wait_budget.spend(duration.as_micros() as usize, view.now);
+        }
         Ok((round + 1, self.selector.select_strong_parents(view, round)))
     }
 
@@ -180,6 +192,7 @@ impl Proposer {
         let (round, signer) = (parents.0, &view.context.signer);
         let lowest_round =
             (round - view.get_parameters().gc_depth).max(gc_round + 1).min(round - 1);
+        self.suspicion.score_indirect_arrivals(round);
         let body = VertexBody {
             round,
             author: view.context.own_index,
@@ -204,8 +217,17 @@ impl Proposer {
         vertex
     }
 
+    /// Returns the balance of `wait_budget` at the start of the current wait. A full budget lets
+    /// one wait last the stall timeout.
+    fn get_wait_balance(&self, view: &View) -> Duration {
+        let burst = view.timing.get_stall_timeout() - view.timing.get_pacing_interval() / 2;
+        let now = self.blocked_since.unwrap_or(view.now);
+        Duration::from_micros(self.wait_budget.get_balance(burst.as_micros() as usize, now) as u64)
+    }
+
     /// Fails while the expected vertices of `round` are worth waiting for, before held ones complete
-    /// its quorum. The wait is long only if it can keep avoided authors out of that quorum.
+    /// its quorum. The wait is long only if it can keep avoided authors out of that quorum, and has
+    /// no budget only while it can keep excluded ones out, because the honest vertices then end it.
     fn wait_for_expected(&mut self, view: &View, round: Round) -> Result<(), ProposalWait> {
         let (committee, avoided) = (view.get_committee(), self.get_avoided());
         let expected_count = self.find_expected(view, round).len();
@@ -213,10 +235,11 @@ impl Proposer {
             [round, round + 1].map(|it| (view.dag.get_authors(it) - avoided).len());
         let missing_count = committee.get_quorum().saturating_sub(accepted_count);
         let is_awaiting_peers = can_replace_excluded(view, round);
+        let short_timeout = view.timing.get_pacing_interval() / 2;
         let timeout = match (1..=expected_count).contains(&missing_count) {
             _ if is_awaiting_peers => view.timing.get_stall_timeout(),
-            true => view.timing.get_stall_timeout(),
-            false => view.timing.get_pacing_interval() / 2,
+            true => short_timeout + self.get_wait_balance(view),
+            false => short_timeout,
         };
         let timeout_at = *self.blocked_since.get_or_insert(view.now) + timeout;
         if (expected_count > 0 || is_awaiting_peers)

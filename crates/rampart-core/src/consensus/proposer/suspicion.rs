@@ -4,6 +4,7 @@
 use crate::consensus::common::View;
 use crate::consensus::dag::NodeSet;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
+use std::collections::BTreeMap;
 
 /// The score for a vertex that had to be fetched, or references an excluded author.
 /// A timely vertex from its author removes one point.
@@ -30,11 +31,30 @@ struct AuthorState {
     lacking_until: Round,
 }
 
+impl AuthorState {
+    fn update_score(&mut self, is_timely: bool) {
+        self.score = match is_timely {
+            true => self.score.saturating_sub(1),
+            false => (self.score + FETCH_POINTS).min(MAX_SCORE),
+        };
+    }
+}
+
+/// How the vertices of one round have arrived before this server's proposal on that round.
+#[derive(Default)]
+struct Arrivals {
+    /// The authors that have sent their vertex themselves.
+    direct: ServerSet,
+    /// The authors whose accepted vertex came from another peer first.
+    indirect: ServerSet,
+}
+
 /// This server's score of each author, and the reports of its peers.
 pub struct Suspicion {
     authors: Vec<AuthorState>,
     /// For each author, the number of reports that name it.
     report_counts: Vec<u16>,
+    arrivals: BTreeMap<Round, Arrivals>,
 }
 
 impl Suspicion {
@@ -43,6 +63,7 @@ impl Suspicion {
         Self {
             authors: vec![AuthorState::default(); committee.get_size()],
             report_counts: vec![0; committee.get_size()],
+            arrivals: BTreeMap::new(),
         }
     }
 
@@ -60,15 +81,34 @@ impl Suspicion {
         true
     }
 
+    /// Notes that the author of `vertex` has sent it, if that was in time for a strong edge.
+    pub fn observe_direct_copy(&mut self, view: &View, vertex: &Vertex) {
+        if (view.get_own_round()..=view.get_own_round() + 1).contains(&vertex.round) {
+            self.arrivals.entry(vertex.round).or_default().direct.insert(vertex.author);
+        }
+    }
+
     /// Scores the author of an accepted `vertex`. A server that is behind fetches every author's
     /// vertices, so those above its next round do not count.
     pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
-        let (score, own_round) =
-            (&mut self.authors[vertex.author.as_usize()].score, view.get_own_round());
-        if was_fetched && vertex.round <= own_round + 1 || references_excluded(view, vertex) {
-            *score = (*score + FETCH_POINTS).min(MAX_SCORE);
+        let (state, own_round) =
+            (&mut self.authors[vertex.author.as_usize()], view.get_own_round());
+        if was_fetched && vertex.round < own_round || references_excluded(view, vertex) {
+            state.update_score(false);
+        } else if was_fetched && vertex.round <= own_round + 1 {
+            self.arrivals.entry(vertex.round).or_default().indirect.insert(vertex.author);
         } else if !was_fetched && vertex.round + 1 >= own_round {
-            *score = score.saturating_sub(1);
+            state.update_score(true);
+        }
+    }
+
+    /// Scores the vertices below `round` that came through another peer first. Any peer can make
+    /// its copy overtake the author's, so that costs a timely author nothing.
+    pub fn score_indirect_arrivals(&mut self, round: Round) {
+        for (_, arrivals) in self.arrivals.extract_if(..round, |_, _| true) {
+            for author in arrivals.indirect.iter() {
+                self.authors[author.as_usize()].update_score(arrivals.direct.contains(author));
+            }
         }
     }
 

@@ -139,10 +139,43 @@ fn reports_an_author_until_it_has_sent_16_vertices_after_a_fetched_one() {
     let message = ConsensusMessage::Vertex(vertices[5].clone());
     receive_message(&mut proposer.server, proposer.now, 1, message);
     for index in 0..=16 {
-        let suspected = proposer.propose_after(&vertices).unwrap().suspected;
+        let broadcasts = &vertices[..if index == 0 { 5 } else { 6 }];
+        let suspected = proposer.propose_after(broadcasts).unwrap().suspected;
         assert_eq!(suspected, (index < 16).then_some(SUSPECT).into_iter().collect());
         vertices = proposer.fixture.sign_round(&vertices);
     }
+}
+
+#[test]
+fn reports_no_timely_author_whose_vertex_another_peer_has_sent_first() {
+    let mut proposer = TestProposer::new();
+    let vertices = proposer.fixture.sign_round(&[]);
+    let message = ConsensusMessage::Vertex(vertices[5].clone());
+    receive_message(&mut proposer.server, proposer.now, 1, message);
+    assert!(proposer.propose_after(&[]).is_none());
+    assert_eq!(proposer.propose_after(&vertices).unwrap().suspected, ServerSet::EMPTY);
+}
+
+#[test]
+fn late_authors_cannot_make_every_round_last_the_stall_timeout_while_another_is_avoided() {
+    let mut proposer = TestProposer::new();
+    let mut vertices = proposer.sign_round(&[]);
+    proposer.propose_after(&vertices).unwrap();
+    // Servers 4 and 5 send each vertex just before the timeout, or else after the proposal.
+    let started_at = proposer.now;
+    for _ in 0..20 {
+        vertices = proposer.sign_round(&vertices[..5]);
+        let timely = [&vertices[..3], &vertices[5..]].concat();
+        let mut proposal = proposer.propose_after(&timely);
+        let wait_count = proposer.server.view.timing.get_stall_timeout().as_millis() / 200 - 2;
+        for _ in 0..wait_count {
+            proposal = proposal.or_else(|| proposer.propose_after(&[]));
+        }
+        receive_broadcasts(&mut proposer.server, proposer.now, &vertices[3..5]);
+        proposal.or_else(|| proposer.propose_after(&[])).unwrap();
+    }
+    let mean_duration = (proposer.now - started_at) / 20;
+    assert!(mean_duration < ROUND_DURATION * 3, "{mean_duration:?}");
 }
 
 #[test]
