@@ -2,6 +2,7 @@
 //! servers whose acknowledgements never count (B3, B5, B6).
 
 use crate::{bandwidth::run_model, support::*};
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL};
 use std::time::Duration;
@@ -38,6 +39,35 @@ fn commits_take_under_5_seconds_while_byzantine_servers_delay_their_acknowledgem
 #[test]
 fn commits_take_under_3_seconds_while_old_batches_are_sent_together() {
     check_latency("batch-for-quorum,delay-acks,delay-batches --seconds 9", 3000);
+}
+
+#[test]
+fn batches_for_two_honest_servers_or_half_of_them_delay_no_commit() {
+    for behaviours in [
+        "batch-for-two",
+        "batch-for-half,exceed-limits",
+        "batch-for-two,delay-acks --seconds 9",
+        "batch-for-two,delay-acks,delay-batches --seconds 9",
+    ] {
+        check_latency(behaviours, 3000);
+    }
+}
+
+#[test]
+fn an_honest_author_commits_although_only_the_byzantine_servers_get_its_batches_in_time()
+-> TestResult {
+    let mut scenario = create_liar_scenario(7, &[Behaviour::FalsePins]);
+    scenario.consensus_config.upload_bytes_per_second = 100_000;
+    let delay = ROUND_INTERVAL * 3 * scenario.parameters.gc_depth as u32;
+    let mut simulation = start_simulation(scenario)?;
+    let rule = LinkRule::new(build_set([4]), build_set(0..4), LinkEffect::Delay(delay));
+    let is_batch = |it: &Message| matches!(it, Message::Consensus(ConsensusMessage::Batch(_)));
+    simulation.add_rule(rule.with_selector(is_batch));
+    for _ in 0..10 {
+        save_event(&mut simulation, 4)?;
+    }
+    simulation.converge()?;
+    Ok(())
 }
 
 #[test]

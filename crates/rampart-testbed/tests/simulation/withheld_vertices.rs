@@ -22,5 +22,18 @@ fn slots_are_decided_directly_while_liars_cut_off_f_servers() {
         // That slot is decided about ten rounds later.
         let name = "indirect_decision_count";
         assert_eq!(report.counters[name], report.warm_up_counters[name], "{report:?}");
+        assert!(report.counters[name] <= 2 * 41, "over two slots an honest server: {report:?}");
     }
+}
+
+#[test]
+fn liars_that_have_made_honest_authors_avoided_cannot_stretch_every_round() {
+    let report = run_model(
+        "--servers 61 --uplink-mbit 30 --rate 4500 --seconds 10 --onset-round 10 \
+         --behaviour relay-vertices,false-reports,slow-vertices,ignore-requests",
+    );
+    assert!(
+        report.quantiles[1] < Duration::from_secs(5) && report.refused_count == 0,
+        "{report:?}"
+    );
 }
