@@ -122,7 +122,7 @@ impl Simulation {
         };
         let upload_bytes_per_second = match scenario.network {
             NetworkModel::Random { .. } => u64::MAX,
-            NetworkModel::WideArea { .. } => config.upload_bytes_per_second,
+            NetworkModel::WideArea { ref link_rates, .. } => link_rates[server.as_usize()],
         };
         Ok(Process {
             uplink: UplinkScheduler::new(

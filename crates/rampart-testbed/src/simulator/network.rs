@@ -16,7 +16,8 @@ pub enum NetworkModel {
     Random { max_link_delay: Duration, mean_jitter: Duration },
     /// Five sites, limited uplinks and downlinks, and TCP retransmission.
     WideArea {
-        uplink_bytes_per_second: u64,
+        /// The bytes a second of each server's uplink, and of its downlink.
+        link_rates: Vec<u64>,
         packet_loss_probability: f64,
         slow_downlink: Option<SlowDownlink>,
     },
@@ -136,12 +137,11 @@ impl Network {
                 }
             }
             NetworkModel::WideArea {
-                uplink_bytes_per_second,
+                ref link_rates,
                 packet_loss_probability,
                 ref slow_downlink,
             } => Links::WideArea(WideAreaLinks::new(
-                server_count,
-                uplink_bytes_per_second,
+                link_rates.clone(),
                 packet_loss_probability,
                 slow_downlink.clone(),
             )),

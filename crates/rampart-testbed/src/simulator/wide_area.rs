@@ -2,6 +2,7 @@
 
 use super::network::{SlowDownlink, Transmission};
 use rampart_core::link::{compute_wire_bytes, count_packets};
+use rampart_types::ServerIndex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
@@ -38,24 +39,24 @@ pub struct WideAreaLinks {
     downlinks: Vec<Duration>,
     /// By connection, the arrival of the last retransmission, which blocks everything behind it.
     retransmissions: Vec<Duration>,
-    uplink_bytes_per_second: u64,
+    link_rates: Vec<u64>,
     packet_loss_probability: f64,
     slow_downlink: Option<SlowDownlink>,
 }
 
 impl WideAreaLinks {
-    /// Returns idle links.
+    /// Returns idle links. `link_rates` has each server's bytes a second.
     pub fn new(
-        server_count: usize,
-        uplink_bytes_per_second: u64,
+        link_rates: Vec<u64>,
         packet_loss_probability: f64,
         slow_downlink: Option<SlowDownlink>,
     ) -> Self {
+        let server_count = link_rates.len();
         Self {
             uplinks: vec![Duration::ZERO; server_count],
             downlinks: vec![Duration::ZERO; server_count],
             retransmissions: vec![Duration::ZERO; server_count * server_count],
-            uplink_bytes_per_second,
+            link_rates,
             packet_loss_probability,
             slow_downlink,
         }
@@ -72,16 +73,17 @@ impl WideAreaLinks {
         let rate_factor = (self.slow_downlink.as_ref())
             .filter(|slow| slow.server == transmission.recipient && slow.period.contains(&now))
             .map_or(1.0, |slow| slow.rate_factor);
-        let duration = self.compute_wire_duration(transmission).div_f64(rate_factor);
+        let duration =
+            self.compute_wire_duration(transmission, transmission.recipient).div_f64(rate_factor);
         let done_at = &mut self.downlinks[transmission.recipient.as_usize()];
         let delay = done_at.saturating_sub(now);
         *done_at = now + delay + duration;
         delay
     }
 
-    fn compute_wire_duration(&self, transmission: &Transmission) -> Duration {
+    fn compute_wire_duration(&self, transmission: &Transmission, server: ServerIndex) -> Duration {
         let wire_bytes = compute_wire_bytes(transmission.byte_count);
-        Duration::from_secs_f64(wire_bytes as f64 / self.uplink_bytes_per_second as f64)
+        Duration::from_secs_f64(wire_bytes as f64 / self.link_rates[server.as_usize()] as f64)
     }
 
     /// Queues `transmission` on its sender's uplink and returns when it arrives.
@@ -94,7 +96,7 @@ impl WideAreaLinks {
         let (sender, recipient) =
             (transmission.sender.as_usize(), transmission.recipient.as_usize());
         let packet_count = count_packets(transmission.byte_count);
-        let send_duration = self.compute_wire_duration(transmission);
+        let send_duration = self.compute_wire_duration(transmission, transmission.sender);
         let uplink = &mut self.uplinks[sender];
         *uplink = now.max(*uplink) + send_duration;
         let departure = *uplink;

@@ -49,6 +49,10 @@ pub struct WideAreaArguments {
     /// Each server's uplink, in Mbit/s. `round_payload_bytes` and the retained batches scale with it.
     #[arg(long, default_value_t = DEFAULT_UPLINK_MBIT)]
     uplink_mbit: f64,
+    /// The link rate of a Byzantine server, as a multiple of that. With 1, the replies to a flood
+    /// fill its own downlink and weaken its other behaviours.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    byzantine_link_factor: u16,
     /// The share of packets that TCP retransmits.
     #[arg(long, default_value_t = 0.1)]
     loss_percent: f64,
@@ -236,8 +240,12 @@ impl WideAreaArguments {
                 kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
             });
         }
+        let compute_link_rate = |server| match scenario.liars.contains_key(&server) {
+            true => uplink_bytes_per_second * u64::from(self.byzantine_link_factor),
+            false => uplink_bytes_per_second,
+        };
         scenario.network = NetworkModel::WideArea {
-            uplink_bytes_per_second,
+            link_rates: committee.iter().map(compute_link_rate).collect(),
             packet_loss_probability: self.loss_percent / 100.0,
             slow_downlink: self.build_slow_downlink(&scenario),
         };

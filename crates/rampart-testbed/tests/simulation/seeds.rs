@@ -127,7 +127,7 @@ fn wide_area_latency_covers_a_wave_of_intercontinental_rounds() -> TestResult {
     let mut scenario = create_scenario(10);
     scenario.network = NetworkModel::WideArea {
         slow_downlink: None,
-        uplink_bytes_per_second: 25_000_000,
+        link_rates: vec![25_000_000; scenario.committee.get_size()],
         packet_loss_probability: 0.001,
     };
     scenario.stopped_servers = build_set([0, 1, 2]);
