@@ -119,10 +119,11 @@ impl Mempool {
 
     /// Returns the size of own events above which submissions must be refused.
     pub fn get_admission_limit(&self, view: &View) -> usize {
-        // An idle server has drained nothing, and its window covers only a few short rounds.
-        let min_limit = ((self.get_bytes_per_second() * MAX_QUEUE_DELAY.as_secs_f64() / 2.0)
-            as usize)
-            .min(view.context.federation.get_author_bytes_per_round());
+        // An idle server has drained nothing, and its window covers only a few short rounds. Below
+        // one round of the rate, submissions would be refused before any were forwarded.
+        let min_duration = (MAX_QUEUE_DELAY / 2).max(view.timing.get_unloaded_round_duration());
+        let min_limit = ((self.get_bytes_per_second() * min_duration.as_secs_f64()) as usize)
+            .min(view.context.federation.get_max_batch_bytes());
         let limit =
             (self.drained.get_byte_count() + self.controller.get_batch_bytes(view)).max(min_limit);
         // What a stall admits is a backlog after it, beside the forwards and batches that it has lost.
