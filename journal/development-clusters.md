@@ -55,3 +55,5 @@ client requests every 50 ms instead of 5. Their separate gains were not measured
 The defaults now carry that rate: `write_payload_once` from 16 servers, a verification threshold of 30% of a server's share of the cores, and
 rounds that lengthen up to threefold while verification lags. Much of the rest was the load generator, which lagged behind the servers' threads.
 See [event-cost.md](event-cost.md).
+
+The round interval of `cluster up` is now only a lower bound; see [pacing-by-cpu-time.md](pacing-by-cpu-time.md).

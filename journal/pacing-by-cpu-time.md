@@ -1,0 +1,73 @@
+# Pacing by CPU time
+
+## Problem
+
+`cluster up` computed the round interval from a model of the slowest machine, `n * (0.17 n + 2) / cores / 0.4` ms. That gave 400 servers
+rounds of 2.2 s and a p99 of 23 s on any 32 cores. Shorter fixed intervals collapsed instead: with 550 and 250 ms, rounds took 1 s,
+every timeout was too short for them, and p50 was 37 and 46 s. Those two runs also had the author rate of a 200 Mbit/s link, because
+`config.toml` omitted `federation_link_bytes_per_second`.
+
+An event takes six to seven and a half rounds on an unsaturated machine, and ten or more on a saturated one. So the best interval is
+the shortest one that leaves a little idle time.
+
+## Options
+
+| Signal | Result |
+|---|---|
+| None: let the quorum clock the rounds | The collapse above. The fastest third sets the pace, and verification and the slowest servers fall behind |
+| The machine's idle time | Not built. Unrelated programs would drive the interval to its limit, and it misses a cgroup's quota |
+| The observed round duration | Not built. Faulty peers control it |
+| The consensus thread's running and waiting time | Built first. By its unit costs it would triple the rounds of a small cluster with free cores, whose consensus threads are busy but never wait |
+| **The consensus thread's wait for a core** | Chosen. It is the wall time from the first input or the deadline to the end of a poll, less the thread's CPU time |
+
+All servers propose at about the same time, so the wait in a round is about the length of the machine's burst of work, whatever the interval.
+The interval can therefore be a multiple of it, with no feedback loop to tune. Peers can cause work, so `max_round_interval_ms` bounds the result.
+
+## Runs
+
+A quiet 32-core Zen 3 machine, which has no AVX-512. Each row is one run of `benchmarks/load.py`, with the running and waiting time as
+the signal; at 400 servers the waiting is over 90% of it. The first 400-server run on a fresh machine (†) has 9 cores of kernel time instead of 6,
+from first use of memory, so it does not compare with the others. The generator resends an event after 5 s, which adds to the load of every 400-server row.
+
+400 servers, 2,000 events/s for 12 s. Rows of one group ran on one commit and machine.
+
+| Group | Factor | Other settings | p50, s | p99, s | Refused of 24,000 |
+|---|---|---|---|---|---|
+| 1 | 2 † | 24 reads a round | 24.2 | Never | 885 |
+| 1 | 4 | 24 reads a round | 9.9 | 14.8 | 1,764 |
+| 1 | 2 | 8 reads, verifiers at normal priority, no purging in mimalloc | 11.9 | 15.4 | 710 |
+| 1 | 2 | The same with `SCHED_BATCH` | 13.0 | Never | 887 |
+| 2 | 2 † | Wait for stragglers | 12.8 | Never | 1,606 |
+| 2 | 3 | Wait for stragglers | 8.2 | 11.5 | 656 |
+| 2 | 3 | No wait for stragglers | 11.3 | Never | 947 |
+| 2 | 1.4 | A wait for stragglers four times as long | 9.1 | Never | 3,044 |
+
+"Never" means that over 1% had no receipt within 12 or 15 s. With 100 servers at 10,000/s, which also saturates that machine, p99 was 3.1 s with
+a factor of 2 (the first run on its machine), 2.3 s with 3, and 2.7 s with 3 and no wait for stragglers.
+
+## The parts
+
+| Part | Reason | Own gain |
+|---|---|---|
+| Four times the wait | More slack was better in both groups. Four times the wait is close to three times the sum at 100 servers | Above |
+| Wait for stragglers, up to twice the extension | A saturated scheduler is unfair for seconds. Servers that miss rounds are reported, avoided and fetched, which costs more CPU time | Rows 6 and 7 |
+| A verification backlog holds the proposal until a quorum is ahead, not `f + 1` | A batch needs a quorum of acknowledgements | Not isolated |
+| One read of the links for each sixth of the extension | Each wake-up refills the caches | With 8 reads instead of 24, polls fell from 27 to 16 a round at 400 servers. The CPU gain was within the noise |
+| Timeouts, pooling and the admission windows follow the interval | They were the cause of the collapse | Not isolated |
+
+## Not adopted
+
+| Idea | Result |
+|---|---|
+| `SCHED_BATCH`, so that a woken thread preempts no other | 10 to 25% fewer context switches, and no better latency |
+| Verifiers at normal priority | 100 servers at 12,000/s refused 6% instead of 25%, but p99 rose from 3.5 to 4.8 s |
+| No purging in mimalloc | Kernel time fell by about 1% of a profile, for 30 MiB more a server |
+| Fewer writes | On 400 wide-area servers at peak, a server already makes 480 writes and 500 reads a round for 399 peers, and two group commits |
+| An own TLS record layer; `send` in place of `writev` | Not built. About 2.5% and 0.4% of a profile of 130 servers |
+| Unix sockets between servers on one machine | Not built. It would speed up only benchmarks, and make the comparison with the peers unfair |
+
+## The limit without AVX-512
+
+Signatures take 21 µs there, and a third of the machine at 400 servers. A round then costs a server about 25 ms in consensus and 15 ms in the links,
+so rounds cannot be shorter than about 1 s, and p99 cannot be below about 7.5 s. At 100 servers and 30,000 events/s, `f + 1` verifications of each event
+alone take 21 cores.
