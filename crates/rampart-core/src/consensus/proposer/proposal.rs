@@ -150,14 +150,10 @@ impl Proposer {
         if quorum_round < own_round {
             return Err(ProposalWait::Quorum { round: own_round, timeout_at: None });
         }
-        let avoided = match self.blocked_since {
-            Some(_) => self.get_avoided() | view.get_excluded(),
-            None => {
-                self.suspicion.count_missing_edges(view);
-                self.suspicion.find_avoided(view)
-            }
-        };
-        self.selector.classify_vertices(view, avoided);
+        if self.blocked_since.is_none() {
+            self.suspicion.count_missing_edges(view);
+        }
+        self.selector.classify_vertices(view, self.suspicion.find_avoided(view));
         let filled_count = if self.creation_times.is_empty() { 0 } else { MAX_FILLED_ROUND_COUNT };
         let lowest_round = (quorum_round - filled_count)
             .max(own_round.max(view.dag.get_floor() + 1))

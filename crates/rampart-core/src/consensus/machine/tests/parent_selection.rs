@@ -380,6 +380,16 @@ fn an_equivocator_completes_a_quorum_only_after_the_stall_timeout_while_connecte
 }
 
 #[test]
+fn counts_the_reports_that_arrive_while_a_proposal_waits() {
+    let mut proposer = TestProposer::with_size(10);
+    let first_round = proposer.sign_reports(&[], 6, ServerSet::from_iter([ServerIndex(9)]));
+    proposer.propose_after(&first_round).unwrap();
+    let vertices = proposer.sign_reports(&first_round[..8], 6, (8..10).map(ServerIndex).collect());
+    assert!(proposer.propose_after(&[&vertices[..4], &vertices[7..]].concat()).is_none());
+    assert!(!has_edge(&proposer.propose_after(&vertices[4..7]).unwrap(), &vertices[7]));
+}
+
+#[test]
 fn gives_an_edge_to_a_late_vertex_that_its_parents_already_reach() {
     let mut proposer = TestProposer::new();
     let first_round = proposer.fixture.sign_round(&[]);
