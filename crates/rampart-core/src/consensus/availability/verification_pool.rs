@@ -14,7 +14,8 @@ use bytes::Bytes;
 use rampart_types::{Batch, BatchHeader};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-/// The payload size at which a job starts without waiting: about 1,000 typical events.
+/// The payload that one job verifies: about 1,000 typical events. A job starts without waiting at
+/// twice this size, because about half of its batches are only decoded.
 const JOB_BYTES: usize = 256 << 10;
 /// The number of live verifiers that are assigned to a batch, as a multiple of `f + 1`.
 const VERIFIER_FACTOR: f64 = 1.35;
@@ -190,7 +191,7 @@ impl VerificationPool {
         effects: &mut Effects,
         may_skip_signatures: impl Fn(BatchHeader) -> bool,
     ) {
-        while (self.byte_count >= JOB_BYTES && self.job_start_times.len() < self.max_job_count)
+        while (self.byte_count >= 2 * JOB_BYTES && self.job_start_times.len() < self.max_job_count)
             || self.get_deadline().is_some_and(|due_at| due_at <= view.now)
         {
             let checks_unassigned = self.should_check_unassigned(view);
