@@ -28,11 +28,16 @@ impl ServerMatrix {
             };
         }
         let row_words = self.words[row.as_usize()..].iter_mut().step_by(server_count);
-        let new_words = row_words
-            .zip(columns.as_words())
-            .map(|(stored, word)| word & !std::mem::replace(stored, *stored | word));
+        // The groups of deep edges are sparse, and their rounds are not in the cache.
+        let new_words = row_words.zip(columns.as_words()).map(|(stored, word)| match word {
+            0 => 0,
+            _ => word & !std::mem::replace(stored, *stored | word),
+        });
         let mut carries = ServerSet::from_words(new_words);
         for bits in &mut self.count_bits {
+            if carries.is_empty() {
+                break;
+            }
             (*bits, carries) = (*bits ^ carries, *bits & carries);
         }
     }
