@@ -209,6 +209,22 @@ fn forwards_the_events_of_a_batch_that_expires_twice() {
 }
 
 #[test]
+fn drops_the_copies_of_an_expired_batch_once_it_is_ordered() {
+    let fixture = Fixture::new();
+    let Consensus { mempool, view, effects, .. } = &mut fixture.start_server(Vec::new());
+    mempool.submit_events(view, vec![fixture.sign_event()]);
+    let headers = [1, 2].map(|round| {
+        view.now = Duration::from_secs(round);
+        let header = mempool.take_batch(view, effects, Round(round)).unwrap().batch.header;
+        mempool.expire_batches(Round(round));
+        header
+    });
+    assert!(mempool.get_own_bytes() > 0);
+    mempool.release_batch(CommitIndex(1), headers[0]);
+    assert!(!mempool.has_work());
+}
+
+#[test]
 fn a_cached_edge_hash_does_not_match_other_parents() {
     let fixture = Fixture::new();
     let mut parents = fixture.sign_round(&[]);

@@ -49,6 +49,12 @@ impl EventQueue {
         }
     }
 
+    /// Removes the events that `is_removed` accepts.
+    pub fn remove_events(&mut self, is_removed: impl Fn(&Event) -> bool) {
+        self.events.retain(|queued| !is_removed(&queued.event));
+        self.byte_count = self.events.iter().map(QueuedEvent::get_size).sum();
+    }
+
     /// Returns the oldest event behind at least `skipped_bytes` of others, and its index.
     pub fn find_event(&self, skipped_bytes: usize) -> Option<(usize, &QueuedEvent)> {
         let mut byte_count = 0;

@@ -216,8 +216,13 @@ impl Mempool {
         let max_bytes = self.controller.get_balance(view, view.now, 1.0);
         let is_new = !self.own_batches.needs_reproposal();
         let batch = if is_new {
+            let queued_relayed_bytes = self.relayed_bytes;
             let batch = self.build_batch(view, max_bytes)?;
-            self.own_batches.add_batch(round, batch.clone());
+            self.own_batches.add_batch(
+                round,
+                batch.clone(),
+                queued_relayed_bytes - self.relayed_bytes,
+            );
             batch
         } else {
             let batch = self.own_batches.repropose_batch(round, max_bytes)?;
@@ -269,7 +274,11 @@ impl Mempool {
 
     /// Releases an own batch that the commit at `commit_index` orders.
     pub fn release_batch(&mut self, commit_index: CommitIndex, header: BatchHeader) {
-        self.own_batches.remove_batch(header);
+        // Copies that outlived their batch would expire and be copied in turn, ahead of newer events.
+        let copies = self.own_batches.remove_batch(header);
+        if !copies.is_empty() {
+            self.queues[Attempt::Retry as usize].remove_events(|it| copies.contains(it.as_bytes()));
+        }
         self.controller.observe_ordered(commit_index, header);
     }
 
@@ -283,11 +292,9 @@ impl Mempool {
     /// If this server's vertices always arrive below the GC round, no proposal succeeds. So the
     /// events are also queued once more, as overdue ones, which go to relays.
     pub fn expire_batches(&mut self, gc_round: Round) {
-        for batch in self.own_batches.expire_proposals(gc_round) {
-            let to_queued = |event| QueuedEvent { event, admitted_at: Timestamp::ZERO };
-            let events = batch.events.iter().cloned().map(to_queued);
-            self.queues[Attempt::Retry as usize].insert_all(events);
-        }
+        let to_queued = |event| QueuedEvent { event, admitted_at: Timestamp::ZERO };
+        let events = self.own_batches.expire_proposals(gc_round).into_iter().map(to_queued);
+        self.queues[Attempt::Retry as usize].insert_all(events);
     }
 
     /// Iterates over the unordered own batches that have passed the GC round, oldest first.

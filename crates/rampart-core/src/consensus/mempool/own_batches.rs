@@ -1,7 +1,9 @@
 //! This server's batches, from their first proposal until a commit orders them (B4).
 
-use rampart_types::{Batch, BatchHeader, Round};
-use std::{collections::VecDeque, sync::Arc};
+use bytes::Bytes;
+use rampart_types::{Batch, BatchHeader, Event, Round};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 /// The number of times that a batch passes the GC round unordered before its events are forwarded too.
 const FORWARDING_EXPIRY_COUNT: u32 = 2;
@@ -11,6 +13,9 @@ struct OwnBatch {
     /// The round of the latest proposal, or `None` once that has passed the GC round.
     round: Option<Round>,
     expiry_count: u32,
+    /// The events of this server's clients that no ordered own batch holds. The origins of relayed
+    /// events retry those themselves.
+    own_events: Vec<Event>,
 }
 
 /// The unordered own batches, in the order of their first proposals.
@@ -20,14 +25,29 @@ pub(super) struct OwnBatches {
 }
 
 impl OwnBatches {
-    /// Records the first proposal of `batch`.
-    pub fn add_batch(&mut self, round: Round, batch: Arc<Batch>) {
-        self.batches.push_back(OwnBatch { batch, round: Some(round), expiry_count: 0 });
+    /// Records the first proposal of `batch`, whose first `relayed_bytes` are relayed events.
+    pub fn add_batch(&mut self, round: Round, batch: Arc<Batch>, relayed_bytes: usize) {
+        let mut byte_count = 0;
+        let is_relayed = |event: &&Event| {
+            byte_count += event.as_bytes().len();
+            byte_count <= relayed_bytes
+        };
+        let own_events = batch.events.iter().skip_while(is_relayed).cloned().collect();
+        self.batches.push_back(OwnBatch { batch, round: Some(round), expiry_count: 0, own_events });
     }
 
-    /// Removes an ordered batch.
-    pub fn remove_batch(&mut self, header: BatchHeader) {
+    /// Removes an ordered batch, and returns those of its events that have been queued again.
+    pub fn remove_batch(&mut self, header: BatchHeader) -> BTreeSet<Bytes> {
+        let is_copied = |own: &&OwnBatch| {
+            own.batch.header == header && own.expiry_count >= FORWARDING_EXPIRY_COUNT
+        };
+        let events = self.batches.iter().filter(is_copied).flat_map(|own| &own.own_events);
+        let copies: BTreeSet<_> = events.map(|event| event.as_bytes().clone()).collect();
         self.batches.retain(|own| own.batch.header != header);
+        for own in self.batches.iter_mut().filter(|_| !copies.is_empty()) {
+            own.own_events.retain(|event| !copies.contains(event.as_bytes()));
+        }
+        copies
     }
 
     /// Iterates over the proposals above the GC round.
@@ -52,17 +72,17 @@ impl OwnBatches {
         own.round.map(|_| own.batch.clone())
     }
 
-    /// Ends the proposals at or below `gc_round`, and returns the batches to forward.
-    pub fn expire_proposals(&mut self, gc_round: Round) -> Vec<Arc<Batch>> {
-        let mut forwarded_batches = Vec::new();
+    /// Ends the proposals at or below `gc_round`, and returns the events to forward.
+    pub fn expire_proposals(&mut self, gc_round: Round) -> Vec<Event> {
+        let mut forwarded_events = Vec::new();
         for own in &mut self.batches {
             if own.round.take_if(|round| *round <= gc_round).is_some() {
                 own.expiry_count = own.expiry_count.saturating_add(1);
                 if own.expiry_count == FORWARDING_EXPIRY_COUNT {
-                    forwarded_batches.push(own.batch.clone());
+                    forwarded_events.extend_from_slice(&own.own_events);
                 }
             }
         }
-        forwarded_batches
+        forwarded_events
     }
 }
