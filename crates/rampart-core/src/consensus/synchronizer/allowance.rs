@@ -49,13 +49,18 @@ impl Allowances {
         }
     }
 
-    /// Returns whether `peer` may supply more. During a stall, or behind an honest server's
-    /// quorum, the next quorum may need any twin, so only the limit on bytes applies.
+    /// Returns whether `peer` may supply more. Only the limit on bytes applies while the next quorum
+    /// may need any twin: during a stall, behind an honest server's quorum, or while the quorums
+    /// lack honest vertices and need excluded authors.
     pub fn has_balance(&self, view: &View, peer: ServerIndex) -> bool {
         let usage = self.usages[peer.as_usize()];
-        let is_behind = view.authors.get_network_round() > view.get_base_round() + 1;
-        let is_regular = (is_behind || usage.twin_count < self.max_usage.twin_count)
-            && !view.get_excluded().contains(peer);
+        let (base_round, excluded) = (view.get_base_round(), view.get_excluded());
+        let earlier_authors = view.dag.get_authors(base_round - 1);
+        let is_behind = view.authors.get_network_round() > base_round + 1
+            || !(earlier_authors & excluded).is_empty()
+                && (earlier_authors - excluded).len() < view.get_committee().get_quorum();
+        let is_regular =
+            (is_behind || usage.twin_count < self.max_usage.twin_count) && !excluded.contains(peer);
         usage.byte_count < self.compute_max_bytes(view, peer)
             && (is_regular || view.timing.is_stalled(view.now))
     }

@@ -149,6 +149,20 @@ fn accepts_twins_beyond_the_regular_count_while_f_plus_one_authors_are_ahead() {
 }
 
 #[test]
+fn accepts_twins_beyond_the_regular_count_while_the_quorums_need_an_equivocator() {
+    let fixture = Fixture::new();
+    let first_round = fixture.sign_round(&[]);
+    let second_round = fixture.sign_round(&first_round);
+    let mut server = fixture.start_server(build_records(first_round.iter().chain(&second_round)));
+    for version in 1..=40 {
+        let twin = sign_twin(&fixture, &first_round[2], version);
+        receive_message(&mut server, STEP, 1, ConsensusMessage::Vertex(twin));
+    }
+    server.poll_outputs(STEP);
+    assert_eq!(server.get_dag().get_round(Round(1)).unwrap().get_node_count(), 3 + 40);
+}
+
+#[test]
 fn twins_of_twins_stay_within_their_suppliers_share_of_512_mib_in_a_long_stall() {
     let fixture = Fixture::with_size(400);
     let mut parents = fixture.sign_round(&[]);
