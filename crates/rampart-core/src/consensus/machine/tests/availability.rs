@@ -390,7 +390,7 @@ fn a_busy_server_checks_unassigned_batches_only_while_acknowledgements_are_missi
     for (acknowledger_count, expected_counts) in [(3, 30..=30), (4, 19..=29)] {
         let mut harness = Harness::new(|config| {
             remove_rate_limit(config);
-            config.verification_load_percent = 20;
+            config.verification_load_percent = 10;
         });
         let counts = (0..35).map(|seed| {
             let round = harness.propose_batch(seed, acknowledger_count);
