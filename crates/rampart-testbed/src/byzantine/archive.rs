@@ -59,6 +59,11 @@ impl Archive {
         self.payloads.get(number.checked_rem(self.payloads.len())?).cloned()
     }
 
+    /// Returns the largest of the recent batches.
+    pub fn find_largest_payload(&self) -> Option<&Bytes> {
+        self.payloads.iter().max_by_key(|payload| payload.len())
+    }
+
     /// Repeats earlier events up to `max_bytes`. Their signatures are valid, so receivers must
     /// verify and store all of them.
     pub fn fill_payload(&self, number: usize, max_bytes: usize) -> Option<Bytes> {

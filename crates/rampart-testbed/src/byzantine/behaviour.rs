@@ -108,6 +108,9 @@ pub enum Behaviour {
     RelayVertices,
     /// Delays each vertex to all honest servers by four measured rounds, from ten rounds after the onset.
     SlowVertices,
+    /// Makes the floods request only the largest batches, and no more than a holder queues. No request
+    /// is refused, and the replies use the flooder's whole share of the uplink.
+    RequestLargeBatches,
     /// Limits the `reveal` and `withhold` behaviours for vertices to 4 of every 48 rounds.
     Intermittent,
     /// Like `intermittent`, but each server has its own phase.
@@ -133,6 +136,7 @@ impl Behaviour {
                     | DelayAcks
                     | DelayBatches
                     | AnswerMostRequests
+                    | RequestLargeBatches
                     | Intermittent
                     | Staggered
             )

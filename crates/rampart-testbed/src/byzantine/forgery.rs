@@ -1,6 +1,7 @@
 //! The false and superfluous consensus messages of liars.
 
 use super::{Behaviour, LiarPlan, archive::Archive};
+use rampart_core::link::MAX_BATCH_REQUEST_COUNT;
 use rampart_core::protocol::{ConsensusMessage, Payload, RecoveryReply};
 use rampart_types::{
     BatchHeader, CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex,
@@ -59,7 +60,13 @@ pub(super) fn build_round_messages(
             events,
         }));
     }
-    if plan.is_flooding() {
+    if plan.is_flooding() && plan.has_behaviour(Behaviour::RequestLargeBatches) {
+        let request = archive.find_largest_payload().map(|bytes| ConsensusMessage::BatchRequest {
+            header: BatchHeader::compute(bytes),
+            is_urgent: true,
+        });
+        messages.extend(request.into_iter().cycle().take(MAX_BATCH_REQUEST_COUNT));
+    } else if plan.is_flooding() {
         for depth in 1..=FLOODED_ROUND_COUNT {
             let authors = Box::new(plan.context.federation.members);
             messages
