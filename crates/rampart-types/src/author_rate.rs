@@ -11,9 +11,6 @@ const REPLY_SHARE_OF_LINK: f64 = 0.42;
 const PROPOSED_SHARE: f64 = 15.0 / 16.0;
 /// The variation of the network delay that delays no acknowledgement of an honest author's batch.
 const JITTER_SECONDS: f64 = 0.5;
-/// The time for which an author can use its rate without a quorum of acknowledgements. An honest
-/// author slows down earlier.
-const WINDOW_SECONDS: f64 = 1.5;
 
 /// The parameters of a token bucket for one author's batches.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,11 +28,6 @@ impl Federation {
 }
 
 impl AuthorRate {
-    /// Returns the limit on the admitted batches of one author that no quorum acknowledges.
-    pub fn get_window_bytes(self, federation: &Federation) -> usize {
-        federation.get_max_batch_bytes() + (self.bytes_per_second * WINDOW_SECONDS) as usize
-    }
-
     /// Returns the limit above which a receiver delays its acknowledgements. At this rate `f + 1`
     /// holders can supply the batches of `f` authors to `2f` requesters.
     ///

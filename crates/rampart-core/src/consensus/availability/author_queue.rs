@@ -1,15 +1,14 @@
 //! Admits one author's batches at the author rate (B5), and finds those that are overdue.
 //!
 //! A batch is verified, stored and acknowledged only after its admission. So the rate bounds the
-//! CPU time and the disk space that an author takes, and the replies that its batches cause. A
-//! window bounds the admitted batches that lack a quorum, which colluding peers can get ordered at once.
+//! CPU time and the disk space that an author takes, and the replies that its batches cause.
 
 use super::batch_store::{BatchState, BatchStore};
 use super::{Proposal, batch_fetcher::BatchFetcher};
 use crate::consensus::{committer::Committer, common::View, synchronizer::PENDING_WINDOW_ROUNDS};
 use crate::{Timestamp, link::TokenBucket};
 use bytes::Bytes;
-use rampart_types::{AuthorRate, BatchHeader, Federation};
+use rampart_types::{AuthorRate, BatchHeader};
 use std::{collections::VecDeque, time::Duration};
 
 /// The limit on the batches of one author that wait for their vertices or their admission.
@@ -33,21 +32,16 @@ pub struct AuthorQueue {
     buffer: VecDeque<(BatchHeader, Bytes)>,
     bucket: TokenBucket,
     burst_bytes: usize,
-    /// The admitted proposals that lacked a quorum at the last admission.
-    window: Vec<Proposal>,
-    max_window_bytes: usize,
 }
 
 impl AuthorQueue {
     /// Returns an empty queue with a full bucket.
-    pub fn new(rate: AuthorRate, federation: &Federation) -> Self {
+    pub fn new(rate: AuthorRate) -> Self {
         Self {
             pending: Vec::new(),
             buffer: VecDeque::new(),
             bucket: TokenBucket::new(rate.bytes_per_second),
             burst_bytes: rate.burst_bytes,
-            window: Vec::new(),
-            max_window_bytes: rate.get_window_bytes(federation),
         }
     }
 
@@ -214,22 +208,13 @@ impl AuthorQueue {
             if is_blocked
                 || is_suspect
                 || size > self.bucket.get_balance(self.burst_bytes, view.now)
-                || size + self.count_window_bytes(view) > self.max_window_bytes
             {
                 return false;
             }
-            self.window.push(proposal);
         }
         let max_bytes = self.burst_bytes + view.context.federation.get_max_batch_bytes();
         self.bucket.spend(size.min(self.bucket.get_balance(max_bytes, view.now)), view.now);
         self.pending[index].is_admitted = true;
         true
-    }
-
-    /// Returns the size of the window, after it has dropped what has a quorum or has expired.
-    fn count_window_bytes(&mut self, view: &View) -> usize {
-        let (floor, quorum) = (view.dag.get_floor(), view.get_committee().get_quorum());
-        self.window.retain(|it| it.round > floor && it.count_acknowledgers(view) < quorum);
-        self.window.iter().map(Proposal::get_size).sum()
     }
 }

@@ -85,11 +85,7 @@ impl Availability {
     ) -> Self {
         let rate = AuthorRate::for_receiver(federation, config.federation_link_bytes_per_second);
         Self {
-            queues: federation
-                .committee
-                .iter()
-                .map(|_| AuthorQueue::new(rate, federation))
-                .collect(),
+            queues: federation.committee.iter().map(|_| AuthorQueue::new(rate)).collect(),
             pending_authors: ServerSet::EMPTY,
             verifying_authors: ServerSet::EMPTY,
             pool: VerificationPool::new(config),

@@ -194,25 +194,10 @@ fn batches_above_the_author_rate_wait_and_earn_no_ban() {
     batches.iter().for_each(|batch| harness.send_batch(batch));
     assert_eq!((harness.run_jobs(), harness.count_available()), (3, 3));
     for expected_count in 4..8 {
-        // The oldest batch expires, so that only the rate delays the next one.
-        harness.server.view.dag.raise_floor(Round(expected_count as u64 - 2), Round(0));
         harness.advance_time(1000);
         assert_eq!((harness.run_jobs(), harness.count_available()), (1, expected_count));
     }
     assert!(harness.server.view.peers.get_banned().is_empty());
-}
-
-#[test]
-fn an_author_gets_only_a_window_of_batches_admitted_without_a_quorum() {
-    for (acknowledger_count, expected_count) in [(4, 4), (5, 10)] {
-        let mut harness = Harness::new(|_| {});
-        for seed in 0..10 {
-            harness.propose_batch(seed, acknowledger_count);
-            harness.run_jobs();
-            harness.advance_time(2000);
-        }
-        assert_eq!(harness.count_available(), expected_count);
-    }
 }
 
 #[test]
