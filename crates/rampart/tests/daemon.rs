@@ -184,7 +184,9 @@ fn a_server_whose_key_a_second_process_has_used_reports_it_and_refuses_submissio
         "submit --server {} --key key.json --kind vote --timeout-seconds 5 --json",
         cluster.get_url(0)
     );
-    assert_eq!(run_rampart(directory, &arguments).expect_json(3)["code"], "unavailable");
+    let refusal = run_rampart(directory, &arguments).expect_json(3);
+    assert_eq!(refusal["code"], "unavailable");
+    assert!(refusal["message"].as_str().unwrap().contains("excluded for"), "{refusal}");
 }
 
 #[test]

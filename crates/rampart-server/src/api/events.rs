@@ -5,7 +5,7 @@ use super::outcome_channel::OutcomeChannel;
 use super::pending::{Outcome, SavedFields};
 use super::reply::{self, ApiError, ApiResult};
 use super::request::{self, PathParameter, QueryParameters};
-use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot};
+use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot, status};
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
@@ -176,7 +176,7 @@ fn describe_refusal(api: &Api, snapshot: &Snapshot, event: &Event, code: ErrorCo
         ErrorCode::ExpiryTooFar => {
             format!("{description}: {positions}, replay_window is {replay_window}")
         }
-        ErrorCode::Unavailable => format!("{description}: it is {}", snapshot.get_label().state),
+        ErrorCode::Unavailable => status::describe_state(api, snapshot.get_label().state),
         _ => description.to_owned(),
     }
 }
@@ -217,6 +217,9 @@ fn reply_in_bulk(
         api.metrics.count_refusals(code, signatures.len());
         return Err(match outcomes[0] {
             (_, Outcome::BeyondQuota(error)) => ApiError::new(code, error),
+            _ if code == ErrorCode::Unavailable => {
+                ApiError::new(code, status::describe_state(&api, api.handle.get_label().state))
+            }
             _ => code.into(),
         });
     }

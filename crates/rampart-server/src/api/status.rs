@@ -161,9 +161,14 @@ fn build_health_reply(api: &Api, label: Label, is_healthy: bool) -> Response {
     if is_healthy {
         return reply::build_json(label, StatusCode::OK, ());
     }
-    let mut message = format!("this server is {}", label.state);
-    if let Some(cause) = api.handle.list_causes(label.state).first() {
-        message += &format!("; {cause}");
-    }
+    let message = describe_state(api, label.state);
     reply::build_error(label, ErrorReply::new(ErrorCode::Unavailable, message))
+}
+
+/// Returns the message of a 503 reply, which names the first cause.
+pub(super) fn describe_state(api: &Api, state: ServerState) -> String {
+    match api.handle.list_causes(state).first() {
+        Some(cause) => format!("this server is {state}; {cause}"),
+        None => format!("this server is {state}"),
+    }
 }
