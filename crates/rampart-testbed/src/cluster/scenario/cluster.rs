@@ -8,7 +8,8 @@ use super::{
 use crate::{launch::build_liar_command, server_list::ServerList, settings::override_parameters};
 use anyhow::{Context, Result, bail};
 use rampart::cluster::{
-    Cluster, FederationSpec, PortRange, ServerProcess, Signal, create_federation, find_free_ports,
+    Cluster, FederationSpec, LOG_FILE_NAME, PortRange, ServerProcess, Signal, create_federation,
+    find_free_ports,
 };
 use rampart_server::Home;
 use rampart_types::ServerIndex;
@@ -114,6 +115,20 @@ impl ScenarioCluster {
         let process = self.get_process(server)?;
         process.send_signal(Signal::STOP)?;
         copy_directory(source, destination).and(process.send_signal(Signal::CONT))
+    }
+
+    /// Fails if the log of one of `honest_servers` reports a ban of another.
+    pub fn check_bans(&self, honest_servers: &ServerList) -> Result<()> {
+        for server in honest_servers.iter() {
+            let path = self.get_home(server).get_directory().join(LOG_FILE_NAME);
+            let log = std::fs::read_to_string(path)?;
+            for line in log.lines().filter(|line| line.contains("ignoring a faulty peer")) {
+                if honest_servers.iter().any(|peer| line.contains(&format!(" peer={peer} "))) {
+                    bail!("server {server} has banned an honest server: {line}");
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a server has exited by itself.

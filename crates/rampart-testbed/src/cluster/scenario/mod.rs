@@ -149,6 +149,7 @@ async fn execute_scenario(
     let summary = load.wait_for_outcomes().await?;
     let mut history = load.finish(summary, &live_servers).await?;
     runner.faults.cluster.check_processes()?;
+    runner.faults.cluster.check_bans(&honest_servers)?;
     history.header.duration_ms = duration_ms;
     let excluded_servers = all_servers.subtract(&honest_servers);
     let options = CheckOptions {
