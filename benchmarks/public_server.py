@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from cluster import RAMPART, Cluster, print_figures, print_report, start_cluster, wait_for_report
 
 SERVER_COUNT = 4
+NGINX_WORKER_COUNT = 4
 SITE_PATH = pathlib.Path(__file__).parent / "../packaging/nginx.conf"
 
 
@@ -34,11 +35,13 @@ def restart_with_defaults(cluster: Cluster, program: str, cores: list[int]) -> N
 def start_nginx(directory: pathlib.Path, port: int, server_port: int) -> Iterator[None]:
     site = SITE_PATH.read_text().replace(":7101", f":{server_port}").replace(":8080", f":{port}")
     file_count = min(65536, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    # All idle connections must fit the server's limit on open files.
+    site = re.sub(r"keepalive \d+;", f"keepalive {min(8192, (file_count - 2000) // NGINX_WORKER_COUNT)};", site)
     modules = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
     temporary_paths = "".join(f"{module}_temp_path {directory}/{module};" for module in modules)
     (directory / "nginx.conf").write_text(
-        f"daemon off; pid {directory}/nginx.pid; worker_processes 2; worker_rlimit_nofile {file_count};"
-        f"events {{ worker_connections {file_count}; }} http {{ {temporary_paths} {site} }}"
+        f"daemon off; pid {directory}/nginx.pid; worker_processes {NGINX_WORKER_COUNT};"
+        f"worker_rlimit_nofile {file_count}; events {{ worker_connections {file_count}; }} http {{ {temporary_paths} {site} }}"
     )
     with subprocess.Popen(["nginx", "-e", "stderr", "-c", directory / "nginx.conf"]) as process:
         try:

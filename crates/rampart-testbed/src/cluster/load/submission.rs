@@ -91,7 +91,10 @@ impl Submission<'_> {
                     () = sleep_until(retry_at) => break,
                 }
             }
-            router.suspect_server(server);
+            // The users of a public server learn nothing from each other's failures.
+            if self.session.get_public_clients(server).is_none() {
+                router.suspect_server(server);
+            }
             server = router.select_next_server(server);
         }
     }
