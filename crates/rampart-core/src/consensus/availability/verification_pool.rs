@@ -23,9 +23,8 @@ const VERIFIER_FACTOR: f64 = 1.35;
 const INDEX_MULTIPLIER: u32 = 0x9e37_79b9;
 /// The rounds after which a deferred batch is verified although it lacks `f + 1` acknowledgements.
 const MAX_DEFERRED_ROUNDS: u32 = 3;
-/// The share of the time budget below which checking unassigned batches counts as cheap. Deferring
-/// adds an edge group to most vertices and lengthens the tail; see `journal/round-cost.md`.
-const CHEAP_BUDGET_SHARE: f64 = 0.5;
+/// The share of the time budget below which checking unassigned batches counts as cheap.
+const CHEAP_BUDGET_SHARE: f64 = 0.1;
 /// The least time between the expected end of a held job and the proposal, for thread wake-ups.
 const MIN_PROPOSAL_MARGIN: Duration = Duration::from_millis(4);
 

@@ -373,10 +373,7 @@ fn a_server_above_its_time_budget_defers_unassigned_batches_until_they_are_overd
 #[test]
 fn a_busy_server_checks_unassigned_batches_only_while_acknowledgements_are_missing() {
     for (acknowledger_count, expected_counts) in [(3, 30..=30), (4, 19..=29)] {
-        let mut harness = Harness::new(|config| {
-            remove_rate_limit(config);
-            config.verification_load_percent = 10;
-        });
+        let mut harness = Harness::new(remove_rate_limit);
         let counts = (0..35).map(|seed| {
             let round = harness.propose_batch(seed, acknowledger_count);
             harness.advance_time(1);
