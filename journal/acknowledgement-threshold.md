@@ -1,5 +1,7 @@
 # Order a batch on a majority of acknowledgements
 
+This is the design of `920c0be`. [quorum-ordering.md](quorum-ordering.md) has replaced it.
+
 ## Problem
 
 A batch must be ordered only if honest servers can get it. The starting design waited for `q`

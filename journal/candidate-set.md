@@ -29,3 +29,15 @@ than 20 for coverage. Three tests lost their coverage of anchors in that way, an
 
 A direct search for missing votes reads every parent of every voter, `n * q` bitmaps a round. The voters share most parents, so those are
 read once, and the others only for the slots that are still open.
+
+In the wide-area model at `8909142` the rule shows neither a gain nor a cost, because parent selection already keeps these attacks from splitting votes. With the command of
+[quorum-ordering.md](quorum-ordering.md), the p99 in seconds for seeds 1 to 3:
+
+| Behaviour | Off | On |
+|---|---|---|
+| None | 1.65, 1.63, 1.64 | 1.64, 1.63, 1.64 |
+| `reveal-selectively` | 1.97, 1.98, 1.94 | 1.93, 1.94, 1.95 |
+| `reveal-selectively,staggered` | 2.16, 2.16, 2.12; one undecided slot | 2.23, 2.11, 2.09; none |
+| `withhold-in-turn` | 2.14, 2.20, 2.55 | 2.13, 2.29, 2.41 |
+
+It stays as the bound that does not depend on servers agreeing about an author.

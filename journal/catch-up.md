@@ -181,3 +181,23 @@ had rejected for a signal of latency; a signal of throughput does not collapse w
 
 The first version allowed more requests than its sources could take. The excess then waited half a timeout, and a download with one lost
 reply took 842 ms, where the test allows 600.
+
+### The end of the download
+
+With that window the download ran at the full link, and the servers still never became `current`. About 70 rounds behind, the DAG came within reach. A server then requested vertices and batches
+of the commits that it was downloading. Those replies queued behind the download and timed out, each timeout doubled the requests, and the duplicates stopped the download.
+
+The first guess was the batches alone, and stopping their requests changed nothing. Vertices did the same. Seconds until the last server is `current`, at `8909142`, for seeds 1 to 3:
+
+    rampart-testbed simulate-wide-area --servers 31 --uplink-mbit 15.5 --round-interval-ms 200 --rate 2325 --burst-factor 2 --seconds 60 \
+        --absent-percent 25 --behaviour false-history,stall-history
+
+| Rules | Seconds |
+|---|---|
+| All | 32, 34, 33 |
+| Batches are requested during the download | Over 60 |
+| Vertices are requested during the download | Over 60 |
+| No batch pauses | 46, 47, 48 |
+
+So the pauses stay. The cost of not requesting vertices is about 0.5 s for a distant server of 10 with short rounds. A server whose download always trails by more than 16 rounds
+would not join the DAG until commits pause; no run has shown that.

@@ -1,5 +1,7 @@
 # Limit authors whose batches others have to upload
 
+This is the design of `920c0be`. [quorum-ordering.md](quorum-ordering.md) has replaced it.
+
 ## Problem
 
 A third of liars send full batches of new valid events to their accomplices and to `k` honest servers, acknowledge them, and answer
