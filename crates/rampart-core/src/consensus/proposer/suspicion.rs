@@ -25,10 +25,8 @@ struct AuthorState {
     report: ServerSet,
     /// The requests for the author's vertices since this server's last proposal.
     request_count: usize,
-    /// The servers that lacked a vertex which this server referenced and had to supply.
+    /// The vertices without an edge to the author, when this server last was a main source.
     lacking_count: u16,
-    /// The own round below which `lacking_count` stands in for the reports.
-    lacking_until: Round,
 }
 
 impl AuthorState {
@@ -54,6 +52,8 @@ pub struct Suspicion {
     authors: Vec<AuthorState>,
     /// For each author, the number of reports that name it.
     report_counts: Vec<u16>,
+    /// The own round below which each `lacking_count` stands in for the reports.
+    lacking_until: Round,
     arrivals: BTreeMap<Round, Arrivals>,
 }
 
@@ -63,6 +63,7 @@ impl Suspicion {
         Self {
             authors: vec![AuthorState::default(); committee.get_size()],
             report_counts: vec![0; committee.get_size()],
+            lacking_until: Round(0),
             arrivals: BTreeMap::new(),
         }
     }
@@ -121,27 +122,30 @@ impl Suspicion {
         }
     }
 
-    /// Counts, for each much requested strong parent of this server's latest vertex, the other
-    /// vertices of that round without an edge to it. Their authors' reports come two rounds later,
-    /// and until then the only holder of `f` authors' vertices would send `2f * f` of them a round.
+    /// Counts the vertices of this server's latest round without an edge to each author, if a majority
+    /// lacks a much requested parent of its own. Reports come two rounds later, and until then the
+    /// only holder of `f` authors' vertices would send `2f * f` of them a round.
     pub fn count_missing_edges(&mut self, view: &View) {
         let (committee, round) = (view.get_committee(), view.get_own_round());
-        let own_vertex = view.dag.get_first_version(round, view.context.own_index);
-        let parents = own_vertex.map_or(ServerSet::EMPTY, |it| it.get_strong_parents());
-        for (author, state) in committee.iter().zip(&mut self.authors) {
-            let request_count = std::mem::take(&mut state.request_count);
-            if request_count > committee.get_size() / REQUESTER_DIVISOR
-                && parents.contains(author)
-                && let Some(vertices) = view.dag.get_round(round)
-            {
-                let parent = NodeSet {
-                    first_versions: [author].into_iter().collect(),
-                    ..NodeSet::default()
-                };
-                let children = vertices.find_children(&parent, 1).first_versions;
-                state.lacking_count = (vertices.authors - children).len() as u16;
-                state.lacking_until = round + 2;
+        let is_requested = |(_, state): &(_, &mut AuthorState)| {
+            state.request_count > committee.get_size() / REQUESTER_DIVISOR
+        };
+        let requested: ServerSet =
+            committee.iter().zip(&mut self.authors).filter(is_requested).map(|it| it.0).collect();
+        self.authors.iter_mut().for_each(|state| state.request_count = 0);
+        let Some(vertices) = view.dag.get_round(round) else { return };
+        let Some(own_node) = vertices.get_versions(view.context.own_index).first() else { return };
+        let count_lacking = |author| {
+            let first_versions = ServerSet::from_iter([author]);
+            let parent = NodeSet { first_versions, ..NodeSet::default() };
+            (vertices.authors - vertices.find_children(&parent, 1).first_versions).len()
+        };
+        let mut supplied = (requested & own_node.vertex.get_strong_parents()).iter();
+        if supplied.any(|author| count_lacking(author) >= committee.get_majority()) {
+            for (author, state) in committee.iter().zip(&mut self.authors) {
+                state.lacking_count = count_lacking(author) as u16;
             }
+            self.lacking_until = round + 2;
         }
     }
 
@@ -165,7 +169,7 @@ impl Suspicion {
             let state = &self.authors[author.as_usize()];
             match self.report_counts[author.as_usize()] {
                 _ if excluded.contains(author) => u16::MAX,
-                count if view.get_own_round() < state.lacking_until => {
+                count if view.get_own_round() < self.lacking_until => {
                     count.max(state.lacking_count)
                 }
                 count => count,
