@@ -50,10 +50,12 @@ impl Consensus {
             return ProposalWait::Input;
         }
         let backlog_deadline = self.batches.get_backlog_deadline();
-        let parents = match self.proposer.select_parents(&self.view, backlog_deadline) {
-            Ok(parents) => parents,
-            Err(wait) => return wait,
-        };
+        let signing_floor = self.recovery.get_signing_floor();
+        let parents =
+            match self.proposer.select_parents(&self.view, backlog_deadline, signing_floor) {
+                Ok(parents) => parents,
+                Err(wait) => return wait,
+            };
         let Self { view, effects, .. } = self;
         self.batches.store_deferred(view, effects);
         let proposed = self.mempool.take_batch(view, effects, parents.0);

@@ -129,7 +129,7 @@ impl Proposer {
     }
 
     /// Returns the round and the strong parents of the next vertex if it is due, and the caller must
-    /// then call [`Self::sign_vertex`].
+    /// then call [`Self::sign_vertex`]. The quorum round must have reached `signing_floor` (R2).
     ///
     /// A server that is behind skips to the highest round with a quorum of eligible vertices. It
     /// skips no round because of held ones, since that round would then lack a quorum without them.
@@ -137,6 +137,7 @@ impl Proposer {
         &mut self,
         view: &View,
         backlog_deadline: Timestamp,
+        signing_floor: Round,
     ) -> Result<(Round, ServerSet), ProposalWait> {
         let due_at = self.get_due_time(view);
         let (quorum_round, own_round) = (view.dag.get_quorum_round(), view.get_own_round());
@@ -156,7 +157,7 @@ impl Proposer {
         self.selector.classify_vertices(view, self.suspicion.find_avoided(view));
         let filled_count = if self.creation_times.is_empty() { 0 } else { MAX_FILLED_ROUND_COUNT };
         let lowest_round = (quorum_round - filled_count)
-            .max(own_round.max(view.dag.get_floor() + 1))
+            .max(own_round.max(signing_floor).max(view.dag.get_floor() + 1))
             .min(quorum_round);
         let has_quorum = |round: &Round| {
             self.selector.get_eligible(view, *round).len() >= view.get_committee().get_quorum()

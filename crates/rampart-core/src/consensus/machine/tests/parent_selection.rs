@@ -399,6 +399,42 @@ fn gives_an_edge_to_a_late_vertex_that_its_parents_already_reach() {
 }
 
 #[test]
+fn fills_no_round_below_the_signing_floor_of_a_late_recovery() {
+    let fixture = Fixture::with_size(7);
+    let mut server = fixture.start_server(Vec::new());
+    let nonce = poll_messages(&mut server, Timestamp::ZERO).iter().find_map(|it| match it.1 {
+        ConsensusMessage::RecoveryRequest { nonce } => Some(nonce),
+        _ => None,
+    });
+    let build_reply = |round, latest_vertex| {
+        let (nonce, round) = (nonce.unwrap(), Round(round));
+        ConsensusMessage::RecoveryReply(RecoveryReply {
+            nonce,
+            round,
+            latest_vertex,
+            is_signing: true,
+        })
+    };
+    (1..5)
+        .for_each(|peer| receive_message(&mut server, Timestamp::ZERO, peer, build_reply(0, None)));
+    let mut proposer =
+        TestProposer { fixture, server, now: Timestamp::ZERO, announced_slots: Vec::new() };
+    proposer.propose_after(&[]).unwrap();
+
+    // Rounds 3 and 4 have a quorum only with the avoided author.
+    let mut vertices = proposer.sign_round(&[]);
+    let lost_vertex = proposer.fixture.sign_vertex(0, &vertices[..5], |_| {});
+    vertices.extend(proposer.sign_round(&vertices[..5]));
+    vertices.extend_from_slice(&proposer.sign_round(&vertices[6..11])[1..]);
+    vertices.extend_from_slice(&proposer.sign_round(&vertices[12..])[1..]);
+    receive_message(&mut proposer.server, proposer.now, 5, build_reply(3, Some(lost_vertex)));
+    let proposal = proposer.propose_after(&vertices);
+    let proposal = proposal.or_else(|| (0..10).find_map(|_| proposer.propose_after(&[])));
+    assert_eq!(proposer.server.recovery.get_signing_floor(), Round(4));
+    assert_eq!(proposal.unwrap().round, Round(5));
+}
+
+#[test]
 fn serves_an_own_vertex_only_once_it_is_durable() {
     let mut server = Fixture::new().start_server(Vec::new());
     finish_recovery(&mut server);
