@@ -147,7 +147,10 @@ impl Fetcher {
                 ServerSet::EMPTY
             }
             Dependency::Slot(round, author) => {
-                self.claims[&round].sources.get_column(author) - self.suspended
+                let holders = pending_set.find_version(round, author).map(|it| it.holders);
+                self.claims[&round].sources.get_column(author)
+                    - self.suspended
+                    - holders.unwrap_or_default()
             }
             Dependency::Twins(id, depth) => {
                 pending_set.propagate_sources(&id);
@@ -163,6 +166,9 @@ impl Fetcher {
         let policy = build_policy(view, 1, MAX_FAN_OUT);
         let mut slots = BTreeMap::<_, ServerSet>::new();
         let mut requested_twins = BTreeSet::new();
+        // A stall suspends nobody, so the sources of invented hashes could fill the uplink (S1).
+        let is_stalled = view.timing.is_stalled(view.now);
+        let class = if is_stalled { TrafficClass::Repair } else { TrafficClass::Control };
         for (peer, key) in
             self.dependencies.poll_requests(&view.peers, &policy, view.now, get_sources)
         {
@@ -174,14 +180,12 @@ impl Fetcher {
                     let Some(pending) = pending_set.get(&id) else { continue };
                     if let Some(mut ids) = list_missing_twins(view, pending_set, pending, depth) {
                         ids.retain(|id| requested_twins.insert((peer, *id)));
-                        request_versions(effects, peer, ids);
+                        request_versions(effects, peer, class, &ids);
                     } else if let Some(request) =
                         build_request(&view.dag, &pending.vertex, depth, effects.random.next_u64())
                     {
-                        // A peer causes these large requests at will, so they use its share (S1).
                         let request = ConsensusMessage::ParentsRequest(request.into());
-                        effects.counters.repair_request_count += 1;
-                        effects.send_replies(peer, TrafficClass::Repair, vec![request]);
+                        send_request(effects, peer, class, request);
                     }
                 }
             }
@@ -211,13 +215,31 @@ impl Fetcher {
             if !std::mem::take(&mut self.suspended).is_empty() {
                 pending_set.mark_changed(usize::MAX, |_| true);
             }
-            return;
+            return self.propagate_claims(view, pending_set);
         }
         let blocked = pending_set.get_authors(Round(0)..view.get_base_round() - RECENT_ROUND_COUNT);
         self.suspended = blocked | avoided | view.get_excluded();
         if let Some(peer) = (blocked - view.get_excluded()).iter().choose(&mut effects.random) {
             self.suspended.remove(peer);
             pending_set.mark_changed(1, |id| id.author == peer);
+        }
+    }
+
+    /// Makes the peers that reference an old slot sources of its pending version. They then reach
+    /// the start of a long pending chain without a round trip for each of its rounds.
+    fn propagate_claims(&mut self, view: &View, pending_set: &mut PendingSet) {
+        for round in (view.dag.get_floor().0 + 1..=view.get_base_round().0).rev().map(Round) {
+            while let Some(pending) = pending_set.pop_changed() {
+                self.add_dependencies(view, pending);
+            }
+            let Some(claims) = self.claims.get(&round) else { continue };
+            for author in (claims.authors - view.dag.get_authors(round)).iter() {
+                if let Some(id) =
+                    pending_set.find_version(round, author).map(|it| it.vertex.get_id())
+                {
+                    pending_set.add_probable_sources(&id, claims.sources.get_column(author));
+                }
+            }
         }
     }
 
@@ -279,23 +301,33 @@ impl Fetcher {
 }
 
 /// Asks `peer` for the versions `ids`, if there are any.
-pub fn request_versions(effects: &mut Effects, peer: ServerIndex, ids: Vec<VertexId>) {
+pub fn request_versions(
+    effects: &mut Effects,
+    peer: ServerIndex,
+    class: TrafficClass,
+    ids: &[VertexId],
+) {
     for ids in ids.chunks(MAX_REQUESTED_VERSION_COUNT) {
-        send_request(effects, peer, ConsensusMessage::VersionsRequest(ids.to_vec()));
+        send_request(effects, peer, class, ConsensusMessage::VersionsRequest(ids.to_vec()));
     }
 }
 
 fn request_slots(effects: &mut Effects, peer: ServerIndex, round: Round, authors: ServerSet) {
-    send_request(
-        effects,
-        peer,
-        ConsensusMessage::VerticesRequest { round, authors: authors.into() },
-    );
+    let request = ConsensusMessage::VerticesRequest { round, authors: authors.into() };
+    send_request(effects, peer, TrafficClass::Control, request);
 }
 
-fn send_request(effects: &mut Effects, peer: ServerIndex, request: ConsensusMessage) {
+fn send_request(
+    effects: &mut Effects,
+    peer: ServerIndex,
+    class: TrafficClass,
+    request: ConsensusMessage,
+) {
     effects.counters.repair_request_count += 1;
-    effects.send(peer, request);
+    match class {
+        TrafficClass::Control => effects.send(peer, request),
+        _ => effects.send_replies(peer, class, vec![request]),
+    }
 }
 
 /// Returns the policy for requests whose replies have `vertex_count` vertices.

@@ -7,6 +7,7 @@ use super::pending::{PendingSet, PendingVertex};
 use super::unverified::UnverifiedVertices;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
+use crate::protocol::TrafficClass;
 use rampart_types::{Committee, Digest, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -97,7 +98,7 @@ impl Synchronizer {
         }
     }
 
-    /// Asks `sender` for the unknown vertices among its `tips`.
+    /// Asks `sender` for the unknown vertices among its `tips`, within its share of the uplink (S1).
     pub fn receive_tips(
         &mut self,
         view: &View,
@@ -112,7 +113,7 @@ impl Synchronizer {
                 && !self.merge_duplicate(view, sender, id)
         };
         let ids = tips.iter().copied().filter(is_unknown).take(committee.get_size());
-        request_versions(effects, sender, ids.collect());
+        request_versions(effects, sender, TrafficClass::Repair, &ids.collect::<Vec<_>>());
     }
 
     /// Verifies the queued signatures together. Of the vertices above `max_round`, which only show

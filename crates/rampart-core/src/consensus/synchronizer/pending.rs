@@ -20,6 +20,8 @@ pub struct PendingVertex {
     pub vertex: Arc<Vertex>,
     /// The author and the peers that claim to have accepted the vertex. They can supply its ancestors.
     pub sources: ServerSet,
+    /// The sources that have named this version, and not only its slot.
+    pub holders: ServerSet,
     /// Whether the first copy was not the author's broadcast.
     pub was_fetched: bool,
     pub received_at: Timestamp,
@@ -83,6 +85,7 @@ impl PendingSet {
         let pending = PendingVertex {
             vertex,
             sources: ServerSet::from_iter([sender, id.author]),
+            holders: ServerSet::from_iter([sender]),
             was_fetched,
             received_at,
             mismatches: BTreeMap::new(),
@@ -96,11 +99,19 @@ impl PendingSet {
     /// Adds `sources` to the pending vertex `id`, and returns whether that vertex exists.
     pub fn add_sources(&mut self, id: &VertexId, sources: ServerSet) -> bool {
         let Some(pending) = self.vertices.get_mut(id) else { return false };
-        if !sources.is_subset(&pending.sources) {
+        pending.holders |= sources;
+        self.add_probable_sources(id, sources);
+        true
+    }
+
+    /// Adds `sources`, which hold some version of its slot, to the pending vertex `id`.
+    pub fn add_probable_sources(&mut self, id: &VertexId, sources: ServerSet) {
+        if let Some(pending) = self.vertices.get_mut(id)
+            && !sources.is_subset(&pending.sources)
+        {
             pending.sources |= sources;
             self.changed_ids.insert(*id);
         }
-        true
     }
 
     /// Sets the verified `twin_parents` of the mismatched group of `id` at `depth`.
@@ -154,7 +165,7 @@ impl PendingSet {
         let Some(pending) = self.get(id) else { return };
         let sources = pending.sources;
         for parent in pending.iter_twin_parents().copied().collect::<Vec<_>>() {
-            self.add_sources(&parent, sources);
+            self.add_probable_sources(&parent, sources);
         }
     }
 

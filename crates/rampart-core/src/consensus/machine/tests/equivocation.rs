@@ -242,7 +242,7 @@ fn accepts_an_honest_vertex_with_edges_to_two_of_the_widest_twins_of_every_fault
 }
 
 #[test]
-fn invented_edge_hashes_cause_few_requests_and_those_use_the_share_of_their_source() {
+fn invented_edge_hashes_cause_few_requests_which_use_the_share_of_their_source_in_a_stall() {
     let fixture = Fixture::with_size(13);
     let rounds = sign_rounds(&fixture, 20);
     let mut server = fixture.start_server(build_records(rounds.iter().flatten()));
@@ -251,15 +251,30 @@ fn invented_edge_hashes_cause_few_requests_and_those_use_the_share_of_their_sour
         body.edges.clone_from(&wide_vertex.edges);
         body.edges.iter_mut().for_each(|group| group.parents_digest = Digest([1; 32]));
     });
-    receive_broadcasts(&mut server, Timestamp::ZERO, &[vertex]);
+    server.poll_outputs(Timestamp::ZERO);
+    let now = Duration::from_secs(10);
+    receive_broadcasts(&mut server, now, &[vertex]);
     let mut classes = Vec::new();
-    for output in server.poll_outputs(Timestamp::ZERO) {
+    for output in server.poll_outputs(now) {
         let ConsensusOutput::Send(envelope) = output else { continue };
         let is_request =
             |it: &&Message| matches!(it, Message::Consensus(ConsensusMessage::ParentsRequest(_)));
         classes.extend(envelope.messages.iter().filter(is_request).map(|_| envelope.class));
     }
     assert_eq!(classes, [TrafficClass::Repair; 4]);
+}
+
+#[test]
+fn the_request_for_announced_vertices_uses_the_share_of_their_sender() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    server.poll_outputs(Timestamp::ZERO);
+    let tips = fixture.sign_round(&[]).iter().map(|vertex| vertex.get_id()).collect();
+    receive_message(&mut server, Timestamp::ZERO, 1, ConsensusMessage::Tips(tips));
+    let outputs = server.effects.take_outputs();
+    assert!(
+        matches!(&outputs[..], [ConsensusOutput::Send(it)] if it.class == TrafficClass::Repair)
+    );
 }
 
 #[test]

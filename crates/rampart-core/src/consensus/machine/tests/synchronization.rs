@@ -97,6 +97,29 @@ fn requests_a_referenced_slot_whose_pending_version_does_not_resolve() {
 }
 
 #[test]
+fn a_stalled_server_asks_the_source_of_a_child_for_the_start_of_a_long_pending_chain() {
+    let fixture = Fixture::with_size(7);
+    let (mut parents, mut accepted, mut chain) = (fixture.sign_round(&[]), Vec::new(), Vec::new());
+    accepted.extend_from_slice(&parents[..5]);
+    for _ in 0..20 {
+        chain.push(fixture.sign_vertex(6, &parents, |_| {}));
+        parents = [&fixture.sign_round(&parents[..5])[..5], &chain[chain.len() - 1..]].concat();
+        accepted.extend_from_slice(&parents[..5]);
+    }
+    let mut server = fixture.start_server(build_records(&accepted));
+    server.poll_outputs(Timestamp::ZERO);
+    chain.push(fixture.sign_vertex(1, &parents, |_| {}));
+    let now = Duration::from_secs(10);
+    receive_broadcasts(&mut server, now, &chain);
+
+    let requests: Vec<_> =
+        (0..40).flat_map(|step| poll_slot_requests(&mut server, now + STEP * step)).collect();
+    assert!(requests.contains(&(1, 1, 6)), "{requests:?}");
+    // Server 6 has sent its versions of the later rounds.
+    assert!(requests.iter().all(|(peer, round, _)| *peer != 6 || *round == 1), "{requests:?}");
+}
+
+#[test]
 fn fetches_whole_rounds_while_f_plus_one_authors_are_far_ahead() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());
