@@ -60,12 +60,20 @@ struct Peer<P> {
     round_trip: Duration,
     /// The virtual time up to which the peer has used its share of the replies.
     reply_usage: u64,
+    /// Whether a request has been refused since the last answer.
+    has_refusal: bool,
 }
 
 impl<P: Clone> Peer<P> {
     fn new(reply_usage: u64) -> Self {
         let lanes = std::array::from_fn(|_| LaneQueue::new());
-        Self { lanes, requests: VecDeque::new(), round_trip: Duration::ZERO, reply_usage }
+        Self {
+            lanes,
+            requests: VecDeque::new(),
+            round_trip: Duration::ZERO,
+            reply_usage,
+            has_refusal: false,
+        }
     }
 
     fn has_messages(&self, lane: Lane) -> bool {
@@ -213,7 +221,8 @@ impl<P: Clone> UplinkScheduler<P> {
 
     /// Queues a `request` of `peer` whose encoding has `byte_count` bytes and whose reply has
     /// `class`. If the queue overflows, returns the refusal of its least urgent request, which the
-    /// driver pushes as [`TrafficClass::Repair`].
+    /// driver pushes as [`TrafficClass::Repair`]. Until the next answer, further overflows are
+    /// silent, or refusals could take the peer's whole share.
     pub fn push_request(
         &mut self,
         peer: ServerIndex,
@@ -233,7 +242,9 @@ impl<P: Clone> UplinkScheduler<P> {
             requests.remove(first_index);
         }
         if requests.len() > MAX_QUEUED_REQUEST_COUNT {
-            return requests.pop_back().and_then(|(_, request)| request.into_refusal());
+            let (_, request) = requests.pop_back()?;
+            let is_first = !std::mem::replace(&mut self.peers[peer.as_usize()].has_refusal, true);
+            return request.into_refusal().filter(|_| is_first);
         }
         self.schedule_reply(peer);
         None
@@ -315,7 +326,7 @@ impl<P: Clone> UplinkScheduler<P> {
     /// replies do not wait for a whole broadcast.
     fn compute_reply_weight(&self) -> usize {
         (self.reply_order.len() + self.answered_peers.len())
-            .clamp(self.batch_weight.div_ceil(4), self.batch_weight)
+            .clamp(self.batch_weight.div_ceil(4).max(2), self.batch_weight)
     }
 
     fn pop_control_peer(&mut self) -> Option<(ServerIndex, Lane)> {
@@ -357,7 +368,8 @@ impl<P: Clone> UplinkScheduler<P> {
     }
 
     fn pop_requests(&mut self, peer: ServerIndex) -> Vec<Message> {
-        let requests = &mut self.peers[peer.as_usize()].requests;
+        let Peer { requests, has_refusal, .. } = &mut self.peers[peer.as_usize()];
+        *has_refusal = false;
         let class = requests[0].0;
         self.answered_peers.insert(peer);
         if class == TrafficClass::History {

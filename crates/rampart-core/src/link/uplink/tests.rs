@@ -239,15 +239,19 @@ fn control_messages_above_the_uplink_rate_do_not_starve_batches() {
 }
 
 #[test]
-fn a_full_queue_refuses_its_least_urgent_request() {
-    let mut driver = Driver::new();
-    driver.start_flood(1..=1, TrafficClass::History, 100);
+fn a_full_queue_refuses_its_least_urgent_request_once_for_each_answer() {
     for (class, expected_nonce) in [(TrafficClass::History, 64), (TrafficClass::Repair, 63)] {
+        let mut driver = Driver::new();
+        driver.start_flood(1..=1, TrafficClass::History, 100);
         let refusal = driver.push_request(1, class, 100);
         assert!(matches!(refusal,
             Some(Message::Refusal(ConsensusMessage::RecoveryRequest { nonce })) if nonce == expected_nonce));
+        assert!(driver.push_request(1, class, 100).is_none());
+        assert!(driver.push_request(2, class, 100).is_none());
+        driver.run_for(ROUND_INTERVAL);
+        driver.start_flood(1..=1, TrafficClass::History, 100);
+        assert!(driver.push_request(1, class, 100).is_some());
     }
-    assert!(driver.push_request(2, TrafficClass::Spare, 100).is_none());
 }
 
 #[test]
