@@ -70,6 +70,11 @@ impl BatchController {
         self.clock.get_time()
     }
 
+    /// Returns whether a window limits the batches to the measured throughput.
+    pub fn is_congested(&self) -> bool {
+        self.unacknowledged.is_congested() || self.unstored.is_congested()
+    }
+
     /// Returns the rate that the author rate, the uplink and any congestion allow.
     pub fn get_bytes_per_second(&self) -> f64 {
         let capacity = self.unacknowledged.get_capacity(self.min_window_bytes);

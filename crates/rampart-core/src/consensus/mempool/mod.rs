@@ -126,8 +126,11 @@ impl Mempool {
             .min(view.context.federation.get_max_batch_bytes());
         let limit =
             (self.drained.get_byte_count() + self.controller.get_batch_bytes(view)).max(min_limit);
-        // What a stall admits is a backlog after it, beside the forwards and batches that it has lost.
-        let divisor = if view.timing.is_stalled(view.now) { 3 } else { 1 };
+        // What a stall admits is a backlog after it, and congestion adds its own delay to the queue's.
+        let divisor = match view.timing.is_stalled(view.now) {
+            true => 3,
+            false => 1 + usize::from(self.controller.is_congested()),
+        };
         (limit / divisor).min(MAX_QUEUED_BYTES)
     }
 
@@ -169,8 +172,12 @@ impl Mempool {
             && queued_bytes < self.controller.get_uplink_bytes(view, batch_time)
             && queued_bytes < self.controller.get_window_bytes(view, share);
         let round_bytes = (self.get_bytes_per_second() * round_duration.as_secs_f64()) as usize;
-        let has_priority =
-            forward.is_overdue && self.is_backlogged(view) && 2 * self.relayed_bytes < round_bytes;
+        // A server that drains more than its own rate depends on relays itself.
+        let own_bytes = self.get_bytes_per_second() * compute_max_queue_delay(view).as_secs_f64();
+        let has_priority = forward.is_overdue
+            && self.is_backlogged(view)
+            && self.drained.get_byte_count() < own_bytes as usize + round_bytes
+            && 2 * self.relayed_bytes < round_bytes;
         let fits = (is_spare || has_priority) && !self.own_batches.needs_reproposal();
         self.relayed_bytes += if fits { forward.size } else { 0 };
         fits

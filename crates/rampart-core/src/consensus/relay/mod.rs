@@ -15,7 +15,7 @@ pub use forwarder::Forwarder;
 
 /// The share of a relay's batch limits that forwards beyond their origin's reservation may fill.
 /// They still get all the rate that the others leave.
-const UNRESERVED_SHARE: f64 = 0.6;
+const UNRESERVED_SHARE: f64 = 0.7;
 
 /// Decides which of its peers' forwards this server proposes.
 pub struct Relay {
