@@ -13,11 +13,23 @@ pub fn run_model(arguments: &str) -> LatencyReport {
     WideAreaArguments::parse_options(&options).unwrap().run_measurement().unwrap()
 }
 
+/// Returns the reports of 12 seeds.
+fn run_seeds(arguments: &str) -> impl Iterator<Item = LatencyReport> {
+    (0..12).map(move |seed| run_model(&format!("{arguments} --seed {seed}")))
+}
+
+fn assert_refused_percent(report: &LatencyReport, max_percent: u64) {
+    let offered_count = report.admitted_count as u64 + report.refused_count;
+    assert!(offered_count > 0, "{report:?}");
+    assert!(100 * report.refused_count <= max_percent * offered_count, "{report:?}");
+}
+
 #[test]
 fn commits_take_under_5_seconds_while_liars_flood_within_the_rules() {
     for modifier in ["", ",exceed-limits", ",false-pins"] {
         let report = run_model(&format!("--rate 900 --behaviour flood-within-rules{modifier}"));
         assert!(report.worst_server_p99 < MAX_LATENCY, "{modifier}: {report:?}");
+        assert_refused_percent(&report, 1);
     }
 }
 
@@ -27,12 +39,14 @@ fn commits_take_under_5_seconds_while_liars_flood_a_server_with_a_slow_downlink(
         "--rate 900 --behaviour flood-within-rules --seed 1 \
          --warm-up-seconds 12 --seconds 8 --slow-downlink-percent 50",
     );
+    assert_refused_percent(&report, 50);
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }
 
 #[test]
 fn commits_take_under_5_seconds_while_liars_forward_fresh_events() {
     let report = run_model("--rate 900 --behaviour drop-forwards --liar-load-factor 5");
+    assert_refused_percent(&report, 2);
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
 
@@ -54,6 +68,7 @@ fn commits_take_under_5_seconds_at_a_multiple_of_the_verification_rate() {
 #[test]
 fn a_backlog_on_the_links_causes_few_requests() {
     let report = run_model("--uplink-mbit 3 --round-interval-ms 150 --rate 5000 --seconds 10");
+    assert!(report.admitted_count > 10 * 900, "{report:?}");
     assert!(report.counters["repair_request_count"] < 1000, "{report:?}");
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }
@@ -61,25 +76,38 @@ fn a_backlog_on_the_links_causes_few_requests() {
 #[test]
 fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_catch_up() {
     let report = run_model(
-        "--servers 49 --uplink-mbit 8 --rate 20 --warm-up-seconds 2 --seconds 2 --poll-delay-ms 50 \
+        "--servers 49 --uplink-mbit 8 --rate 20 --warm-up-seconds 2 --seconds 8 --poll-delay-ms 50 \
          --behaviour equivocate --onset-round 12 --late-start-ms 3500 --seed 8",
     );
+    assert_refused_percent(&report, 50);
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
 
 #[test]
 fn bursts_above_the_link_capacity_cause_no_refusal() {
-    let report = run_model("--rate 2400 --burst-factor 2 --seconds 3 --round-payload-bytes 256000");
-    assert!(report.refused_count == 0 && report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+    let arguments = "--rate 2400 --burst-factor 2 --seconds 20 --round-payload-bytes 256000";
+    for report in run_seeds(arguments) {
+        assert_refused_percent(&report, 0);
+        assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+    }
 }
 
 #[test]
 fn an_established_hot_server_refuses_nothing_while_liars_forward_fresh_events() {
-    let report = run_model(
-        "--rate 1350 --behaviour drop-forwards --liar-load-factor 2 --liar-load-start-seconds 10 \
+    for report in run_seeds(
+        "--rate 1500 --behaviour drop-forwards --liar-load-factor 2 --liar-load-start-seconds 10 \
          --warm-up-seconds 10",
-    );
-    assert!(report.refused_count == 0 && report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+    ) {
+        assert_refused_percent(&report, 0);
+        assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+    }
+}
+
+#[test]
+fn a_hot_server_saves_its_queue_when_a_surge_fills_all_relays() {
+    let report = run_model("--servers 19 --uplink-mbit 9.5 --warm-up-rate 1400 --rate 15000 --seconds 10");
+    assert!(report.refused_count > 0 && report.admitted_count > 10 * 2800, "{report:?}");
+    assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }
 
 #[test]
