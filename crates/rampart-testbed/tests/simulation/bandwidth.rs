@@ -105,7 +105,8 @@ fn an_established_hot_server_refuses_nothing_while_liars_forward_fresh_events() 
 
 #[test]
 fn a_hot_server_saves_its_queue_when_a_surge_fills_all_relays() {
-    let report = run_model("--servers 19 --uplink-mbit 9.5 --warm-up-rate 1400 --rate 15000 --seconds 10");
+    let report =
+        run_model("--servers 19 --uplink-mbit 9.5 --warm-up-rate 1400 --rate 15000 --seconds 10");
     assert!(report.refused_count > 0 && report.admitted_count > 10 * 2800, "{report:?}");
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }

@@ -10,8 +10,8 @@ mod window;
 
 pub use event_queue::QueuedEvent;
 
-use crate::Timestamp;
 use crate::consensus::common::{ConsensusConfig, Effects, ForwardHeader, View};
+use crate::{Timestamp, link::TokenBucket};
 use batch_controller::BatchController;
 use bytes::Bytes;
 use event_queue::EventQueue;
@@ -53,6 +53,8 @@ pub struct Mempool {
     relayed: VecDeque<Bytes>,
     /// The size of `relayed` and of the accepted forwards that await verification.
     relayed_bytes: usize,
+    /// Counts the overdue forwards that have displaced own events.
+    priority_bucket: TokenBucket,
     own_batches: OwnBatches,
     controller: BatchController,
 }
@@ -65,6 +67,7 @@ impl Mempool {
             drained: RecentBytes::default(),
             relayed: VecDeque::new(),
             relayed_bytes: 0,
+            priority_bucket: TokenBucket::new(0.0),
             own_batches: OwnBatches::default(),
             controller: BatchController::new(config, federation),
         }
@@ -174,11 +177,15 @@ impl Mempool {
         let round_bytes = (self.get_bytes_per_second() * round_duration.as_secs_f64()) as usize;
         // A server that drains more than its own rate depends on relays itself.
         let own_bytes = self.get_bytes_per_second() * compute_max_queue_delay(view).as_secs_f64();
+        self.priority_bucket.set_bytes_per_second(self.get_bytes_per_second() / 2.0, view.now);
         let has_priority = forward.is_overdue
             && self.is_backlogged(view)
             && self.drained.get_byte_count() < own_bytes as usize + round_bytes
-            && 2 * self.relayed_bytes < round_bytes;
+            && self.priority_bucket.get_balance(round_bytes / 2, view.now) > 0;
         let fits = (is_spare || has_priority) && !self.own_batches.needs_reproposal();
+        if fits && !is_spare {
+            self.priority_bucket.spend(forward.size, view.now);
+        }
         self.relayed_bytes += if fits { forward.size } else { 0 };
         fits
     }

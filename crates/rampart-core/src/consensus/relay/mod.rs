@@ -8,7 +8,8 @@ mod reservations;
 use crate::consensus::common::{Effects, ForwardHeader, View};
 use crate::consensus::mempool::Mempool;
 use crate::protocol::ConsensusMessage;
-use rampart_types::{Committee, EVENT_OVERHEAD_BYTES};
+use rampart_types::{Committee, EVENT_OVERHEAD_BYTES, MAX_EVENT_BYTES};
+use relay_table::FORWARDS_PER_ROUND;
 use reservations::Reservations;
 
 pub use forwarder::Forwarder;
@@ -39,9 +40,12 @@ impl Relay {
     ) -> bool {
         let ForwardHeader { origin, forward_id, size, .. } = header;
         let bytes_per_second = mempool.get_bytes_per_second();
+        // No honest origin sends more.
+        let max_bytes = (view.context.federation.get_max_batch_bytes() / FORWARDS_PER_ROUND)
+            .max(MAX_EVENT_BYTES);
         let try_accept = |is_reserved| {
             let share = if is_reserved { 1.0 } else { UNRESERVED_SHARE };
-            mempool.try_reserve_relayed(view, header, share)
+            size <= max_bytes && mempool.try_reserve_relayed(view, header, share)
         };
         let is_accepted = may_propose
             && size >= EVENT_OVERHEAD_BYTES

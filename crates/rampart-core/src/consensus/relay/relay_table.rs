@@ -9,7 +9,7 @@ use std::time::Duration;
 /// an origin's relays follows its load, and it holds a reservation at each of them.
 const REUSE_ROUNDS: u32 = 4;
 /// The number of full forwards in a round of a relay's rate. Small ones spread the load evenly.
-const FORWARDS_PER_ROUND: usize = 5;
+pub(super) const FORWARDS_PER_ROUND: usize = 5;
 /// The longest pause after consecutive refusals, in rounds.
 const MAX_PAUSE_ROUNDS: u32 = 8;
 /// The rounds for which a failure is recent.

@@ -4,7 +4,7 @@
 //! while the relay refuses nothing, so a flood cannot change the shares that it finds.
 
 use crate::{Timestamp, link::TokenBucket};
-use rampart_types::{Committee, ServerIndex};
+use rampart_types::{Committee, MAX_EVENT_BYTES, ServerIndex};
 use std::{collections::VecDeque, time::Duration};
 
 /// The total usage, in seconds of the relay's rate, at which all usage is halved.
@@ -16,6 +16,9 @@ const SATURATION_DURATION: Duration = Duration::from_secs(1);
 /// The rate of an origin's refused bytes, as a share of the relay's rate, that counts as a flood.
 /// An honest origin stays below it, because each refusal shrinks its window.
 const MAX_REFUSED_SHARE: f64 = 0.125;
+/// The share of the relay's rate for unreserved forwards while all origins together offer twice
+/// that rate in vain. They would otherwise keep every author at its full rate.
+const CONTENDED_SHARE: f64 = 0.25;
 
 #[derive(Clone, Copy)]
 struct Origin {
@@ -32,6 +35,10 @@ pub(super) struct Reservations {
     /// The usage that counts from the given time, unless a forward is refused first.
     pending_usage: VecDeque<(Timestamp, ServerIndex, f64)>,
     saturated_until: Timestamp,
+    /// Counts the refused bytes of the origins that are within their own limit.
+    refused: TokenBucket,
+    /// Counts the unreserved bytes that are accepted while `refused` is empty.
+    contended: TokenBucket,
 }
 
 impl Reservations {
@@ -44,6 +51,8 @@ impl Reservations {
             usage_seconds: 0.0,
             pending_usage: VecDeque::new(),
             saturated_until: Timestamp::ZERO,
+            refused: bucket,
+            contended: bucket,
         }
     }
 
@@ -67,11 +76,17 @@ impl Reservations {
         let is_flooding = origin.refused.get_balance(refused_burst, now) == 0;
         let is_reserved =
             size <= origin.reserved.get_balance((reserved_rate * BURST_SECONDS) as usize, now);
-        if is_flooding || !try_accept(is_reserved) {
-            // One large event must not look like a flood, and the debt ends soon after the flood.
-            let max_charge = origin.refused.get_balance(2 * refused_burst, now);
-            origin.refused.spend(size.min(refused_burst / 2).min(max_charge), now);
+        self.refused.set_bytes_per_second(2.0 * bytes_per_second, now);
+        self.contended.set_bytes_per_second(CONTENDED_SHARE * bytes_per_second, now);
+        let total_burst = (2.0 * bytes_per_second) as usize + MAX_EVENT_BYTES;
+        let is_contended = !is_reserved && self.refused.get_balance(total_burst, now) == 0;
+        let is_limited = is_contended && self.contended.get_balance(refused_burst, now) == 0;
+        if is_flooding || is_limited || !try_accept(is_reserved) {
+            // One large event must not look like a flood.
+            let charge = if size <= MAX_EVENT_BYTES { size.min(refused_burst / 2) } else { size };
+            charge_refusal(&mut origin.refused, refused_burst, charge, now);
             if !is_flooding {
+                charge_refusal(&mut self.refused, total_burst, charge, now);
                 self.pending_usage.clear();
                 self.saturated_until = now + SATURATION_DURATION;
             }
@@ -79,6 +94,8 @@ impl Reservations {
         }
         if is_reserved {
             origin.reserved.spend(size, now);
+        } else if is_contended {
+            self.contended.spend(size, now);
         }
         if now >= self.saturated_until {
             let seconds = size as f64 / bytes_per_second;
@@ -96,5 +113,58 @@ impl Reservations {
             self.usage_seconds /= 2.0;
             self.origins.iter_mut().for_each(|origin| origin.usage_seconds /= 2.0);
         }
+    }
+}
+
+/// Charges `byte_count` up to a debt of `burst_bytes`, so that the debt ends soon after a flood.
+fn charge_refusal(bucket: &mut TokenBucket, burst_bytes: usize, byte_count: usize, now: Timestamp) {
+    bucket.spend(byte_count.min(bucket.get_balance(2 * burst_bytes, now)), now);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: f64 = 37_000.0;
+    const STEP: Duration = Duration::from_millis(10);
+
+    /// Origin 0 offers 10 KB/s for 70 s. From second 10, each of `flooder_count` others offers
+    /// `size` bytes every `step_count` steps. Returns the accepted bytes of origin 0 and the others.
+    fn run_flood(flooder_count: u16, size: usize, step_count: u16) -> [usize; 2] {
+        let mut reservations = Reservations::new(Committee::new(400).unwrap());
+        let (mut batches, mut accepted_bytes) = (TokenBucket::new(RATE), [0; 2]);
+        for step in 0..7000 {
+            let now = STEP * u32::from(step);
+            let flooders =
+                (1..=flooder_count).filter(|it| step >= 1000 && (step + it) % step_count == 0);
+            let offers = flooders.map(|origin| (origin, size));
+            for (origin, size) in offers.chain((step % 10 == 0).then_some((0, 1000))) {
+                let try_accept = |is_reserved| {
+                    size <= batches.get_balance(if is_reserved { 32_000 } else { 22_000 }, now)
+                };
+                if reservations.offer_forward(now, RATE, (ServerIndex(origin), size), try_accept) {
+                    batches.spend(size, now);
+                    accepted_bytes[usize::from(origin > 0)] += size;
+                }
+            }
+        }
+        accepted_bytes
+    }
+
+    #[test]
+    fn an_origin_that_ignores_refusals_gets_almost_nothing() {
+        let [established_bytes, flooded_bytes] = run_flood(4, 10_000, 20);
+        assert_eq!(established_bytes, 700_000);
+        assert!(flooded_bytes < 5 * RATE as usize, "{flooded_bytes}");
+    }
+
+    #[test]
+    fn origins_that_each_flood_slowly_get_a_quarter_of_the_rate() {
+        let [established_bytes, flooded_bytes] = run_flood(133, 4000, 100);
+        assert_eq!(established_bytes, 700_000);
+        assert!(
+            (14 * RATE as usize..17 * RATE as usize).contains(&flooded_bytes),
+            "{flooded_bytes}"
+        );
     }
 }
