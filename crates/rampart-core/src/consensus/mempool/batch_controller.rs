@@ -70,9 +70,10 @@ impl BatchController {
         self.clock.get_time()
     }
 
-    /// Returns whether a window limits the batches to the measured throughput.
+    /// Returns whether a window limits the batches to less than half of the author rate.
     pub fn is_congested(&self) -> bool {
-        self.unacknowledged.is_congested() || self.unstored.is_congested()
+        let capacities = [&self.unacknowledged, &self.unstored].map(|it| it.get_capacity(0));
+        capacities.into_iter().flatten().any(|rate| rate < self.author_rate.bytes_per_second / 2.0)
     }
 
     /// Returns the rate that the author rate, the uplink and any congestion allow.
