@@ -55,7 +55,7 @@ The earlier total of 14 to 16 ms at 400 had the whole MSM, but neither the weak 
 | Account, replay set and ID index: four cache misses | 0.4 (estimated) |
 | Total | 5.3 |
 
-[event-cost.md](event-cost.md) recomputes this table for later code.
+[event-cost.md](event-cost.md) and [round-cost.md](round-cost.md) recompute these tables for later code.
 
 So peak load with 150 ms rounds needs 0.25 core. The server that admits an event pays for it again.
 

@@ -1,0 +1,116 @@
+# What a round costs the consensus machine
+
+## Problem
+
+At `920c0be` a round cost the consensus and network threads 43 ms at 400 servers and 255 ms at 1,000, against rooflines of 13 and 36 ms.
+On 400 wide-area servers at peak (`0ac8b44`) a server took 0.53 core: 0.20 for event signatures and 0.15 for consensus. The target is 0.4.
+
+## Method
+
+    cargo run --release -p rampart-testbed --example round_cost -- --servers 1000
+
+The example generates what the peers of one server send it, with real signatures, the five sites' delays, 0.3% late messages and a batch from
+every author. It replays that through one consensus machine, polls at most once a millisecond, and writes 2 MiB between polls to evict the caches.
+The server is never an aggregator, always gets the coin in time, and proposes no batch. Jobs complete at once, so it never defers for lack of time.
+
+The machine was a 32-vCPU Zen 5 VM with a load average of 30 to 90. Equal runs differed by up to 40%. So the variants ran **at the same time on
+one core**, where their ratio repeats within 4%. That inflates the absolute figures. A first attempt on separate cores showed a gain of 5% as a loss of 11%.
+
+## Where the time went
+
+The guess was the quadratic work: edge hashes and acknowledgement counts. It was signatures. A server with spare CPU time polls after almost
+every arrival, and verified one to five vertices at a time. Earlier profiles came from saturated machines, where arrivals pool by themselves.
+
+| Replay at 1,000 servers and 2,000 events/s, ms a round | Before | After |
+|---|---|---|
+| Vertex signatures, without the jobs' share (estimated) | 17 | 7 |
+| BLAKE3, mostly of edges, and gathering the digests | 9 | 8 |
+| BLS | 3.4 | 3.0 |
+| History, misses and acknowledgement matrices | 4.2 | 2.8 |
+
+The rest is spread over cache misses in about 40 functions. One run each, of different commits at different loads.
+
+## Changes, each with its own gain
+
+Milliseconds a round at 30,000 events/s, three runs, with `--rounds 60` at 400 servers and `--rounds 45` at 1,000:
+
+| Commit | Machine, 400 | Jobs, 400 | Machine, 1,000 | Jobs, 1,000 |
+|---|---|---|---|---|
+| `99121f5`, before | 27.5, 21.7, 29.9 | 30.7, 23.6, 34.0 | 52.6, 56.6, 51.6 | 62.0, 66.1, 61.5 |
+| `81d2ed0`, pooled vertices | 22.5, 17.5, 24.3 | 30.4, 23.3, 34.7 | 40.7, 44.9, 41.9 | 62.1, 65.3, 61.5 |
+| `ff90087`, `q` verifiers | 22.1, 17.5, 24.4 | 21.6, 17.5, 24.8 | 42.6, 43.5, 42.1 | 46.3, 47.4, 45.3 |
+| `d6a4623`, fewer cold reads | 21.0, 16.7, 23.8 | 21.3, 17.3, 25.0 | 40.0, 41.5, 40.3 | 46.3, 46.6, 46.0 |
+| `fc9b2fc`, larger early jobs | 21.1, 17.2, 23.8 | 20.9, 16.8, 24.3 | 40.5, 41.6, 40.8 | 45.3, 46.1, 44.8 |
+
+Unrelated commits lie between the rows. One later change was not timed: sparse groups touch only their words of a matrix.
+
+### Pooled vertices
+
+Vertices wait for a twelfth of the round interval. They are verified at once if one is a reply or may complete a quorum, if a sixth of the
+committee waits, or if a proposal or a request is due. In the model of 200 servers p99 was 1,407 ms before and 1,393 ms after.
+
+[An earlier attempt](cpu-roofline.md) found no gain, because it was measured under saturation. This one first flushed whenever a pending vertex
+waited for the arrival, which was 15 of 29 calls a round at 1,000 servers. It now does so only if the pending vertices could complete the quorum.
+
+### `q` verifiers
+
+A batch's digest exempts `f` servers, which acknowledge it on storage alone. Two sets of `q` servers share `f + 1`, so every ordered batch has an
+honest verifier, and the commit rule is unchanged. An author that grinds its digest only chooses another set of `q`.
+
+Two rules had to follow. Skipping signatures needs `f + 1` acknowledgements *of verifiers*, because `f` exempt and `f` faulty servers can
+acknowledge a forged batch. And `f + 1` endorsers may include no honest verifier, so a server verifies a pinned batch before it endorses it.
+
+Only 45% of the servers are assigned to check a batch in any case. With the exempt third they make 78%, which is a quorum, so the other verifiers
+can wait for their acknowledgements without delaying the batch. That fails when a third withholds them. Modelled p99 in ms, 100 servers and one seed:
+
+| Unassigned verifiers check | No faults | 10% crashed | 33 `no-acks` |
+|---|---|---|---|
+| Always | 1,403 | 1,422 | 1,770 |
+| Only if acknowledgements were missing four rounds ago (chosen) | 1,406 | 1,424 | 1,789 |
+| Never, at a tenth of the verification cost; "always" gave 1,747 there | | | 2,221 |
+
+The signal is read from the DAG for each job, so it has no timer or score. Faulty servers can raise the share to 67%, and no further.
+
+### On 400 real servers
+
+One run each, at peak. The second had machines that were about 12% slower, and other changes too.
+
+| Commit | p50, p99 in s | Verifier cores | Consensus cores | All cores | Mean vertex |
+|---|---|---|---|---|---|
+| `0ac8b44` | 1.39, 1.79 | 0.20 | 0.15 | 0.53 | 441 B |
+| `4ed72f2` | 1.47, 1.99 | 0.11 | 0.17 | 0.50 | 527 B |
+
+**Consensus gained nothing there.** Signatures fell from 28% to 18% of its samples, but deferred acknowledgements add an edge group to most vertices,
+which every peer hashes and counts. The p99 comes from three seconds at a day's start; most other seconds were 30 to 60 ms slower.
+
+Deferring only above half of the time budget (`45ee261`) removes that edge group at peak. It was reverted: it gives up the verifiers' second gain, and
+two partial-batch tests failed with it. Over six seeds its worst p99 under those attacks was lower in the mean, so those tests are near their limits.
+`verification_load_percent = 250` selects the same threshold.
+
+## The roofline as built
+
+| A round, ms | 400 servers | 1,000 servers | Basis |
+|---|---|---|---|
+| Vertex signatures | 2.6 | 6.5 | 6.5 µs in a batch of 128. A round has no time to collect 1,024, at 4.4 µs |
+| Edge hashes, three groups for each vertex | 3.4 | 11.3 | 2.3 µs up to 128 parents, 3.2 up to 512, and 5.8 up to 1,024 |
+| Two pairing checks, two shares, and a third of a coin's combination | 4.2 | 5.0 | `measure_costs`, and 0.14 ms a share |
+| Ten cache misses for each vertex and its batch | 0.4 | 1.0 | Estimated |
+| Total | 10.6 | 23.8 | |
+| Replay | 17 to 24 | 40 to 42 | With five or six processes on one core |
+
+The unit costs come from the same loaded machine. The replay is at 1.6 to 2.3 times the limit. A real consensus thread took 33 ms at 400 servers,
+beside a prover and other servers. At 1,000 servers, ten on each 8-core VM, it took about 130 ms of a round of 1.1 s, with vertices of 0.9 to 1.5 KB.
+Page faults were 14% of that, because memory grows for the first 80 rounds.
+
+## Considered, and not built
+
+| Idea | Why not |
+|---|---|
+| An additive hash of edges | 256 bits fall to Wagner's algorithm when `f` authors choose digests. A lattice hash needs 2 KB for each parent that differs, and a curve point about 150 ns, against 6 ns for BLAKE3 |
+| Short salted fingerprints of parents | A faulty vertex chooses its salt after the twins, so two servers could resolve it to different parents |
+| Cached hashes of blocks of authors | Sites are interleaved, so blocks rarely repeat. Stored vertices would need a second hash |
+| Hashing several groups in one vector pass | About a third of the edge hashes by calculation, but it needs BLAKE3's hidden API |
+| No late acknowledgement of a batch that has a quorum | A group costs the same while one parent remains, and retention uses the full count |
+| Keeping a vertex's encoding | Saves 1 ms a round at 1,000 servers, and costs 40 to 80 MB |
+| Entropy coding of the bitmaps | Perhaps a third of a vertex at 1,000 servers, which would still exceed 600 B when servers lag |
+| A longer idle interval | A tenth of the idle traffic needs rounds of 2 s. A commit takes five of them, which exceeds the freshness bound of 5 s |
