@@ -95,6 +95,9 @@ impl EventLoop {
             self.network.commands.take_all(next_read_at.min(next_write_at))
         {
             self.context.now = read_clock();
+            let interval =
+                self.network.get_round_interval().max(self.context.settings.round_interval);
+            self.context.uplink.set_round_interval(interval);
             let is_read_due = self.context.now >= next_read_at;
             if is_read_due {
                 let until = if commands.is_empty() { deadline } else { Timestamp::ZERO };
@@ -105,9 +108,8 @@ impl EventLoop {
                 events.iter().for_each(|event| self.record_event(event));
                 commands
                     .extend(self.network.commands.take_all(Timestamp::ZERO).into_iter().flatten());
-                let LinkContext { now, settings, .. } = &self.context;
                 next_read_at =
-                    *now + settings.compute_read_delay(self.network.get_round_interval());
+                    self.context.now + self.context.settings.compute_read_delay(interval);
             }
             commands.into_iter().for_each(|command| self.handle_command(command));
             let mut is_unfinished = self.write_links();

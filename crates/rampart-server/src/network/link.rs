@@ -12,7 +12,7 @@ use rampart_core::protocol::{Message, TrafficClass};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{ServerIndex, ServerSet};
 use rand::Rng;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::{sync::Arc, time::Duration};
 
 /// The size limit of one read.
@@ -90,6 +90,26 @@ impl LinkContext {
     }
 }
 
+/// Writes a single record with `send`, which skips the file system layer that `writev` passes.
+struct SocketWriter<'a>(&'a mio::net::TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [record] => self.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// One peer's connection.
 pub(super) struct Link {
     pub rank: ConnectionRank,
@@ -158,7 +178,7 @@ impl Link {
     pub fn flush(&mut self, context: &mut LinkContext) -> Result<(), LinkError> {
         while self.tls.wants_write() {
             context.counters.writes.inc();
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
                 Ok(byte_count) => _ = context.counters.sent_bytes.inc_by(byte_count as u64),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}

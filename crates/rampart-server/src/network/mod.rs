@@ -163,7 +163,7 @@ impl Network {
         self.push_commands(vec![Command::SetBanned(peers)]);
     }
 
-    /// Scales the delay between two passes over the sockets to `interval`.
+    /// Scales the delays of reads, and of vertices that wait for their batch, to `interval`.
     pub fn set_round_interval(&self, interval: Duration) {
         self.round_interval_us.store(interval.as_micros() as u64, Relaxed);
     }

@@ -170,6 +170,11 @@ impl<P: Clone> UplinkScheduler<P> {
         self.set_writable(peer, true);
     }
 
+    /// Sets the current round interval, which decides how long a vertex may wait for its batch.
+    pub fn set_round_interval(&mut self, round_interval: Duration) {
+        self.round_interval = round_interval;
+    }
+
     /// Records whether the socket of `peer` takes more data. A peer gets no turn while it does not.
     pub fn set_writable(&mut self, peer: ServerIndex, is_writable: bool) {
         if is_writable {
