@@ -82,6 +82,7 @@ fn paused_server_returns_while_liars_withhold_checkpoint_shares() -> TestResult 
         let view = get_view(&simulation, 1);
         assert_eq!(view.get_served_index(), served_index);
         assert!(view.executed.unwrap().commit_index > certified_index + 3, "the DAG did not run");
+        assert!(view.consensus.commit_index < served_index + 2 * gc_depth, "the DAG did not pause");
         simulation.converge()?;
     }
     Ok(())

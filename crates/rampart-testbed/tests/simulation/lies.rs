@@ -162,13 +162,16 @@ fn forwarded_events_that_only_accomplices_acknowledge_are_sent_elsewhere() -> Te
 
 #[test]
 fn batch_with_a_swapped_body_is_never_ordered() -> TestResult {
-    let mut simulation = start_simulation(create_liar_scenario(7, &[Behaviour::ForgeBatches]))?;
-    save_event(&mut simulation, 0)?;
-    let messages = iter_messages(&simulation, build_set(5..7));
-    assert!(
-        messages.filter(|(_, message)| matches!(message, ConsensusMessage::Batch(_))).count() > 3
-    );
-    simulation.converge()?;
+    // The first forgery gets its author banned, and the seed selects which byte it alters.
+    for seed in 1..=8 {
+        let scenario = Scenario { seed, ..create_liar_scenario(7, &[Behaviour::ForgeBatches]) };
+        let mut simulation = start_simulation(scenario)?;
+        save_event(&mut simulation, 0)?;
+        let messages = iter_messages(&simulation, build_set(5..7));
+        let batches = messages.filter(|(_, message)| matches!(message, ConsensusMessage::Batch(_)));
+        assert!(batches.count() > 3);
+        simulation.converge()?;
+    }
     Ok(())
 }
 

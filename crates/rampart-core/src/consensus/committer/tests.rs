@@ -238,9 +238,8 @@ fn random_dags_commit_identically_with_short_waves() {
     for leader_slot_count in [1, 2] {
         let plain_order_count = compare_random_dags(4, leader_slot_count, CommitRules::Legacy);
         assert!(plain_order_count > 20);
-        assert!(
-            compare_random_dags(4, leader_slot_count, CommitRules::Current) < plain_order_count / 2
-        );
+        let indirect_count = compare_random_dags(4, leader_slot_count, CommitRules::Current);
+        assert!((1..plain_order_count / 2).contains(&indirect_count), "{indirect_count}");
     }
 }
 

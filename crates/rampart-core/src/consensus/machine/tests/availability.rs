@@ -246,6 +246,35 @@ fn batches_that_a_quorum_acknowledges_never_wait_and_leave_a_bounded_debt() {
 }
 
 #[test]
+fn a_batch_with_a_swapped_body_is_neither_acknowledged_by_a_verifier_nor_endorsed() {
+    for is_verifier in [true, false] {
+        let mut harness = Harness::new(|_| {});
+        let committee = harness.server.view.get_committee();
+        let mut forgeries = (1..=u8::MAX).map(|mask| {
+            let mut bytes = harness.sign_batch(0).to_vec();
+            bytes[BATCH_BYTES - 1] ^= mask;
+            Bytes::from(bytes)
+        });
+        let has_role = |batch: &Bytes| {
+            select_verifiers(committee, BatchHeader::compute(batch)).contains(ServerIndex(0))
+                == is_verifier
+        };
+        let batch = forgeries.find(has_role).unwrap();
+        harness.send_batch(&batch);
+        let round = harness.add_round(Some(&batch), 0);
+        (1..=5).for_each(|sender| harness.report_pins(sender, &[BatchHeader::compute(&batch)]));
+        for _ in 0..4 {
+            harness.run_jobs();
+            harness.advance_time(1000);
+            let Consensus { view, batches, .. } = &harness.server;
+            assert_eq!(batches.get_acknowledgeable(view, round, 30), ServerSet::EMPTY);
+        }
+        assert_eq!(harness.count_available(), usize::from(!is_verifier));
+        assert!(harness.server.view.peers.is_banned(AUTHOR));
+    }
+}
+
+#[test]
 fn a_banned_author_has_no_batch_verified() {
     let mut harness = Harness::new(|_| {});
     harness.server.view.peers.ban(AUTHOR, &"test", Timestamp::ZERO);
