@@ -37,3 +37,12 @@ fn liars_that_have_made_honest_authors_avoided_cannot_stretch_every_round() {
         "{report:?}"
     );
 }
+
+#[test]
+fn commits_resume_after_every_honest_server_has_got_its_own_wide_twins() {
+    let report = run_model(
+        "--servers 61 --uplink-mbit 8 --rate 100 --seconds 4 --warm-up-seconds 3 --onset-round 10 \
+         --behaviour equivocate-per-server,wide-vertices",
+    );
+    assert!(report.quantiles[3] < Duration::from_secs(5), "{report:?}");
+}

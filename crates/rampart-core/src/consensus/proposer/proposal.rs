@@ -19,6 +19,9 @@ const MAX_FILLED_ROUND_COUNT: u64 = 2;
 /// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
 /// out of their quorums. Those may be honest, and faulty authors then control the wait.
 const MAX_WAITING_SHARE: f64 = 0.125;
+/// The wait before excluded authors complete a quorum, in stall timeouts. It covers the fetch of
+/// `f` twins for every peer, which each edge to those authors can cause again.
+const EXCLUSION_TIMEOUT_COUNT: u32 = 16;
 
 /// What the next proposal waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -234,7 +237,7 @@ impl Proposer {
         let is_awaiting_peers = can_replace_excluded(view, round);
         let short_timeout = view.timing.get_pacing_interval() / 2;
         let timeout = match (1..=expected_count).contains(&missing_count) {
-            _ if is_awaiting_peers => view.timing.get_stall_timeout(),
+            _ if is_awaiting_peers => view.timing.get_stall_timeout() * EXCLUSION_TIMEOUT_COUNT,
             true => short_timeout + self.get_wait_balance(view),
             false => short_timeout,
         };

@@ -25,8 +25,10 @@ const MAX_FAN_OUT: usize = 16;
 const VERTEX_REPLY_DURATION: Duration = Duration::from_micros(100);
 /// The limit on the edge groups of one vertex whose parents are requested at a time.
 pub(super) const MAX_REQUESTED_GROUP_COUNT: usize = 4;
-/// The limit on the IDs in one `VersionsRequest`.
-pub const MAX_REQUESTED_VERSION_COUNT: usize = 256;
+/// The rounds without a requested twin from a peer after which it is asked for the same ones again.
+const TWIN_SILENCE_ROUND_COUNT: u32 = 4;
+/// The limit on the IDs in one `VersionsRequest`. So many wide vertices fit one reply.
+pub const MAX_REQUESTED_VERSION_COUNT: usize = 48;
 
 /// Something that a pending vertex waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,12 +55,33 @@ struct OverdueRequests {
     due_at: Timestamp,
 }
 
+/// The twins that one peer has been asked for and has not sent.
+#[derive(Default)]
+struct TwinRequests {
+    ids: BTreeSet<VertexId>,
+    /// When the first of them was requested, or the peer last sent one.
+    active_at: Timestamp,
+}
+
+impl TwinRequests {
+    /// Removes those of `ids` that the peer is still sending, and records the others. A long reply
+    /// outlasts many timeouts, and the peer would answer every repeated request after it.
+    fn retain_new(&mut self, view: &View, ids: &mut Vec<VertexId>) {
+        let timeout = view.timing.get_active_round_duration() * TWIN_SILENCE_ROUND_COUNT;
+        if self.ids.is_empty() || view.now >= self.active_at + timeout {
+            *self = Self { ids: BTreeSet::new(), active_at: view.now };
+        }
+        ids.retain(|id| self.ids.insert(*id));
+    }
+}
+
 /// The outstanding requests for vertices.
 pub struct Fetcher {
     dependencies: RequestTracker<Dependency>,
     claims: BTreeMap<Round, RoundClaims>,
     rounds: RequestTracker<Round>,
     overdue: OverdueRequests,
+    twin_requests: BTreeMap<ServerIndex, TwinRequests>,
     /// The sources that get no request in this repair interval.
     suspended: ServerSet,
 }
@@ -71,6 +94,7 @@ impl Fetcher {
             claims: BTreeMap::new(),
             rounds: RequestTracker::new(committee, !seed),
             overdue: OverdueRequests::default(),
+            twin_requests: BTreeMap::new(),
             suspended: ServerSet::EMPTY,
         }
     }
@@ -81,7 +105,12 @@ impl Fetcher {
     }
 
     /// Counts `vertex` as the reply of `sender`, if that peer was asked for it.
-    pub fn observe_vertex(&mut self, sender: ServerIndex, vertex: &Vertex) {
+    pub fn observe_vertex(&mut self, view: &View, sender: ServerIndex, vertex: &Vertex) {
+        if let Some(requests) = self.twin_requests.get_mut(&sender)
+            && requests.ids.remove(&vertex.get_id())
+        {
+            requests.active_at = view.now;
+        }
         self.dependencies.accept_reply(Dependency::Slot(vertex.round, vertex.author), sender);
         self.rounds.accept_reply(vertex.round, sender);
     }
@@ -165,7 +194,6 @@ impl Fetcher {
         };
         let policy = build_policy(view, 1, MAX_FAN_OUT);
         let mut slots = BTreeMap::<_, ServerSet>::new();
-        let mut requested_twins = BTreeSet::new();
         // A stall suspends nobody, so the sources of invented hashes could fill the uplink (S1).
         let is_stalled = view.timing.is_stalled(view.now);
         let class = if is_stalled { TrafficClass::Repair } else { TrafficClass::Control };
@@ -179,7 +207,7 @@ impl Fetcher {
                 Dependency::Twins(id, depth) => {
                     let Some(pending) = pending_set.get(&id) else { continue };
                     if let Some(mut ids) = list_missing_twins(view, pending_set, pending, depth) {
-                        ids.retain(|id| requested_twins.insert((peer, *id)));
+                        self.twin_requests.entry(peer).or_default().retain_new(view, &mut ids);
                         request_versions(effects, peer, class, &ids);
                     } else if let Some(request) =
                         build_request(&view.dag, &pending.vertex, depth, effects.random.next_u64())
@@ -293,6 +321,7 @@ impl Fetcher {
     /// Forgets the requests for the rounds at or below `floor`.
     pub fn raise_floor(&mut self, floor: Round) {
         self.claims = self.claims.split_off(&(floor + 1));
+        self.twin_requests.retain(|_, it| it.ids.last().is_some_and(|id| id.round > floor));
         self.dependencies.retain(|dependency| match dependency {
             Dependency::Slot(round, _) => round > floor,
             Dependency::Twins(id, depth) => id.round - u64::from(depth) > floor,

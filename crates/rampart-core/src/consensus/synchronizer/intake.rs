@@ -68,7 +68,7 @@ impl Synchronizer {
         if let Err(error) = vertex.validate(&view.context.federation) {
             return effects.report_misbehaviour(sender, error);
         }
-        self.fetcher.observe_vertex(sender, &vertex);
+        self.fetcher.observe_vertex(view, sender, &vertex);
         if is_of_interest(view, &vertex.get_id())
             && !self.merge_duplicate(view, sender, &vertex.get_id())
         {

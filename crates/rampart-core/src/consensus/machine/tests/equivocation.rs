@@ -69,6 +69,36 @@ fn resolves_up_to_f_twin_parents_in_two_round_trips() {
 }
 
 #[test]
+fn asks_a_peer_for_the_same_twins_again_only_after_it_has_stopped_sending_them() {
+    let fixture = Fixture::with_size(100);
+    let mut parents = fixture.sign_round(&[]);
+    let mut server = fixture.start_server(build_records(&parents));
+    parents[66..].iter_mut().for_each(|parent| *parent = sign_twin(&fixture, parent, 1));
+    let child = [fixture.sign_vertex(1, &parents, |_| {})];
+    receive_broadcasts(&mut server, Timestamp::ZERO, &child);
+    server.poll_outputs(Timestamp::ZERO);
+    let differences = parents[66..].iter().map(|it| (it.author, *it.get_digest())).collect();
+    let reply = ConsensusMessage::Parents { vertex: child[0].get_id(), depth: 1, differences };
+    receive_message(&mut server, Timestamp::ZERO, 1, reply);
+
+    // The peer sends one twin in each round, and omits the last.
+    let (round_duration, mut twins) =
+        (server.view.timing.get_round_interval(), parents[66..98].iter());
+    let mut requested_counts = Vec::new();
+    for now in (0..80).map(|step| round_duration * step) {
+        for (_, message) in poll_messages(&mut server, now) {
+            if let ConsensusMessage::VersionsRequest(ids) = message {
+                requested_counts.push(ids.len());
+            }
+        }
+        if let Some(twin) = twins.next() {
+            receive_message(&mut server, now, 1, ConsensusMessage::Vertex(twin.clone()));
+        }
+    }
+    assert_eq!(requested_counts[..2], [33, 1]);
+}
+
+#[test]
 fn ignores_parents_that_the_edge_hash_does_not_confirm() {
     let fixture = Fixture::new();
     let mut parents = fixture.sign_round(&[]);

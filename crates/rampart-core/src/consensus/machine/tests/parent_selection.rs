@@ -360,8 +360,8 @@ fn a_held_vertex_completes_a_quorum_only_after_the_stall_timeout() {
 }
 
 #[test]
-fn an_equivocator_completes_a_quorum_only_after_the_stall_timeout_while_connected_peers_lag() {
-    for (event, expected_index) in [(LinkEvent::Connected, 5), (LinkEvent::Disconnected, 0)] {
+fn an_equivocator_completes_a_quorum_only_after_16_stall_timeouts_while_connected_peers_lag() {
+    for (event, expected_index) in [(LinkEvent::Connected, 80), (LinkEvent::Disconnected, 0)] {
         let mut proposer = TestProposer::new();
         let mut vertices = proposer.fixture.sign_round(&[]);
         let versions = [vertices[5].clone(), sign_twin(&proposer.fixture, &vertices[5], 1)];
@@ -374,7 +374,7 @@ fn an_equivocator_completes_a_quorum_only_after_the_stall_timeout_while_connecte
         for peer in vertices.drain(3..5).map(|vertex| vertex.author) {
             proposer.server.handle_input(proposer.now, ConsensusInput::Link { peer, event });
         }
-        let proposals = [(); 6].map(|()| proposer.propose_after(&vertices));
+        let proposals = [(); 81].map(|()| proposer.propose_after(&vertices));
         assert_eq!(proposals.iter().position(Option::is_some), Some(expected_index), "{event:?}");
     }
 }
