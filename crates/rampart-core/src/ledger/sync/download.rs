@@ -14,6 +14,8 @@ use std::vec;
 
 /// A request is hedged once the later chunks that have arrived exceed the missing ones by this many.
 const HEDGING_MARGIN: usize = 8;
+/// No further range is requested while this many chunks wait for their jobs.
+const MAX_DECODING_COUNT: usize = 64;
 
 enum Stage {
     Requested,
@@ -112,9 +114,13 @@ impl Download {
             }
         }
         let byte_count = sources.compute_chunk_bytes();
+        let decoding_count =
+            self.slots.values().filter(|it| matches!(it.stage, Stage::Decoding)).count();
         while let Some((&first, &gap_last)) = self.gaps.first_key_value() {
             used_bytes += byte_count;
-            let has_space = used_bytes <= self.window_bytes && sources.count_free_requests() > 0;
+            let has_space = used_bytes <= self.window_bytes
+                && sources.count_free_requests() > 0
+                && decoding_count < MAX_DECODING_COUNT;
             // The next chunk is always requested, because nothing can be stored without it.
             if !has_space && first != self.get_verified_size() + 1 {
                 break;
