@@ -28,6 +28,7 @@ impl ConsensusMessage {
             Self::VerticesRequest { .. }
             | Self::VersionsRequest(_)
             | Self::ParentsRequest(_)
+            | Self::VersionCheck(_)
             | Self::CertificateRequest { .. }
             | Self::RecoveryRequest { .. } => Some(TrafficClass::Repair),
             Self::BatchRequest { is_urgent: true, .. } => Some(TrafficClass::OrderedBatch),
@@ -113,6 +114,8 @@ pub enum ConsensusMessage {
     PauseBatches { is_paused: bool },
     /// The threshold signature that the coin shares of `round` form.
     Coin { round: Round, signature: BlsSignature },
+    /// Asks for the recipient's first versions that are not the sender's.
+    VersionCheck(Box<VersionCheck>),
 }
 
 /// The limit on the rounds in one `Held` message.
@@ -155,6 +158,39 @@ impl ParentsRequest {
     pub fn build_reply(&self, differences: &[VertexId]) -> ConsensusMessage {
         let differences = differences.iter().map(|id| (id.author, id.digest)).collect();
         ConsensusMessage::Parents { vertex: self.vertex, depth: self.depth, differences }
+    }
+}
+
+/// The sender's first versions of `authors` in `round` (V8).
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct VersionCheck {
+    pub round: Round,
+    authors: ServerSet,
+    salt: u64,
+    fingerprints: Vec<u32>,
+}
+
+impl VersionCheck {
+    /// Describes the `digests` of `authors`, in author order. `salt` is random.
+    pub fn new(round: Round, authors: ServerSet, digests: &[[u8; 32]], salt: u64) -> Self {
+        Self {
+            round,
+            authors,
+            salt,
+            fingerprints: digests.iter().map(create_hasher(salt)).collect(),
+        }
+    }
+
+    /// Iterates over the results of `find_version` that are not the sender's versions.
+    pub fn find_twins<'a>(
+        &self,
+        find_version: impl Fn(ServerIndex) -> Option<&'a Arc<Vertex>>,
+    ) -> impl Iterator<Item = &'a Arc<Vertex>> {
+        let compute_fingerprint = create_hasher(self.salt);
+        self.authors.iter().zip(&self.fingerprints).filter_map(move |(author, fingerprint)| {
+            find_version(author)
+                .filter(|it| compute_fingerprint(&it.get_digest().0) != *fingerprint)
+        })
     }
 }
 

@@ -85,7 +85,7 @@ pub enum Behaviour {
     FalsePins,
     /// Like `equivocate`, but each liar draws its own halves, and none passes on a proof.
     EquivocateRandomly,
-    /// Like `equivocate`, with a separate version for each honest server.
+    /// Like `equivocate-randomly`, with a separate version for each honest server.
     EquivocatePerServer,
     /// Reveals each vertex only to one honest server, the same for all colluding peers.
     RevealToOne,

@@ -129,6 +129,7 @@ impl LyingConsensus {
             {
                 return false;
             }
+            (VersionCheck(_), Some(_)) => return false,
             (VersionsRequest(ids), Some(proposer)) => {
                 let replies = ids.iter().filter_map(|id| proposer.find_version(id));
                 self.outgoing.push(build_envelope(ServerSet::from_iter([sender]), replies));
@@ -198,7 +199,8 @@ impl LyingConsensus {
                 Message::Consensus(ConsensusMessage::RecoveryRequest { .. })
                     if self.proposer.is_some() => {}
                 Message::Consensus(ConsensusMessage::Equivocation(_))
-                    if self.plan.has_behaviour(Behaviour::EquivocateRandomly) => {}
+                    if self.plan.has_behaviour(Behaviour::EquivocateRandomly)
+                        || self.plan.has_behaviour(Behaviour::EquivocatePerServer) => {}
                 Message::Consensus(ConsensusMessage::Vertex(vertex))
                     if !self.plan.is_honest(vertex.author) =>
                 {

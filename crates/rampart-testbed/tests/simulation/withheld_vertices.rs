@@ -46,3 +46,12 @@ fn commits_resume_after_every_honest_server_has_got_its_own_wide_twins() {
     );
     assert!(report.quantiles[3] < Duration::from_secs(5), "{report:?}");
 }
+
+#[test]
+fn version_checks_keep_wide_twins_out_of_the_honest_vertices() {
+    let report = run_model(
+        "--servers 100 --uplink-mbit 12.5 --rate 50 --warm-up-seconds 3 --seconds 2 --onset-round 10 \
+         --behaviour equivocate-per-server,wide-vertices",
+    );
+    assert!(report.quantiles[3] < Duration::from_secs(5), "{report:?}");
+}

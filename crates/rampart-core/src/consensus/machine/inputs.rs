@@ -96,6 +96,7 @@ impl Consensus {
             request @ (ConsensusMessage::VerticesRequest { .. }
             | ConsensusMessage::VersionsRequest(_)
             | ConsensusMessage::ParentsRequest { .. }
+            | ConsensusMessage::VersionCheck(_)
             | ConsensusMessage::BatchRequest { .. }
             | ConsensusMessage::CertificateRequest { .. }) => self.handle_request(sender, &request),
         }

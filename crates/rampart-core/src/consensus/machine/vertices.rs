@@ -147,6 +147,7 @@ impl Consensus {
         if let Some(record) = view.authors.report_equivocation(first, second, view.get_base_round())
         {
             effects.append_record(record);
+            self.proposer.observe_exclusion(view);
             gossip_proof(view, effects, first.author);
         }
     }

@@ -11,7 +11,7 @@ use rampart_types::{
     BatchHeader, Committee, DayCertificate, Round, ServerIndex, ServerSet, Vertex, VertexBody,
     encode,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 /// The rounds below the quorum round on which a proposal may still build.
@@ -22,6 +22,8 @@ const MAX_WAITING_SHARE: f64 = 0.125;
 /// The wait before excluded authors complete a quorum, in stall timeouts. It covers the fetch of
 /// `f` twins for every peer, which each edge to those authors can cause again.
 const EXCLUSION_TIMEOUT_COUNT: u32 = 16;
+/// The inverse of the share of the servers whose exclusion within one pacing interval delays a proposal.
+const EXCLUSION_BURST_DIVISOR: usize = 32;
 
 /// What the next proposal waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +48,10 @@ pub struct Proposer {
     blocked_since: Option<Timestamp>,
     /// The microseconds of [`MAX_WAITING_SHARE`].
     wait_budget: TokenBucket,
+    /// The times of the latest exclusions, at most those of one burst.
+    exclusion_times: VecDeque<Timestamp>,
+    /// The time at which the latest burst of exclusions has ended.
+    burst_end: Timestamp,
     /// When this process created each of its recent vertices (R5).
     creation_times: BTreeMap<Round, Timestamp>,
 }
@@ -60,6 +66,8 @@ impl Proposer {
             day_certificate: None,
             blocked_since: None,
             wait_budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
+            exclusion_times: VecDeque::new(),
+            burst_end: Timestamp::ZERO,
             creation_times: BTreeMap::new(),
         }
     }
@@ -75,6 +83,19 @@ impl Proposer {
     /// Notes that the DAG has accepted `vertex`.
     pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
         self.suspicion.observe_acceptance(view, vertex, was_fetched);
+    }
+
+    /// Notes a new proof of equivocation. While many arrive, further authors of the same round have
+    /// probably equivocated, so the next proposal waits for their proofs. Each author's proof comes
+    /// once, so `f` of them delay proposals by at most 11 pacing intervals in all.
+    pub fn observe_exclusion(&mut self, view: &View) {
+        self.exclusion_times.push_back(view.now);
+        let burst_size = view.get_committee().get_size().div_ceil(EXCLUSION_BURST_DIVISOR).max(2);
+        if self.exclusion_times.len() >= burst_size
+            && let Some(started_at) = self.exclusion_times.pop_front()
+        {
+            self.burst_end = started_at + view.timing.get_pacing_interval();
+        }
     }
 
     /// Notes that a peer has requested vertices of `authors`.
@@ -128,7 +149,9 @@ impl Proposer {
 
     /// Returns the time before which [`Self::select_parents`] returns [`ProposalWait::Timer`].
     pub fn get_due_time(&self, view: &View) -> Timestamp {
-        self.pacer.get_due_time(view, !self.find_expected(view, view.get_own_round()).is_empty())
+        self.pacer
+            .get_due_time(view, !self.find_expected(view, view.get_own_round()).is_empty())
+            .max(self.burst_end)
     }
 
     /// Returns the round and the strong parents of the next vertex if it is due, and the caller must

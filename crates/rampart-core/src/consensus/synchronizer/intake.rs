@@ -5,6 +5,7 @@ use super::fetcher::{Dependency, Fetcher, request_versions};
 use super::parents::verify_differences;
 use super::pending::{PendingSet, PendingVertex};
 use super::unverified::UnverifiedVertices;
+use super::version_check::UncheckedSlots;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::protocol::TrafficClass;
@@ -29,6 +30,7 @@ pub struct Synchronizer {
     pending: PendingSet,
     allowances: Allowances,
     fetcher: Fetcher,
+    unchecked: UncheckedSlots,
 }
 
 impl Synchronizer {
@@ -39,6 +41,7 @@ impl Synchronizer {
             pending: PendingSet::default(),
             allowances: Allowances::new(committee),
             fetcher: Fetcher::new(committee, seed),
+            unchecked: UncheckedSlots::default(),
         }
     }
 
@@ -174,6 +177,7 @@ impl Synchronizer {
     /// Notes that the DAG has accepted `vertex`.
     pub fn observe_acceptance(&mut self, vertex: &Vertex) {
         let id = vertex.get_id();
+        self.unchecked.insert(vertex);
         self.fetcher.remove_dependency(Dependency::Slot(id.round, id.author));
         for depth in self.pending.remove_accepted(&id).iter().flat_map(|it| it.mismatches.keys()) {
             self.fetcher.remove_dependency(Dependency::Twins(id, *depth));
@@ -195,6 +199,7 @@ impl Synchronizer {
 
     /// Sends the requests that are due.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects) {
+        self.unchecked.send_checks(view, effects);
         while let Some(pending) = self.pending.pop_changed() {
             self.fetcher.add_dependencies(view, pending);
         }

@@ -8,6 +8,7 @@ mod pending;
 mod proofs;
 mod replies;
 mod unverified;
+mod version_check;
 
 pub use intake::{PENDING_WINDOW_ROUNDS, Synchronizer, compute_window};
 pub use proofs::{gossip_proof, resend_proofs, verify_proof};

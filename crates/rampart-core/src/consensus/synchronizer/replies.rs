@@ -38,6 +38,11 @@ pub fn answer_vertex_request(
             effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
             false
         }
+        ConsensusMessage::VersionCheck(check) => {
+            let twins = check.find_twins(|author| dag.get_first_version(check.round, author));
+            send_vertices(effects, peer, twins);
+            false
+        }
         _ => false,
     }
 }

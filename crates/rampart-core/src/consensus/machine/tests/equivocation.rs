@@ -65,7 +65,7 @@ fn count_exchanges(twin_count: usize) -> Option<u32> {
 
 #[test]
 fn resolves_up_to_f_twin_parents_in_two_round_trips() {
-    assert_eq!([1, 13].map(count_exchanges), [Some(2); 2]);
+    assert!(matches!([1, 13].map(count_exchanges), [Some(1..=2), Some(2)]));
 }
 
 #[test]
@@ -96,6 +96,20 @@ fn asks_a_peer_for_the_same_twins_again_only_after_it_has_stopped_sending_them()
         }
     }
     assert_eq!(requested_counts[..2], [33, 1]);
+}
+
+#[test]
+fn finds_an_equivocator_by_a_check_before_any_vertex_references_its_twin() {
+    let fixture = Fixture::with_size(40);
+    let mut vertices = fixture.sign_round(&[]);
+    let mut holder = fixture.start_server(build_records(&vertices));
+    let mut server = fixture.start_server(Vec::new());
+    vertices[30] = sign_twin(&fixture, &vertices[30], 1);
+    receive_broadcasts(&mut server, Timestamp::ZERO, &vertices);
+    for step in 0..3 {
+        exchange_messages(&mut server, &mut holder, STEP * step);
+    }
+    assert_eq!(server.view.get_excluded(), ServerSet::from_iter([vertices[30].author]));
 }
 
 #[test]

@@ -255,13 +255,7 @@ fn avoids_a_requested_parent_that_a_majority_lacks_before_any_report() {
 fn reports_an_author_that_references_an_equivocator_after_the_gossip() {
     let mut proposer = TestProposer::new();
     let mut vertices = proposer.fixture.sign_round(&[]);
-    let versions = [vertices[5].clone(), sign_twin(&proposer.fixture, &vertices[5], 1)];
-    receive_message(
-        &mut proposer.server,
-        proposer.now,
-        1,
-        ConsensusMessage::Equivocation(versions),
-    );
+    send_proof(&mut proposer, &vertices[5]);
     let reports = [(); 4].map(|()| {
         let suspected = proposer.propose_after(&vertices).unwrap().suspected;
         let children = proposer.fixture.sign_round(&vertices[..5]);
@@ -300,13 +294,7 @@ fn releases_a_vertex_that_adds_an_equivocators_only_if_a_quorum_holds_it() {
     for (senders, is_released) in [(&[1, 2][..], false), (&[1, 2, 3], true)] {
         let mut proposer = TestProposer::new();
         let first_round = proposer.fixture.sign_round(&[]);
-        let versions = [first_round[5].clone(), sign_twin(&proposer.fixture, &first_round[5], 1)];
-        receive_message(
-            &mut proposer.server,
-            proposer.now,
-            1,
-            ConsensusMessage::Equivocation(versions),
-        );
+        send_proof(&mut proposer, &first_round[5]);
         let own_vertex = proposer.propose_after(&first_round).unwrap();
         let held = proposer.fixture.sign_vertex(5, &first_round, |_| {});
         let mut vertices = proposer.fixture.sign_round(&first_round[..5]);
@@ -329,13 +317,7 @@ fn releases_no_vertex_that_adds_a_long_chain_of_an_equivocator() {
     for (link_count, is_released) in [(3, true), (4, false)] {
         let mut proposer = TestProposer::new();
         let mut vertices = proposer.fixture.sign_round(&[]);
-        let versions = [vertices[5].clone(), sign_twin(&proposer.fixture, &vertices[5], 1)];
-        receive_message(
-            &mut proposer.server,
-            proposer.now,
-            1,
-            ConsensusMessage::Equivocation(versions),
-        );
+        send_proof(&mut proposer, &vertices[5]);
         for index in 1..=link_count {
             proposer.propose_after(&vertices).unwrap();
             let author = if index < link_count { 6 } else { 5 };
@@ -364,13 +346,7 @@ fn an_equivocator_completes_a_quorum_only_after_16_stall_timeouts_while_connecte
     for (event, expected_index) in [(LinkEvent::Connected, 80), (LinkEvent::Disconnected, 0)] {
         let mut proposer = TestProposer::new();
         let mut vertices = proposer.fixture.sign_round(&[]);
-        let versions = [vertices[5].clone(), sign_twin(&proposer.fixture, &vertices[5], 1)];
-        receive_message(
-            &mut proposer.server,
-            proposer.now,
-            1,
-            ConsensusMessage::Equivocation(versions),
-        );
+        send_proof(&mut proposer, &vertices[5]);
         for peer in vertices.drain(3..5).map(|vertex| vertex.author) {
             proposer.server.handle_input(proposer.now, ConsensusInput::Link { peer, event });
         }
@@ -387,6 +363,30 @@ fn counts_the_reports_that_arrive_while_a_proposal_waits() {
     let vertices = proposer.sign_reports(&first_round[..8], 6, (8..10).map(ServerIndex).collect());
     assert!(proposer.propose_after(&[&vertices[..4], &vertices[7..]].concat()).is_none());
     assert!(!has_edge(&proposer.propose_after(&vertices[4..7]).unwrap(), &vertices[7]));
+}
+
+/// Gives the server of `proposer` a proof against the author of `vertex`.
+fn send_proof(proposer: &mut TestProposer, vertex: &Arc<Vertex>) {
+    let versions = [vertex.clone(), sign_twin(&proposer.fixture, vertex, 1)];
+    receive_message(
+        &mut proposer.server,
+        proposer.now,
+        1,
+        ConsensusMessage::Equivocation(versions),
+    );
+}
+
+#[test]
+fn a_burst_of_proofs_delays_the_proposal_by_a_pacing_interval() {
+    for (proof_count, expected_index) in [(1, 0), (2, 1)] {
+        let mut proposer = TestProposer::new();
+        let vertices = proposer.fixture.sign_round(&[]);
+        proposer.now += ROUND_DURATION;
+        vertices[4..4 + proof_count].iter().for_each(|vertex| send_proof(&mut proposer, vertex));
+        proposer.now -= ROUND_DURATION;
+        let proposals = [(); 2].map(|()| proposer.propose_after(&vertices));
+        assert_eq!(proposals.iter().position(Option::is_some), Some(expected_index));
+    }
 }
 
 #[test]
