@@ -59,6 +59,8 @@ pub struct Certifier {
     highest: Option<CommitCertificate>,
     /// Since when `highest` has been above `executed_index`.
     behind_since: Option<Timestamp>,
+    /// When the ledger last executed a commit.
+    executed_at: Timestamp,
     catch_up_index: CommitIndex,
     next_request_at: Timestamp,
     write_started_at: Timestamp,
@@ -132,6 +134,7 @@ impl Certifier {
 
     /// Takes the ledger's checkpoint of the next commit.
     pub fn add_checkpoint(&mut self, view: &View, checkpoint: Checkpoint) {
+        self.executed_at = view.now;
         self.executed_index = self.executed_index.max(checkpoint.commit_index);
         let commit = ExecutedCommit {
             checkpoint,
@@ -343,9 +346,17 @@ impl Certifier {
             self.behind_since = None;
             return;
         };
-        let is_overdue = *self.behind_since.get_or_insert(view.now)
-            + view.timing.get_stall_timeout()
-            <= view.now;
+        // A download doubles the load of a server that only waits for batches, so one that is close
+        // behind starts it only if its execution has stopped.
+        let timeout = view.timing.get_stall_timeout();
+        let is_close = highest.checkpoint.commit_index
+            <= self.executed_index + view.get_parameters().gc_depth / 2;
+        let behind_since = *self.behind_since.get_or_insert(view.now);
+        let due_at = match is_close {
+            true => behind_since.max(self.executed_at) + timeout * 2,
+            false => behind_since + timeout,
+        };
+        let is_overdue = due_at <= view.now;
         let is_far_ahead = highest.checkpoint.gc_round > view.get_base_round();
         if (is_overdue || is_far_ahead) && highest.checkpoint.commit_index > self.catch_up_index {
             self.catch_up_index = highest.checkpoint.commit_index;
