@@ -66,6 +66,15 @@ fn commits_take_under_5_seconds_at_a_multiple_of_the_verification_rate() {
 }
 
 #[test]
+fn a_general_shortage_of_cpu_time_causes_few_retries() {
+    let report = run_model(
+        "--servers 31 --uplink-mbit 15 --rate 2250 --cpu-percent 4 --warm-up-rate 200 --seconds 6",
+    );
+    assert!(report.refused_count > 0 && report.admitted_count > 6 * 500, "{report:?}");
+    assert!(report.counters["forward_retry_count"] < 400, "{report:?}");
+}
+
+#[test]
 fn a_backlog_on_the_links_causes_few_requests() {
     let report = run_model("--uplink-mbit 3 --round-interval-ms 150 --rate 5000 --seconds 10");
     assert!(report.admitted_count > 10 * 900, "{report:?}");

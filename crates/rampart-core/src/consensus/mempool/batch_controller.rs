@@ -76,6 +76,11 @@ impl BatchController {
         capacities.into_iter().flatten().any(|rate| rate < self.author_rate.bytes_per_second / 2.0)
     }
 
+    /// Returns whether a stage exceeds its target delay.
+    pub fn is_delayed(&self) -> bool {
+        self.unacknowledged.is_congested() || self.unstored.is_congested()
+    }
+
     /// Returns the rate that the author rate, the uplink and any congestion allow.
     pub fn get_bytes_per_second(&self) -> f64 {
         let capacity = self.unacknowledged.get_capacity(self.min_window_bytes);

@@ -9,6 +9,7 @@ mod verification_backlog;
 mod window;
 
 pub use event_queue::QueuedEvent;
+pub use recent_bytes::RecentBytes;
 
 use crate::consensus::common::{ConsensusConfig, Effects, ForwardHeader, View};
 use crate::{Timestamp, link::TokenBucket};
@@ -17,7 +18,6 @@ use bytes::Bytes;
 use event_queue::EventQueue;
 use own_batches::OwnBatches;
 use rampart_types::{Batch, BatchHeader, CommitIndex, Federation, Round, VerifiedEvent};
-use recent_bytes::RecentBytes;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// The size of queued events at which submissions are always refused.
@@ -149,6 +149,11 @@ impl Mempool {
             && self.iter_expired_batches().next().is_none();
         let batch_bytes = if is_effective { self.controller.get_batch_bytes(view) } else { 0 };
         batch_bytes.saturating_sub(self.relayed_bytes)
+    }
+
+    /// Returns whether own batches, or the verification of all batches, take too long.
+    pub fn is_delayed(&self) -> bool {
+        self.controller.is_delayed()
     }
 
     /// Returns whether the next vertex would propose a batch.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 /// The sum of the samples that have not expired.
 #[derive(Default)]
-pub(super) struct RecentBytes {
+pub struct RecentBytes {
     samples: VecDeque<(Timestamp, usize)>,
     byte_count: usize,
 }

@@ -4,15 +4,20 @@
 //! delivery, and takes the events back if one of them is late.
 
 use super::forward::{Forward, Progress, find_settled_round};
-use super::relay_table::{RelayTable, get_forwarding_round};
+use super::relay_table::{REUSE_ROUNDS, RelayTable, get_forwarding_round};
 use crate::consensus::common::{Effects, View};
-use crate::consensus::mempool::{Attempt, Mempool, QueuedEvent, compute_overdue_cutoff};
+use crate::consensus::mempool::{
+    Attempt, Mempool, QueuedEvent, RecentBytes, compute_overdue_cutoff,
+};
 use crate::protocol::{ConsensusMessage, Payload};
 use rampart_types::{Batch, Committee, Round, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// The age, in rounds, at which events are forwarded although they would fit an own batch.
 const OVERDUE_ROUNDS: u32 = 2;
+/// The rounds that a relay gets in addition while this server's own batches are late too. The cause
+/// is then probably general, and retries would add duplicates to it.
+const CONGESTION_TIMEOUT_ROUNDS: u64 = 10;
 
 /// A relay and a forward ID.
 type ForwardKey = (ServerIndex, u64);
@@ -22,6 +27,9 @@ pub struct Forwarder {
     forwards: BTreeMap<ForwardKey, Forward>,
     next_forward_id: u64,
     relays: RelayTable,
+    /// The bytes that relays have lately proposed, and those that have come back.
+    proposed: RecentBytes,
+    returned: RecentBytes,
 }
 
 impl Forwarder {
@@ -31,6 +39,8 @@ impl Forwarder {
             forwards: BTreeMap::new(),
             next_forward_id: draw_number(),
             relays: RelayTable::new(committee, draw_number),
+            proposed: RecentBytes::default(),
+            returned: RecentBytes::default(),
         }
     }
 
@@ -48,7 +58,13 @@ impl Forwarder {
         avoided: ServerSet,
     ) {
         self.relays.set_rate(view, mempool.get_bytes_per_second());
-        if mempool.get_own_bytes() == 0 || view.timing.is_stalled(view.now) {
+        let cutoff = view.now.saturating_sub(get_forwarding_round(view) * REUSE_ROUNDS);
+        self.proposed.expire_samples(cutoff);
+        self.returned.expire_samples(cutoff);
+        if mempool.get_own_bytes() == 0
+            || view.timing.is_stalled(view.now)
+            || self.are_relays_full()
+        {
             return;
         }
         let round = view.get_base_round();
@@ -76,6 +92,12 @@ impl Forwarder {
                 self.send_forward(view, effects, relay, vec![probe.clone()], true);
             }
         }
+    }
+
+    /// Returns whether most forwards come back. Events would then only circulate.
+    fn are_relays_full(&self) -> bool {
+        let useful_bytes = self.proposed.get_byte_count() + self.relays.count_unproposed_bytes();
+        self.returned.get_byte_count() > 2 * (useful_bytes + self.relays.get_round_bytes())
     }
 
     /// Returns the first event of the next forward from one queue, and its index.
@@ -146,6 +168,7 @@ impl Forwarder {
                 forwarded_bytes += forward.size;
             }
         }
+        self.proposed.add_bytes(forwarded_bytes, view.now);
         mempool.observe_batch(batch.bytes.len(), forwarded_bytes);
     }
 
@@ -172,7 +195,9 @@ impl Forwarder {
         if self.forwards.is_empty() {
             return;
         }
-        let settled_round = find_settled_round(view, get_available);
+        let extra_rounds = if mempool.is_delayed() { CONGESTION_TIMEOUT_ROUNDS } else { 0 };
+        let settled_round = find_settled_round(view, get_available) - extra_rounds;
+        let stored_round = stored_round - extra_rounds;
         let quorum = view.get_committee().get_quorum();
         let is_late = |(relay, _): &ForwardKey, forward: &mut Forward| {
             if let Progress::Proposed(round) = forward.progress
@@ -201,6 +226,8 @@ impl Forwarder {
             self.relays.observe_refusal(view, relay, forward.size);
         }
         if !forward.is_probe {
+            // A large event is refused even by relays that have capacity.
+            self.returned.add_bytes(forward.size.min(self.relays.get_round_bytes() / 4), view.now);
             mempool.requeue_events(forward.events);
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// A relay is used again after this many rounds, in preference to a further one. So the number of
 /// an origin's relays follows its load, and it holds a reservation at each of them.
-const REUSE_ROUNDS: u32 = 4;
+pub(super) const REUSE_ROUNDS: u32 = 4;
 /// The number of full forwards in a round of a relay's rate. Small ones spread the load evenly.
 pub(super) const FORWARDS_PER_ROUND: usize = 5;
 /// The longest pause after consecutive refusals, in rounds.
@@ -139,6 +139,11 @@ impl RelayTable {
             let get_time = |relay: &ServerIndex| self.records[relay.as_usize()].distrusted_until;
             self.suspects.remove(self.suspects.iter().min_by_key(get_time).unwrap_or(relay));
         }
+    }
+
+    /// Returns the size of the forwards that no relay has proposed or refused yet.
+    pub fn count_unproposed_bytes(&self) -> usize {
+        self.records.iter().map(|record| record.unproposed_bytes).sum()
     }
 
     /// Returns the best of `candidates` for a forward that starts with an event of `event_bytes`,
