@@ -15,7 +15,14 @@ import subprocess
 import time
 from collections.abc import Iterator
 
-from cluster import RAMPART, Cluster, print_figures, print_report, start_cluster, wait_for_report
+from cluster import (
+    RAMPART,
+    Cluster,
+    print_figures,
+    print_report,
+    start_cluster,
+    wait_for_report,
+)
 
 SERVER_COUNT = 4
 NGINX_WORKER_COUNT = 4

@@ -1,6 +1,7 @@
 //! The threads on which each class of requests reads the log.
 //!
-//! Waking a thread costs more than a lookup, so under load jobs and results move in batches.
+//! Waking a thread costs more than a lookup, so under load jobs and results move in batches. See
+//! `journal/public-server.md`.
 
 use super::fair_queue::FairQueue;
 use super::shares::{ConnectionId, RequestClass};
