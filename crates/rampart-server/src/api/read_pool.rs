@@ -7,7 +7,8 @@ use super::fair_queue::FairQueue;
 use super::shares::{ConnectionId, RequestClass};
 use crate::pool::{Priority, WorkerPool};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::{runtime::Handle, sync::oneshot};
 
 /// The threads of a pool whose jobs are short, but may wait for the disk.
@@ -21,6 +22,9 @@ const BATCH_COST: usize = 1024;
 /// A thread that has found this many jobs lets further ones collect for [`COLLECTION_DELAY`].
 const MIN_BUSY_JOB_COUNT: usize = 4;
 const COLLECTION_DELAY: Duration = Duration::from_millis(1);
+/// After each batch, history pauses for this many turns of the API's event loop, up to the limit.
+const HISTORY_PAUSE_TURN_COUNT: u32 = 8;
+const MAX_HISTORY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Sends a job's result to its caller.
 type Delivery = Box<dyn FnOnce() + Send>;
@@ -41,6 +45,9 @@ pub(super) struct ReadPool {
     threads: Arc<WorkerPool>,
     max_thread_count: usize,
     state: Arc<Mutex<PoolState>>,
+    /// The API's runtime, also when a stream thread queues the job.
+    runtime: Handle,
+    is_history: bool,
 }
 
 /// One pool for each class, so that no class waits for the jobs of another. When CPU time is short,
@@ -58,6 +65,8 @@ impl ReadPools {
             threads: WorkerPool::new(name, priority, thread_count),
             max_thread_count: thread_count,
             state: Arc::default(),
+            runtime: Handle::current(),
+            is_history: matches!(priority, Priority::Background),
         };
         let history_thread_count = (worker_count / WORKERS_PER_HISTORY_THREAD).max(1);
         Self {
@@ -107,15 +116,22 @@ impl ReadPool {
         if state.active_thread_count < batch_count.min(self.max_thread_count) {
             state.active_thread_count += 1;
             drop(state);
-            let (state, runtime) = (self.state.clone(), Handle::current());
-            self.threads.spawn_job(move || run_until_idle(&state, &runtime));
+            let (state, runtime, is_history) =
+                (self.state.clone(), self.runtime.clone(), self.is_history);
+            self.threads.spawn_job(move || run_until_idle(&state, &runtime, is_history));
         }
     }
 }
 
-fn run_until_idle(state: &Mutex<PoolState>, runtime: &Handle) {
+fn run_until_idle(state: &Mutex<PoolState>, runtime: &Handle, is_history: bool) {
     loop {
-        let job_count: usize = std::iter::from_fn(|| run_batch(state, runtime)).sum();
+        let mut job_count = 0;
+        while let Some(batch_job_count) = run_batch(state, runtime) {
+            job_count += batch_job_count;
+            if is_history {
+                pause_while_busy(runtime);
+            }
+        }
         if job_count >= MIN_BUSY_JOB_COUNT {
             std::thread::sleep(COLLECTION_DELAY);
         }
@@ -125,6 +141,16 @@ fn run_until_idle(state: &Mutex<PoolState>, runtime: &Handle) {
             return;
         }
     }
+}
+
+/// Leaves a busy API thread to other classes. Sending a page costs that thread about as much as
+/// building it costs this one, so a low priority alone does not shed history.
+fn pause_while_busy(runtime: &Handle) {
+    let started_at = Instant::now();
+    // An error means that the server is stopping.
+    let _ = runtime.block_on(runtime.spawn(tokio::task::yield_now()));
+    let turn_duration = started_at.elapsed().saturating_sub(COLLECTION_DELAY);
+    std::thread::sleep(MAX_HISTORY_PAUSE.min(turn_duration * HISTORY_PAUSE_TURN_COUNT));
 }
 
 /// Runs the jobs of one batch, and returns their count. Returns `None` if none is queued.
@@ -143,4 +169,32 @@ fn run_batch(state: &Mutex<PoolState>, runtime: &Handle) -> Option<usize> {
         _ => drop(runtime.spawn(async { deliver_all() })),
     }
     Some(job_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::{FutureExt, future::join_all};
+    use std::sync::mpsc;
+
+    #[tokio::test]
+    async fn history_waits_for_a_busy_api_thread_and_point_reads_do_not() {
+        let pools = ReadPools::new(1);
+        for (class, expected_count) in [(RequestClass::PointRead, 3), (RequestClass::History, 1)] {
+            let (sender, receiver) = mpsc::channel();
+            let mut jobs = join_all((0..3).map(|index| {
+                let sender = sender.clone();
+                pools
+                    .get_pool(class)
+                    .run_job(ConnectionId(index), BATCH_COST, move || sender.send(()))
+            }));
+            let has_finished = (&mut jobs).now_or_never().is_some();
+            // These calls block the API's thread.
+            (0..expected_count).for_each(|_| receiver.recv().unwrap());
+            assert!(receiver.recv_timeout(2 * MAX_HISTORY_PAUSE).is_err(), "{class:?}");
+            if !has_finished {
+                jobs.await;
+            }
+        }
+    }
 }
