@@ -53,6 +53,8 @@ a factor of 2 (the first run on its machine), 2.3 s with 3, and 2.7 s with 3 and
 | Wait for stragglers, up to twice the extension | A saturated scheduler is unfair for seconds. Servers that miss rounds are reported, avoided and fetched, which costs more CPU time | Rows 6 and 7 |
 | A verification backlog holds the proposal until a quorum is ahead, not `f + 1` | A batch needs a quorum of acknowledgements | Not isolated |
 | One read of the links for each sixth of the extension | Each wake-up refills the caches | With 8 reads instead of 24, polls fell from 27 to 16 a round at 400 servers. The CPU gain was within the noise |
+| The time for which a vertex may wait for its batch follows the interval | 1,000 servers with rounds of over 1 s made about 2,000 writes a round for 999 peers | Not isolated |
+| `send` in place of `writev` for one record | `vfs_writev` was 2 to 3% of the network thread | Not isolated |
 | Timeouts, pooling and the admission windows follow the interval | They were the cause of the collapse | Not isolated |
 
 ## Not adopted
@@ -62,8 +64,9 @@ a factor of 2 (the first run on its machine), 2.3 s with 3, and 2.7 s with 3 and
 | `SCHED_BATCH`, so that a woken thread preempts no other | 10 to 25% fewer context switches, and no better latency |
 | Verifiers at normal priority | 100 servers at 12,000/s refused 6% instead of 25%, but p99 rose from 3.5 to 4.8 s |
 | No purging in mimalloc | Kernel time fell by about 1% of a profile, for 30 MiB more a server |
+| A purge delay of 10 s | 12 servers at 15,000/s, both variants at once: 2,250 to 1,560 faults a second with 200 ms rounds, and 3,640 to 2,840 with 800 ms. The same CPU time, and 20% more memory. Of the faults, 40% are the scratch memory of signature checks, and the rest is growth |
 | Fewer writes | On 400 wide-area servers at peak, a server already makes 480 writes and 500 reads a round for 399 peers, and two group commits |
-| An own TLS record layer; `send` in place of `writev` | Not built. About 2.5% and 0.4% of a profile of 130 servers |
+| An own TLS record layer | Not built. About 2.5% of a profile of 130 servers |
 | Unix sockets between servers on one machine | Not built. It would speed up only benchmarks, and make the comparison with the peers unfair |
 
 ## The limit without AVX-512
