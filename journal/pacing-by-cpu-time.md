@@ -45,6 +45,18 @@ from first use of memory, so it does not compare with the others. The generator 
 "Never" means that over 1% had no receipt within 12 or 15 s. With 100 servers at 10,000/s, which also saturates that machine, p99 was 3.1 s with
 a factor of 2 (the first run on its machine), 2.3 s with 3, and 2.7 s with 3 and no wait for stragglers.
 
+The final signal, on 270 servers at 1,000 events/s for 14 s, which that machine can carry. One run each; none refused an event:
+
+| Setting | p50, s | p99, s | Rounds a second | Cores of the machine |
+|---|---|---|---|---|
+| Defaults (factor 4): first †, second run | 2.8, 2.4 | 3.6, 3.1 | 2.2, 2.6 | 27, 26 |
+| Factor 2.5; 6; 9 | 2.3; 2.5; 2.7 | 2.9; 3.2; 3.5 | 2.7; 2.6; 2.4 | 28; 25; 24 |
+| 16 reads in the extension instead of 6 | 2.4 | 3.0 | 2.2 | 23 |
+| No wait for stragglers | 2.3 | 3.0 | 3.0 | 27 |
+
+So the result hardly depends on the constants, because the wait grows steeply as the machine saturates. The wait for stragglers
+helps only when it is saturated.
+
 ## The parts
 
 | Part | Reason | Own gain |
