@@ -58,5 +58,5 @@ One or two seeds each, under `batch-for-quorum` with floods.
   `batch-for-quorum,no-shares,flood-within-rules` from 2.8 to 6.2 s before replies had a limit of their own.
 - After that limit, the flood got no reply at all, because its refusals used its whole share. `request-large-batches` stays within the queue and takes the full share.
 
-The model has no limit on reads, so with fast links `exceed-limits` simply fills every downlink there: 9.3 s at 100 servers. A real server slows such senders through TCP.
+The model has no limit on reads, so with fast links `exceed-limits` simply fills every downlink there: at 100 servers, 9.3 s with `batch-for-all-but-one` and over 20 s with `batch-for-majority`. A real server slows such senders through TCP.
 `batch-for-two,delay-batches,no-acks` does that to two servers, which every quorum needs: 3.6 s, and 5% refused.

@@ -201,3 +201,5 @@ The first guess was the batches alone, and stopping their requests changed nothi
 
 So the pauses stay. The cost of not requesting vertices is about 0.5 s for a distant server of 10 with short rounds. A server whose download always trails by more than 16 rounds
 would not join the DAG until commits pause; no run has shown that.
+
+With 100 servers (50 Mbit/s, 7,500 events/s, one seed), the last of 25 was `current` after 32.5 s just before `8909142`. At `0048ade`, where replies have a third of each uplink, it took 47.8 s.

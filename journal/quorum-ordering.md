@@ -53,3 +53,4 @@ The model at `8909142`, with `--servers 400 --rate 30000 --burst-factor 2 --seco
 | `batch-for-one,rotate-targets,exceed-limits,false-pins,no-shares` | 3.3 | 3.7 | 4.3 |
 | `batch-for-quorum,delay-acks,answer-most-requests,no-shares,false-pins` | 2.6 | 2.9 | 3.1 |
 | `batch-for-quorum,delay-acks,delay-batches,exceed-limits,false-history` | 3.3 | 3.8 | 4.3 |
+| `batch-for-half,rotate-targets,exceed-limits,bad-shares,stall-history` | 2.6 | 2.8 | 3.0 |
