@@ -14,6 +14,7 @@ mod tests;
 pub use lane::{Lane, MAX_CONTROL_MESSAGE_BYTES, OutgoingMessage, Segment};
 pub use pacer::{compute_wire_bytes, count_packets};
 
+use super::TokenBucket;
 use crate::protocol::{Message, TrafficClass};
 use crate::{LinkEvent, Timestamp};
 use lane::LaneQueue;
@@ -41,6 +42,9 @@ const MAX_ANSWERED_REQUEST_COUNT: usize = 4;
 const MIN_HISTORY_REPLY_BYTES: usize = 16 << 10;
 /// The least that another reply is charged, which bounds the CPU time of small ones.
 const MIN_REPLY_BYTES: usize = 2 << 10;
+/// The time in which a peer regains `n` vertices that are charged only their size. Repair needs them
+/// in rare bursts, and a flood has used them up after a second.
+const VERTEX_CREDIT_DURATION: Duration = Duration::from_secs(32);
 
 /// What the driver does next.
 #[derive(Debug)]
@@ -62,10 +66,12 @@ struct Peer<P> {
     reply_usage: u64,
     /// Whether a request has been refused since the last answer.
     has_refusal: bool,
+    /// The messages that are exempt from [`MIN_REPLY_BYTES`].
+    vertex_credit: TokenBucket,
 }
 
 impl<P: Clone> Peer<P> {
-    fn new(reply_usage: u64) -> Self {
+    fn new(reply_usage: u64, vertex_credit: TokenBucket) -> Self {
         let lanes = std::array::from_fn(|_| LaneQueue::new());
         Self {
             lanes,
@@ -73,6 +79,7 @@ impl<P: Clone> Peer<P> {
             round_trip: Duration::ZERO,
             reply_usage,
             has_refusal: false,
+            vertex_credit,
         }
     }
 
@@ -131,6 +138,7 @@ impl<P: Clone> UplinkScheduler<P> {
         let clamp_bytes =
             |bytes: usize, range: RangeInclusive<usize>| bytes.clamp(*range.start(), *range.end());
         let server_count = committee.get_size();
+        let credit_rate = server_count as f64 / VERTEX_CREDIT_DURATION.as_secs_f64();
         Self {
             own_index,
             batch_weight: 2 * committee.get_max_faulty().max(1),
@@ -138,7 +146,7 @@ impl<P: Clone> UplinkScheduler<P> {
             write_bytes: clamp_bytes(to_bytes(MIN_BURST_DURATION / 16), WRITE_BYTES),
             lane_bytes: clamp_bytes(to_bytes(MAX_BACKLOG_DURATION) / server_count, LANE_BYTES),
             reply_limiter: ReplyLimiter::new(committee, upload_bytes_per_second),
-            peers: committee.iter().map(|_| Peer::new(0)).collect(),
+            peers: committee.iter().map(|_| Peer::new(0, TokenBucket::new(credit_rate))).collect(),
             connected_peers: ServerSet::EMPTY,
             blocked_peers: ServerSet::EMPTY,
             congested_peers: ServerSet::EMPTY,
@@ -166,7 +174,7 @@ impl<P: Clone> UplinkScheduler<P> {
             LinkEvent::Connected => _ = self.connected_peers.insert(peer),
             LinkEvent::Disconnected => self.connected_peers.remove(peer),
         }
-        *state = Peer::new(state.reply_usage);
+        *state = Peer::new(state.reply_usage, state.vertex_credit);
         self.set_writable(peer, true);
     }
 
@@ -391,6 +399,7 @@ impl<P: Clone> UplinkScheduler<P> {
         let max_bytes = if is_congested { *WRITE_BYTES.start() } else { self.write_bytes };
         self.congested_peers.remove(peer);
         self.deferred_peers.remove(peer);
+        let server_count = self.peers.len();
         let state = &mut self.peers[peer.as_usize()];
         self.segments.clear();
         state.lanes[Lane::Control as usize].pop_segments(max_bytes, &mut self.segments);
@@ -401,7 +410,13 @@ impl<P: Clone> UplinkScheduler<P> {
 
         let paced_segments = &self.segments[control_count..];
         if lane == Lane::Reply {
-            let cost = compute_reply_cost(paced_segments);
+            // Only vertices come in runs of more replies than requests.
+            let reply_count = paced_segments.len();
+            let has_credit = reply_count > MAX_ANSWERED_REQUEST_COUNT
+                && state.vertex_credit.get_balance(server_count, now) >= reply_count;
+            state.vertex_credit.spend(if has_credit { reply_count } else { 0 }, now);
+            let cost =
+                compute_reply_cost(paced_segments, if has_credit { 0 } else { MIN_REPLY_BYTES });
             state.reply_usage += cost as u64;
             self.reply_limiter.charge_reply(cost);
             self.schedule_reply(peer);
@@ -445,13 +460,13 @@ fn count_bytes<P>(segments: &[Segment<P>]) -> usize {
 }
 
 /// Returns the charge for one write of replies. Its minimum bounds the rate of writes.
-fn compute_reply_cost<P>(segments: &[Segment<P>]) -> usize {
+fn compute_reply_cost<P>(segments: &[Segment<P>], min_reply_bytes: usize) -> usize {
     let compute_cost = |segment: &Segment<P>| {
         let OutgoingMessage { class, byte_count, .. } = segment.message;
         let overhead_bytes = match class {
             _ if !segment.is_last() => 0,
             TrafficClass::History => MIN_HISTORY_REPLY_BYTES.saturating_sub(byte_count),
-            _ => MIN_REPLY_BYTES.saturating_sub(byte_count),
+            _ => min_reply_bytes.saturating_sub(byte_count),
         };
         segment.range.len() + overhead_bytes
     };

@@ -285,6 +285,19 @@ fn small_replies_have_a_bounded_rate() {
 }
 
 #[test]
+fn a_burst_of_vertices_is_charged_only_its_size() {
+    let mut driver = Driver::new();
+    let vertices = vec![build_message(TrafficClass::Repair, VERTEX_BYTES); 399];
+    let charges = [(); 2].map(|()| {
+        driver.scheduler.push_messages(driver.now, build_set([1]), &vertices);
+        let initial_usage = driver.scheduler.peers[1].reply_usage;
+        driver.run_for(Duration::from_secs(1));
+        (driver.scheduler.peers[1].reply_usage - initial_usage) as usize / vertices.len()
+    });
+    assert!(charges[0] < 2 * VERTEX_BYTES && charges[1] > 3 * VERTEX_BYTES, "{charges:?}");
+}
+
+#[test]
 fn a_frozen_peer_keeps_only_its_newest_batches() {
     let mut driver = Driver::new();
     driver.scheduler.set_writable(ServerIndex(1), false);
