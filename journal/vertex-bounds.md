@@ -63,14 +63,54 @@ Under `reveal-to-one`, one honest server references 133 vertices that nobody els
 
 The last row had an onset one round later. On the other seed a hidden vertex was a leader, and its slot was decided indirectly.
 
+400 real servers still took 6.4 s with seed 60, and the model took 7.5 s at 120 Mbit/s. The holder had avoided only its own parents, and had fixed its avoided authors at the first
+bare quorum. Two late liars then made it supply a second round, behind the replies of the first.
+
+| Version | Seed 60 | With `reveal-late`, seed 2 |
+|---|---|---|
+| Count the reports that arrive during the wait | 4.0 | 4.8 |
+| Also delay large requests by a random time, so that fewer reach the holder | 8.8 | 10.7 |
+| Instead, count the missing edges to every author. Chosen | 3.3 | 3.4 |
+
+The random delay failed because the requests are the holder's signal.
+
+## A version for each server
+
+`equivocate-per-server,wide-vertices` stopped 400 real servers. Every honest vertex referenced its own 133 twins, so each server needed 35,000 of them. The behaviour had looked
+harmless without `wide-vertices` only because the liars passed on proofs against each other, which arrived before the proposals.
+
+No fetch can be cheaper than that, because a quorum needs all those vertices. So servers must find the twins before they reference them.
+
+| Option | Outcome |
+|---|---|
+| Reference only vertices that a peer has compared, apart from a few | Not built. It would bound the twins, but by our estimate it delays the largest site's proposals by 20 ms in every round |
+| Compare with two nearby peers, and wait only during a burst of proofs. Chosen | p99.9 3.9 s at 400 servers and 120 Mbit/s; 4.0 s with narrow vertices. Without faults it costs about 32 small messages a round |
+
+With two peers that were each the nearest of four, one remote server of 107 got its replies too late, and referenced 51 twins. One peer is now the nearest of 24. Liars that deliver just before each
+proposal evade any such check; no behaviour does that yet. `redesign-review.md` has the recovery from that case.
+
+## Small replies
+
+The limit on replies charged each message at least 2 KiB, which is four to six vertices. Under `equivocate-in-turn` at 160 servers, requests then repeated behind their own replies, and two of six seeds never committed again.
+
+| Change | `equivocate-in-turn`, p99.9 | `flood-within-rules` at 61 servers, p99.9 |
+|---|---|---|
+| None | 3.2 to 3.9, or infinite | 2.6 |
+| Ask one peer in two rounds for a slot that has a pending version | Worse: those replies had been how a version gained sources | |
+| Longer waits before held vertices complete a quorum | 8.2 or infinite on a failing seed | |
+| No minimum | 2.9 to 4.1 on nine seeds | 3.6, with 0.9% refused |
+| No minimum for `n` vertices a peer in 32 s. Chosen | 3.2 to 4.1 on six seeds | 2.8 |
+
 ## Failures
 
 - **A lagging server never caught up** (seed 253) while every quorum needed equivocators. Its honest suppliers had used up their `16 + f` twins, so it advanced one round for
   each stall timeout, more slowly than the others. Being behind `f + 1` authors now counts as a stall for suppliers that are not excluded. The slowest convergence of
   3,000 seeds fell from 48 to 12 s.
 - **Nor did one that was 11 rounds behind** (seed 100976). Its absence made the others build on an equivocator, and each round of twins cost it three round trips, so
-  the state sustained itself. The rewrite had dropped the wait for absent authors with the fork timeout. A quorum that needs an excluded author now waits the stall timeout
-  for connected peers. That seed converges in 1 s, and seed 102979 in 5 s instead of 162. The cost: with `f` equivocators and one more server that is connected but silent, every round takes a stall timeout.
+  the state sustained itself. The rewrite had dropped the wait for absent authors with the fork timeout. A quorum that needs an excluded author now waits
+  for connected peers, at first one stall timeout and now 16. That seed converges in 1 s, and seed 102979 in 5 s instead of 162. The cost: with `f` equivocators and one more server that is connected but silent, every round takes that long.
+- **Nor did its peers accept a returning server's vertices** (seed 205063). They had used up its count of twins, and were stalled only for moments. The count no longer applies while the quorums need excluded authors.
+- **Events starved beside slow servers** (seed 212041). Every batch expired twice before its endorsements came, and queued its events again. The copies did the same in turn. Copies now leave the queue once their batch is ordered.
 - **Liars can get honest authors reported,** by relaying their vertices ahead of the broadcast. With `f` of them avoided, the other honest servers are no majority, so
   nothing released their vertices. The threshold is now at most the honest servers that remain.
 - **"A nearby peer" was always a liar** if the liars had the shortest round trips, because the minimum of 133 random delays is almost zero.
