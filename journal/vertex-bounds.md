@@ -110,6 +110,7 @@ The limit on replies charged each message at least 2 KiB, which is four to six v
   the state sustained itself. The rewrite had dropped the wait for absent authors with the fork timeout. A quorum that needs an excluded author now waits
   for connected peers, at first one stall timeout and now 16. That seed converges in 1 s, and seed 102979 in 5 s instead of 162. The cost: with `f` equivocators and one more server that is connected but silent, every round takes that long.
 - **Nor did its peers accept a returning server's vertices** (seed 205063). They had used up its count of twins, and were stalled only for moments. The count no longer applies while the quorums need excluded authors.
+- **A stall without any twin** (seed 314823). Vertices that arrived while their author was suspended were examined again only if a stall began while somebody was still suspended.
 - **Events starved beside slow servers** (seed 212041). Every batch expired twice before its endorsements came, and queued its events again. The copies did the same in turn. Copies now leave the queue once their batch is ordered.
 - **Liars can get honest authors reported,** by relaying their vertices ahead of the broadcast. With `f` of them avoided, the other honest servers are no majority, so
   nothing released their vertices. The threshold is now at most the honest servers that remain.

@@ -84,6 +84,8 @@ pub struct Fetcher {
     twin_requests: BTreeMap<ServerIndex, TwinRequests>,
     /// The sources that get no request in this repair interval.
     suspended: ServerSet,
+    /// Whether a vertex of suspended sources has been passed over since the last stall.
+    has_skipped_vertex: bool,
 }
 
 impl Fetcher {
@@ -96,6 +98,7 @@ impl Fetcher {
             overdue: OverdueRequests::default(),
             twin_requests: BTreeMap::new(),
             suspended: ServerSet::EMPTY,
+            has_skipped_vertex: false,
         }
     }
 
@@ -129,6 +132,7 @@ impl Fetcher {
     pub fn add_dependencies(&mut self, view: &View, pending: &PendingVertex) {
         let (vertex, interval) = (&pending.vertex, view.timing.get_repair_interval());
         if pending.sources.is_subset(&self.suspended) {
+            self.has_skipped_vertex = true;
             return;
         }
         for (round, group) in view.dag.get_live_groups(vertex) {
@@ -240,13 +244,18 @@ impl Fetcher {
         avoided: ServerSet,
     ) {
         if view.timing.is_stalled(view.now) {
-            if !std::mem::take(&mut self.suspended).is_empty() {
+            let was_suspending = !std::mem::take(&mut self.suspended).is_empty();
+            if std::mem::take(&mut self.has_skipped_vertex) || was_suspending {
                 pending_set.mark_changed(usize::MAX, |_| true);
             }
             return self.propagate_claims(view, pending_set);
         }
         let blocked = pending_set.get_authors(Round(0)..view.get_base_round() - RECENT_ROUND_COUNT);
-        self.suspended = blocked | avoided | view.get_excluded();
+        let suspended = blocked | avoided | view.get_excluded();
+        let lifted = std::mem::replace(&mut self.suspended, suspended) - suspended;
+        if !lifted.is_empty() {
+            pending_set.mark_changed(usize::MAX, |id| lifted.contains(id.author));
+        }
         if let Some(peer) = (blocked - view.get_excluded()).iter().choose(&mut effects.random) {
             self.suspended.remove(peer);
             pending_set.mark_changed(1, |id| id.author == peer);

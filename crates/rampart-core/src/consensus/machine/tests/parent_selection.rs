@@ -1,7 +1,7 @@
 //! The edges, reports and announcements of a server's own vertices (V4, V5, V7).
 
 use super::equivocation::sign_twin;
-use super::synchronization::receive_broadcasts;
+use super::synchronization::{STEP, receive_broadcasts};
 use super::*;
 use crate::consensus::common::Timing;
 use crate::protocol::{Payload, RecoveryReply};
@@ -387,6 +387,29 @@ fn a_burst_of_proofs_delays_the_proposal_by_a_pacing_interval() {
         let proposals = [(); 2].map(|()| proposer.propose_after(&vertices));
         assert_eq!(proposals.iter().position(Option::is_some), Some(expected_index));
     }
+}
+
+#[test]
+fn requests_the_parents_of_a_pending_vertex_once_its_author_is_no_longer_avoided() {
+    let mut proposer = TestProposer::new();
+    let first_round = proposer.sign_round(&[]);
+    proposer.propose_after(&first_round[..5]).unwrap();
+    let count_requests = |proposer: &mut TestProposer| {
+        let polls =
+            [0, 1].map(|it| poll_messages(&mut proposer.server, proposer.now + it * STEP * 4));
+        let is_request = |(peer, message): &&(u16, ConsensusMessage)| {
+            *peer == SUSPECT.0 && matches!(message, ConsensusMessage::VerticesRequest { .. })
+        };
+        polls.iter().flatten().filter(is_request).count()
+    };
+    assert_eq!(count_requests(&mut proposer), 0);
+    proposer.now += STEP * 4;
+    let child = proposer.fixture.sign_vertex(SUSPECT.0, &first_round, |_| {});
+    receive_broadcasts(&mut proposer.server, proposer.now, &[child]);
+    assert_eq!(count_requests(&mut proposer), 0);
+
+    proposer.propose_after(&proposer.fixture.sign_round(&first_round[..5])[..5]).unwrap();
+    assert_eq!(count_requests(&mut proposer), 1);
 }
 
 #[test]
