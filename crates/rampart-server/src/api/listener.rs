@@ -1,15 +1,16 @@
 //! Accepts HTTP/1.1 and cleartext HTTP/2 connections, and closes those of stalled clients.
 
+use super::http2_executor::Http2Executor;
 use super::shares::ConnectionId;
 use super::{Api, service, stream_threads};
 use axum::Router;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -40,13 +41,19 @@ struct HttpServer {
     api: Arc<Api>,
     router: Router,
     http2_connections: Semaphore,
+    http2_stream_count: Arc<AtomicUsize>,
 }
 
 /// Serves each connection in a task of its own. Client addresses are discarded here.
 pub(super) async fn accept_connections(listener: TcpListener, api: &Arc<Api>, router: Router) {
     let sockets = Arc::new(Semaphore::new(api.limits.get_max_socket_count()));
     let http2_connections = Semaphore::new(MAX_HTTP2_CONNECTION_COUNT);
-    let server = Arc::new(HttpServer { api: api.clone(), router, http2_connections });
+    let server = Arc::new(HttpServer {
+        api: api.clone(),
+        router,
+        http2_connections,
+        http2_stream_count: Arc::default(),
+    });
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -110,7 +117,10 @@ impl HttpServer {
         let serve_requests = async {
             if prefix == HTTP2_PREFIX {
                 let _permit = self.http2_connections.try_acquire()?;
-                Ok(Box::pin(configure_http2().serve_connection(socket, service)).await?)
+                let executor = Http2Executor::new(self.http2_stream_count.clone());
+                let connection =
+                    Box::pin(configure_http2(executor.clone()).serve_connection(socket, service));
+                Ok(executor.run_connection(connection).await?)
             } else {
                 Ok(configure_http1().serve_connection(socket, service).await?)
             }
@@ -138,8 +148,8 @@ fn configure_http1() -> http1::Builder {
     builder
 }
 
-fn configure_http2() -> http2::Builder<TokioExecutor> {
-    let mut builder = http2::Builder::new(TokioExecutor::new());
+fn configure_http2(executor: Http2Executor) -> http2::Builder<Http2Executor> {
+    let mut builder = http2::Builder::new(executor);
     builder
         .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT)
         // After a pause of this process, many requests arrive already cancelled. The default

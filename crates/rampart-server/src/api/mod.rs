@@ -7,6 +7,7 @@ mod chunk_cache;
 mod dashboard;
 mod events;
 mod fair_queue;
+mod http2_executor;
 mod limits;
 mod listener;
 mod live_window;

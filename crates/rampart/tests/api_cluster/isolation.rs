@@ -16,6 +16,8 @@ use std::{net::TcpStream, process::Command, sync::Arc, time::Instant};
 const HEADERS_FRAME: u8 = 1;
 const RESET_FRAME: u8 = 3;
 const SETTINGS_FRAME: u8 = 4;
+const PING_FRAME: u8 = 6;
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// Kills its process when it is dropped.
 struct ProcessGuard(ServerProcess);
@@ -31,14 +33,18 @@ fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> 
     [&length[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
 }
 
+fn encode_http2_request(path: &str, stream_id: u32) -> Vec<u8> {
+    let header_block = [&[0x82, 0x86, 4, path.len() as u8], path.as_bytes(), b"\x01\x01x"].concat();
+    encode_frame(HEADERS_FRAME, 5, stream_id, &header_block)
+}
+
 /// Sends HTTP/2 requests for `path` with a flow-control window of 0, so that no body can be sent.
 /// Returns once the server has started each reply, or has closed the connection.
 fn request_without_window(cluster: &TestCluster, path: &str, request_count: u32) -> TcpStream {
-    let header_block = [&[0x82, 0x86, 4, path.len() as u8], path.as_bytes(), b"\x01\x01x"].concat();
-    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let mut bytes = HTTP2_PREFACE.to_vec();
     bytes.extend(encode_frame(SETTINGS_FRAME, 0, 0, &[0, 4, 0, 0, 0, 0]));
     for index in 0..request_count {
-        bytes.extend(encode_frame(HEADERS_FRAME, 5, 2 * index + 1, &header_block));
+        bytes.extend(encode_http2_request(path, 2 * index + 1));
     }
     let stream = cluster.open_connection(0);
     std::thread::scope(|scope| {
@@ -82,6 +88,39 @@ async fn unread_replies_take_bounded_memory_and_block_no_other_reader() {
         assert_eq!(reply.status, 200, "{path}");
         assert_other_classes_work(&cluster, 2);
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn cancelled_http2_requests_of_many_connections_take_bounded_memory() {
+    let cluster = TestCluster::start(1, 1);
+    let mut bytes = [HTTP2_PREFACE, &encode_frame(SETTINGS_FRAME, 0, 0, &[])].concat();
+    for stream_id in (1..30_000).step_by(2) {
+        bytes.extend(encode_http2_request("/livez", stream_id));
+        bytes.extend(encode_frame(RESET_FRAME, 0, stream_id, &[0, 0, 0, 8]));
+    }
+    bytes.extend(encode_frame(PING_FRAME, 0, 0, &[0; 8]));
+    let connections: Vec<_> = (0..160).map(|_| cluster.open_connection(0)).collect();
+    std::thread::scope(|scope| {
+        for mut stream in &connections {
+            let bytes = &bytes;
+            // Ends at the reply to the ping, or when the server closes the connection.
+            scope.spawn(move || {
+                _ = stream.write_all(bytes);
+                let mut header = [0; 9];
+                while stream.read_exact(&mut header).is_ok() && header[3] != PING_FRAME {
+                    let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+                    _ = stream.read_exact(&mut vec![0; length as usize]);
+                }
+            });
+        }
+    });
+    assert_other_classes_work(&cluster, 0);
+    let pid = ServerProcess::find(&cluster.get_home(0)).unwrap().unwrap().get_pid();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+    let peak_kib: u64 = words.nth(1).unwrap().parse().unwrap();
+    assert!(peak_kib < 768 << 10, "peak resident memory is {peak_kib} KiB");
 }
 
 #[tokio::test]
