@@ -3,7 +3,7 @@
 ## Problem
 
 The busiest server gets 7,500 single JSON events and 15,000 point reads a second through nginx, beside 32 readers of history and 4 subscribers,
-on two cores. At `920c0be` its limit of 8,192 connections sent three quarters of those events elsewhere even without reads. With reads, subscribers got 1% of the feed.
+on two cores. At `920c0be` it reached its limit of 8,192 connections even without reads: 2,400 to 5,300 events were refused in 15 s, although the generator sent three quarters of that server's events elsewhere. With reads, subscribers got 1% of the feed.
 
 ## Method
 
@@ -46,7 +46,7 @@ with thousands of waiting connections, each one's state has left the CPU cache w
 
 ## Wrong guesses
 
-- **The meter** was meant to keep a backlog of reads out of the run queue. But a turn admits up to 1,024 requests and delivered 32, so the rest were refused, and a refusal costs the API thread nearly as much as an answer.
+- **The meter** was meant to keep a backlog of reads out of the run queue. But a turn admits up to 1,024 requests and delivered 32, so the rest were refused, and the refusals kept the API thread as busy as answers had.
 - **A low priority does not shed history.** Its thread ran on the idle part of the second core, and its replies then took the saturated API thread.
 - **The generator hid the load.** A burst of reads took all its descriptors. One failed submission then marked the server as down, and the probe that would clear the mark had no descriptor either.
   So in the series behind the first six rows and the last one, a large and varying part of the server's writes went elsewhere in the runs with readers. Those rows show directions only.
