@@ -102,3 +102,43 @@ as expected of commits that need new vertices. The new build then saved 64,073 e
 
 - Liars that copy honest batches into earlier slots can get just under a majority of the authors restricted. That lowers capacity, and was not measured.
 - `saturated-uplinks.toml` passes with a faster link than it first had (`catch-up.md`). Live batches take a larger share of it than they did then, but the original scenario fails.
+
+## Third review: epochs, log repair and the API's shares
+
+A model that had written none of it read the changes after commit 920c0be to the signed messages, the handshake, the resume, the
+data directory, skipped signature checks and the HTTP listener. It read the server loops of `hyper` 1.13.1 and `h2` 0.4.21, and sent raw
+HTTP/2 frames to a release build on loopback. No library's version has changed, nor has the code that calls Ed25519, `blst` or `rustls`, so it read
+only those calls' new arguments. This is not an outside audit.
+
+**One mismatch.** We took `max_concurrent_streams` and the API's shares for a bound on HTTP/2's memory. But a stream that its client
+resets leaves that count and still gets a task, a request that no share admits gets one too, and a connection's table of streams
+lives until its last task ends. The tasks run only after every other ready connection has had its turn.
+
+| Peak anonymous memory, one run each | 300 connections, resets | 3,000, resets | 3,000, long polls |
+|---|---|---|---|
+| Before | Over 6,000 MiB in 3 s | Not run | Not run; 1,653 MiB with 300 |
+| Peak streams as one more class of the share table | 1,167 MiB | Over 6,000 MiB | 5,297 MiB |
+| A semaphore that the last task releases | 843 MiB | 4,601 MiB | 3,691 MiB |
+| Chosen: also charge the streams beyond the limit, and poll no HTTP/2 connection until they are freed | 297 MiB | 247 MiB | 298 MiB |
+
+The share table releases a connection's part when it closes, before its tasks end. The semaphore missed that `h2` decodes a whole socket buffer
+before it yields one stream. The test is `cancelled_http2_requests_of_many_connections_take_bounded_memory`. The cost: a flood can get other busy HTTP/2
+connections closed, and with 3,000 flooders a new one was not answered in 30 s. HTTP/1.1 answered within 0.2 s of the flooders' disconnection.
+
+| Found correct | What was checked |
+|---|---|
+| Ed25519 | Pooled vertices and the API's staged checks call the same batch functions, and the stages never pass an empty request |
+| Skipped checks | `q` acknowledgers and `q` verifiers share `f + 1` servers. Acknowledgements are counted for the version that they name. An endorsement needs a check by this process, so a batch from the write-ahead log is checked again |
+| Epochs | Vertex and coin messages have the epoch at a fixed offset, and checkpoints in `commit_index`. Day certificates have none. That is harmless, because an honest server carries only one for its own proof, and C5 needs `f + 1` carriers |
+| TLS | The epoch is compared after authentication, inside the encrypted hello |
+| Resume | The signed plan, the write-ahead log and `epoch.json` are synced, in that order, before the share is written |
+| Log repair | A detached copy and its name are synced before the segment is shortened, and deleted only once the log is durable past it |
+| No-follow | Files of `data/` open with `O_NOFOLLOW`; other files are replaced by a rename, which follows no link |
+| HTTP/2 | Bodies of requests that ignore them are discarded: 390 MB sent took 3 MiB. Floods of `CONTINUATION` and one-byte `DATA` frames close the connection |
+| `const-hex` | It accepts a `0x` prefix, which the length check excludes |
+
+**Left as it is.**
+
+- 4,096 connections that send three bytes keep out further HTTP/2 clients until their timeout. `docs/api.md` now says so.
+- While no signer has a stored or replayed commit, an untrusted export selects the commit rules of a resume. The legacy ones order a batch on a
+  majority, which need not include an honest verifier. This was found by reading, and concerns only a federation without a first commit.
