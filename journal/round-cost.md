@@ -85,7 +85,10 @@ which every peer hashes and counts. The p99 comes from three seconds at a day's 
 
 Deferring only above half of the time budget (`45ee261`) removes that edge group at peak. It was reverted: it gives up the verifiers' second gain, and
 two partial-batch tests failed with it. Over six seeds its worst p99 under those attacks was lower in the mean, so those tests are near their limits.
-`verification_load_percent = 250` selects the same threshold.
+
+A later pair of real runs on the same 400 servers (`3fef7c9`) settled it. With deferral at peak: p50 1.61 s, p99 2.25 s, vertices of 556 B. With a threshold
+2.5 times higher: 1.52 s, 2.06 s and 489 B. Both used 0.61 core, because consensus pays for the edge groups what the verifiers save. So a server again defers only
+above its time budget, and the rule about missing acknowledgements is deleted (`ff90087` has it).
 
 ## The roofline as built
 

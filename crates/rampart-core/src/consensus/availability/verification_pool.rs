@@ -2,8 +2,7 @@
 //!
 //! Only `f + 1` of a batch's verifiers must check it, because the others may rely on their
 //! acknowledgements. That costs three rounds if many servers withhold theirs. A verifier therefore
-//! also checks unassigned batches, within a budget of time, if that is cheap or acknowledgements
-//! are missing (B2).
+//! also checks unassigned batches, within a budget of time (B2).
 
 use super::verifiers::select_verifiers;
 use crate::consensus::common::{
@@ -23,8 +22,6 @@ const VERIFIER_FACTOR: f64 = 1.35;
 const INDEX_MULTIPLIER: u32 = 0x9e37_79b9;
 /// The rounds after which a deferred batch is verified although it lacks `f + 1` acknowledgements.
 const MAX_DEFERRED_ROUNDS: u32 = 3;
-/// The share of the time budget below which checking unassigned batches counts as cheap.
-const CHEAP_BUDGET_SHARE: f64 = 0.1;
 /// The least time between the expected end of a held job and the proposal, for thread wake-ups.
 const MIN_PROPOSAL_MARGIN: Duration = Duration::from_millis(4);
 
@@ -194,7 +191,8 @@ impl VerificationPool {
         while (self.byte_count >= 2 * JOB_BYTES && self.job_start_times.len() < self.max_job_count)
             || self.get_deadline().is_some_and(|due_at| due_at <= view.now)
         {
-            let checks_unassigned = self.should_check_unassigned(view);
+            let checks_unassigned =
+                self.time_budget.get_balance(self.get_round_budget(view), view.now) > 0;
             let mut job = VerificationJob { payloads: Vec::new(), deferred_payloads: Vec::new() };
             let mut job_bytes = 0;
             self.backlog.job_count += usize::from(self.backlog.payload_count > 0);
@@ -241,29 +239,11 @@ impl VerificationPool {
         storable_batches
     }
 
-    fn should_check_unassigned(&self, view: &View) -> bool {
-        let load = self.job_durations[0].div_duration_f64(view.timing.get_round_duration());
-        let is_cheap = load * 1e6 <= self.time_budget.get_bytes_per_second() * CHEAP_BUDGET_SHARE;
-        self.time_budget.get_balance(self.get_round_budget(view), view.now) > 0
-            && (is_cheap || are_acknowledgements_missing(view))
-    }
-
     /// Returns the capacity of `time_budget`: its refill in a round, and in at least half a second.
     fn get_round_budget(&self, view: &View) -> usize {
         let seconds = view.timing.get_active_round_duration().as_secs_f64().max(0.5);
         (self.time_budget.get_bytes_per_second() * seconds) as usize
     }
-}
-
-/// Returns whether over an eighth of the batches of a settled round lack the acknowledgements of
-/// over a fifth of the live servers. The assigned verifiers may then be fewer than `f + 1`.
-fn are_acknowledgements_missing(view: &View) -> bool {
-    let round = view.dag.get_quorum_round() - u64::from(MAX_DEFERRED_ROUNDS + 1);
-    let Some(vertices) = view.dag.get_round(round) else { return true };
-    let min_count = vertices.authors.len() * 4 / 5;
-    let authors = vertices.batch_authors.iter();
-    8 * authors.filter(|author| vertices.count_acknowledgers(*author) < min_count).count()
-        > vertices.batch_authors.len()
 }
 
 /// Returns whether this server is one of the verifiers of `header` that check it in any case.

@@ -400,23 +400,6 @@ fn a_server_above_its_time_budget_defers_unassigned_batches_until_they_are_overd
 }
 
 #[test]
-fn a_busy_server_checks_unassigned_batches_only_while_acknowledgements_are_missing() {
-    for (acknowledger_count, expected_counts) in [(3, 30..=30), (4, 19..=29)] {
-        let mut harness = Harness::new(remove_rate_limit);
-        let counts = (0..35).map(|seed| {
-            let round = harness.propose_batch(seed, acknowledger_count);
-            harness.advance_time(1);
-            let verified_count = harness.run_jobs();
-            let Consensus { view, effects, batches, .. } = &mut harness.server;
-            batches.add_own_batch(view, effects, round, None);
-            verified_count
-        });
-        let verified_count: usize = counts.skip(5).sum();
-        assert!(expected_counts.contains(&verified_count), "{verified_count}");
-    }
-}
-
-#[test]
 fn signatures_are_skipped_only_on_f_plus_one_acknowledgements() {
     for (acknowledger_count, verified_count) in [(2, 1), (3, 0)] {
         let mut harness = Harness::new(|_| {});
