@@ -87,7 +87,7 @@ No fetch can be cheaper than that, because a quorum needs all those vertices. So
 | Compare with two nearby peers, and wait only during a burst of proofs. Chosen | p99.9 3.9 s at 400 servers and 120 Mbit/s; 4.0 s with narrow vertices. Without faults it costs about 32 small messages a round |
 
 With two peers that were each the nearest of four, one remote server of 107 got its replies too late, and referenced 51 twins. One peer is now the nearest of 24. Liars that deliver just before each
-proposal evade any such check; no behaviour does that yet. `redesign-review.md` has the recovery from that case.
+proposal evade any such check; `reveal-late` and `withhold-from-some` do so in part, and the search found that combination: 6.6 s at 400 servers. `redesign-review.md` has the recovery from that case.
 
 ## Small replies
 
@@ -110,6 +110,7 @@ The limit on replies charged each message at least 2 KiB, which is four to six v
   the state sustained itself. The rewrite had dropped the wait for absent authors with the fork timeout. A quorum that needs an excluded author now waits
   for connected peers, at first one stall timeout and now 16. That seed converges in 1 s, and seed 102979 in 5 s instead of 162. The cost: with `f` equivocators and one more server that is connected but silent, every round takes that long.
 - **Nor did its peers accept a returning server's vertices** (seed 205063). They had used up its count of twins, and were stalled only for moments. The count no longer applies while the quorums need excluded authors.
+- **The same through a carrier** (seed 419453): a liar that was never excluded referenced the equivocator. Such parents now cause a wait too. So that an honest server cannot be one for long, it is sent the proof.
 - **A stall without any twin** (seed 314823). Vertices that arrived while their author was suspended were examined again only if a stall began while somebody was still suspended.
 - **Events starved beside slow servers** (seed 212041). Every batch expired twice before its endorsements came, and queued its events again. The copies did the same in turn. Copies now leave the queue once their batch is ordered.
 - **Liars can get honest authors reported,** by relaying their vertices ahead of the broadcast. With `f` of them avoided, the other honest servers are no majority, so

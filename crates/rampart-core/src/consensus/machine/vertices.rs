@@ -2,9 +2,9 @@
 
 use super::Consensus;
 use crate::Timestamp;
-use crate::consensus::proposer::ProposalWait;
+use crate::consensus::proposer::{ProposalWait, find_excluded_parents};
 use crate::consensus::synchronizer::{
-    PENDING_WINDOW_ROUNDS, compute_window, gossip_proof, verify_proof,
+    PENDING_WINDOW_ROUNDS, compute_window, gossip_proof, supply_proof, verify_proof,
 };
 use crate::protocol::{ConsensusMessage, Payload, WalRecord};
 use rampart_types::{ServerIndex, Vertex, VertexId};
@@ -26,6 +26,12 @@ impl Consensus {
             let twin_parents = resolved.iter_twin_parents().copied().collect();
             let vertex = resolved.vertex.clone();
             self.insert_vertex(vertex.clone(), twin_parents);
+            if self.view.peers.get_reachable().contains(vertex.author)
+                && !self.view.get_excluded().contains(vertex.author)
+            {
+                let authors = find_excluded_parents(&self.view, &vertex);
+                supply_proof(&self.view, &mut self.effects, vertex.author, authors);
+            }
             accepted.push(vertex);
         }
         accepted.iter().for_each(|vertex| self.register_batch(vertex));

@@ -8,3 +8,4 @@ mod proposal;
 mod suspicion;
 
 pub use proposal::{ProposalWait, Proposer};
+pub use suspicion::find_excluded_parents;

@@ -257,10 +257,20 @@ impl Proposer {
         let [accepted_count, next_count] =
             [round, round + 1].map(|it| (view.dag.get_authors(it) - avoided).len());
         let missing_count = committee.get_quorum().saturating_sub(accepted_count);
-        let is_awaiting_peers = can_replace_excluded(view, round);
+        let excluded = view.get_excluded();
+        let has_excluded_parent = |author: &ServerIndex| {
+            let vertex = view.dag.get_first_version(round, *author);
+            vertex.is_some_and(|it| !(it.get_strong_parents() & excluded).is_empty())
+        };
+        let carriers: ServerSet = avoided.iter().filter(has_excluded_parent).collect();
+        let is_awaiting_peers = can_replace_authors(view, round, excluded | carriers)
+            || can_replace_authors(view, round, excluded);
         let short_timeout = view.timing.get_pacing_interval() / 2;
         let timeout = match (1..=expected_count).contains(&missing_count) {
-            _ if is_awaiting_peers => view.timing.get_stall_timeout() * EXCLUSION_TIMEOUT_COUNT,
+            _ if can_replace_authors(view, round, excluded) => {
+                view.timing.get_stall_timeout() * EXCLUSION_TIMEOUT_COUNT
+            }
+            _ if is_awaiting_peers => view.timing.get_stall_timeout(),
             true => short_timeout + self.get_wait_balance(view),
             false => short_timeout,
         };
@@ -275,13 +285,11 @@ impl Proposer {
     }
 }
 
-/// Returns whether the quorum of `round` needs excluded authors only because connected peers lag.
-/// Twins cost those peers three round trips a round, so they catch up only if the others wait.
-fn can_replace_excluded(view: &View, round: Round) -> bool {
+/// Returns whether the quorum of `round` needs `authors` only because connected peers lag.
+/// The twins behind `authors` cost those peers three round trips a round, so they catch up only if the others wait.
+fn can_replace_authors(view: &View, round: Round, authors: ServerSet) -> bool {
     let accepted = view.dag.get_authors(round);
     let possible = accepted | (view.peers.get_reachable() - view.dag.get_authors(round + 1));
-    let has_quorum = |authors: ServerSet| {
-        (authors - view.get_excluded()).len() >= view.get_committee().get_quorum()
-    };
+    let has_quorum = |set: ServerSet| (set - authors).len() >= view.get_committee().get_quorum();
     round > Round(0) && !has_quorum(accepted) && has_quorum(possible)
 }

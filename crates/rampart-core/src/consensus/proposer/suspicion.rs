@@ -94,7 +94,9 @@ impl Suspicion {
     pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
         let (state, own_round) =
             (&mut self.authors[vertex.author.as_usize()], view.get_own_round());
-        if was_fetched && vertex.round < own_round || references_excluded(view, vertex) {
+        if was_fetched && vertex.round < own_round
+            || !find_excluded_parents(view, vertex).is_empty()
+        {
             state.update_score(false);
         } else if was_fetched && vertex.round <= own_round + 1 {
             self.arrivals.entry(vertex.round).or_default().indirect.insert(vertex.author);
@@ -182,11 +184,12 @@ impl Suspicion {
     }
 }
 
-/// Returns whether `vertex` has an edge to a vertex that an author signed well after its exclusion.
-fn references_excluded(view: &View, vertex: &Vertex) -> bool {
+/// Returns the excluded authors that signed a parent of `vertex` well after their exclusion.
+pub fn find_excluded_parents(view: &View, vertex: &Vertex) -> ServerSet {
     let excluded = view.get_excluded();
-    view.dag.get_live_groups(vertex).any(|(round, group)| {
-        let mut authors = (group.parents & excluded).iter();
-        authors.any(|it| round > view.authors.get_exclusion_start(it) + GOSSIP_ROUND_COUNT)
-    })
+    let groups = view.dag.get_live_groups(vertex).flat_map(|(round, group)| {
+        let authors = (group.parents & excluded).iter();
+        authors.filter(move |it| round > view.authors.get_exclusion_start(*it) + GOSSIP_ROUND_COUNT)
+    });
+    groups.collect()
 }

@@ -11,5 +11,5 @@ mod unverified;
 mod version_check;
 
 pub use intake::{PENDING_WINDOW_ROUNDS, Synchronizer, compute_window};
-pub use proofs::{gossip_proof, resend_proofs, verify_proof};
+pub use proofs::{gossip_proof, resend_proofs, supply_proof, verify_proof};
 pub use replies::answer_vertex_request;

@@ -2,7 +2,7 @@
 
 use crate::consensus::common::{Effects, View};
 use crate::protocol::ConsensusMessage;
-use rampart_types::{ServerIndex, Vertex};
+use rampart_types::{ServerIndex, ServerSet, Vertex};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
@@ -53,6 +53,15 @@ pub fn resend_proofs(view: &View, effects: &mut Effects, peer: ServerIndex) {
         if author == peer || effects.random.random_range(0..server_count) < RESENDING_SERVER_COUNT {
             send_proof(view, effects, author, peer);
         }
+    }
+}
+
+/// Sometimes sends `peer`, which still references the excluded `authors`, the proof against one.
+pub fn supply_proof(view: &View, effects: &mut Effects, peer: ServerIndex, authors: ServerSet) {
+    if let Some(author) = authors.iter().choose(&mut effects.random)
+        && effects.random.random_range(0..view.get_committee().get_size()) < RESENDING_SERVER_COUNT
+    {
+        send_proof(view, effects, author, peer);
     }
 }
 

@@ -413,6 +413,42 @@ fn requests_the_parents_of_a_pending_vertex_once_its_author_is_no_longer_avoided
 }
 
 #[test]
+fn an_avoided_author_that_references_an_equivocator_completes_a_quorum_late_while_a_peer_lags() {
+    let mut proposer = TestProposer::new();
+    let suspected = ServerSet::from_iter([ServerIndex(5)]);
+    let mut vertices = proposer.sign_reports(&[], 3, suspected);
+    send_proof(&mut proposer, &vertices[5]);
+    proposer.propose_after(&vertices).unwrap();
+    // Server 4 sends one report and then lags, so it is not expected after round 4.
+    let mut wait_counts = Vec::new();
+    for round in 2..8 {
+        vertices = proposer.sign_reports(&vertices, 4, suspected);
+        if round > 2 {
+            vertices.remove(3);
+        }
+        wait_counts.push((0..100).position(|_| proposer.propose_after(&vertices).is_some()));
+    }
+    assert!(wait_counts[3..].iter().all(|count| *count >= Some(5)), "{wait_counts:?}");
+}
+
+#[test]
+fn sends_the_proof_to_a_peer_that_still_references_the_equivocator() {
+    let mut proposer = TestProposer::new();
+    let mut vertices = proposer.fixture.sign_round(&[]);
+    send_proof(&mut proposer, &vertices[5]);
+    let proof_counts = [(); 3].map(|()| {
+        proposer.propose_after(&vertices);
+        let child = proposer.fixture.sign_vertex(5, &vertices, |_| {});
+        vertices = proposer.fixture.sign_round(&vertices[..5]);
+        vertices[4] = child.clone();
+        receive_broadcasts(&mut proposer.server, proposer.now, &[child]);
+        let messages = poll_messages(&mut proposer.server, proposer.now).into_iter();
+        messages.filter(|it| matches!(it, (5, ConsensusMessage::Equivocation(_)))).count()
+    });
+    assert_eq!(proof_counts, [0, 0, 1]);
+}
+
+#[test]
 fn gives_an_edge_to_a_late_vertex_that_its_parents_already_reach() {
     let mut proposer = TestProposer::new();
     let first_round = proposer.fixture.sign_round(&[]);
