@@ -16,8 +16,8 @@ const MIN_REQUEST_COUNT: usize = 4;
 /// Chunks shrink until the window holds this many, so that none outlasts its timeout, and at least
 /// `f + 1`, because a busy source gives each requester only a small share of its uplink.
 const MIN_CHUNKS_PER_WINDOW: usize = 24;
-/// The limit on the requests to one source. Only in a small committee may it exceed two.
-const MAX_REQUESTS_PER_SOURCE: usize = 8;
+/// The limit on the requests to one source. More would time out in the queue of a saturated one.
+const MAX_REQUESTS_PER_SOURCE: usize = 4;
 
 /// The requests for heads, entries and day proofs.
 ///
@@ -28,7 +28,6 @@ pub(in crate::ledger) struct Sources {
     request_timeout: Duration,
     max_chunk_bytes: usize,
     chunks_per_window: usize,
-    max_requests_per_source: usize,
     peers: PeerTable,
     tracker: RequestTracker<DataRequest>,
     /// The arguments of [`Self::request_data`] in the current poll.
@@ -42,9 +41,8 @@ impl Sources {
         Self {
             request_timeout: config.request_timeout,
             max_chunk_bytes: config.chunk_bytes.clamp(1, crate::protocol::MAX_CHUNK_BYTES),
-            chunks_per_window: MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()),
-            max_requests_per_source: (4 * MIN_CHUNKS_PER_WINDOW / committee.get_weak_quorum())
-                .clamp(2, MAX_REQUESTS_PER_SOURCE),
+            chunks_per_window: (MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()))
+                .min(MAX_REQUESTS_PER_SOURCE * committee.get_size()),
             peers: PeerTable::new(committee),
             tracker: RequestTracker::new(committee, seed),
             needed: BTreeSet::new(),
@@ -135,7 +133,7 @@ impl Sources {
             fan_out: 1..=1,
             reply_duration: period / 2,
             max_outstanding_count: self.compute_request_limit(),
-            max_requests_per_source: self.max_requests_per_source,
+            max_requests_per_source: MAX_REQUESTS_PER_SOURCE,
         };
         let reachable = self.peers.get_reachable();
         for (peer, request) in self.tracker.poll_requests(&self.peers, &policy, now, |_| reachable)
@@ -150,7 +148,7 @@ impl Sources {
 
     fn compute_request_limit(&self) -> usize {
         (MIN_REQUEST_COUNT + self.count_window_bytes() / self.compute_chunk_bytes())
-            .min(self.peers.get_reachable().len() * self.max_requests_per_source)
+            .min(self.peers.get_reachable().len() * MAX_REQUESTS_PER_SOURCE)
     }
 
     fn count_window_bytes(&self) -> usize {

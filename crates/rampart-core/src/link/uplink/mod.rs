@@ -370,13 +370,18 @@ impl<P: Clone> UplinkScheduler<P> {
         Some((peer, Lane::OwnBatch))
     }
 
-    /// Returns the first entry of `reply_order` that does not wait for the ledger.
+    /// Returns the first entry of `reply_order` that waits neither for the ledger nor, with a spare
+    /// request, for own batches. The requested batch is often among those.
     fn find_reply_peer(&self) -> Option<(u64, ServerIndex)> {
         self.reply_order.iter().copied().find(|(_, peer)| {
             let state = &self.peers[peer.as_usize()];
-            state.has_messages(Lane::Reply)
-                || !matches!(state.requests.front(), Some((TrafficClass::History, _)))
-                || self.history_peers.len() < MAX_ANSWERED_REQUEST_COUNT
+            match state.requests.front().filter(|_| !state.has_messages(Lane::Reply)) {
+                Some((TrafficClass::History, _)) => {
+                    self.history_peers.len() < MAX_ANSWERED_REQUEST_COUNT
+                }
+                Some((TrafficClass::Spare, _)) => !state.has_messages(Lane::OwnBatch),
+                _ => true,
+            }
         })
     }
 
@@ -459,7 +464,7 @@ fn count_bytes<P>(segments: &[Segment<P>]) -> usize {
     segments.iter().map(|segment| segment.range.len()).sum()
 }
 
-/// Returns the charge for one write of replies. Its minimum bounds the rate of writes.
+/// Returns the charge for one write of replies.
 fn compute_reply_cost<P>(segments: &[Segment<P>], min_reply_bytes: usize) -> usize {
     let compute_cost = |segment: &Segment<P>| {
         let OutgoingMessage { class, byte_count, .. } = segment.message;
@@ -470,6 +475,5 @@ fn compute_reply_cost<P>(segments: &[Segment<P>], min_reply_bytes: usize) -> usi
         };
         segment.range.len() + overhead_bytes
     };
-    let cost: usize = segments.iter().map(compute_cost).sum();
-    compute_wire_bytes(cost.max(*WRITE_BYTES.start()))
+    compute_wire_bytes(segments.iter().map(compute_cost).sum())
 }
