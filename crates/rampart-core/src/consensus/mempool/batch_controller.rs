@@ -20,6 +20,8 @@ const ACKNOWLEDGEMENT_ROUNDS: u32 = 6;
 /// The range of that target. Its end keeps an admitted event within the 5 s of P4.
 const ACKNOWLEDGEMENT_DELAYS: [Duration; 2] =
     [Duration::from_millis(600), Duration::from_millis(1200)];
+/// The limit to which that target follows the measured rounds.
+const MAX_SLOW_ROUND_DELAY: Duration = Duration::from_millis(2000);
 /// The target delay from a proposal to the storage of its commit, as a multiple of that target.
 const STORAGE_DELAY_FACTOR: u32 = 3;
 /// The smallest windows of all authors total `round_payload_bytes` divided by this.
@@ -76,11 +78,6 @@ impl BatchController {
         capacities.into_iter().flatten().any(|rate| rate < self.author_rate.bytes_per_second / 2.0)
     }
 
-    /// Returns whether a stage exceeds its target delay.
-    pub fn is_delayed(&self) -> bool {
-        self.unacknowledged.is_congested() || self.unstored.is_congested()
-    }
-
     /// Returns the rate that the author rate, the uplink and any congestion allow.
     pub fn get_bytes_per_second(&self) -> f64 {
         let capacity = self.unacknowledged.get_capacity(self.min_window_bytes);
@@ -90,7 +87,11 @@ impl BatchController {
 
     /// Returns the size that no batch exceeds at `time`, if `share` of the author's burst is usable.
     pub fn get_balance(&self, view: &View, time: Timestamp, share: f64) -> usize {
-        let burst_bytes = (self.author_rate.burst_bytes as f64 * share) as usize;
+        // On a link far below that of genesis, a maximum batch would hold many seconds of the rate.
+        let period_bytes =
+            self.author_rate.bytes_per_second * compute_batch_period(view).as_secs_f64();
+        let max_bytes = (2.0 * period_bytes) as usize + MAX_EVENT_BYTES;
+        let burst_bytes = (self.author_rate.burst_bytes.min(max_bytes) as f64 * share) as usize;
         match self.get_uplink_bytes(view, time) {
             0 => 0,
             uplink_bytes => (self.author_bucket.get_balance(burst_bytes, view.now))
@@ -100,7 +101,7 @@ impl BatchController {
 
     /// Returns the bytes that the uplink takes at `time`. A batch may exceed them by one item.
     pub fn get_uplink_bytes(&self, view: &View, time: Timestamp) -> usize {
-        let period = (view.timing.get_active_round_duration() * 5 / 4).max(MIN_BATCH_PERIOD);
+        let period = compute_batch_period(view);
         let burst_bytes = self.uplink_bucket.get_bytes_per_second() * period.as_secs_f64();
         self.uplink_bucket.get_balance(burst_bytes.ceil() as usize, time)
     }
@@ -131,15 +132,20 @@ impl BatchController {
         self.uplink_bucket.set_bytes_per_second(uplink_rate, view.now);
 
         self.clock.advance_time(view);
-        let target_delay = compute_target_delay(view);
+        let unloaded_delay = compute_target_delay(view);
+        // A flood can slow all rounds, and smaller batches would not shorten them.
+        let slow_round_delay =
+            (view.timing.get_active_round_duration() * 9 / 2).min(MAX_SLOW_ROUND_DELAY);
+        let target_delay = unloaded_delay.max(slow_round_delay);
         self.unacknowledged.advance_to(self.get_time(), target_delay);
-        self.unstored.advance_to(self.get_time(), target_delay * STORAGE_DELAY_FACTOR);
+        let storage_delay = target_delay + unloaded_delay * (STORAGE_DELAY_FACTOR - 1);
+        self.unstored.advance_to(self.get_time(), storage_delay);
 
         let genesis_rate = AuthorRate::for_author(&view.context.federation, None).bytes_per_second;
-        let round_duration = view.timing.get_unloaded_round_duration();
-        let initial_bytes = genesis_rate
-            * (round_duration * ACKNOWLEDGEMENT_ROUNDS).min(target_delay).as_secs_f64();
-        self.initial_window_bytes = self.min_window_bytes.max(initial_bytes as usize);
+        let usual_delay = view.timing.get_unloaded_round_duration() * ACKNOWLEDGEMENT_ROUNDS;
+        let initial_delay = usual_delay.min(unloaded_delay).max(slow_round_delay);
+        let initial_bytes = (genesis_rate * initial_delay.as_secs_f64()) as usize;
+        self.initial_window_bytes = self.min_window_bytes.max(initial_bytes);
     }
 
     /// Counts any author's verified batch.
@@ -183,8 +189,12 @@ impl BatchController {
     }
 }
 
-/// Returns the target delay of acknowledgements. The measured round duration grows under overload,
-/// so it does not follow that.
+/// Returns the time whose share of the uplink one batch may take.
+fn compute_batch_period(view: &View) -> Duration {
+    (view.timing.get_active_round_duration() * 5 / 4).max(MIN_BATCH_PERIOD)
+}
+
+/// Returns the target delay of acknowledgements in unloaded rounds.
 fn compute_target_delay(view: &View) -> Duration {
     let delay = view.timing.get_unloaded_round_duration() * ACKNOWLEDGEMENT_ROUNDS;
     let [min_delay, max_delay] = ACKNOWLEDGEMENT_DELAYS;

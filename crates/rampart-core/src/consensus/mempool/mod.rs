@@ -151,9 +151,9 @@ impl Mempool {
         batch_bytes.saturating_sub(self.relayed_bytes)
     }
 
-    /// Returns whether own batches, or the verification of all batches, take too long.
-    pub fn is_delayed(&self) -> bool {
-        self.controller.is_delayed()
+    /// Returns whether late own batches limit the next ones to less than half of the author rate.
+    pub fn is_congested(&self) -> bool {
+        self.controller.is_congested()
     }
 
     /// Returns whether the next vertex would propose a batch.

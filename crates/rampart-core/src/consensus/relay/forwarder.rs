@@ -195,7 +195,7 @@ impl Forwarder {
         if self.forwards.is_empty() {
             return;
         }
-        let extra_rounds = if mempool.is_delayed() { CONGESTION_TIMEOUT_ROUNDS } else { 0 };
+        let extra_rounds = if mempool.is_congested() { CONGESTION_TIMEOUT_ROUNDS } else { 0 };
         let settled_round = find_settled_round(view, get_available) - extra_rounds;
         let stored_round = stored_round - extra_rounds;
         let quorum = view.get_committee().get_quorum();
