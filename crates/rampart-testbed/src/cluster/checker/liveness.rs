@@ -14,13 +14,7 @@ pub(super) fn check_latency(history: &MergedHistory) -> Vec<Violation> {
     else {
         return Vec::new();
     };
-    let outages = find_outages(history);
-    let is_promised = |origin: ServerIndex, interval: Range<TimeMs>| {
-        !history.servers[&origin].is_absent_during(&interval)
-            && !outages
-                .iter()
-                .any(|outage| outage.start < interval.end && interval.start < outage.end)
-    };
+    let is_promised = build_promise_filter(history);
     let mut late_count = 0;
     for group in history.iter_included_groups() {
         let completion_ms = history.get_completion_time(group).unwrap_or(TimeMs::MAX);
@@ -39,6 +33,40 @@ pub(super) fn check_latency(history: &MergedHistory) -> Vec<Violation> {
     }
     let detail = format!("{late_count} events took more than {limit_ms} ms while a quorum was up");
     (late_count > 0).then(|| Promise::P4.to_violation(detail)).into_iter().collect()
+}
+
+/// P4: live servers admit events while a quorum is up.
+pub(super) fn check_refusals(history: &MergedHistory) -> Vec<Violation> {
+    let Some(limit_percent) = history.options.limits.refusal_limit_percent else {
+        return Vec::new();
+    };
+    let is_promised = build_promise_filter(history);
+    let (mut offered_count, mut refused_count) = (0, 0);
+    for counts in &history.counts {
+        let send_ms = TimeMs::from(counts.second) * 1000;
+        // An event of this second may reach its server in the next one.
+        if is_promised(counts.origin, send_ms..send_ms + 2000) {
+            offered_count += counts.offered_count;
+            refused_count += counts.refused_count;
+        }
+    }
+    let detail = format!(
+        "{refused_count} of {offered_count} events were refused while a quorum was up; the limit \
+         is {limit_percent}%"
+    );
+    let is_exceeded = 100.0 * refused_count as f64 > limit_percent * offered_count as f64;
+    is_exceeded.then(|| Promise::P4.to_violation(detail)).into_iter().collect()
+}
+
+/// Returns a function that tells whether an origin and a quorum were live throughout an interval.
+fn build_promise_filter(history: &MergedHistory) -> impl Fn(ServerIndex, Range<TimeMs>) -> bool {
+    let outages = find_outages(history);
+    move |origin, interval| {
+        history.servers.get(&origin).is_some_and(|server| !server.is_absent_during(&interval))
+            && !outages
+                .iter()
+                .any(|outage| outage.start < interval.end && interval.start < outage.end)
+    }
 }
 
 /// Returns the intervals in which more than `f` servers were excluded or not live.

@@ -38,6 +38,9 @@ pub struct PromiseLimits {
     /// P4: the latency limit of every event that is sent while a quorum is up.
     #[arg(long, value_parser = clap::value_parser!(u64).range(..=86_400_000))]
     pub latency_limit_ms: Option<u64>,
+    /// P4: the limit on the refused share of the events that are sent while a quorum is up.
+    #[arg(long)]
+    pub refusal_limit_percent: Option<f64>,
     /// P7: the limit on the rise of a server's median memory from the middle to the last third.
     #[arg(long)]
     pub memory_growth_limit_mib: Option<u64>,
@@ -97,6 +100,7 @@ pub fn find_violations(history: &MergedHistory) -> Vec<Violation> {
         agreement::check_freshness,
         agreement::check_regressions,
         liveness::check_latency,
+        liveness::check_refusals,
         liveness::check_origins,
         liveness::check_memory,
     ];

@@ -74,7 +74,11 @@ fn build_comparison(result: Result<Differences, String>) -> Record {
 
 fn build_options() -> CheckOptions {
     CheckOptions {
-        limits: PromiseLimits { latency_limit_ms: Some(5000), memory_growth_limit_mib: Some(10) },
+        limits: PromiseLimits {
+            latency_limit_ms: Some(5000),
+            refusal_limit_percent: Some(0.0),
+            memory_growth_limit_mib: Some(10),
+        },
         ..Default::default()
     }
 }
@@ -290,4 +294,19 @@ fn histories_of_different_runs_are_not_merged() {
         records: Vec::new(),
     };
     assert!(MergedHistory::new(vec![build_history(1), build_history(2)], build_options()).is_err());
+}
+
+#[test]
+fn refusal_counts_only_while_the_origin_and_a_quorum_are_live() {
+    for (absent_servers, expected) in [(3..4, &[Promise::P4][..]), (2..4, &[]), (0..1, &[])] {
+        let mut records = build_records();
+        let counts =
+            EventCounts { second: 12, offered_count: 1, refused_count: 1, ..Default::default() };
+        records.push(Record::Counts(counts));
+        for server in absent_servers.map(ServerIndex) {
+            records.push(Record::Fault { server, time_ms: 12_100, fault: Fault::Started });
+            records.push(Record::Fault { server, time_ms: 12_200, fault: Fault::Ended });
+        }
+        assert_broken(records, build_options(), expected);
+    }
 }

@@ -12,6 +12,8 @@ use std::path::Path;
 
 /// The limit on the number of servers with network faults, whose proxy has a port for each ordered pair.
 const MAX_PROXIED_SERVER_COUNT: usize = 64;
+/// The latency that P4 promises.
+const DEFAULT_LATENCY_LIMIT_MS: u64 = 5000;
 /// The limit on each time in a scenario: one hour.
 pub(super) const MAX_DURATION_MS: u64 = 3_600_000;
 
@@ -192,7 +194,9 @@ impl Scenario {
     pub fn read(path: &Path) -> Result<Self> {
         let text = rampart_server::files::read_text(path)?;
         let parse = || {
-            let scenario: Self = toml::from_str(&text)?;
+            let mut scenario: Self = toml::from_str(&text)?;
+            scenario.limits.latency_limit_ms.get_or_insert(DEFAULT_LATENCY_LIMIT_MS);
+            scenario.limits.refusal_limit_percent.get_or_insert(0.0);
             scenario.validate()?;
             anyhow::Ok(scenario)
         };

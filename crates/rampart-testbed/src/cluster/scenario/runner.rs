@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Long enough that a slow machine does not fail an expectation, since scenarios assert no speed.
+/// Long enough that a slow machine does not fail an expectation. The checker limits latency.
 pub(super) const EXPECTATION_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
