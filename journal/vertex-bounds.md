@@ -86,6 +86,9 @@ No fetch can be cheaper than that, because a quorum needs all those vertices. So
 | Reference only vertices that a peer has compared, apart from a few | Not built. It would bound the twins, but by our estimate it delays the largest site's proposals by 20 ms in every round |
 | Compare with two nearby peers, and wait only during a burst of proofs. Chosen | p99.9 3.9 s at 400 servers and 120 Mbit/s; 4.0 s with narrow vertices. Without faults it costs about 32 small messages a round |
 
+Those runs began in round 8 or 10, when a vertex can have only as many edge groups. 400 real servers, with 40 groups, still took 8.3 s, and the model agreed once it began in round 42: 7.3 to 7.5 s on three seeds
+at 130 servers. A vertex with more than 16 groups is now held for a round, which gave 2.6 to 3.3 s. It costs `wide-vertices` alone 0.2 s, and `batch-for-one,rotate-targets,no-shares` 0.1 s.
+
 With two peers that were each the nearest of four, one remote server of 107 got its replies too late, and referenced 51 twins. One peer is now the nearest of 24. Liars that deliver just before each
 proposal evade any such check; `reveal-late` and `withhold-from-some` do so in part, and the search found that combination: 6.6 s at 400 servers. `redesign-review.md` has the recovery from that case.
 

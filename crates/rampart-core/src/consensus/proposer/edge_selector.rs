@@ -1,8 +1,8 @@
 //! Chooses the edges and acknowledgements of this server's next vertex (V1, V7).
 //!
 //! Peers must fetch every ancestor that they lack before they can accept that vertex. So a vertex
-//! outside the own history is *held*, and gets no optional edge, if its author is avoided or one of
-//! its parents is held. It is released once most servers have accepted it.
+//! outside the own history is *held*, and gets no optional edge, if it is wide, its author is avoided
+//! or one of its parents is held. It is released once most servers have accepted it.
 
 use super::announcements::Announcements;
 use super::own_history::OwnHistory;
@@ -14,6 +14,9 @@ use std::collections::BTreeMap;
 /// The period at which vertices that only a majority holds are released, and the limit on the rounds
 /// in which a released vertex adds to the own history. Twins cost a peer a round trip for each round.
 const RELEASE_ROUND_COUNT: usize = 4;
+/// The edge groups above which a vertex is held. Its twins would be expensive, and a round in which
+/// it is held lets version checks find them.
+const MAX_UNHELD_GROUP_COUNT: usize = 16;
 
 /// The vertices that an edge adds to the own history.
 #[derive(Default)]
@@ -171,7 +174,10 @@ impl EdgeSelector {
         nodes: NodeSet,
     ) -> NodeSet {
         let mut held = NodeSet { first_versions: nodes.first_versions & self.avoided, ..nodes };
-        // Usually nothing is held, and then no vertex is read.
+        let is_wide =
+            |it: &_| vertices.get_versions(*it)[0].vertex.edges.len() > MAX_UNHELD_GROUP_COUNT;
+        held.first_versions |= nodes.first_versions.iter().filter(is_wide).collect();
+        // Usually nothing is held, and then no edge is read.
         if self.holds.values().any(|holds| !holds.held.is_empty()) {
             let authors = (nodes.first_versions - self.avoided).iter();
             let is_held = |it: &_| self.has_held_parent(view, &vertices.get_versions(*it)[0]);

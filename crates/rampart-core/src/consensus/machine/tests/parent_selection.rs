@@ -449,6 +449,29 @@ fn sends_the_proof_to_a_peer_that_still_references_the_equivocator() {
 }
 
 #[test]
+fn holds_a_vertex_with_more_than_16_edge_groups() {
+    for (group_count, is_referenced) in [(16, true), (17, false)] {
+        let mut proposer = TestProposer::new();
+        let mut rounds = vec![proposer.fixture.sign_round(&[])];
+        for _ in 0..17 {
+            proposer.propose_after(&rounds[0]).unwrap();
+            rounds.insert(0, proposer.fixture.sign_round(&rounds[0]));
+        }
+        let add_weak_edges = |body: &mut VertexBody| {
+            body.edges.extend((2..=group_count).map(|depth| {
+                let parent = &rounds[usize::from(depth)][0];
+                let parents = ServerSet::from_iter([parent.author]);
+                let parents_digest = hash_parents(&[parent.get_digest().0]);
+                EdgeGroup { depth, parents, unacknowledged: parents, parents_digest }
+            }));
+        };
+        let wide = proposer.fixture.sign_vertex(6, &rounds[1], add_weak_edges);
+        rounds[0][5] = wide.clone();
+        assert_eq!(has_edge(&proposer.propose_after(&rounds[0]).unwrap(), &wide), is_referenced);
+    }
+}
+
+#[test]
 fn gives_an_edge_to_a_late_vertex_that_its_parents_already_reach() {
     let mut proposer = TestProposer::new();
     let first_round = proposer.fixture.sign_round(&[]);
