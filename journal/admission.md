@@ -31,8 +31,9 @@ seeds given; rows were measured at different commits. The model is chaotic: an u
 | Ten more rounds for relays while own batches are late | 61 servers at 6% of a core: retries; p99 | 2,609; 7.7 s | 166; 6.6 s | A dropped forward then waits 2 s longer |
 | Forwarding pauses while most forwards come back | 100 servers at 16% of a core: forwarded events; p99 | 259,000; 7.6 s | 194,000; 6.8 s | None found |
 | A quarter of the rate for unreserved forwards in a flood, and a size limit | Real: 47,000 duplicates a second were ordered | | Unit tests only | The model has no read limit, and never showed that failure |
-| Spare requests wait for own batches | 4 real processes at 600 KB/s: history sent by a source | 25 to 73 KB/s | 144 KB/s | None found |
-| Few history requests for each source | The same: timeouts in 10 s | 58 | 0 | At most four chunks in flight from one source |
+| Spare requests wait for own batches | 4 real processes at 600 KB/s: history sent by a source | 73 KB/s | 144 KB/s | None found |
+| Three history requests for each source, not eight | The same: timeouts in 10 s | 58 | 0 | Three failed the test of pipelining, so the limit is four |
+| The acknowledgement target follows slow rounds | Real: 430 ms rounds closed all windows, and 37% were refused | | No gain in the model, whose rounds reached 333 ms | 0.3 s in a shortage of CPU time |
 
 ## What failed
 
@@ -47,7 +48,10 @@ seeds given; rows were measured at different commits. The model is chaotic: an u
 
 ## Open
 
-- **A sudden shortage of CPU time** gives a p99 of 5.1 s at 3.3 times the capacity, and 6.6 to 6.8 s if rounds take most of the CPU. The first windows allow the author rate, so that a
+- **`saturated-uplinks.toml` fails,** at 750 KB/s as at 600. It also failed before these changes, with a download slower than the log. The download now reaches the head, but stays 15 to 100 rounds
+  of 30 ms behind it. Live batches resume at 40 rounds, take the sources' uplinks, and push the server out of reach again. Fetching vertices earlier, and giving the commits after a download
+  their own timeout, each failed four of four runs. Batches probably must stay paused until the DAG has joined, and the pause needs hysteresis.
+- **A sudden shortage of CPU time** gives a p99 of 5.1 to 5.4 s at 3.3 times the capacity, and 6.3 to 6.8 s if rounds take most of the CPU. The first windows allow the author rate, so that a
   cold federation refuses nothing; lowering them to 60% changed nothing.
 - **One honest downlink at half its rate during a flood** gives a p99 of 6 to 7 s. Faulty authors may use their rate, so that server receives 65% of a full link and falls
   1.8 s behind. Release 0.1.0 passed, because it restricted authors of duplicates. At 60% the p99 is 5.2 s, and at 65% 4.2 s.

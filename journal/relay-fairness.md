@@ -141,7 +141,8 @@ becoming established. It probably lost because the hot server could no longer es
 
 **Corrected pacing.** The model applies the bulk rate to wire bytes, and a server to payload bytes. Full batches therefore exceed the modelled rate by 2%. After about
 20 s of saturation honest relays time out, and duplicates rise from 3,000 to 40,000. That was first mistaken for liars becoming established. The
-correction is not in the model yet, because one seeded test of withheld vertices then had 41 indirect decisions in place of 0, which was not traced.
+correction is not in the model yet, because one seeded test of withheld vertices then had 41 indirect decisions in place of 0, which was not traced. The model and the server
+have since got one scheduler, which charges wire bytes in both, so the error is gone. `admission.md` has the rules that replaced those above.
 
 **Limits.** Long-term usage averages the relay's uptime, up to an hour at 200 ms a round. Liars always get the last quarter, and so become established
 too. By calculation a hot server's share then falls toward the bound with a time constant of about four hours; no run was that long. A restart of a relay forgets its usage.
