@@ -33,14 +33,28 @@ fn commits_take_under_5_seconds_while_liars_flood_within_the_rules() {
     }
 }
 
+/// With the flood, every server receives about 65% of its link.
+const SLOW_DOWNLINK_ARGUMENTS: &str =
+    "--rate 900 --behaviour flood-within-rules --seed 1 --warm-up-seconds 12 --seconds 8";
+
 #[test]
 fn commits_take_under_5_seconds_while_liars_flood_a_server_with_a_slow_downlink() {
-    let report = run_model(
-        "--rate 900 --behaviour flood-within-rules --seed 1 \
-         --warm-up-seconds 12 --seconds 8 --slow-downlink-percent 50",
-    );
-    assert_refused_percent(&report, 50);
+    let report = run_model(&format!("{SLOW_DOWNLINK_ARGUMENTS} --slow-downlink-percent 65"));
+    assert_refused_percent(&report, 5);
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+fn a_downlink_below_the_flooded_load_causes_a_bounded_delay_and_no_lasting_backlog() {
+    let arguments = format!("{SLOW_DOWNLINK_ARGUMENTS} --slow-downlink-percent 50");
+    let report = run_model(&arguments);
+    assert_refused_percent(&report, 25);
+    assert!(report.quantiles[1] < Duration::from_secs(8), "{report:?}");
+
+    // The link is slow for the first 6 s.
+    let report = run_model(&format!("{arguments} --seconds 40"));
+    assert!(report.last_refusal_time < Duration::from_secs(14), "{report:?}");
+    assert!(report.quantiles[0] < Duration::from_secs(2), "{report:?}");
 }
 
 #[test]
