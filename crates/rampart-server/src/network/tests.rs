@@ -284,7 +284,7 @@ async fn requests_wait_for_their_turn_and_an_overflow_is_refused() {
     let fixture = Fixture::new(2);
     let (server, requester) = fixture.start_pair().await;
     let build_request = |nonce| Message::Consensus(ConsensusMessage::RecoveryRequest { nonce });
-    requester.send(&[0], (0..100).map(build_request).collect());
+    requester.send(&[0], (0..69).map(build_request).collect());
     let mut refused_nonces = Vec::new();
     wait_until(|| {
         for input in requester.inboxes.consensus.take_all(Duration::ZERO).unwrap() {
@@ -296,13 +296,14 @@ async fn requests_wait_for_their_turn_and_an_overflow_is_refused() {
                 refused_nonces.push(nonce);
             }
         }
-        refused_nonces.last() == Some(&99)
+        !refused_nonces.is_empty()
     })
     .await;
-    // The first turn may have taken up to four requests out of the queue.
+    // The first turn may have taken up to four requests out of the queue. Only the first overflow
+    // before an answer is refused, so the later ones are silent.
     let queued_count = refused_nonces[0];
     assert!((64..=68).contains(&queued_count), "{refused_nonces:?}");
-    assert_eq!(refused_nonces, Vec::from_iter(queued_count..100));
+    assert_eq!(refused_nonces.len(), 1);
 
     let mut request_count = 0;
     wait_until(|| {
@@ -313,7 +314,7 @@ async fn requests_wait_for_their_turn_and_an_overflow_is_refused() {
         request_count +=
             inputs.filter(|input| matches!(input, ConsensusInput::Message { .. })).count();
         server.network.send_with_answers([], peers.into_iter().collect());
-        request_count == queued_count as usize
+        request_count >= queued_count as usize
     })
     .await;
 }

@@ -94,7 +94,8 @@ fn one_account_adds_one_rate_through_all_servers_together() {
     let admitted_bytes = federation.flood_servers(600, &[build_event_of_new_key(16 << 10)], Aged);
     assert!((MIN_BURST_BYTES..MAX_INITIAL_BYTES).contains(&admitted_bytes), "{admitted_bytes}");
     assert!(federation.submit_event(0, &build_event_of_new_key(16 << 10), Aged));
-    federation.run_for(10, |_| {});
+    // Random sampling can charge that event several times its size, at 4 s for each sample.
+    federation.run_for(60, |_| {});
     assert!(federation.submit_event(0, &build_event_of_new_key(0), Aged));
     assert_eq!(federation.servers[0].accounts.len(), 2, "an unused quota was kept");
 }
