@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 /// The memory, and the size of the log records, that any `f` suppliers can cause together, apart from
 /// [`TWINS_PER_EQUIVOCATOR`].
-const MAX_FAULTY_BYTES: usize = 256 << 20;
+const MAX_FAULTY_BYTES: usize = 208 << 20;
 /// The limit for one supplier in a small committee.
 const MAX_SUPPLIER_BYTES: usize = 4 << 20;
 /// The memory of a pending twin with its index entries, without its edge groups.
