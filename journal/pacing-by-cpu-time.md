@@ -57,6 +57,21 @@ The final signal, on 270 servers at 1,000 events/s for 14 s, which that machine 
 So the result hardly depends on the constants, because the wait grows steeply as the machine saturates. The wait for stragglers
 helps only when it is saturated.
 
+## Against the previous release
+
+`920c0be` and `2c9a759` alternated on the Zen 3 machine, with the defaults of `cluster up`. The redesign lies between them too.
+
+| Run | Figure | `920c0be` | `2c9a759` |
+|---|---|---|---|
+| `load.py 400 2000:20 --accounts 100000` | p50, s | 22.4 †, 18.4, 17.8 | 10.0, 9.9, 9.3 |
+| | p99, s | Never †, 26.6, 26.1 | 14.7, 14.1, 14.9 |
+| | Refused | 0 | 5.0, 6.6, 5.3% |
+| `load.py 100 8000:10 --accounts 100000` | p99, s | 3.2 †, 1.7, 1.5 | 1.9, 1.8, 1.6 |
+| | Refused of 80,000 | 0 | 232, 5, 23 |
+| | Cores of all servers | 28, 26, 25 | 28, 28, 28 |
+
+The old interval happened to suit 100 servers on that machine. The new rounds are 30% shorter, but take the idle time, and latency is no better.
+
 ## The parts
 
 | Part | Reason | Own gain |
