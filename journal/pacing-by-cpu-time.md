@@ -72,6 +72,20 @@ helps only when it is saturated.
 
 The old interval happened to suit 100 servers on that machine. The new rounds are 30% shorter, but take the idle time, and latency is no better.
 
+`920c0be` and `a41ffb8` also alternated on an idle 32-core Zen 5 machine. A compiler ran beside the figures in parentheses.
+
+| Run | Figure | `920c0be` | `a41ffb8` |
+|---|---|---|---|
+| `load.py 100 30000:20` | p99, s | 4.3, 4.4, 3.0 | (4.5), 2.7, 2.3 |
+| | Refused | 0.5, 1.3, 0.5% | (1.7), 0.4, 0.5% |
+| `load.py 400 2000:20 --accounts 100000` | p50, s | Not run | (10.0), 4.9, 4.0 |
+| | p99, s | Not run; 23 earlier | (14.6), 6.8, 5.4 |
+| | Refused | | (2.8), 0.3, 0.2% |
+| `opaque.py 100 65000` | p99, s | 2.1 | 2.1 |
+
+So 400 servers still miss 5 s, and both sizes refuse more than 0.1%. The cause of those refusals was not traced. In the best 400-server run a
+round took 0.68 s and cost a server about 19 ms in consensus and 14 ms in the links, and the kernel had 9 of the 28 busy cores.
+
 ## The parts
 
 | Part | Reason | Own gain |
