@@ -283,3 +283,74 @@ remains where all sources have much slower uplinks than the requester: 23.6 s ag
 - Torn sectors, packet loss, changed clocks, twin processes, and the clients and the founding ceremony.
 - The prover's scheduling class under a long chain: the chains had 20,000 steps.
 - Indirect decisions were at most a few percent of the slots, and no run was shown to reach a fallback wave.
+
+# Check of release 0.2.0
+
+A model that had written none of the code repeated the check after the redesign that followed commit 920c0be.
+
+## Method
+
+A new recorder and checker in JavaScript, outside the repository, follow `docs/formats.md` and share no code with the clients or the testbed.
+They use the JSON and the binary API, with their own signing, Merkle proofs, account rules, day chain and BLS verification (`@noble/curves`).
+
+A run has release builds on loopback, 50 ms rounds, 3 s days and a replay window of 60,000. It submits 600 to 2,500 events a second to all servers,
+liars included. Some are forged, repeated, sent to two servers, or near an end of the window. It polls each honest status every 150 ms, reads the
+log's other endpoints, and moves one stream between servers.
+
+| Faults | Kinds |
+|---|---|
+| On as many servers as `f` leaves beside the liars | SIGKILL, SIGTERM, five kills in a row, a pause, a wipe, an old copy, an old or corrupt write-ahead log, a corrupt or truncated log or payload store, corrupt derived files, a two-way or one-way cut |
+| Beyond `f` | All killed, also with lost disks; `f + 1` paused; a split in halves; all logs but one corrupt; all day proofs deleted |
+| Resumes | After `f + 1` lost disks and after `q` old copies, twice a run; with an absent server, an abandoned attempt, or logs cut behind their last receipts |
+| Upgrades | From the programs of 920c0be, killed under load, with `wave_length` 4 and 5; then one server returns on its old copy |
+
+| Promise | Check of the record |
+|---|---|
+| P1 | Every receipt, placement, proof and root equals the one recomputed from the final feed, across epochs. One certificate in 25 is verified. `rampart audit` passes on up to four homes |
+| P2 | All feeds, pages, streams and status roots agree; one checkpoint for each index; no ID twice; no invalid signature in the log |
+| P3 | Each entry's and label's day; every day certificate, seed and digest, and every sixth chain; no day provably under 3 s; every honest server serves the proofs at the end |
+| P4 | A healthy server answers within 5 s. Nothing is saved while `f + 1` are paused |
+| P5 | `current` and `staleness_ms` are true against all earlier replies; no position falls on an intact disk; every other state has a cause |
+| P6 | An admitted event is saved or expires, unless its server restarts. Every server is `current` 45 s after its fault. No honest one halts, exits or is named an equivocator |
+| P7 | Peak anonymous memory only: at most 141 MiB |
+| API | An event that only honest servers got, and refused, is absent; 404 and 410 are true at their label; verdicts and accounts match a replay |
+
+The checker caught all ten changes made to a record: a forked feed, a moved receipt, a stale `current`, a saved event reported as refused, a false 410,
+an ordered forgery, a verdict, short days, a certificate's signature and a lost admitted event.
+
+## Runs
+
+The first pass had 30 runs on commits 77497e9 and c5fb82f, with 4 to 13 servers, 288 faults and 1.56 million entries. Its only violation was the slow
+catch-up below. Three more runs were void and repeated. In one a port was taken, and in two the recorder aborted when `sign` correctly refused a server whose
+log was behind. The second pass ran on commit 4b90f37, on a shared machine, and had no violation:
+
+| Servers | Liars | Schedule | Entries | p99, max (ms) |
+|---|---|---|---|---|
+| 4 | none | Random, with cuts | 42,863 | 302, 331 |
+| 7 | none | Random, with cuts | 50,551 | 299, 376 |
+| 7 | none | Upgrade with cut logs, then random | 23,187 | 301, 318 |
+| 4 | none | Two resumes with cut logs and an absent server | 19,647 | 292, 316 |
+| 7 | 1 `false-history`, `false-recovery` | Two resumes with old copies and abandoned attempts | 19,550 | 303, 317 |
+| 10 | 3 `forge-batches`; `verification_load_percent` 1 | All killed, three times | 12,164 | 324, 345 |
+| 13 | `equivocate`; `batch-for-quorum`, `no-shares` | Random | 35,501 | 297, 361 |
+| 7 | 1 `equivocate-per-server`, `false-recovery` | Random | 31,463 | 296, 316 |
+| 4 | none | One account sends 80 times its quota | 17,052 | 303, 336 |
+| 7 | 1 `drop-retries`, `refuse-forwards-late` | Hot server, uplinks of 1 MB/s, a pause | 26,159 | 1,474, 2,463 |
+| 7 | The same | The same, two kills and a wipe | 38,869 | 1,257, 1,486 |
+
+The latencies are those of healthy servers outside the faults beyond `f`. The flooding account saved 1.34 MB in 28 s, where its burst and rate give 1.16 MB.
+
+## Findings
+
+| Finding | Change |
+|---|---|
+| 300 HTTP/2 connections of one client took over 6 GB | [Bounded](library-review.md#third-review-epochs-log-repair-and-the-apis-shares) |
+| With a hot server and uplinks of 1 MB/s, a paused or wiped server was not `current` after 45 s, in five runs of seven. In one configuration 920c0be took 1.5 s. Where it was measured, the sources sent at their limit and gave history about 35 KB/s each, beside 22 repair requests a second from each peer | None here. After other changes, the two runs on 4b90f37 took 3.8 and 6.0 s. `docs/guarantees.md` names the case, because a higher load may still cause it |
+| The manual had an old protocol version, no `epoch.json` in the backup, no step for a server that `sign` refuses, and no damaged payload store among a resume's lost disks | Corrected |
+
+## Not checked
+
+- More than 13 servers, P4 at full load, and memory over a long run.
+- Power loss and fsync: a kill keeps the page cache. Full disks, packet loss, changed clocks and twin processes.
+- A fork, and a resume that voids receipts.
+- Forgers are banned at their first batch, so a run tests only a few forged batches after each restart.
