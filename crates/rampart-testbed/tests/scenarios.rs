@@ -71,5 +71,6 @@ define_scenario_tests! {
     server_catches_up_over_saturated_uplinks: "saturated-uplinks",
     batches_for_few_servers_stall_nobody: "partial-batches",
     vertex_attacks_that_start_under_load_stall_nobody: "vertex-attacks",
+    a_silent_source_with_a_long_round_trip_pauses_no_commit: "late-pong",
     fast_liars_cannot_shorten_days: "fast-liars",
 }

@@ -95,7 +95,8 @@ pub enum Behaviour {
     WideVertices,
     /// Delays each vertex to a changing half of the honest servers by up to three rounds.
     RandomDelays,
-    /// Makes each peer measure a round trip between zero and an hour. Only the simulator has it.
+    /// Makes each peer measure a round trip between zero and an hour. A process instead waits for a
+    /// round trip of 5 s, announces a vertex to that peer, sends it only to the others, and falls silent.
     FalseRoundTrips,
     /// Relays single events, which may be probes, and discards other forwards. A third of the
     /// Byzantine servers starts at the onset, and each further third when the retries arrive.

@@ -1,5 +1,6 @@
 //! The `liar` command: a real server process that lies.
 
+use super::late_pong::LatePongLiar;
 use super::{Behaviour, LiarPlan, LyingConsensus, LyingLedger, create_event_signer};
 use anyhow::ensure;
 use rampart_core::Context;
@@ -60,13 +61,11 @@ pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
             Context { signer: plan.wrap_signer(context.signer.clone()), ..context }
         })),
         wrap_consensus: Some(Box::new(move |inner, context, config| {
-            Box::new(LyingConsensus::new(
-                get_consensus_plan(context),
-                context.clone(),
-                config,
-                inner,
-                create_event_signer(context.federation.id),
-            ))
+            let (plan, sign_event) =
+                (get_consensus_plan(context), create_event_signer(context.federation.id));
+            let liar =
+                LyingConsensus::new(plan.clone(), context.clone(), config, inner, sign_event);
+            Box::new(LatePongLiar::new(plan, liar))
         })),
         wrap_ledger: Some(Box::new(move |inner, context, _| {
             Box::new(LyingLedger::new(get_ledger_plan(context), inner))

@@ -3,15 +3,13 @@
 use super::forgery::{build_recovery_reply, build_round_messages, forge_certificate};
 use super::forwards::{REFUSAL_DELAY_ROUNDS, build_forward_flood, drops_forward};
 use super::partial_batches::{EventSigner, build_false_pin_report, ignores_batch_request};
-use super::{Behaviour, LiarPlan, archive::Archive, build_envelope};
+use super::{Behaviour, LiarPlan, archive::Archive, build_envelope, split_write};
 use super::{delay_queue::DelayQueue, proposer::Proposer};
 use rampart_core::consensus::{Consensus, ConsensusConfig, ConsensusInput, ConsensusOutput};
-use rampart_core::protocol::{
-    ConsensusMessage, Envelope, LedgerReport, Message, PendingWrite, WalWrite,
-};
+use rampart_core::protocol::{ConsensusMessage, Envelope, LedgerReport, Message, PendingWrite};
 use rampart_core::{Context, Machine, Timestamp};
 use rampart_types::{Round, ServerIndex, ServerSet, Statement, Vertex};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// Filters the inputs and outputs of an honest machine.
 ///
@@ -328,11 +326,7 @@ impl Machine for LyingConsensus {
                 ConsensusOutput::Send(envelope) => self.outgoing.push(envelope),
                 ConsensusOutput::Write(pending) => {
                     // The messages still wait for the write, or a restart could look like a lost disk.
-                    let mut write = WalWrite::default();
-                    let Ok(held) = pending.complete(|records| {
-                        write = records.clone();
-                        Ok::<_, Infallible>(())
-                    });
+                    let (write, held) = split_write(pending);
                     let mut envelopes = Vec::new();
                     held.into_iter()
                         .for_each(|held| self.tamper_with_envelope(now, held, &mut envelopes));

@@ -85,7 +85,7 @@ pub(super) fn build_round_messages(
 
 /// Returns a valid vertex whose parents do not exist. Its signature is valid only if the liar is
 /// its `author`.
-fn invent_vertex(plan: &LiarPlan, author: ServerIndex, round: Round) -> Arc<Vertex> {
+pub(super) fn invent_vertex(plan: &LiarPlan, author: ServerIndex, round: Round) -> Arc<Vertex> {
     let group = EdgeGroup {
         depth: 1,
         parents: plan.context.federation.members,

@@ -117,11 +117,15 @@ impl ScenarioCluster {
         copy_directory(source, destination).and(process.send_signal(Signal::CONT))
     }
 
+    /// Returns what `server` has written to its standard error.
+    pub fn read_log(&self, server: ServerIndex) -> Result<String> {
+        Ok(std::fs::read_to_string(self.get_home(server).get_directory().join(LOG_FILE_NAME))?)
+    }
+
     /// Fails if the log of one of `honest_servers` reports a ban of another.
     pub fn check_bans(&self, honest_servers: &ServerList) -> Result<()> {
         for server in honest_servers.iter() {
-            let path = self.get_home(server).get_directory().join(LOG_FILE_NAME);
-            let log = std::fs::read_to_string(path)?;
+            let log = self.read_log(server)?;
             for line in log.lines().filter(|line| line.contains("ignoring a faulty peer")) {
                 if honest_servers.iter().any(|peer| line.contains(&format!(" peer={peer} "))) {
                     bail!("server {server} has banned an honest server: {line}");

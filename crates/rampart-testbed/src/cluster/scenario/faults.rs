@@ -104,6 +104,14 @@ impl FaultInjector {
                     );
                 }
             }
+            Step::DelayLink { sender, receiver, delay_ms } => {
+                let delay = Duration::from_millis(*delay_ms);
+                self.cluster.network.delay_link(
+                    ServerIndex(*sender),
+                    ServerIndex(*receiver),
+                    delay,
+                );
+            }
             Step::Heal {} => {
                 self.cluster.network.heal_links();
                 for server in all_servers.iter() {

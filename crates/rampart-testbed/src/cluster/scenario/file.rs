@@ -6,7 +6,7 @@ use crate::launch::validate_behaviours;
 use crate::server_list::ServerList;
 use crate::workload::Shape;
 use anyhow::{Context, Result, ensure};
-use rampart_types::{MAX_SERVER_COUNT, api::ServerState};
+use rampart_types::{MAX_SERVER_COUNT, ServerIndex, api::ServerState};
 use serde::Deserialize;
 use std::path::Path;
 
@@ -139,6 +139,12 @@ pub(super) enum Step {
         loss_fraction: f64,
         bytes_per_second: Option<u64>,
     },
+    /// Delays what `sender` sends to `receiver`, and not the reverse.
+    DelayLink {
+        sender: u16,
+        receiver: u16,
+        delay_ms: u64,
+    },
     /// Restores all links.
     Heal {},
 
@@ -163,6 +169,11 @@ pub(super) enum Step {
         day: u32,
     },
     ExpectHaltReason {
+        servers: ServerList,
+        text: String,
+    },
+    /// Waits until the standard error of each of `servers` contains `text`.
+    ExpectLog {
         servers: ServerList,
         text: String,
     },
@@ -216,9 +227,12 @@ impl Scenario {
     }
 
     pub fn has_network_faults(&self) -> bool {
-        flatten_steps(&self.steps)
-            .iter()
-            .any(|step| matches!(step, Step::Partition { .. } | Step::DegradeLinks { .. }))
+        flatten_steps(&self.steps).iter().any(|step| {
+            matches!(
+                step,
+                Step::Partition { .. } | Step::DegradeLinks { .. } | Step::DelayLink { .. }
+            )
+        })
     }
 
     fn validate(&self) -> Result<()> {
@@ -286,6 +300,11 @@ impl Step {
                 ensure!(*bytes_per_second != Some(0), "bytes_per_second must be positive");
                 validate_duration(*delay_ms).and(servers.validate(server_count))
             }
+            DelayLink { sender, receiver, delay_ms } => {
+                let servers: ServerList =
+                    [*sender, *receiver].map(ServerIndex).into_iter().collect();
+                validate_duration(*delay_ms).and(servers.validate(server_count))
+            }
             ExpectEquivocators { servers, equivocators } => {
                 servers.validate(server_count).and(equivocators.validate(server_count))
             }
@@ -307,6 +326,7 @@ impl Step {
             | ExpectState { servers, .. }
             | ExpectNoEquivocators { servers }
             | ExpectAdvance { servers }
+            | ExpectLog { servers, .. }
             | ExpectDay { servers, .. }
             | ExpectHaltReason { servers, .. } => servers.validate(server_count),
         }

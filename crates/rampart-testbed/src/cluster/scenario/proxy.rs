@@ -116,6 +116,11 @@ impl Network {
         }
     }
 
+    /// Delays the direction from `sender` to `receiver`.
+    pub fn delay_link(&self, sender: ServerIndex, receiver: ServerIndex, delay: Duration) {
+        self.links[&(sender, receiver)].send_modify(|conditions| conditions.delay = delay);
+    }
+
     pub fn heal_links(&self) {
         self.links.values().for_each(|link| _ = link.send_replace(Conditions::default()));
     }

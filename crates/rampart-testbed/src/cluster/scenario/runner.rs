@@ -71,6 +71,7 @@ impl Runner {
                 };
                 self.wait_for_all(servers, has_reason).await?;
             }
+            Step::ExpectLog { servers, text } => self.expect_log(servers, text).await?,
             Step::ExpectEquivocators { servers, equivocators } => {
                 let names_all = |status: &Labelled<Status>| {
                     equivocators.iter().all(|server| status.body.equivocators.contains(&server))
@@ -106,6 +107,21 @@ impl Runner {
             self.faults.cluster.check_processes()?;
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    async fn expect_log(&mut self, servers: &ServerList, text: &str) -> Result<()> {
+        let started_at = Instant::now();
+        for server in servers.iter() {
+            while !self.faults.cluster.read_log(server)?.contains(text) {
+                ensure!(
+                    started_at.elapsed() < EXPECTATION_TIMEOUT,
+                    "server {server} has not logged {text:?} in {EXPECTATION_TIMEOUT:?}"
+                );
+                self.faults.cluster.check_processes()?;
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
     /// Earlier events may still commit, from messages that were delivered before the fault.
