@@ -38,8 +38,22 @@ fn liars_that_have_made_honest_authors_avoided_cannot_stretch_every_round() {
     );
 }
 
+/// Below 32 servers there are no version checks, so the honest vertices reference the twins. On these
+/// links, repeated requests and new edges to the equivocators would stop commits permanently.
 #[test]
-fn commits_resume_after_every_honest_server_has_got_its_own_wide_twins() {
+fn commits_resume_after_every_honest_server_has_referenced_its_own_wide_twins() {
+    for seed in 0..3 {
+        let report = run_model(&format!(
+            "--servers 31 --uplink-mbit 0.6 --rate 5 --warm-up-seconds 6 --onset-round 15 \
+             --behaviour equivocate-per-server,wide-vertices --seed {seed}"
+        ));
+        assert!(report.admitted_count > 0, "{report:?}");
+        assert!(report.quantiles[3] < Duration::from_secs(20), "{report:?}");
+    }
+}
+
+#[test]
+fn commits_take_under_5_seconds_when_every_honest_server_gets_its_own_wide_twins() {
     let report = run_model(
         "--servers 61 --uplink-mbit 8 --rate 100 --seconds 4 --warm-up-seconds 3 --onset-round 10 \
          --behaviour equivocate-per-server,wide-vertices",
@@ -54,4 +68,6 @@ fn version_checks_keep_wide_twins_out_of_the_honest_vertices() {
          --behaviour equivocate-per-server,wide-vertices",
     );
     assert!(report.quantiles[3] < Duration::from_secs(5), "{report:?}");
+    // Without the checks, fetching the twins takes 17,000 requests.
+    assert!(report.counters["repair_request_count"] < 6000, "{report:?}");
 }

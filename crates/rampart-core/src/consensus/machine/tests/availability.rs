@@ -314,9 +314,9 @@ fn a_backlog_of_urgent_batches_is_not_hedged_and_gets_longer_timeouts() {
     let mut harness = Harness::new(|_| {});
     (0..12).for_each(|seed| _ = harness.add_round(Some(&harness.sign_batch(seed)), 5));
     harness.add_round(None, 5);
-    // Four holders need 1.4 s for these batches. A fixed timeout gives over 400 requests.
+    // Four holders need 1.4 s for these batches. A fixed timeout gives over 300 requests.
     (0..60).for_each(|_| harness.advance_time(100));
-    assert!((12..=4 * 12).contains(&harness.requests.len()), "{}", harness.requests.len());
+    assert!((2 * 12..=4 * 12).contains(&harness.requests.len()), "{}", harness.requests.len());
 }
 
 #[test]
@@ -384,7 +384,7 @@ fn a_pin_list_above_the_maximum_batch_size_earns_a_ban() {
 
 #[test]
 fn a_server_above_its_time_budget_defers_unassigned_batches_until_they_are_overdue() {
-    for (job_duration_ms, expected_counts) in [(0, 30..=30), (2000, 19..=29)] {
+    for (job_duration_ms, expected_counts) in [(0, 30..=30), (2000, 19..=25)] {
         let mut harness = Harness::new(remove_rate_limit);
         harness.propose_batch(0, 0);
         harness.advance_time(1);

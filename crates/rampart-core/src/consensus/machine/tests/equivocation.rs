@@ -65,7 +65,8 @@ fn count_exchanges(twin_count: usize) -> Option<u32> {
 
 #[test]
 fn resolves_up_to_f_twin_parents_in_two_round_trips() {
-    assert!(matches!([1, 13].map(count_exchanges), [Some(1..=2), Some(2)]));
+    // A version check reveals a single twin one round trip earlier.
+    assert_eq!([1, 13].map(count_exchanges), [Some(1), Some(2)]);
 }
 
 #[test]
@@ -160,17 +161,27 @@ fn versions_with_invented_parents_take_bounded_memory() {
     let mut server = fixture.start_server(build_records(&parents));
     let vertex =
         fixture.sign_vertex(3, &parents, |it| it.edges[0].parents_digest = Digest([1; 32]));
+    // Weak references count the versions that any part of the server still holds.
+    let mut retained = Vec::new();
     let mut supply_versions = |now, versions: std::ops::Range<u32>| {
-        let twins: Vec<_> = versions.map(|version| sign_twin(&fixture, &vertex, version)).collect();
-        receive_broadcasts(&mut server, now, &twins);
+        for version in versions {
+            let twin = sign_twin(&fixture, &vertex, version);
+            retained.push(Arc::downgrade(&twin));
+            receive_broadcasts(&mut server, now, &[twin]);
+        }
         server.poll_outputs(now);
         assert!(server.view.get_excluded().contains(vertex.author));
-        server.synchronizer.get_pending_count()
+        retained.retain(|twin| twin.strong_count() > 0);
+        (server.synchronizer.get_pending_count(), retained.len())
     };
-    assert_eq!(supply_versions(Timestamp::ZERO, 0..100), 2);
-    let stalled_count = supply_versions(Duration::from_secs(10), 100..3000);
-    assert!((1000..2500).contains(&stalled_count), "{stalled_count} pending versions");
-    assert_eq!(supply_versions(Duration::from_secs(3600), 3000..3100), stalled_count);
+    assert_eq!(supply_versions(Timestamp::ZERO, 0..100), (2, 2));
+    let stalled_counts = supply_versions(Duration::from_secs(10), 100..3000);
+    assert!((1000..2500).contains(&stalled_counts.0), "{stalled_counts:?}");
+    assert_eq!(stalled_counts.0, stalled_counts.1);
+    for step in 3..20 {
+        let (now, versions) = (Duration::from_secs(200) * step, 1000 * step..1000 * (step + 1));
+        assert_eq!(supply_versions(now, versions), stalled_counts);
+    }
 }
 
 #[test]
