@@ -93,3 +93,38 @@ We read the tests of coin shares, of both twins of a leader and of days, and dis
 | Tests of hints, ancestry, complaints, waste and reply budgets | Deleted with their mechanisms. Those of the twin limit, hidden chains, serving shares and verification have successors |
 | Log damage no longer marks the write-ahead log incomplete | A changed rule (U1); the damage must still be reported |
 | The bandwidth tests limit refusals and run 12 seeds | Stricter |
+| One twin may take two round trips | Weaker since the replies stopped carrying twins: `f` twins take two. One twin takes one again, and the test now requires both figures exactly |
+| `commits_resume_after_every_honest_server…` | **It tested nothing:** at 61 servers it passed in 2.8 s with recovery and version checks both off. It now runs 31 servers, which send no checks, on 0.6 Mbit/s: 9 to 15 s on three seeds, and no end without recovery. The former case stays under another name |
+| `version_checks_keep_wide_twins…` | **It passed without the checks,** in 3.6 s instead of 2.6. It now also limits requests to 6,000: 3,222 with checks, 17,254 without |
+| The score test omits the author's copy | As strict, by reading: a timely copy now excuses the author, and a new test covers that |
+| The wait for an equivocator is 16 stall timeouts | A changed rule. The test is exact, and fails with one timeout |
+| The availability harness makes server 0 a verifier | As strict, by reading: two new tests cover the servers that are no verifiers |
+| A server above its time budget verifies 19 to 29 of 30 batches, not 15 to 25 | Weaker: one deferred batch would have passed. It verifies 25, which is the upper limit again |
+| The timeout of a backlog | Weaker: four attempts instead of two. Its lower limit allowed no retry at all, and now requires one. It makes 47 requests, and 335 with a fixed timeout |
+| A proxy's 502 to 504 is a transport failure | Correct: only replies without label headers count, and their outcome stays unknown |
+| The request overflow test expects one refusal; the quota test waits 60 s | The first follows a changed rule, and no longer checks the exact number of answers. The second is weaker: a quota may refill six times slower |
+| The slow downlink | **Weaker, and a regression:** at half the link's rate the p99 limit is 8 s, where 0.1.0 kept 5 s |
+| Default limits of scenarios | Stricter: 5 s and no refusal. `saturated-uplinks` allows 55% refusals, and the memory scenarios 2%. Those refused up to 0.7% on a busy machine |
+
+## Tests that did not test in 0.1.0
+
+| Finding | Verdict |
+|---|---|
+| The hot server's rate was lowered | Repaired: 1,500 events/s on 12 seeds |
+| Fewer bit flips, and retries that hid 503s | Repaired: 29 flips a file, and the API tests send each request once |
+| `saturated-uplinks` went from 600 to 750 KB/s | **Not repaired.** At 600 KB/s the server was still 1,400 entries behind after 90 s, in one run |
+| The model's pacing error | Repaired: the model and the server share one scheduler |
+| The memory scenarios passed with unbounded queues | Repaired: without the bound, memory grows by 55 and 58 MiB, and the limit is 32 |
+| `partial-batches` passed without its defence | Repaired: with a threshold of `f + 1`, commits stopped for 90 s in both runs |
+| No check of P4 or of refusals | Repaired: in every scenario, and each bandwidth test limits refusals or needs admissions |
+| The burst test failed on some seeds | It passes 12 seeds of 20 s, but only with a raised `round_payload_bytes` |
+
+## Two findings, repeated
+
+| Finding | With the fix | Without it |
+|---|---|---|
+| A liar with a round trip of 10 s withholds a vertex and falls silent (`late-pong.toml`, real processes) | Worst latency 1.0 s | With the raw round trip in timeouts: 11.5 and 11.7 s |
+| 400,000 versions of one slot with unresolvable parents, at 4 servers | 1,426 pending, and 3.8 MiB more resident memory from version 50,000 to the end | 24 MiB after 10,000 versions |
+
+The committed test supplies 20,000 versions, and counts those that any part of the server still holds. The bound on twins has since fallen to 504 MiB at 400 servers:
+208 MiB, and `133^2 / 2` times two twins of 17,536 B.
