@@ -105,6 +105,7 @@ We read the tests of coin shares, of both twins of a leader and of days, and dis
 | The request overflow test expects one refusal; the quota test waits 60 s | The first follows a changed rule, and no longer checks the exact number of answers. The second is weaker: a quota may refill six times slower |
 | The slow downlink | **Weaker, and a regression:** at half the link's rate the p99 limit is 8 s, where 0.1.0 kept 5 s |
 | Default limits of scenarios | Stricter: 5 s and no refusal. `saturated-uplinks` allows 55% refusals, and the memory scenarios 2%. Those refused up to 0.7% on a busy machine |
+| Twins of twins, after the allowance fell from 256 to 208 MiB | The test failed its lower limits, which only show that the attack took place. They and the upper limit on versions shrank in that ratio |
 
 ## Tests that did not test in 0.1.0
 

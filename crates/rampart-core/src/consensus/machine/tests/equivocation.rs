@@ -239,10 +239,10 @@ fn twins_of_twins_stay_within_their_suppliers_share_of_512_mib_in_a_long_stall()
         record_bytes += exchange_messages(&mut server, &mut holder, now);
     }
     let node_count = server.get_dag().get_round(Round(2)).unwrap().get_node_count();
-    assert!((200..400).contains(&node_count), "{node_count} accepted versions");
+    assert!((162..325).contains(&node_count), "{node_count} accepted versions");
     assert!(server.synchronizer.get_pending_count() <= 100);
     assert!(
-        (1 << 20..(512 << 20) / 133).contains(&record_bytes),
+        (832 << 10..(512 << 20) / 133).contains(&record_bytes),
         "{record_bytes} bytes of records"
     );
 }
