@@ -56,7 +56,7 @@ seeds given; rows were measured at different commits. The model is chaotic: an u
   |---|---|
   | Fetch vertices while the download is within `gc_depth` | 0 of 4 runs passed |
   | Also give the commits after a download their own timeout | 0 of 4 |
-  | Pause batches until the DAG has joined, download one target at a time near the head, allow 1,024 cheap vertex replies, and give batch requests 400 ms | The DAG joins every few seconds. `current` within about 70 s in 2 of 5 runs at 750 KB/s, and within 60 s in 1 of 5 at 600 |
+  | Pause batches until the DAG has joined, download one target at a time near the head, allow 1,024 cheap vertex replies, and give batch requests 400 ms | The DAG joins every few seconds. `current` within 75 s in 3 of 5 runs at 750 KB/s, and within 60 s in 1 of 5 at 600 |
   | Also keep the pause until 10 commits remain | 0 of 5 in a minute; batch requests starved the history requests |
 
   The handover probably needs a GC window that is measured in time, or a server that keeps live vertices while it downloads.
