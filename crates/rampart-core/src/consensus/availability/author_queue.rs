@@ -3,9 +3,14 @@
 //! A batch is verified, stored and acknowledged only after its admission. So the rate bounds the
 //! CPU time and the disk space that an author takes, and the replies that its batches cause.
 
+use super::Proposal;
+use super::batch_fetcher::{BatchFetcher, probe_acknowledger};
 use super::batch_store::{BatchState, BatchStore};
-use super::{Proposal, batch_fetcher::BatchFetcher};
-use crate::consensus::{committer::Committer, common::View, synchronizer::PENDING_WINDOW_ROUNDS};
+use crate::consensus::{
+    committer::Committer,
+    common::{Effects, View},
+    synchronizer::PENDING_WINDOW_ROUNDS,
+};
 use crate::{Timestamp, link::TokenBucket};
 use bytes::Bytes;
 use rampart_types::{AuthorRate, BatchHeader};
@@ -23,6 +28,8 @@ struct PendingProposal {
     proposal: Proposal,
     in_transit_since: Timestamp,
     is_admitted: bool,
+    /// Whether [`probe_acknowledger`] has been called.
+    is_probed: bool,
 }
 
 /// One author's pending proposals, oldest first.
@@ -59,7 +66,12 @@ impl AuthorQueue {
 
     /// Queues `proposal`. If it `is_admitted` already, the author is not charged for it.
     pub fn add_proposal(&mut self, view: &View, proposal: Proposal, is_admitted: bool) {
-        self.pending.push(PendingProposal { proposal, in_transit_since: view.now, is_admitted });
+        self.pending.push(PendingProposal {
+            proposal,
+            in_transit_since: view.now,
+            is_admitted,
+            is_probed: false,
+        });
     }
 
     /// Notes that the author has sent its batch `header`. A link delivers in order, so the next few
@@ -156,7 +168,13 @@ impl AuthorQueue {
     ///
     /// Those below a quorum total at most one maximum batch. They are admitted first, so that an
     /// author cannot keep them from this server with other batches.
-    pub fn fetch_missing(&mut self, view: &View, store: &BatchStore, fetcher: &mut BatchFetcher) {
+    pub fn fetch_missing(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        store: &BatchStore,
+        fetcher: &mut BatchFetcher,
+    ) {
         let committee = view.get_committee();
         let mut spare_bytes = view.context.federation.get_max_batch_bytes();
         let mut is_author_asked = false;
@@ -164,21 +182,28 @@ impl AuthorQueue {
             if self.has_arrived(store, index) {
                 continue;
             }
-            let PendingProposal { proposal, in_transit_since, is_admitted } = self.pending[index];
+            let PendingProposal { proposal, in_transit_since, is_admitted, is_probed } =
+                self.pending[index];
             let acknowledger_count = proposal.count_acknowledgers(view);
             if acknowledger_count >= committee.get_quorum() {
                 fetcher.fetch_urgent(proposal, view.now);
             } else if view.now < in_transit_since + self.estimate_transit_duration(view, proposal) {
                 continue;
-            } else if acknowledger_count < committee.get_weak_quorum() {
-                // The copies may be queued on the author's slow link, where duplicates do harm.
-                if !std::mem::replace(&mut is_author_asked, true) {
+            } else if acknowledger_count >= committee.get_majority() {
+                if proposal.get_size() <= spare_bytes
+                    && (is_admitted || self.try_admit(view, index, false))
+                {
+                    spare_bytes -= proposal.get_size();
                     fetcher.fetch_overdue(proposal, view.now);
                 }
-            } else if proposal.get_size() <= spare_bytes
+            } else if acknowledger_count >= committee.get_weak_quorum()
+                && !is_probed
                 && (is_admitted || self.try_admit(view, index, false))
             {
-                spare_bytes -= proposal.get_size();
+                self.pending[index].is_probed = true;
+                probe_acknowledger(view, effects, proposal);
+            } else if !std::mem::replace(&mut is_author_asked, true) {
+                // The copies may be queued on the author's slow link, where duplicates do harm.
                 fetcher.fetch_overdue(proposal, view.now);
             }
         }

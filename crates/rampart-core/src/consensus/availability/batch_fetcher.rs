@@ -6,6 +6,7 @@ use crate::consensus::common::{Effects, View};
 use crate::link::{MAX_BATCH_REQUEST_COUNT, RequestPolicy, RequestTracker};
 use crate::protocol::ConsensusMessage;
 use rampart_types::{AuthorRate, BatchHeader, CommitIndex, Committee, ServerIndex, ServerSet};
+use rand::seq::IteratorRandom;
 use std::{collections::BTreeMap, time::Duration};
 
 /// The timeout of an overdue request. Such a batch may still get its quorum without this server, and
@@ -112,7 +113,7 @@ impl BatchFetcher {
         let get_sources = |proposal: Proposal| {
             let mut sources = self.ordered.get(&proposal).map_or(ServerSet::EMPTY, |it| it.1);
             sources.insert(proposal.author);
-            if proposal.count_acknowledgers(view) >= view.get_committee().get_weak_quorum() {
+            if proposal.count_acknowledgers(view) >= view.get_committee().get_majority() {
                 let vertices = view.dag.get_referenced_round(proposal.round);
                 sources |= vertices.get_acknowledgers(proposal.author);
             }
@@ -149,6 +150,18 @@ impl BatchFetcher {
             max_outstanding_count: 2 * committee.get_size(),
             max_requests_per_source: MAX_BATCH_REQUEST_COUNT,
         }
+    }
+}
+
+/// Asks one random acknowledger for the batch of `proposal`, without a retry. That succeeds if the
+/// acknowledgers are honest. If few are, retries would find them, and spread the batch until it is ordered.
+pub fn probe_acknowledger(view: &View, effects: &mut Effects, proposal: Proposal) {
+    let acknowledgers =
+        view.dag.get_referenced_round(proposal.round).get_acknowledgers(proposal.author);
+    if let Some(peer) =
+        (acknowledgers & view.peers.get_reachable()).iter().choose(&mut effects.random)
+    {
+        send_request(effects, peer, proposal.header, false);
     }
 }
 

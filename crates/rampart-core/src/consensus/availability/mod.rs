@@ -355,7 +355,7 @@ impl Availability {
             }
             // Until a joiner has computed those commits it cannot tell which batches they order.
             if committer.is_restored() && committer.get_index() >= catch_up_index {
-                queue.fetch_missing(view, &self.store, &mut self.fetcher);
+                queue.fetch_missing(view, effects, &self.store, &mut self.fetcher);
             }
             self.advance_queue(view, effects, author);
         }

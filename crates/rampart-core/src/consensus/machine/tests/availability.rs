@@ -320,8 +320,23 @@ fn a_backlog_of_urgent_batches_is_not_hedged_and_gets_longer_timeouts() {
 }
 
 #[test]
+fn a_batch_below_a_majority_is_requested_once_from_another_server_than_its_author() {
+    let mut harness = Harness::new(|_| {});
+    for seed in 0..10 {
+        harness.add_round(Some(&harness.sign_batch(seed)), 3);
+    }
+    harness.add_round(None, 3);
+    (0..20).for_each(|_| harness.advance_time(1000));
+    let headers: Vec<_> =
+        harness.requests.iter().filter(|it| it.0 != AUTHOR.0).map(|it| it.1).collect();
+    let distinct_headers: std::collections::BTreeSet<_> = headers.iter().collect();
+    assert!(!headers.is_empty());
+    assert_eq!(headers.len(), distinct_headers.len());
+}
+
+#[test]
 fn few_batches_of_one_author_are_requested_below_a_quorum() {
-    for (acknowledger_count, expected_count) in [(0, 1), (3, 3)] {
+    for (acknowledger_count, expected_count) in [(0, 1), (4, 3)] {
         let mut harness = Harness::new(|_| {});
         for seed in 0..10 {
             harness.add_round(Some(&harness.sign_batch(seed)), acknowledger_count);
