@@ -3,7 +3,7 @@
 ## Problem
 
 T9 asks for twice the best peer at 100 servers. Earlier single runs gave Bluestreak 19,300 and Mahi-Mahi 14,200
-transactions a second, so 40,000 looked sufficient. [The benchmarks](../docs/benchmarks.md#peers) have the method and the result.
+transactions a second, so 40,000 looked sufficient. [The benchmarks](benchmarks-0.1.0.md#peers) have the method and the result.
 There were two series: the first with Rampart at 669e5eb, and [the second](#second-series-at-0cf8a8a) at 0cf8a8a.
 
 ## The wrong guess
