@@ -1,6 +1,6 @@
 // The structures of docs/formats.md. Field names are those of the JSON forms.
 
-import { defineEnum, defineHex, defineList, defineOption, defineStruct, TEXT, U8, U16, U32, U64 } from "./codec.js";
+import { defineEnum, defineHex, defineList, defineOption, defineStruct, TEXT, U8, U32, U64 } from "./codec.js";
 import type { ValueOf } from "./codec.js";
 
 export const MAX_BODY_BYTES = 16_384;
