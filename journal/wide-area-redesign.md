@@ -74,3 +74,6 @@ and is too optimistic wherever a quorum needs every honest server.
   chunks of 256 B, each of which the uplink charges as 16 KiB. The first three pass with 2 KiB chunks, but 28080306 has those.
 - **Catch-up on a full link is weaker than in 0.1.0.** Beside those seeds, `saturated-uplinks.toml` fails, and at 60,000 events/s two machines' servers fell behind after two minutes
   and stayed there. Neither machine lost much CPU time. The common cause is not traced; the limit on replies is the first suspect.
+  One cause is fixed. On a 100 KB/s uplink a history reply of one entry cost half a second of the requester's share, so requests timed out and piled up. With one server
+  paused briefly, 13 of 60 runs of an API test had not ended after 20 s. With a minimum charge that scales with the uplink, one had not, and its download was almost complete.
+  Five of the seven seeds still fail with that change; the other two did not finish in 25 s.

@@ -40,6 +40,8 @@ pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_ANSWERED_REQUEST_COUNT: usize = 4;
 /// The least that a history reply is charged, which bounds the rate of disk reads.
 const MIN_HISTORY_REPLY_BYTES: usize = 16 << 10;
+/// A slower uplink charges only what it carries in this time, which allows as many reads a second.
+const MIN_HISTORY_REPLY_DURATION: Duration = Duration::from_micros(750);
 /// The least that another reply is charged, which bounds the CPU time of small ones.
 const MIN_REPLY_BYTES: usize = 2 << 10;
 /// The time in which a peer regains `n` vertices that are charged only their size. Repair needs them
@@ -97,6 +99,7 @@ pub struct UplinkScheduler<P> {
     round_interval: Duration,
     write_bytes: usize,
     lane_bytes: usize,
+    min_history_reply_bytes: usize,
     reply_limiter: ReplyLimiter,
 
     peers: Vec<Peer<P>>,
@@ -145,6 +148,8 @@ impl<P: Clone> UplinkScheduler<P> {
             round_interval,
             write_bytes: clamp_bytes(to_bytes(MIN_BURST_DURATION / 16), WRITE_BYTES),
             lane_bytes: clamp_bytes(to_bytes(MAX_BACKLOG_DURATION) / server_count, LANE_BYTES),
+            min_history_reply_bytes: to_bytes(MIN_HISTORY_REPLY_DURATION)
+                .min(MIN_HISTORY_REPLY_BYTES),
             reply_limiter: ReplyLimiter::new(committee, upload_bytes_per_second),
             peers: committee.iter().map(|_| Peer::new(0, TokenBucket::new(credit_rate))).collect(),
             connected_peers: ServerSet::EMPTY,
@@ -420,8 +425,11 @@ impl<P: Clone> UplinkScheduler<P> {
             let has_credit = reply_count > MAX_ANSWERED_REQUEST_COUNT
                 && state.vertex_credit.get_balance(server_count, now) >= reply_count;
             state.vertex_credit.spend(if has_credit { reply_count } else { 0 }, now);
-            let cost =
-                compute_reply_cost(paced_segments, if has_credit { 0 } else { MIN_REPLY_BYTES });
+            let cost = compute_reply_cost(
+                paced_segments,
+                if has_credit { 0 } else { MIN_REPLY_BYTES },
+                self.min_history_reply_bytes,
+            );
             state.reply_usage += cost as u64;
             self.reply_limiter.charge_reply(cost);
             self.schedule_reply(peer);
@@ -465,12 +473,16 @@ fn count_bytes<P>(segments: &[Segment<P>]) -> usize {
 }
 
 /// Returns the charge for one write of replies.
-fn compute_reply_cost<P>(segments: &[Segment<P>], min_reply_bytes: usize) -> usize {
+fn compute_reply_cost<P>(
+    segments: &[Segment<P>],
+    min_reply_bytes: usize,
+    min_history_bytes: usize,
+) -> usize {
     let compute_cost = |segment: &Segment<P>| {
         let OutgoingMessage { class, byte_count, .. } = segment.message;
         let overhead_bytes = match class {
             _ if !segment.is_last() => 0,
-            TrafficClass::History => MIN_HISTORY_REPLY_BYTES.saturating_sub(byte_count),
+            TrafficClass::History => min_history_bytes.saturating_sub(byte_count),
             _ => min_reply_bytes.saturating_sub(byte_count),
         };
         segment.range.len() + overhead_bytes

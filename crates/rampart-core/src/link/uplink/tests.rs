@@ -36,7 +36,11 @@ fn build_set(peers: impl IntoIterator<Item = u16>) -> ServerSet {
 impl Driver {
     /// The round trip to peer `i` is `i / 4` ms.
     fn new() -> Self {
-        let (committee, rate) = (Committee::new(400).unwrap(), UPLOAD_BYTES_PER_SECOND as u64);
+        Self::with_rate(UPLOAD_BYTES_PER_SECOND as u64)
+    }
+
+    fn with_rate(rate: u64) -> Self {
+        let committee = Committee::new(400).unwrap();
         let mut scheduler = UplinkScheduler::new(committee, ServerIndex(0), rate, ROUND_INTERVAL);
         for peer in committee.iter().skip(1) {
             let round_trip = LinkEvent::RoundTrip(Duration::from_millis(peer.0.into()) / 4);
@@ -266,6 +270,14 @@ fn no_reply_is_built_for_a_full_socket_or_beyond_the_limits_of_a_busy_machine() 
     driver.scheduler.set_writable(ServerIndex(1), true);
     driver.run_for(ROUND_INTERVAL);
     assert_eq!(driver.answer_count, 3 * MAX_ANSWERED_REQUEST_COUNT);
+}
+
+#[test]
+fn a_slow_uplink_answers_small_history_requests_by_their_size() {
+    let mut driver = Driver::with_rate(100_000);
+    driver.start_flood(1..=1, TrafficClass::History, 1000);
+    driver.run_for(Duration::from_secs(1));
+    assert!(driver.answer_count > 20, "{}", driver.answer_count);
 }
 
 #[test]
