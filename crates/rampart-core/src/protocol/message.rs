@@ -70,6 +70,27 @@ impl Message {
         }
     }
 
+    /// Subtracts the vertices that a request names from `max_count`. If they exceed it, the request
+    /// keeps the first `max_count`, and the result asks for the others.
+    pub fn split_request(&mut self, max_count: &mut usize) -> Option<Self> {
+        let remainder = match self {
+            Self::Consensus(ConsensusMessage::VerticesRequest { round, authors }) => {
+                let others: ServerSet = authors.iter().skip(*max_count).collect();
+                **authors -= others;
+                *max_count -= authors.len();
+                let (round, authors) = (*round, Box::new(others));
+                (!others.is_empty()).then_some(ConsensusMessage::VerticesRequest { round, authors })
+            }
+            Self::Consensus(ConsensusMessage::VersionsRequest(ids)) => {
+                let others = ids.split_off(ids.len().min(*max_count));
+                *max_count -= ids.len();
+                (!others.is_empty()).then_some(ConsensusMessage::VersionsRequest(others))
+            }
+            _ => None,
+        };
+        remainder.map(Self::Consensus)
+    }
+
     /// Returns the refusal of a request.
     pub fn into_refusal(self) -> Option<Self> {
         match self {

@@ -390,17 +390,31 @@ impl<P: Clone> UplinkScheduler<P> {
         })
     }
 
+    /// Takes the requests of one turn. The turns of all requesters name about `n` vertices together,
+    /// so that the onset of a flood cannot occupy consensus with replies that would only be queued.
     fn pop_requests(&mut self, peer: ServerIndex) -> Vec<Message> {
+        self.answered_peers.insert(peer);
+        let requester_count = self.reply_order.len() + self.answered_peers.len();
+        let mut vertex_count =
+            (self.peers.len() / requester_count).max(4 * MAX_ANSWERED_REQUEST_COUNT);
         let Peer { requests, has_refusal, .. } = &mut self.peers[peer.as_usize()];
         *has_refusal = false;
         let class = requests[0].0;
-        self.answered_peers.insert(peer);
         if class == TrafficClass::History {
             self.history_peers.insert(peer);
         }
         let max_count = if class == TrafficClass::Repair { MAX_ANSWERED_REQUEST_COUNT } else { 1 };
-        let request_count = requests.partition_point(|(other, _)| *other == class).min(max_count);
-        requests.drain(..request_count).map(|(_, request)| request).collect()
+        let mut turn = Vec::new();
+        while turn.len() < max_count
+            && vertex_count > 0
+            && let Some((_, mut request)) = requests.pop_front_if(|(other, _)| *other == class)
+        {
+            if let Some(remainder) = request.split_request(&mut vertex_count) {
+                requests.push_front((class, remainder));
+            }
+            turn.push(request);
+        }
+        turn
     }
 
     /// Takes one write from `lane` of `peer`, after its control messages, and charges it.

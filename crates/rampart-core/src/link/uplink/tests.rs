@@ -327,3 +327,34 @@ fn a_frozen_peer_keeps_only_its_newest_batches() {
     assert_eq!((sizes.len() + dropped_count, sizes.last()), (200, Some(&7199)));
     assert!(sizes.iter().sum::<usize>() < LANE_BYTES.start() + 2 * 7200);
 }
+
+/// Lets `peer_count` peers request eight whole rounds each. Returns the vertices that each turn
+/// names, if the machine completes its answers after every `peer_count` turns.
+fn count_vertices_by_turn(peer_count: u16) -> Vec<usize> {
+    let mut scheduler = Driver::new().scheduler;
+    for (peer, round) in (1..=peer_count).flat_map(|peer| (1..=8).map(move |it| (peer, it))) {
+        let (round, authors) = (rampart_types::Round(round), Box::new(build_set(0..400)));
+        let request = Message::Consensus(ConsensusMessage::VerticesRequest { round, authors });
+        scheduler.push_request(ServerIndex(peer), TrafficClass::Repair, request, 60);
+    }
+    let count_vertices = |request: &Message| match request {
+        Message::Consensus(ConsensusMessage::VerticesRequest { authors, .. }) => authors.len(),
+        _ => panic!("unexpected request {request:?}"),
+    };
+    let mut counts = Vec::new();
+    while let Some(Turn::Answer { requests, .. }) = scheduler.poll_turn(Timestamp::ZERO) {
+        counts.push(requests.iter().map(count_vertices).sum());
+        if counts.len() % usize::from(peer_count) == 0 {
+            (1..=peer_count).for_each(|peer| scheduler.complete_answer(ServerIndex(peer)));
+        }
+    }
+    counts
+}
+
+#[test]
+fn many_requesters_get_few_vertices_in_a_turn_and_lose_no_request() {
+    assert_eq!(count_vertices_by_turn(1), [400; 8]);
+    let counts = count_vertices_by_turn(133);
+    assert_eq!(counts[..133].iter().sum::<usize>(), 133 * 16);
+    assert_eq!(counts.iter().sum::<usize>(), 133 * 8 * 400);
+}
