@@ -29,18 +29,22 @@ NGINX_WORKER_COUNT = 4
 SITE_PATH = pathlib.Path(__file__).parent / "../packaging/nginx.conf"
 
 
-def restart_with_defaults(cluster: Cluster, program: str, cores: list[int]) -> None:
+def restart_with_defaults(cluster: Cluster, cores: list[int], socket_path: pathlib.Path | None) -> None:
     """Restarts server 0 on `cores`, with the thread counts and quotas of a real server."""
     cluster.kill_server(0)
     path = cluster.get_home(0) / "config.toml"
-    path.write_text(re.sub(r"(?m)^(worker_thread_count|api_\w+_bytes\w*) = .*$", "", path.read_text()))
-    cluster.start_server(0, ["taskset", "--cpu-list", ",".join(map(str, cores)), program, "run"])
+    text = re.sub(r"(?m)^(worker_thread_count|api_\w+_bytes\w*) = .*$", "", path.read_text())
+    path.write_text(f'api_socket_path = "{socket_path}"\n{text}' if socket_path else text)
+    cluster.start_server(0, ["taskset", "--cpu-list", ",".join(map(str, cores)), RAMPART, "run"])
     cluster.wait_for_status(0, lambda status: status["state"] == "current")
 
 
 @contextlib.contextmanager
 def start_nginx(directory: pathlib.Path, port: int, server_port: int) -> Iterator[None]:
     site = SITE_PATH.read_text().replace(":7101", f":{server_port}").replace(":8080", f":{port}")
+    site = site.replace("/run/rampart", str(directory))
+    # Workers that root starts run as another user.
+    directory.chmod(0o755)
     file_count = min(65536, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
     # All idle connections must fit the server's limit on open files.
     site = re.sub(r"keepalive \d+;", f"keepalive {min(8192, (file_count - 2000) // NGINX_WORKER_COUNT)};", site)
@@ -83,6 +87,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--base-port", type=int, default=7100)
     parser.add_argument("--first-core", type=int, default=0, help="the first of the server's two cores")
+    parser.add_argument("--tcp", action="store_true", help="nginx connects over TCP, not the Unix socket")
     arguments = parser.parse_args()
     server_cores, proxy_port = [arguments.first_core, arguments.first_core + 1], arguments.base_port + 2 * SERVER_COUNT
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(server_cores))
@@ -93,7 +98,7 @@ def main() -> None:
         start_cluster(SERVER_COUNT, *cluster_options) as cluster,
         start_nginx(cluster.directory, proxy_port, arguments.base_port + 1),
     ):
-        restart_with_defaults(cluster, str(RAMPART), server_cores)
+        restart_with_defaults(cluster, server_cores, None if arguments.tcp else cluster.directory / "api.sock")
         for name in arguments.phases:
             reads_per_event, history_reader_count, subscriber_count = phases[name]
             options = ["--rate", arguments.rate, "--public-url", f"http://127.0.0.1:{proxy_port}"]

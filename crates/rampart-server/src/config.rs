@@ -4,7 +4,7 @@ use rampart_core::consensus::ConsensusConfig;
 use rampart_storage::StorageConfig;
 use rampart_types::Committee;
 use serde::{Deserialize, Serialize};
-use std::{fmt, net::SocketAddr, ops::RangeInclusive, str::FromStr, time::Duration};
+use std::{fmt, net::SocketAddr, ops::RangeInclusive, path::PathBuf, str::FromStr, time::Duration};
 
 /// The format version of `config.toml`.
 pub const CONFIG_VERSION: u32 = 1;
@@ -60,6 +60,10 @@ pub struct Config {
     /// Where clients connect.
     #[serde(default = "get_default_api_address")]
     pub api_listen_address: SocketAddr,
+    /// The absolute path of a Unix socket on which clients connect too. A request costs less there
+    /// than over TCP. It is off because it needs a directory that the proxy can reach; set it behind
+    /// a proxy on the same host. See `journal/public-server.md`.
+    pub api_socket_path: Option<PathBuf>,
     /// The address of every server, this one included, in the order of the genesis file.
     pub peers: Vec<PeerAddress>,
     /// The largest age of this server's last served vertex at which it is `current` (R5).
@@ -117,6 +121,8 @@ pub enum ConfigError {
     OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
     #[error("peer address {0:?} is invalid; expected HOST:PORT, such as \"a.example.org:7100\"")]
     InvalidPeerAddress(String),
+    #[error("api_socket_path is {0:?}; expected an absolute path")]
+    RelativeSocketPath(PathBuf),
     #[error("peers lists {actual} addresses; expected {expected}, one for each genesis server")]
     PeerCount { expected: usize, actual: usize },
 }
@@ -143,6 +149,7 @@ impl Config {
             version: CONFIG_VERSION,
             peer_listen_address,
             api_listen_address,
+            api_socket_path: None,
             peers,
             freshness_bound_ms: None,
             round_interval_ms: None,
@@ -196,6 +203,9 @@ impl Config {
             if let Some(value) = value.filter(|value| !range.contains(value)) {
                 return Err(ConfigError::OutOfRange { name, value, range });
             }
+        }
+        if let Some(path) = config.api_socket_path.clone().filter(|path| path.is_relative()) {
+            return Err(ConfigError::RelativeSocketPath(path));
         }
         Ok(config)
     }
@@ -284,10 +294,15 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 20] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 21] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     ("api_listen_address", "", "Where clients connect, over plain HTTP."),
+    (
+        "api_socket_path",
+        "\"/run/rampart/api.sock\"",
+        "A Unix socket for a proxy on this host, which costs less than TCP. Default: none.",
+    ),
     (
         "freshness_bound_ms",
         "5000",

@@ -1,5 +1,6 @@
 //! Starts and stops one server.
 
+use crate::api::{ApiListeners, bind_unix_listener};
 use crate::drivers::Drivers;
 use crate::health::{Health, monitor_disk_space, monitor_health};
 use crate::logging::LogOutput;
@@ -98,7 +99,7 @@ async fn serve_until_signal(
         context = wrap_context(context);
     }
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
-    let api_listener = bind_listener("api_listen_address", config.api_listen_address)?;
+    let api_listeners = bind_api_listeners(&config).await?;
     tracing::info!(
         version = get_version(),
         server_index = context.own_index.0,
@@ -114,7 +115,7 @@ async fn serve_until_signal(
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health);
     let (drivers, threads) = start_threads(&handle, &secrets, storage, peer_listener, extensions)?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listener, handle.clone(), api_descriptor_count) => {
+        result = crate::api::serve(api_listeners, handle.clone(), api_descriptor_count) => {
             result.context("the API has failed")
         }
         _ = join3(
@@ -180,6 +181,14 @@ fn raise_descriptor_limit(federation: &Federation) -> Result<usize> {
         "the limit on open files (ulimit -n) is {limit}; expected at least {required_count}"
     );
     Ok(limit - reserved_count)
+}
+
+async fn bind_api_listeners(config: &Config) -> Result<ApiListeners> {
+    let tcp = bind_listener("api_listen_address", config.api_listen_address)?;
+    let Some(path) = &config.api_socket_path else { return Ok(ApiListeners { tcp, unix: None }) };
+    let unix = (bind_unix_listener(path).await)
+        .with_context(|| format!("cannot listen on {} (api_socket_path)", path.display()))?;
+    Ok(ApiListeners { tcp, unix: Some(unix) })
 }
 
 /// `[::]` stands for every interface: it includes IPv4, and means `0.0.0.0` on a host without IPv6.

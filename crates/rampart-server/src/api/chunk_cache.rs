@@ -2,7 +2,7 @@
 
 use super::Api;
 use super::shares::{Lease, RequestClass};
-use axum::body::Bytes;
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_types::api::{ErrorReply, JsonEntry};
 use rampart_types::{Entry, Position};

@@ -3,18 +3,14 @@
 use super::admission::Submission;
 use super::outcome_channel::OutcomeChannel;
 use super::pending::{Outcome, SavedFields};
-use super::reply::{self, ApiError, ApiResult};
-use super::request::{self, PathParameter, QueryParameters};
-use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot, status};
-use axum::Extension;
-use axum::body::{Body, Bytes};
-use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
-use axum::response::Response;
+use super::reply::{self, ApiResult, Reply};
+use super::request::{self, Request};
+use super::{Api, shares::Lease, snapshot::Snapshot, status};
+use bytes::Bytes;
+use http::StatusCode;
 use rampart_types::api::{
-    BULK_EVENTS_MEDIA_TYPE, BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes,
-    DEFAULT_SUBMIT_WAIT_MS, ErrorCode, ErrorReply, FieldError, JsonEntry, JsonEvent,
-    MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES, PendingReply, Placement,
+    BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes, DEFAULT_SUBMIT_WAIT_MS, ErrorCode,
+    ErrorReply, FieldError, JsonEntry, JsonEvent, MAX_BULK_EVENT_COUNT, PendingReply, Placement,
     Receipt, ReceiptReply, SavedGroup, list_multiproof_ranges,
 };
 use rampart_types::{
@@ -22,7 +18,7 @@ use rampart_types::{
     Position, Signature,
 };
 use serde::Deserialize;
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::{Instant, timeout_at};
 
 /// The memory that an event of a bulk request needs beside its bytes, until its outcome is sent.
@@ -34,54 +30,48 @@ pub(super) struct SubmitParameters {
     wait_ms: Option<u64>,
 }
 
-pub(super) async fn submit_events(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    QueryParameters(parameters): QueryParameters<SubmitParameters>,
-    request: Request,
-) -> ApiResult {
-    let is_bulk =
-        request::has_media_type(request.headers(), header::CONTENT_TYPE, BULK_EVENTS_MEDIA_TYPE);
+pub(super) async fn submit_events(api: &Arc<Api>, request: &mut Request) -> ApiResult {
+    let parameters: SubmitParameters = request.head.parse_query()?;
     let wait = request::check_wait(parameters.wait_ms.unwrap_or(DEFAULT_SUBMIT_WAIT_MS))?;
-    let max_bytes = if is_bulk { MAX_BULK_REQUEST_BYTES } else { MAX_JSON_REQUEST_BYTES };
-    let bytes = request::read_body(&lease, request.into_body(), max_bytes).await?;
+    let bytes = std::mem::replace(&mut request.body, Ok(Vec::new()))?;
+    let lease = request.lease.clone();
     let federation_id = &api.handle.get_federation().id;
     let deadline = Instant::now() + wait;
-    if is_bulk {
+    if request.head.is_bulk {
         let events = decode_bulk_events(federation_id, bytes)?;
         lease.reserve(events.len() * OUTCOME_BYTES).inspect_err(|error| {
             api.metrics.count_refusals(error.code, events.len());
         })?;
         let signatures = events.iter().map(Event::get_signature).collect();
-        let outcomes = OutcomeReceiver::submit(&api, events, lease, deadline)?;
+        let outcomes = OutcomeReceiver::submit(api, events, lease, deadline)?;
         outcomes.channel.wait_for_checks().await;
-        reply_in_bulk(api, outcomes, signatures)
+        reply_in_bulk(api.clone(), outcomes, signatures)
     } else {
         let event = decode_json_event(federation_id, bytes)?;
-        let outcomes = OutcomeReceiver::submit(&api, vec![event.clone()], lease, deadline)?;
-        Ok(reply_in_json(&api, outcomes, event).await)
+        let outcomes = OutcomeReceiver::submit(api, vec![event.clone()], lease, deadline)?;
+        Ok(reply_in_json(api, outcomes, event).await)
     }
 }
 
-fn decode_json_event(federation_id: &FederationId, bytes: Vec<u8>) -> Result<Event, ApiError> {
+fn decode_json_event(federation_id: &FederationId, bytes: Vec<u8>) -> Result<Event, ErrorReply> {
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
     let event: JsonEvent = serde_json::from_slice(text).map_err(|error| {
-        ApiError::new(ErrorCode::InvalidEvent, format!("invalid event JSON: {error}"))
+        ErrorReply::new(ErrorCode::InvalidEvent, format!("invalid event JSON: {error}"))
     })?;
-    event.to_event(federation_id).map_err(|error| ApiError::new(get_error_code(&error), error))
+    event.to_event(federation_id).map_err(|error| ErrorReply::new(get_error_code(&error), error))
 }
 
 fn decode_bulk_events(
     federation_id: &FederationId,
     bytes: Vec<u8>,
-) -> Result<Vec<Event>, ApiError> {
+) -> Result<Vec<Event>, ErrorReply> {
     let mut events = Vec::new();
     let mut remainder = &bytes[..];
     // An empty request fails as a truncated event.
     while !remainder.is_empty() || events.is_empty() {
         if events.len() == MAX_BULK_EVENT_COUNT {
             let message = format!("request has more than {MAX_BULK_EVENT_COUNT} events");
-            return Err(ApiError::new(ErrorCode::TooLarge, message));
+            return Err(ErrorReply::new(ErrorCode::TooLarge, message));
         }
         let event = Event::get_encoded_length(remainder).and_then(|length| {
             // A slice would let one pending event keep the whole request in memory.
@@ -89,7 +79,7 @@ fn decode_bulk_events(
         });
         let event = event.map_err(|error| {
             let message = format!("at event index {}: {error}", events.len());
-            ApiError::new(get_error_code(&error.into()), message)
+            ErrorReply::new(get_error_code(&error.into()), message)
         })?;
         remainder = &remainder[event.as_bytes().len()..];
         events.push(event);
@@ -118,7 +108,7 @@ impl OutcomeReceiver {
         events: Vec<Event>,
         lease: Arc<Lease>,
         deadline: Instant,
-    ) -> Result<Self, ApiError> {
+    ) -> Result<Self, ErrorReply> {
         let channel = OutcomeChannel::new(events.len());
         let submission =
             Submission { events, outcomes: channel.create_sender(), lease: lease.clone() };
@@ -136,7 +126,7 @@ impl OutcomeReceiver {
     }
 }
 
-async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Response {
+async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Reply {
     let id = event.get_id();
     let outcome = outcomes.receive_outcomes().await.pop();
     let snapshot = Snapshot::capture(&api.handle);
@@ -181,7 +171,7 @@ fn describe_refusal(api: &Api, snapshot: &Snapshot, event: &Event, code: ErrorCo
     }
 }
 
-fn build_pending_reply(snapshot: &Snapshot, id: EventId) -> Response {
+fn build_pending_reply(snapshot: &Snapshot, id: EventId) -> Reply {
     reply::build_json(snapshot.get_label(), StatusCode::ACCEPTED, PendingReply { id })
 }
 
@@ -202,7 +192,7 @@ async fn prove_inclusion(
     }
 }
 
-fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Response {
+fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Reply {
     let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot) };
     snapshot.build_json(ReceiptReply { receipt })
 }
@@ -216,9 +206,9 @@ fn reply_in_bulk(
     if let Some(code) = find_common_refusal(&outcomes, signatures.len()) {
         api.metrics.count_refusals(code, signatures.len());
         return Err(match outcomes[0] {
-            (_, Outcome::BeyondQuota(error)) => ApiError::new(code, error),
+            (_, Outcome::BeyondQuota(error)) => ErrorReply::new(code, error),
             _ if code == ErrorCode::Unavailable => {
-                ApiError::new(code, status::describe_state(&api, api.handle.get_label().state))
+                ErrorReply::new(code, status::describe_state(&api, api.handle.get_label().state))
             }
             _ => code.into(),
         });
@@ -227,9 +217,9 @@ fn reply_in_bulk(
     let reply = BulkReply { api, receiver, signatures, is_answered };
     let frames = futures::stream::unfold((reply, outcomes), async |(mut reply, outcomes)| {
         let frames = reply.produce_frames(outcomes).await?;
-        Some((Ok::<_, Infallible>(frames), (reply, Vec::new())))
+        Some((frames.into(), (reply, Vec::new())))
     });
-    Ok(reply::build_streamed_reply(label, BULK_OUTCOMES_MEDIA_TYPE, Body::from_stream(frames)))
+    Ok(reply::build_streamed_reply(label, BULK_OUTCOMES_MEDIA_TYPE, frames))
 }
 
 /// The reply to a bulk request. It builds frames only when its connection can take them.
@@ -326,16 +316,13 @@ async fn build_frames(
     contents.into_iter().map(|outcomes| BulkFrame { label, outcomes }).collect()
 }
 
-pub(super) async fn get_event(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    PathParameter(id): PathParameter<EventId>,
-) -> ApiResult {
+pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let id: EventId = request.head.parse_path_parameter("id")?;
     // In this order, an event that leaves the table meanwhile is within the snapshot.
     let is_pending = api.pending.lock().get_event(&id).is_some();
     let snapshot = Snapshot::capture(&api.handle);
     let log_size = snapshot.position;
-    match api.read_log(&lease, move |log| log.find_entry_with_proof(&id, log_size)).await? {
+    match api.read_log(&request.lease, move |log| log.find_entry_with_proof(&id, log_size)).await? {
         Some((entry, proof)) => Ok(build_receipt_reply(&snapshot, (&entry).into(), proof)),
         None if is_pending => Ok(build_pending_reply(&snapshot, id)),
         None => {

@@ -1,9 +1,8 @@
 //! The API's own metrics, and `GET /metrics`.
 
-use super::{ApiState, reply, shares::RequestClass};
+use super::reply::{self, Reply};
+use super::{Api, shares::RequestClass};
 use crate::ServerHandle;
-use axum::extract::State;
-use axum::response::Response;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
@@ -90,13 +89,9 @@ impl ApiMetrics {
     }
 }
 
-pub(super) async fn get_metrics(State(api): ApiState) -> Response {
+pub(super) fn get_metrics(api: &Api) -> Reply {
     api.metrics.pending_events.set(api.pending.lock().get_event_count() as i64);
     api.metrics.connections.set(api.shares.get_connection_count() as i64);
     api.metrics.subscribers.set(api.shares.get_used_amount(RequestClass::Stream) as i64);
-    reply::build_reply(
-        api.handle.get_label(),
-        METRICS_MEDIA_TYPE,
-        api.handle.encode_metrics().into(),
-    )
+    reply::build_reply(api.handle.get_label(), METRICS_MEDIA_TYPE, api.handle.encode_metrics())
 }

@@ -7,9 +7,7 @@ mod chunk_cache;
 mod dashboard;
 mod events;
 mod fair_queue;
-mod http2_executor;
 mod limits;
-mod listener;
 mod live_window;
 mod metrics;
 mod outcome_channel;
@@ -19,28 +17,27 @@ mod read_pool;
 mod reads;
 mod reply;
 mod request;
+mod route;
 mod service;
 mod shares;
 mod signature_check;
 mod snapshot;
 mod status;
 mod stream;
-mod stream_threads;
 mod submission_queue;
+mod transport;
 
 pub use limits::MIN_DESCRIPTOR_COUNT;
+pub use transport::{ApiListeners, bind_unix_listener};
 
 use crate::ServerHandle;
 use crate::pool::{Priority, WorkerPool};
-use axum::Router;
-use axum::routing::{get, post};
 use parking_lot::Mutex;
 use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, ErrorReply};
 use shares::{Lease, ShareTable};
 use std::sync::{Arc, Weak};
-use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 /// What all requests share.
@@ -64,13 +61,10 @@ struct Api {
     worker_count: usize,
 }
 
-type ApiState = axum::extract::State<Arc<Api>>;
-type RequestLease = axum::Extension<Arc<Lease>>;
-
-/// Serves the API on `listener` until the future is dropped. It opens at most `descriptor_count`
+/// Serves the API on `listeners` until the future is dropped. It opens at most `descriptor_count`
 /// sockets, which must be at least [`MIN_DESCRIPTOR_COUNT`].
 pub async fn serve(
-    listener: TcpListener,
+    listeners: ApiListeners,
     handle: ServerHandle,
     descriptor_count: usize,
 ) -> std::io::Result<()> {
@@ -95,36 +89,12 @@ pub async fn serve(
         handle,
     });
     tokio::join!(
-        listener::accept_connections(listener, &api, build_router(&api)),
+        transport::accept_connections(listeners, &api),
         submission_queue::admit_submissions(&api, submission_receiver),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()),
         quotas::measure_log(&api, api.handle.subscribe_blocks()),
     );
     Ok(())
-}
-
-fn build_router(api: &Arc<Api>) -> Router {
-    Router::new()
-        .route("/v1/events", post(events::submit_events))
-        .route("/v1/events/{id}", get(events::get_event))
-        .route("/v1/entries", get(reads::get_entries))
-        .route("/v1/stream", get(stream::stream_entries))
-        .route("/v1/status", get(status::get_status))
-        .route("/v1/diagnostics", get(status::get_diagnostics))
-        .route("/v1/genesis", get(status::get_genesis))
-        .route("/v1/checkpoint", get(reads::get_checkpoint))
-        .route("/v1/checkpoint/stream", get(stream::stream_checkpoints))
-        .route("/v1/proofs/inclusion", get(reads::get_inclusion_proof))
-        .route("/v1/proofs/consistency", get(reads::get_consistency_proof))
-        .route("/v1/days/{day}", get(reads::get_day))
-        .route("/v1/accounts/{key}", get(reads::get_account))
-        .route("/livez", get(status::get_liveness))
-        .route("/readyz", get(status::get_readiness))
-        .route("/metrics", get(metrics::get_metrics))
-        .merge(dashboard::build_router())
-        .fallback(async || reply::ApiError::new(ErrorCode::NotFound, "the API has no such path"))
-        .method_not_allowed_fallback(async || reply::ApiError::from(ErrorCode::MethodNotAllowed))
-        .with_state(api.clone())
 }
 
 impl Api {

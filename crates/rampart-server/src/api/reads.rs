@@ -1,23 +1,19 @@
 //! Reads of the served log: pages, proofs, days and accounts.
 
-use super::reply::{self, ApiError, ApiResult, JSON_MEDIA_TYPE};
-use super::request::{self, PathParameter, QueryParameters};
-use super::{Api, ApiState, RequestLease, shares::Lease, snapshot::Snapshot};
-use axum::Extension;
-use axum::extract::{Query, State};
-use axum::http::{HeaderMap, Uri, header};
-use axum::response::Response;
+use super::reply::{self, ApiResult, JSON_MEDIA_TYPE, Reply};
+use super::request::{self, Request, RequestHead};
+use super::{Api, shares::Lease, snapshot::Snapshot};
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_storage::LogReader;
 use rampart_types::api::{
     Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, CheckpointReply, ConsistencyReply, DayReply,
-    EntriesReply, EntryPage, ErrorCode, InclusionReply, JsonEntry, Label, MAX_PAGE_ENTRY_COUNT,
-    UnlockDays, list_multiproof_ranges,
+    EntriesReply, EntryPage, ErrorCode, ErrorReply, InclusionReply, JsonEntry, Label,
+    MAX_PAGE_ENTRY_COUNT, UnlockDays, list_multiproof_ranges,
 };
 use rampart_types::day_proof::DayProof;
 use rampart_types::{AccountKey, Day, Entry, Position, encode};
 use serde::Deserialize;
-use std::{ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 const DEFAULT_PAGE_ENTRY_COUNT: u64 = 100;
 /// A page ends with the entry that reaches this size in the binary encoding.
@@ -41,9 +37,9 @@ pub(super) struct PageParameters {
     wait_ms: Option<u64>,
 }
 
-/// Returns whether `uri` requests a page that starts at a live position.
-pub(super) fn is_live_page(api: &Api, uri: &Uri) -> bool {
-    let from = Query::<PageParameters>::try_from_uri(uri).ok().and_then(|query| query.from);
+/// Returns whether `head` requests a page that starts at a live position.
+pub(super) fn is_live_page(api: &Api, head: &RequestHead) -> bool {
+    let from = head.parse_query::<PageParameters>().ok().and_then(|query| query.from);
     api.live_window.lock().is_live(Position(from.unwrap_or(1)))
 }
 
@@ -54,30 +50,26 @@ fn compute_page_bytes(api: &Api, lease: &Lease) -> usize {
         .min(lease.get_available_amount() / MAX_JSON_EXPANSION)
 }
 
-pub(super) async fn get_entries(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    QueryParameters(parameters): QueryParameters<PageParameters>,
-    headers: HeaderMap,
-) -> ApiResult {
+pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let parameters: PageParameters = request.head.parse_query()?;
     let from = request::check_position("from", parameters.from.unwrap_or(1))?;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_ENTRY_COUNT).min(MAX_PAGE_ENTRY_COUNT);
     let limit = request::check_range("limit", limit, 1..=MAX_PAGE_ENTRY_COUNT)?;
     let wait = request::check_wait(parameters.wait_ms.unwrap_or(0))?;
-    let is_binary = request::has_media_type(&headers, header::ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
     let snapshot = Snapshot::capture_at(&api.handle, from, wait).await;
     let positions = from..=snapshot.position.min(from + (limit - 1));
-    let (media_type, encode_page): (_, PageEncoder) = match is_binary {
+    let (media_type, encode_page): (_, PageEncoder) = match request.head.accepts_binary_entries {
         true => (BINARY_ENTRIES_MEDIA_TYPE, encode_binary_page),
         false => (JSON_MEDIA_TYPE, encode_json_page),
     };
     let entry_count = (positions.end().0 + 1).saturating_sub(from.0) as usize;
+    let lease = &request.lease;
     let (job_api, job_lease) = (api.clone(), lease.clone());
     let read_page = move |log: &LogReader| {
         encode_page(log, &snapshot, positions, compute_page_bytes(&job_api, &job_lease))
     };
-    let (label, bytes) = api.read_entries(lease.class, &lease, entry_count, read_page).await?;
-    Ok(reply::build_reply(label, media_type, bytes.into()))
+    let (label, bytes) = api.read_entries(lease.class, lease, entry_count, read_page).await?;
+    Ok(reply::build_reply(label, media_type, bytes))
 }
 
 type EncodedPage = Result<(Label, Vec<u8>), StoreError>;
@@ -120,7 +112,7 @@ fn encode_binary_page(
     Ok((snapshot.get_label(), encode(&page)))
 }
 
-pub(super) async fn get_checkpoint(State(api): ApiState) -> Response {
+pub(super) fn get_checkpoint(api: &Api) -> Reply {
     let snapshot = Snapshot::capture(&api.handle);
     match snapshot.certificate.as_deref().cloned() {
         Some(certificate) => snapshot.build_json(CheckpointReply { certificate }),
@@ -129,7 +121,7 @@ pub(super) async fn get_checkpoint(State(api): ApiState) -> Response {
 }
 
 /// Returns the 404 reply if the served log is shorter than `size`.
-fn check_served(snapshot: &Snapshot, name: &str, size: Position) -> Option<Response> {
+fn check_served(snapshot: &Snapshot, name: &str, size: Position) -> Option<Reply> {
     let position = snapshot.position;
     (size > position).then(|| {
         snapshot.build_not_found(format!("{name} {size} is beyond committed_position {position}"))
@@ -148,11 +140,8 @@ pub(super) struct InclusionParameters {
     log_size: Option<u64>,
 }
 
-pub(super) async fn get_inclusion_proof(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    QueryParameters(parameters): QueryParameters<InclusionParameters>,
-) -> ApiResult {
+pub(super) async fn get_inclusion_proof(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let parameters: InclusionParameters = request.head.parse_query()?;
     let snapshot = Snapshot::capture(&api.handle);
     let (position, log_size) = check_proof_range(
         &snapshot,
@@ -165,7 +154,7 @@ pub(super) async fn get_inclusion_proof(
     let read_proof = move |log: &LogReader| {
         Ok((log.prove_inclusion(position, log_size)?, read_served_entry(log, position)?))
     };
-    let (proof, entry) = api.read_log(&lease, read_proof).await?;
+    let (proof, entry) = api.read_log(&request.lease, read_proof).await?;
     let certificate =
         snapshot.certificate.as_deref().filter(|_| log_size == snapshot.position).cloned();
     let entry = JsonEntry::from(&entry);
@@ -179,11 +168,8 @@ pub(super) struct ConsistencyParameters {
     new_size: Option<u64>,
 }
 
-pub(super) async fn get_consistency_proof(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    QueryParameters(parameters): QueryParameters<ConsistencyParameters>,
-) -> ApiResult {
+pub(super) async fn get_consistency_proof(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let parameters: ConsistencyParameters = request.head.parse_query()?;
     let snapshot = Snapshot::capture(&api.handle);
     let (old_size, new_size) = check_proof_range(
         &snapshot,
@@ -193,7 +179,8 @@ pub(super) async fn get_consistency_proof(
     if let Some(response) = check_served(&snapshot, "old_size or new_size", new_size) {
         return Ok(response);
     }
-    let proof = api.read_log(&lease, move |log| log.prove_consistency(old_size, new_size)).await?;
+    let proof =
+        api.read_log(&request.lease, move |log| log.prove_consistency(old_size, new_size)).await?;
     Ok(snapshot.build_json(ConsistencyReply { old_size, new_size, proof }))
 }
 
@@ -203,7 +190,7 @@ fn check_proof_range(
     snapshot: &Snapshot,
     (position_name, position): (&str, u64),
     (size_name, size): (&str, Option<u64>),
-) -> Result<(Position, Position), ApiError> {
+) -> Result<(Position, Position), ErrorReply> {
     let size = size.map(|size| request::check_position(size_name, size)).transpose()?;
     let position = request::check_position(position_name, position)?;
     let size = size.unwrap_or(snapshot.position.max(position));
@@ -211,11 +198,8 @@ fn check_proof_range(
     Ok((position, size))
 }
 
-pub(super) async fn get_day(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    PathParameter(day): PathParameter<u32>,
-) -> ApiResult {
+pub(super) async fn get_day(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let day: u32 = request.head.parse_path_parameter("day")?;
     let (day, snapshot) = (Day(day), Snapshot::capture(&api.handle));
     if day >= snapshot.day {
         return Ok(
@@ -226,27 +210,25 @@ pub(super) async fn get_day(
         let entry = read_served_entry(log, log.get_day_end_position(day).unwrap_or_default())?;
         Ok((JsonEntry::from(&entry), log.read_day_record(DayRecordKey::Proof(day))?))
     };
-    let (entry, record) = api.read_log(&lease, read_day).await?;
+    let (entry, record) = api.read_log(&request.lease, read_day).await?;
     let certificate = entry.day_end.clone().ok_or(ErrorCode::StorageError)?.certificate;
     let proof = record
         .and_then(|bytes| borsh::from_slice::<DayProof>(&bytes).ok())
         .filter(|proof| proof.compute_digest() == certificate.proof_digest)
         .ok_or_else(|| {
             let message = format!("this server has not obtained the proof of day {day} yet");
-            ApiError::new(ErrorCode::Unavailable, message)
+            ErrorReply::new(ErrorCode::Unavailable, message)
         })?;
     Ok(snapshot.build_json(DayReply { proof, certificate, entry }))
 }
 
-pub(super) async fn get_account(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    PathParameter(key): PathParameter<AccountKey>,
-) -> ApiResult {
+pub(super) async fn get_account(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let key: AccountKey = request.head.parse_path_parameter("key")?;
     let earlier_snapshot = Snapshot::capture(&api.handle);
     let read_account =
         move |log: &LogReader| Ok((log.get_registration_day(&key)?, log.get_log_size()));
-    let (Some(registration_day), log_size) = api.read_log(&lease, read_account).await? else {
+    let (Some(registration_day), log_size) = api.read_log(&request.lease, read_account).await?
+    else {
         return Ok(earlier_snapshot.build_not_found(format!("account {key} is not registered")));
     };
     // The registration may be in a block that the label has not reached yet.

@@ -1,51 +1,92 @@
-//! Reads the parts of a request, with typed errors.
+//! A request of either HTTP version, and the parsers of its parts.
 
-use super::{reply::ApiError, shares::Lease};
-use axum::body::{Body, BodyDataStream};
-use axum::extract::{FromRequestParts, Path, Query};
-use axum::http::{HeaderMap, HeaderName, request::Parts};
-use futures::StreamExt;
-use rampart_types::api::{ErrorCode, MAX_WAIT_MS};
+use super::{route::Route, shares::Lease};
+use http::{Method, Uri};
+use rampart_types::api::{
+    BINARY_ENTRIES_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, ErrorCode, ErrorReply, MAX_WAIT_MS,
+};
 use rampart_types::{MAX_JSON_INTEGER, Position};
 use serde::de::DeserializeOwned;
-use std::{fmt::Display, ops::RangeInclusive, str::FromStr, time::Duration};
+use std::{fmt::Display, io, ops::RangeInclusive, str::FromStr, sync::Arc, time::Duration};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time for which a refused body is discarded. A close with unread data resets the
-/// connection, and the client might not see the refusal.
-const DISCARD_TIMEOUT: Duration = Duration::from_millis(250);
+/// The memory of a header beside its name and value.
+const HEADER_BYTES: usize = 64;
 
-/// The query parameters of a request.
-pub(super) struct QueryParameters<T>(pub T);
-
-impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryParameters<T> {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let query = Query::try_from_uri(&parts.uri)
-            .map_err(|error| build_request_error(error.body_text()))?;
-        Ok(Self(query.0))
-    }
+/// The method, the target and the headers that the API reads.
+pub(super) struct RequestHead {
+    pub method: Method,
+    pub uri: Uri,
+    /// Whether `Content-Type` names the bulk form.
+    pub is_bulk: bool,
+    /// Whether `Accept` names binary pages.
+    pub accepts_binary_entries: bool,
+    pub last_event_id: Option<Box<[u8]>>,
+    /// The memory that the transport may hold for the target and all headers.
+    pub byte_count: usize,
 }
 
-/// The one variable segment of a request's path.
-pub(super) struct PathParameter<T>(pub T);
+/// A request that the share of its class has admitted.
+pub(super) struct Request {
+    pub head: RequestHead,
+    pub route: Route,
+    pub lease: Arc<Lease>,
+    /// Empty unless the route takes a body.
+    pub body: Result<Vec<u8>, ErrorReply>,
+}
 
-impl<T: FromStr<Err: Display>, S: Send + Sync> FromRequestParts<S> for PathParameter<T> {
-    type Rejection = ApiError;
+/// The unread body of a request.
+pub(super) trait RequestBody {
+    /// Returns the number of bytes that the client has announced.
+    fn get_min_length(&self) -> u64;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        let path = Path::<[(String, String); 1]>::from_request_parts(parts, state).await;
-        let Path([(name, text)]) = path.map_err(|error| build_request_error(error.body_text()))?;
-        text.parse()
-            .map(Self)
-            .map_err(|error| build_request_error(format!("{name} is invalid: {error}")))
+    /// Appends the next part to `bytes`. Returns `false` at the end of the body.
+    fn append_part(&mut self, bytes: &mut Vec<u8>)
+    -> impl Future<Output = io::Result<bool>> + Send;
+}
+
+impl RequestHead {
+    pub fn new(method: Method, uri: Uri) -> Self {
+        Self {
+            byte_count: uri.path_and_query().map_or(0, |target| target.as_str().len()),
+            method,
+            uri,
+            is_bulk: false,
+            accepts_binary_entries: false,
+            last_event_id: None,
+        }
+    }
+
+    pub fn add_header(&mut self, name: &str, value: &[u8]) {
+        self.byte_count += HEADER_BYTES + name.len() + value.len();
+        if name.eq_ignore_ascii_case("content-type") {
+            self.is_bulk |= has_list_item(value, BULK_EVENTS_MEDIA_TYPE);
+        } else if name.eq_ignore_ascii_case("accept") {
+            self.accepts_binary_entries |= has_list_item(value, BINARY_ENTRIES_MEDIA_TYPE);
+        } else if name.eq_ignore_ascii_case("last-event-id") && !value.is_empty() {
+            self.last_event_id = Some(value.into());
+        }
+    }
+
+    pub fn parse_query<T: DeserializeOwned>(&self) -> Result<T, ErrorReply> {
+        let pairs = form_urlencoded::parse(self.uri.query().unwrap_or_default().as_bytes());
+        serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs))
+            .map_err(|error| build_request_error(format!("query string is invalid: {error}")))
+    }
+
+    /// Parses the last segment of the path, which is the parameter `name`.
+    pub fn parse_path_parameter<T: FromStr<Err: Display>>(
+        &self,
+        name: &str,
+    ) -> Result<T, ErrorReply> {
+        let (_, text) = self.uri.path().rsplit_once('/').unwrap_or_default();
+        text.parse().map_err(|error| build_request_error(format!("{name} is invalid: {error}")))
     }
 }
 
 /// Returns the error of a malformed request.
-pub(super) fn build_request_error(message: impl ToString) -> ApiError {
-    ApiError::new(ErrorCode::InvalidRequest, message)
+pub(super) fn build_request_error(message: impl ToString) -> ErrorReply {
+    ErrorReply::new(ErrorCode::InvalidRequest, message)
 }
 
 /// Returns `value` if it is within `range`.
@@ -53,7 +94,7 @@ pub(super) fn check_range(
     name: &str,
     value: u64,
     range: RangeInclusive<u64>,
-) -> Result<u64, ApiError> {
+) -> Result<u64, ErrorReply> {
     if !range.contains(&value) {
         let (start, end) = range.into_inner();
         return Err(build_request_error(format!("{name} is {value}; expected {start} to {end}")));
@@ -62,58 +103,46 @@ pub(super) fn check_range(
 }
 
 /// Returns `value` if an entry can have it as its position.
-pub(super) fn check_position(name: &str, value: u64) -> Result<Position, ApiError> {
+pub(super) fn check_position(name: &str, value: u64) -> Result<Position, ErrorReply> {
     check_range(name, value, 1..=MAX_JSON_INTEGER).map(Position)
 }
 
 /// Returns the duration of the parameter `wait_ms`.
-pub(super) fn check_wait(wait_ms: u64) -> Result<Duration, ApiError> {
+pub(super) fn check_wait(wait_ms: u64) -> Result<Duration, ErrorReply> {
     check_range("wait_ms", wait_ms, 0..=MAX_WAIT_MS).map(Duration::from_millis)
 }
 
-/// Returns whether the header `name` lists `media_type`.
-pub(super) fn has_media_type(headers: &HeaderMap, name: HeaderName, media_type: &str) -> bool {
-    let value = headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    value.split([',', ';']).any(|item| item.trim().eq_ignore_ascii_case(media_type))
+/// Returns whether the value of a header lists `item`, with or without parameters.
+pub(super) fn has_list_item(value: &[u8], item: &str) -> bool {
+    let mut items = value.split(|byte| b",;".contains(byte));
+    items.any(|candidate| candidate.trim_ascii().eq_ignore_ascii_case(item.as_bytes()))
 }
 
 /// Reads a body of at most `max_bytes`, and adds its length to `lease`.
 pub(super) async fn read_body(
     lease: &Lease,
-    body: Body,
+    body: &mut impl RequestBody,
     max_bytes: usize,
-) -> Result<Vec<u8>, ApiError> {
-    let mut chunks = body.into_data_stream();
-    let result = tokio::time::timeout(BODY_TIMEOUT, collect_chunks(lease, &mut chunks, max_bytes))
-        .await
-        .map_err(|_| ErrorCode::RequestTimeout)?;
-    if result.is_err() {
-        let discard_chunks = async { while let Some(Ok(_)) = chunks.next().await {} };
-        let _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_chunks).await;
-    }
-    result
-}
-
-async fn collect_chunks(
-    lease: &Lease,
-    chunks: &mut BodyDataStream,
-    max_bytes: usize,
-) -> Result<Vec<u8>, ApiError> {
+) -> Result<Vec<u8>, ErrorReply> {
     let check_length = |length: u64| match length > max_bytes as u64 {
-        true => Err(ApiError::new(
+        true => Err(ErrorReply::new(
             ErrorCode::TooLarge,
             format!("request body has at least {length} bytes; the limit is {max_bytes}"),
         )),
         false => Ok(()),
     };
-    check_length(axum::body::HttpBody::size_hint(chunks).lower())?;
-    let mut bytes = Vec::new();
-    while let Some(chunk) = chunks.next().await {
-        let chunk = chunk
-            .map_err(|error| build_request_error(format!("request body is incomplete: {error}")))?;
-        check_length((bytes.len() + chunk.len()) as u64)?;
-        lease.reserve(chunk.len())?;
-        bytes.extend_from_slice(&chunk);
-    }
-    Ok(bytes)
+    let convert_error = |error| build_request_error(format!("request body is incomplete: {error}"));
+    let collect_parts = async {
+        check_length(body.get_min_length())?;
+        let (mut bytes, mut reserved_bytes) = (Vec::new(), 0);
+        while body.append_part(&mut bytes).await.map_err(convert_error)? {
+            check_length(bytes.len() as u64)?;
+            lease.reserve(bytes.len() - reserved_bytes)?;
+            reserved_bytes = bytes.len();
+        }
+        Ok(bytes)
+    };
+    tokio::time::timeout(BODY_TIMEOUT, collect_parts)
+        .await
+        .map_err(|_| ErrorCode::RequestTimeout)?
 }

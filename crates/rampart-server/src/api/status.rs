@@ -1,12 +1,9 @@
 //! What a server says about itself: status, diagnostics, genesis and health.
 
-use super::reply::{self, ApiResult};
-use super::{Api, ApiState, RequestLease, snapshot::Snapshot};
+use super::reply::{self, ApiResult, Reply};
+use super::{Api, request::Request, snapshot::Snapshot};
 use crate::{PEER_PROTOCOL_VERSION, PeerMismatch, get_version};
-use axum::Extension;
-use axum::extract::State;
-use axum::http::StatusCode;
-use axum::response::Response;
+use http::StatusCode;
 use rampart_core::consensus::Admission;
 use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
@@ -16,12 +13,12 @@ use rampart_types::api::{
     ServerState, Status,
 };
 use rampart_types::{MAX_BODY_BYTES, ServerSet, encode};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The limit on the proofs in one reply. `equivocators` in the status names all authors.
 const MAX_EQUIVOCATION_PROOF_COUNT: usize = 64;
 
-pub(super) async fn get_status(State(api): ApiState) -> Response {
+pub(super) fn get_status(api: &Api) -> Reply {
     let handle = &api.handle;
     let (federation, snapshot) = (handle.get_federation(), Snapshot::capture(handle));
     let (parameters, committee) = (federation.get_parameters(), federation.committee);
@@ -73,7 +70,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Response {
         },
         submit_latency_ms: api.metrics.get_latency_quantiles(),
         disk: handle.0.health.get_disk_space(),
-        limits: get_limits(&api),
+        limits: get_limits(api),
     };
     reply::build_json(label, StatusCode::OK, status)
 }
@@ -94,14 +91,12 @@ fn get_limits(api: &Api) -> Limits {
     }
 }
 
-pub(super) async fn get_diagnostics(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-) -> ApiResult {
-    Ok(api.clone().read_log(&lease, move |_| Ok(build_diagnostics(&api))).await?)
+pub(super) async fn get_diagnostics(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let job_api = api.clone();
+    api.read_log(&request.lease, move |_| Ok(build_diagnostics(&job_api))).await
 }
 
-fn build_diagnostics(api: &Api) -> Response {
+fn build_diagnostics(api: &Api) -> Reply {
     let (federation, consensus) = (api.handle.get_federation(), api.handle.get_consensus_status());
     let peers: BTreeMap<_, _> =
         api.handle.list_peers().into_iter().map(|peer| (peer.index, peer)).collect();
@@ -139,25 +134,25 @@ fn convert_equivocation(equivocation: &Equivocation) -> EquivocationProof {
     }
 }
 
-pub(super) async fn get_genesis(State(api): ApiState, Extension(lease): RequestLease) -> ApiResult {
+pub(super) async fn get_genesis(api: &Arc<Api>, request: &Request) -> ApiResult {
     let handle = api.handle.clone();
     let build_reply = move || {
         reply::build_json(handle.get_label(), StatusCode::OK, &handle.get_federation().genesis)
     };
-    Ok(api.read_log(&lease, move |_| Ok(build_reply())).await?)
+    api.read_log(&request.lease, move |_| Ok(build_reply())).await
 }
 
-pub(super) async fn get_liveness(State(api): ApiState) -> Response {
+pub(super) fn get_liveness(api: &Api) -> Reply {
     let is_live = !api.handle.needs_restart();
-    build_health_reply(&api, api.handle.get_label(), is_live)
+    build_health_reply(api, api.handle.get_label(), is_live)
 }
 
-pub(super) async fn get_readiness(State(api): ApiState) -> Response {
+pub(super) fn get_readiness(api: &Api) -> Reply {
     let label = api.handle.get_label();
-    build_health_reply(&api, label, label.state == ServerState::Current)
+    build_health_reply(api, label, label.state == ServerState::Current)
 }
 
-fn build_health_reply(api: &Api, label: Label, is_healthy: bool) -> Response {
+fn build_health_reply(api: &Api, label: Label, is_healthy: bool) -> Reply {
     if is_healthy {
         return reply::build_json(label, StatusCode::OK, ());
     }

@@ -2,22 +2,19 @@
 //!
 //! A stream produces data only when its connection can take it, so a slow reader queues nothing.
 
+use super::Api;
 use super::chunk_cache::ChunkCache;
-use super::reply::{self, ApiError, ApiResult};
-use super::request::{self, QueryParameters};
+use super::reply::{self, ApiResult, Reply};
+use super::request::{self, Request};
 use super::shares::{Lease, RequestClass};
-use super::{Api, ApiState, RequestLease};
 use crate::{ServedHead, read_clock};
-use axum::Extension;
-use axum::body::{Body, Bytes};
-use axum::extract::State;
-use axum::http::HeaderMap;
+use bytes::Bytes;
 use rampart_types::api::{
     CheckpointReply, ErrorReply, FAILURE_EVENT_NAME, HEARTBEAT_EVENT_NAME, HEARTBEAT_INTERVAL_MS,
 };
 use rampart_types::{CommitIndex, MAX_JSON_INTEGER, Position};
 use serde::Deserialize;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -48,48 +45,39 @@ pub(super) struct StreamParameters {
     from: Option<u64>,
 }
 
-pub(super) async fn stream_entries(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-    QueryParameters(parameters): QueryParameters<StreamParameters>,
-    headers: HeaderMap,
-) -> ApiResult {
+pub(super) fn stream_entries(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let parameters: StreamParameters = request.head.parse_query()?;
     let from = request::check_position("from", parameters.from.unwrap_or(1))?;
-    let next_position = parse_last_event_id(&headers)?.map_or(from, |position| position + 1);
-    let cache = ChunkCache::acquire(&api);
-    start_stream(api, lease, Cursor::Entries { next_position, cache })
+    let next_position = parse_last_event_id(request)?.map_or(from, |position| position + 1);
+    let cache = ChunkCache::acquire(api);
+    Ok(start_stream(api, request, Cursor::Entries { next_position, cache }))
 }
 
-pub(super) async fn stream_checkpoints(
-    State(api): ApiState,
-    Extension(lease): RequestLease,
-) -> ApiResult {
-    start_stream(api, lease, Cursor::Checkpoints { last_index: None })
+pub(super) fn stream_checkpoints(api: &Arc<Api>, request: &Request) -> Reply {
+    start_stream(api, request, Cursor::Checkpoints { last_index: None })
 }
 
-fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<Position>, ApiError> {
-    let Some(value) = headers.get("last-event-id").filter(|value| !value.is_empty()) else {
-        return Ok(None);
-    };
-    let position = value.to_str().ok().and_then(|text| text.parse().ok());
+fn parse_last_event_id(request: &Request) -> Result<Option<Position>, ErrorReply> {
+    let Some(value) = &request.head.last_event_id else { return Ok(None) };
+    let position = str::from_utf8(value).ok().and_then(|text| text.parse().ok());
     let position =
         position.ok_or_else(|| request::build_request_error("Last-Event-ID is not a position"))?;
     Ok(Some(Position(request::check_range("Last-Event-ID", position, 0..=MAX_JSON_INTEGER)?)))
 }
 
-fn start_stream(api: Arc<Api>, lease: Arc<Lease>, cursor: Cursor) -> ApiResult {
+fn start_stream(api: &Arc<Api>, request: &Request, cursor: Cursor) -> Reply {
     let label = api.handle.get_label();
     let subscriber = Subscriber {
-        lease,
+        lease: request.lease.clone(),
         head: api.handle.watch_head(),
         heartbeat_deadline: Instant::now(),
         cursor: Some(cursor),
-        api,
+        api: api.clone(),
     };
     let messages = futures::stream::unfold(subscriber, async |mut subscriber| {
-        Some((Ok::<_, Infallible>(subscriber.produce_messages().await?), subscriber))
+        Some((subscriber.produce_messages().await?, subscriber))
     });
-    Ok(reply::build_streamed_reply(label, "text/event-stream", Body::from_stream(messages)))
+    reply::build_streamed_reply(label, "text/event-stream", messages)
 }
 
 impl Subscriber {

@@ -2,6 +2,7 @@
 
 mod client;
 mod http;
+mod http1;
 mod invalid_input;
 mod isolation;
 mod labels;

@@ -5,7 +5,7 @@
 
 use crate::server::count_api_threads;
 use std::sync::LazyLock;
-use std::{future::poll_fn, task::Poll, thread};
+use std::{future::poll_fn, pin::Pin, task::Poll, thread};
 use tokio::runtime::{Builder, Runtime};
 
 /// Sockets stay registered with the API's runtime, which polls them many times in a turn.
@@ -18,10 +18,9 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 /// Runs `connection` in the calling task until `has_stream` holds, and then on a stream thread.
 pub(super) async fn run_connection(
-    connection: impl Future<Output = ()> + Send + 'static,
+    mut connection: Pin<Box<impl Future<Output = ()> + Send + 'static>>,
     has_stream: impl Fn() -> bool,
 ) {
-    let mut connection = Box::pin(connection);
     let is_open = poll_fn(|context| match connection.as_mut().poll(context) {
         Poll::Ready(()) => Poll::Ready(false),
         Poll::Pending if has_stream() => Poll::Ready(true),
@@ -45,7 +44,7 @@ mod tests {
                 tokio::task::yield_now().await;
                 sender.send(thread::current().id()).unwrap();
             };
-            run_connection(connection, || has_stream).await;
+            run_connection(Box::pin(connection), || has_stream).await;
             assert_eq!(receiver.recv().unwrap() != thread::current().id(), has_stream);
         }
     }

@@ -1,0 +1,108 @@
+//! The API's paths, with the class and the handler of each.
+
+use super::reply::{self, ApiResult};
+use super::request::{Request, RequestHead};
+use super::shares::RequestClass;
+use super::{Api, dashboard, events, metrics, reads, status, stream};
+use http::Method;
+use rampart_types::api::{ErrorCode, ErrorReply};
+use std::sync::Arc;
+
+/// What a request's method and path select.
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    Submission,
+    Event,
+    Entries,
+    EntryStream,
+    Checkpoint,
+    CheckpointStream,
+    InclusionProof,
+    ConsistencyProof,
+    Day,
+    Account,
+    Status,
+    Diagnostics,
+    Genesis,
+    Liveness,
+    Readiness,
+    Metrics,
+    Dashboard(&'static dashboard::File),
+    Preflight,
+    UnknownPath,
+    WrongMethod,
+}
+
+impl Route {
+    pub fn select(head: &RequestHead) -> Self {
+        match (Self::select_by_path(head.uri.path()), &head.method) {
+            (_, &Method::OPTIONS) => Self::Preflight,
+            (Self::UnknownPath, _) => Self::UnknownPath,
+            (Self::Submission, &Method::POST) => Self::Submission,
+            (Self::Submission, _) => Self::WrongMethod,
+            (route, &Method::GET | &Method::HEAD) => route,
+            _ => Self::WrongMethod,
+        }
+    }
+
+    fn select_by_path(path: &str) -> Self {
+        match path.rsplit_once('/').unwrap_or_default() {
+            ("/v1", "events") => Self::Submission,
+            ("/v1/events", id) if !id.is_empty() => Self::Event,
+            ("/v1/accounts", key) if !key.is_empty() => Self::Account,
+            ("/v1/days", day) if !day.is_empty() => Self::Day,
+            ("/v1", "entries") => Self::Entries,
+            ("/v1", "stream") => Self::EntryStream,
+            ("/v1", "checkpoint") => Self::Checkpoint,
+            ("/v1/checkpoint", "stream") => Self::CheckpointStream,
+            ("/v1/proofs", "inclusion") => Self::InclusionProof,
+            ("/v1/proofs", "consistency") => Self::ConsistencyProof,
+            ("/v1", "status") => Self::Status,
+            ("/v1", "diagnostics") => Self::Diagnostics,
+            ("/v1", "genesis") => Self::Genesis,
+            ("", "livez") => Self::Liveness,
+            ("", "readyz") => Self::Readiness,
+            ("", "metrics") => Self::Metrics,
+            _ => dashboard::find_file(path).map_or(Self::UnknownPath, Self::Dashboard),
+        }
+    }
+
+    pub fn select_class(self, api: &Api, head: &RequestHead) -> RequestClass {
+        match self {
+            Self::Submission => RequestClass::Write,
+            Self::EntryStream | Self::CheckpointStream => RequestClass::Stream,
+            Self::Entries if reads::is_live_page(api, head) => RequestClass::LivePage,
+            Self::Entries | Self::Day | Self::Diagnostics | Self::Genesis => RequestClass::History,
+            Self::Status | Self::Liveness | Self::Readiness | Self::Metrics => RequestClass::Health,
+            // A browser's submission waits for its preflight.
+            Self::Preflight if head.uri.path() == "/v1/events" => RequestClass::Write,
+            _ => RequestClass::PointRead,
+        }
+    }
+}
+
+/// Runs the handler of the route of `request`.
+pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiResult {
+    match request.route {
+        Route::Submission => events::submit_events(api, request).await,
+        Route::Event => events::get_event(api, request).await,
+        Route::Entries => reads::get_entries(api, request).await,
+        Route::EntryStream => stream::stream_entries(api, request),
+        Route::Checkpoint => Ok(reads::get_checkpoint(api)),
+        Route::CheckpointStream => Ok(stream::stream_checkpoints(api, request)),
+        Route::InclusionProof => reads::get_inclusion_proof(api, request).await,
+        Route::ConsistencyProof => reads::get_consistency_proof(api, request).await,
+        Route::Day => reads::get_day(api, request).await,
+        Route::Account => reads::get_account(api, request).await,
+        Route::Status => Ok(status::get_status(api)),
+        Route::Diagnostics => status::get_diagnostics(api, request).await,
+        Route::Genesis => status::get_genesis(api, request).await,
+        Route::Liveness => Ok(status::get_liveness(api)),
+        Route::Readiness => Ok(status::get_readiness(api)),
+        Route::Metrics => Ok(metrics::get_metrics(api)),
+        Route::Dashboard(file) => Ok(file.build_reply(api.handle.get_label())),
+        Route::Preflight => Ok(reply::build_preflight_reply(api.handle.get_label())),
+        Route::UnknownPath => Err(ErrorReply::new(ErrorCode::NotFound, "the API has no such path")),
+        Route::WrongMethod => Err(ErrorCode::MethodNotAllowed.into()),
+    }
+}

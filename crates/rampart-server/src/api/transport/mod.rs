@@ -1,0 +1,42 @@
+//! Sockets and the two versions of HTTP. The rest of the API sees only requests and replies.
+
+mod http1;
+mod http1_reader;
+mod http2;
+mod http2_executor;
+mod listener;
+mod stream_threads;
+mod unix_listener;
+
+pub use listener::ApiListeners;
+pub(super) use listener::accept_connections;
+pub use unix_listener::bind_unix_listener;
+
+use std::task::{Context, Poll};
+use std::{io, time::Duration};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpStream, UnixStream};
+
+/// The time that a client gets to send a request's headers, and so the idle timeout of HTTP/1.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A connection is closed after this long without a written byte. It exceeds `MAX_WAIT_MS`.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(90);
+/// The size limit of a request's headers, and of the unsent data of one streamed reply.
+const MAX_BUFFER_BYTES: usize = 16 << 10;
+
+/// A connected TCP or Unix socket.
+trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {
+    fn poll_write_ready(&self, context: &mut Context<'_>) -> Poll<io::Result<()>>;
+}
+
+impl Socket for TcpStream {
+    fn poll_write_ready(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        TcpStream::poll_write_ready(self, context)
+    }
+}
+
+impl Socket for UnixStream {
+    fn poll_write_ready(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        UnixStream::poll_write_ready(self, context)
+    }
+}
