@@ -27,7 +27,11 @@ pub struct LatencyReport {
     pub busiest_server_quantiles: [Duration; 2],
     /// The sorted times until the `absent_servers` are `current`. No latency covers those servers.
     pub return_durations: Vec<Duration>,
+    /// The quantile 0.99 of the events of each second.
+    pub second_p99s: Vec<Duration>,
     pub mean_round_duration: Duration,
+    /// The duration of each round from the start of the measurement until its events are served.
+    pub round_durations: Vec<Duration>,
     /// The mean and the maximum of the running honest servers' modelled CPU use, in cores.
     pub cpu_cores: [f64; 2],
     /// For each of the four stages, its mean over all events and over the slowest 2% of them.
@@ -113,7 +117,10 @@ pub fn measure_latency(
     all_latencies.sort_unstable();
     let server_p99s = latencies.values().map(|values| get_quantile(values, 0.99));
     let busiest = latencies.values().max_by_key(|values| values.len()).map_or(&[][..], |it| it);
+    let stage_index = StageIndex::new(&simulation, servers);
     Ok(LatencyReport {
+        second_p99s: simulation.compute_second_p99s(servers, warm_up_duration..ended_at),
+        round_durations: stage_index.list_round_durations(),
         busiest_server_quantiles: [0.5, 0.99].map(|quantile| get_quantile(busiest, quantile)),
         admitted_count: all_latencies.len(),
         refused_count,
@@ -126,7 +133,11 @@ pub fn measure_latency(
             cpu_cores.iter().sum::<f64>() / servers.len() as f64,
             cpu_cores.into_iter().fold(0.0, f64::max),
         ],
-        stage_means: simulation.compute_stage_means(servers, warm_up_duration..ended_at),
+        stage_means: simulation.compute_stage_means(
+            &stage_index,
+            servers,
+            warm_up_duration..ended_at,
+        ),
         traffic,
         writes_per_second,
         counters: read_counters(&simulation),
@@ -185,12 +196,21 @@ impl Simulation {
         latencies
     }
 
+    fn compute_second_p99s(&self, servers: ServerSet, period: Range<Duration>) -> Vec<Duration> {
+        let mut seconds = BTreeMap::<_, Vec<_>>::new();
+        for (obligation, latency) in self.iter_latencies(servers, period) {
+            seconds.entry(obligation.submitted_at.as_secs()).or_default().push(latency);
+        }
+        seconds.values_mut().for_each(|values| values.sort_unstable());
+        seconds.values().map(|values| get_quantile(values, 0.99)).collect()
+    }
+
     fn compute_stage_means(
         &self,
+        index: &StageIndex,
         servers: ServerSet,
         period: Range<Duration>,
     ) -> [[Duration; 2]; 4] {
-        let index = StageIndex::new(self, servers);
         let split_latency = |(obligation, latency): (&Obligation, Duration)| {
             let id = obligation.event.get_id();
             let position = self.checker.find_position(&id)?;

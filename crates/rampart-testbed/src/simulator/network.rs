@@ -1,5 +1,6 @@
 //! Decides whether and when each message arrives.
 
+use super::machines::MachineLayout;
 use super::wide_area::WideAreaLinks;
 use rampart_core::link::OutgoingMessage;
 use rampart_core::protocol::Message;
@@ -20,6 +21,7 @@ pub enum NetworkModel {
         link_rates: Vec<u64>,
         packet_loss_probability: f64,
         slow_downlink: Option<SlowDownlink>,
+        machines: MachineLayout,
     },
 }
 
@@ -103,7 +105,7 @@ struct ActiveRule {
 
 enum Links {
     Random { delays: Vec<Duration>, mean_jitter: Duration },
-    WideArea(WideAreaLinks),
+    WideArea(Box<WideAreaLinks>),
 }
 
 /// The links between all servers, and their active faults.
@@ -140,11 +142,13 @@ impl Network {
                 ref link_rates,
                 packet_loss_probability,
                 ref slow_downlink,
-            } => Links::WideArea(WideAreaLinks::new(
+                ref machines,
+            } => Links::WideArea(Box::new(WideAreaLinks::new(
                 link_rates.clone(),
                 packet_loss_probability,
                 slow_downlink.clone(),
-            )),
+                machines.clone(),
+            ))),
         };
         Self { server_count, links, rules: Vec::new(), next_rule_id: 0, random }
     }

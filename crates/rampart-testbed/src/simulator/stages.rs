@@ -66,6 +66,12 @@ impl StageIndex {
         index
     }
 
+    /// Returns the times between the median vertices of consecutive rounds.
+    pub fn list_round_durations(&self) -> Vec<Duration> {
+        let medians: Vec<_> = self.vertex_times.values().map(|times| get_median(times)).collect();
+        medians.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).collect()
+    }
+
     /// Returns the duration of each stage of the event `id` at `position`. Returns `None` if a
     /// liar has proposed it, or if its commit is one of the first `gc_depth` rounds.
     pub fn split_latency(
@@ -75,7 +81,6 @@ impl StageIndex {
         submitted_at: Duration,
         latency: Duration,
     ) -> Option<[Duration; 4]> {
-        let get_median = |times: &Vec<Duration>| times[times.len() / 2];
         let ((_, round), share_times) = self.share_times.range((position, Round(0))..).next()?;
         let proposals =
             self.batches.get(id)?.iter().filter_map(|header| self.proposals.get(header));
@@ -85,4 +90,8 @@ impl StageIndex {
         let times = [submitted_at, *proposed_at, round_at, get_median(share_times), served_at];
         Some(std::array::from_fn(|stage| times[stage + 1].saturating_sub(times[stage])))
     }
+}
+
+fn get_median(sorted_times: &[Duration]) -> Duration {
+    sorted_times[sorted_times.len() / 2]
 }

@@ -1,5 +1,6 @@
 //! The timing of links between five sites.
 
+use super::machines::{MachineLayout, MachineQueues};
 use super::network::{SlowDownlink, Transmission};
 use rampart_core::link::{compute_wire_bytes, count_packets};
 use rampart_types::ServerIndex;
@@ -42,6 +43,7 @@ pub struct WideAreaLinks {
     link_rates: Vec<u64>,
     packet_loss_probability: f64,
     slow_downlink: Option<SlowDownlink>,
+    machines: MachineQueues,
 }
 
 impl WideAreaLinks {
@@ -50,6 +52,7 @@ impl WideAreaLinks {
         link_rates: Vec<u64>,
         packet_loss_probability: f64,
         slow_downlink: Option<SlowDownlink>,
+        machines: MachineLayout,
     ) -> Self {
         let server_count = link_rates.len();
         Self {
@@ -59,6 +62,7 @@ impl WideAreaLinks {
             link_rates,
             packet_loss_probability,
             slow_downlink,
+            machines: MachineQueues::new(machines),
         }
     }
 
@@ -78,7 +82,7 @@ impl WideAreaLinks {
         let done_at = &mut self.downlinks[transmission.recipient.as_usize()];
         let delay = done_at.saturating_sub(now);
         *done_at = now + delay + duration;
-        delay
+        delay.max(self.machines.receive_packets(now, transmission) - now)
     }
 
     fn compute_wire_duration(&self, transmission: &Transmission, server: ServerIndex) -> Duration {
@@ -99,7 +103,7 @@ impl WideAreaLinks {
         let send_duration = self.compute_wire_duration(transmission, transmission.sender);
         let uplink = &mut self.uplinks[sender];
         *uplink = now.max(*uplink) + send_duration;
-        let departure = *uplink;
+        let departure = (*uplink).max(self.machines.send_packets(now, transmission));
 
         let round_trip = self.get_round_trip(sender, recipient);
         let mut arrival = departure + round_trip / 2;

@@ -7,7 +7,7 @@ use super::scenario::create_random;
 use super::stages::STAGE_NAMES;
 use super::traffic::KindTotals;
 use super::wide_area::{SITE_LETTERS, get_site};
-use super::{Hardware, LinkEffect, Load, NetworkModel, Scenario, SlowDownlink};
+use super::{Hardware, LinkEffect, Load, MachineLayout, NetworkModel, Scenario, SlowDownlink};
 use crate::byzantine::Behaviour;
 use anyhow::ensure;
 use rampart_core::consensus::ConsensusConfig;
@@ -20,6 +20,10 @@ use std::time::Duration;
 const SLOW_DOWNLINK_DURATION: Duration = Duration::from_secs(6);
 /// The uplink for which the default `round_payload_bytes` is sized.
 const DEFAULT_UPLINK_MBIT: f64 = 200.0;
+/// The number of servers that share `--machine-packet-rate`.
+const SERVERS_PER_MACHINE: usize = 4;
+/// One machine in this many has `--slow-machine-percent` of that rate.
+const SLOW_MACHINE_PERIOD: usize = 16;
 
 /// The arguments of `simulate-wide-area`. Protocol settings default to those of a real server.
 #[derive(clap::Args, Clone)]
@@ -53,6 +57,14 @@ pub struct WideAreaArguments {
     /// fill its own downlink and weaken its other behaviours.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     byzantine_link_factor: u16,
+    /// Puts four servers of a site on each machine, which sends and receives at most this many
+    /// packets a second, TCP acknowledgements included.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    machine_packet_rate: Option<u32>,
+    /// The share of that rate that every sixteenth machine has.
+    #[arg(long, default_value_t = 80, requires = "machine_packet_rate")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=100))]
+    slow_machine_percent: u8,
     /// The share of packets that TCP retransmits.
     #[arg(long, default_value_t = 0.1)]
     loss_percent: f64,
@@ -248,6 +260,7 @@ impl WideAreaArguments {
             link_rates: committee.iter().map(compute_link_rate).collect(),
             packet_loss_probability: self.loss_percent / 100.0,
             slow_downlink: self.build_slow_downlink(&scenario),
+            machines: self.build_machines(&scenario),
         };
         Ok(scenario)
     }
@@ -273,6 +286,26 @@ impl WideAreaArguments {
         }
     }
 
+    /// Faulty servers have machines of their own, so that their traffic delays honest servers only by
+    /// reaching them.
+    fn build_machines(&self, scenario: &Scenario) -> MachineLayout {
+        let Some(packet_rate) = self.machine_packet_rate else { return MachineLayout::default() };
+        let honest = scenario.get_honest_set() - scenario.stopped_servers;
+        let get_group = |it: &ServerIndex| (!honest.contains(*it), get_site(it.as_usize()));
+        let mut servers: Vec<_> = self.servers.iter().collect();
+        servers.sort_by_key(get_group);
+        let mut layout =
+            MachineLayout { machine_indexes: vec![0; servers.len()], packet_rates: Vec::new() };
+        let groups = servers.chunk_by(|first, second| get_group(first) == get_group(second));
+        for (index, members) in groups.flat_map(|it| it.chunks(SERVERS_PER_MACHINE)).enumerate() {
+            members.iter().for_each(|server| layout.machine_indexes[server.as_usize()] = index);
+            let is_slow = index % SLOW_MACHINE_PERIOD == SLOW_MACHINE_PERIOD - 1;
+            let percent = if is_slow { self.slow_machine_percent } else { 100 };
+            layout.packet_rates.push(f64::from(packet_rate) * f64::from(percent) / 100.0);
+        }
+        layout
+    }
+
     fn build_slow_downlink(&self, scenario: &Scenario) -> Option<SlowDownlink> {
         let start = Duration::from_secs(self.warm_up_seconds.into());
         Some(SlowDownlink {
@@ -288,6 +321,11 @@ pub(super) fn format_latency(latency: Duration) -> String {
         Duration::MAX => "infinite".to_owned(),
         _ => format!("{} ms", latency.as_millis()),
     }
+}
+
+fn format_series(durations: &[Duration]) -> String {
+    let values = durations.iter().map(|it| format_latency(*it).replace(" ms", ""));
+    values.collect::<Vec<_>>().join(" ")
 }
 
 /// Runs one measurement and prints it.
@@ -307,7 +345,9 @@ pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
             [get_quantile(&report.return_durations, 0.5), *slowest].map(format_latency);
         println!("returning servers are current after: p50 {median}, max {slowest}");
     }
+    println!("p99 of each second, in ms: {}", format_series(&report.second_p99s));
     println!("round: {}", format_latency(report.mean_round_duration));
+    println!("each round, in ms: {}", format_series(&report.round_durations));
     println!(
         "CPU cores of an honest server: mean {:.2}, max {:.2}",
         report.cpu_cores[0], report.cpu_cores[1]

@@ -127,6 +127,7 @@ fn wide_area_latency_covers_a_wave_of_intercontinental_rounds() -> TestResult {
     let mut scenario = create_scenario(10);
     scenario.network = NetworkModel::WideArea {
         slow_downlink: None,
+        machines: Default::default(),
         link_rates: vec![25_000_000; scenario.committee.get_size()],
         packet_loss_probability: 0.001,
     };
