@@ -84,23 +84,28 @@ impl EdgeSelector {
     /// Returns the eligible authors of `round`, which has a quorum. If they are fewer, it first adds
     /// the cheapest held vertices to the own history.
     pub fn select_strong_parents(&mut self, view: &View, round: Round) -> ServerSet {
-        let (eligible, excluded) = (self.get_eligible(view, round), view.get_excluded());
-        let missing_count = view.get_committee().get_quorum().saturating_sub(eligible.len());
-        if missing_count == 0 {
-            return eligible;
+        let completion = self.find_completion(view, round);
+        if !completion.is_empty() {
+            let parents = self.get_eligible(view, round) | completion;
+            self.history.add_vertices(&view.dag, round, parents);
+            self.take_holds();
+            self.classify_vertices(view, self.avoided);
         }
-        let mut held: Vec<_> = (view.dag.get_authors(round) - eligible).iter().collect();
-        held.sort_by_cached_key(|&author| {
-            let count = self
-                .measure_additions(view, round, author)
-                .map_or(usize::MAX, |it| it.vertex_count);
-            (excluded.contains(author), self.avoided.contains(author), count)
-        });
-        let parents = eligible | held.into_iter().take(missing_count).collect();
-        self.history.add_vertices(&view.dag, round, parents);
-        self.take_holds();
-        self.classify_vertices(view, self.avoided);
         self.get_eligible(view, round)
+    }
+
+    /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the
+    /// own history for the sake of avoided authors. Every peer may have to fetch them from this server.
+    pub fn count_exposed(&self, view: &View, round: Round) -> usize {
+        let authors = self.find_completion(view, round) & self.avoided;
+        let (mut count, max_count) = (0, view.get_committee().get_max_faulty());
+        for (_, nodes) in self.history.iter_additions(&view.dag, round, authors) {
+            count += nodes.get_count();
+            if count >= max_count {
+                return max_count;
+            }
+        }
+        count
     }
 
     /// Returns the edge groups of this server's vertex of `round`, down to `lowest_round`.
@@ -163,6 +168,23 @@ impl EdgeSelector {
     fn take_holds(&mut self) -> BTreeMap<Round, RoundHolds> {
         self.unreleasable = ServerSet::EMPTY;
         std::mem::take(&mut self.holds)
+    }
+
+    /// Returns the cheapest held vertices that give the eligible ones of `round` a quorum.
+    fn find_completion(&self, view: &View, round: Round) -> ServerSet {
+        let (eligible, excluded) = (self.get_eligible(view, round), view.get_excluded());
+        let missing_count = view.get_committee().get_quorum().saturating_sub(eligible.len());
+        if missing_count == 0 {
+            return ServerSet::EMPTY;
+        }
+        let mut held: Vec<_> = (view.dag.get_authors(round) - eligible).iter().collect();
+        held.sort_by_cached_key(|&author| {
+            let count = self
+                .measure_additions(view, round, author)
+                .map_or(usize::MAX, |it| it.vertex_count);
+            (excluded.contains(author), self.avoided.contains(author), count)
+        });
+        held.into_iter().take(missing_count).collect()
     }
 
     /// Returns the held members of `nodes`, which are of `round` and outside the own history.

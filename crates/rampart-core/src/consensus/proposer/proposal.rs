@@ -46,6 +46,8 @@ pub struct Proposer {
     day_certificate: Option<Box<DayCertificate>>,
     /// Since when only held vertices complete the quorum of the next proposal.
     blocked_since: Option<Timestamp>,
+    /// The vertices that completing it would expose, from half an interval after `blocked_since` on.
+    exposed_count: Option<usize>,
     /// The microseconds of [`MAX_WAITING_SHARE`].
     wait_budget: TokenBucket,
     /// The times of the latest exclusions, at most those of one burst.
@@ -65,6 +67,7 @@ impl Proposer {
             selector: EdgeSelector::default(),
             day_certificate: None,
             blocked_since: None,
+            exposed_count: None,
             wait_budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
             exclusion_times: VecDeque::new(),
             burst_end: Timestamp::ZERO,
@@ -177,9 +180,7 @@ impl Proposer {
         if quorum_round < own_round {
             return Err(ProposalWait::Quorum { round: own_round, timeout_at: None });
         }
-        if self.blocked_since.is_none() {
-            self.suspicion.count_missing_edges(view);
-        }
+        self.suspicion.count_missing_edges(view);
         self.selector.classify_vertices(view, self.suspicion.find_avoided(view));
         let filled_count = if self.creation_times.is_empty() { 0 } else { MAX_FILLED_ROUND_COUNT };
         let lowest_round = (quorum_round - filled_count)
@@ -192,6 +193,7 @@ impl Proposer {
             Some(round) => round,
             None => self.wait_for_expected(view, lowest_round).map(|()| lowest_round)?,
         };
+        self.exposed_count = None;
         if let Some(blocked_since) = self.blocked_since.take() {
             let short_wait_end = blocked_since + view.timing.get_pacing_interval() / 2;
             let duration = view.now.saturating_sub(short_wait_end).min(self.get_wait_balance(view));
@@ -215,7 +217,7 @@ impl Proposer {
         let (round, signer) = (parents.0, &view.context.signer);
         let lowest_round =
             (round - view.get_parameters().gc_depth).max(gc_round + 1).min(round - 1);
-        self.suspicion.score_indirect_arrivals(round);
+        self.suspicion.observe_proposal(round);
         let body = VertexBody {
             round,
             author: view.context.own_index,
@@ -240,10 +242,10 @@ impl Proposer {
         vertex
     }
 
-    /// Returns the balance of `wait_budget` at the start of the current wait. A full budget lets
-    /// one wait last the stall timeout.
+    /// Returns the balance of `wait_budget` at the start of the current wait. Its size must not follow
+    /// the measured rounds, or each wait would pay for the next one.
     fn get_wait_balance(&self, view: &View) -> Duration {
-        let burst = view.timing.get_stall_timeout() - view.timing.get_pacing_interval() / 2;
+        let burst = compute_fetch_duration(view, view.get_committee().get_max_faulty());
         let now = self.blocked_since.unwrap_or(view.now);
         Duration::from_micros(self.wait_budget.get_balance(burst.as_micros() as usize, now) as u64)
     }
@@ -271,8 +273,12 @@ impl Proposer {
                 view.timing.get_stall_timeout() * EXCLUSION_TIMEOUT_COUNT
             }
             _ if is_awaiting_peers => view.timing.get_stall_timeout(),
-            true => short_timeout + self.get_wait_balance(view),
-            false => short_timeout,
+            true if self.blocked_since.is_some_and(|it| view.now >= it + short_timeout) => {
+                let count = *(self.exposed_count)
+                    .get_or_insert_with(|| self.selector.count_exposed(view, round));
+                short_timeout + compute_fetch_duration(view, count).min(self.get_wait_balance(view))
+            }
+            _ => short_timeout,
         };
         let timeout_at = *self.blocked_since.get_or_insert(view.now) + timeout;
         if (expected_count > 0 || is_awaiting_peers)
@@ -283,6 +289,14 @@ impl Proposer {
         }
         Ok(())
     }
+}
+
+/// Returns the expected time in which all peers fetch `vertex_count` vertices from this server: half a
+/// pacing interval, and four more for `f` vertices. No wait that avoids the fetch is worth more.
+fn compute_fetch_duration(view: &View, vertex_count: usize) -> Duration {
+    let interval = view.timing.get_pacing_interval();
+    interval / 2
+        + interval * 4 * vertex_count as u32 / view.get_committee().get_max_faulty().max(1) as u32
 }
 
 /// Returns whether the quorum of `round` needs `authors` only because connected peers lag.

@@ -25,7 +25,7 @@ struct AuthorState {
     report: ServerSet,
     /// The requests for the author's vertices since this server's last proposal.
     request_count: usize,
-    /// The vertices without an edge to the author, when this server last was a main source.
+    /// The servers without an edge to the author, when this server last was a main source.
     lacking_count: u16,
 }
 
@@ -105,9 +105,10 @@ impl Suspicion {
         }
     }
 
-    /// Scores the vertices below `round` that came through another peer first. Any peer can make
-    /// its copy overtake the author's, so that costs a timely author nothing.
-    pub fn score_indirect_arrivals(&mut self, round: Round) {
+    /// Scores the vertices below the proposal of `round` that came through another peer first. Any
+    /// peer can make its copy overtake the author's, so that costs a timely author nothing.
+    pub fn observe_proposal(&mut self, round: Round) {
+        self.authors.iter_mut().for_each(|state| state.request_count = 0);
         for (_, arrivals) in self.arrivals.extract_if(..round, |_, _| true) {
             for author in arrivals.indirect.iter() {
                 self.authors[author.as_usize()].update_score(arrivals.direct.contains(author));
@@ -124,26 +125,28 @@ impl Suspicion {
         }
     }
 
-    /// Counts the vertices of this server's latest round without an edge to each author, if a majority
-    /// lacks a much requested parent of its own. Reports come two rounds later, and until then the
-    /// only holder of `f` authors' vertices would send `2f * f` of them a round.
+    /// Counts, for each author, the servers that have shown no edge to it in this server's latest round,
+    /// if that is a majority for a much requested parent of its own. Reports come two rounds later,
+    /// and until then the only holder of `f` authors' vertices would send `2f * f` of them a round.
+    ///
+    /// A vertex that has not arrived counts as lacking, because those authors and `f + 1` honest
+    /// servers are a quorum. So call this again while the proposal waits.
     pub fn count_missing_edges(&mut self, view: &View) {
         let (committee, round) = (view.get_committee(), view.get_own_round());
-        let is_requested = |(_, state): &(_, &mut AuthorState)| {
-            state.request_count > committee.get_size() / REQUESTER_DIVISOR
-        };
-        let requested: ServerSet =
-            committee.iter().zip(&mut self.authors).filter(is_requested).map(|it| it.0).collect();
-        self.authors.iter_mut().for_each(|state| state.request_count = 0);
         let Some(vertices) = view.dag.get_round(round) else { return };
         let Some(own_node) = vertices.get_versions(view.context.own_index).first() else { return };
         let count_lacking = |author| {
             let first_versions = ServerSet::from_iter([author]);
             let parent = NodeSet { first_versions, ..NodeSet::default() };
-            (vertices.authors - vertices.find_children(&parent, 1).first_versions).len()
+            committee.get_size() - vertices.find_children(&parent, 1).first_versions.len()
         };
-        let mut supplied = (requested & own_node.vertex.get_strong_parents()).iter();
-        if supplied.any(|author| count_lacking(author) >= committee.get_majority()) {
+        let is_sole_source = |author: ServerIndex| {
+            self.authors[author.as_usize()].request_count > committee.get_size() / REQUESTER_DIVISOR
+                && count_lacking(author) >= committee.get_majority()
+        };
+        if self.lacking_until == round + 2
+            || own_node.vertex.get_strong_parents().iter().any(is_sole_source)
+        {
             for (author, state) in committee.iter().zip(&mut self.authors) {
                 state.lacking_count = count_lacking(author) as u16;
             }

@@ -175,7 +175,7 @@ fn late_authors_cannot_make_every_round_last_the_stall_timeout_while_another_is_
         proposal.or_else(|| proposer.propose_after(&[])).unwrap();
     }
     let mean_duration = (proposer.now - started_at) / 20;
-    assert!(mean_duration < ROUND_DURATION * 3, "{mean_duration:?}");
+    assert!(mean_duration < ROUND_DURATION * 5 / 2, "{mean_duration:?}");
 }
 
 #[test]
@@ -332,13 +332,41 @@ fn releases_no_vertex_that_adds_a_long_chain_of_an_equivocator() {
 }
 
 #[test]
-fn a_held_vertex_completes_a_quorum_only_after_the_stall_timeout() {
-    let mut proposer = TestProposer::new();
-    let first_round = proposer.sign_round(&[]);
-    proposer.propose_after(&first_round).unwrap();
-    let second_round = proposer.sign_round(&first_round[..5]);
-    let proposals = [(); 6].map(|()| proposer.propose_after(&second_round[2..]));
-    assert_eq!(proposals.iter().position(Option::is_some), Some(5));
+fn the_wait_before_a_held_vertex_completes_a_quorum_grows_with_its_hidden_history() {
+    for (parent_count, expected_index) in [(5, 3), (6, 5)] {
+        let mut proposer = TestProposer::new();
+        let first_round = proposer.sign_round(&[]);
+        proposer.propose_after(&first_round).unwrap();
+        let mut second_round = proposer.sign_round(&first_round[..5]);
+        second_round[5] = proposer.sign_round(&first_round[..parent_count]).remove(5);
+        let proposals = [(); 6].map(|()| proposer.propose_after(&second_round[2..]));
+        assert_eq!(proposals.iter().position(Option::is_some), Some(expected_index));
+    }
+}
+
+#[test]
+fn a_sole_source_waits_for_more_vertices_if_its_quorum_needs_the_requested_authors() {
+    for is_requested in [false, true] {
+        let mut proposer = TestProposer::new();
+        let first_round = proposer.fixture.sign_round(&[]);
+        let own_vertex = proposer.server.view.dag.get_first_version(Round(1), ServerIndex(0));
+        let public_parents = [&[own_vertex.unwrap().clone()], &first_round[..4]].concat();
+        proposer.propose_after(&first_round).unwrap();
+        // Servers 5 and 6 send their vertices only to server 0.
+        let mut vertices = proposer.fixture.sign_round(&public_parents);
+        let all_parents = [&public_parents[..], &first_round[4..]].concat();
+        vertices[4..].clone_from_slice(&proposer.fixture.sign_round(&all_parents)[4..]);
+        if is_requested {
+            let authors = Box::new((5..7).map(ServerIndex).collect());
+            let request = ConsensusMessage::VerticesRequest { round: Round(1), authors };
+            receive_message(&mut proposer.server, proposer.now, 1, request);
+        }
+        // Only three of the vertices that have arrived lack them, which is no majority.
+        let proposal = proposer.propose_after(&vertices[1..]);
+        assert_eq!(proposal.is_none(), is_requested);
+        let proposal = proposal.or_else(|| proposer.propose_after(&vertices)).unwrap();
+        assert_eq!(has_edge(&proposal, &vertices[5]), !is_requested);
+    }
 }
 
 #[test]
