@@ -223,7 +223,6 @@ impl Consensus {
         let deadlines = [
             needs_repair.then_some(self.schedule.next_repair_at),
             proposal_due_at,
-            self.synchronizer.get_verification_deadline(),
             self.get_vertex_request_deadline(),
             self.recovery.get_deadline(),
             self.effects.get_write_deadline(),

@@ -16,9 +16,7 @@ const MAX_PROPOSAL_LAG_ROUNDS: u64 = 3;
 impl Consensus {
     /// Verifies the received vertices, and adds those whose parents are accepted to the DAG.
     pub(super) fn accept_vertices(&mut self) {
-        if self.is_verification_due() {
-            self.admit_vertices();
-        }
+        self.admit_vertices();
         self.network_round = self.view.authors.get_network_round();
         let mut accepted = Vec::new();
         while let Some(resolved) = self.synchronizer.find_resolved(&self.view) {
@@ -121,17 +119,6 @@ impl Consensus {
         let is_downloading =
             self.certifier.get_catch_up_index() > self.certifier.get_executed_index();
         self.certifier.is_dag_out_of_reach(&self.view) || is_far_behind && is_downloading
-    }
-
-    /// Pooled vertices never miss a proposal, and are never requested again.
-    fn is_verification_due(&self) -> bool {
-        let Some(due_at) = self.synchronizer.get_verification_deadline() else { return false };
-        let (view, now) = (&self.view, self.view.now);
-        let is_proposal_due = view.dag.get_quorum_round() >= view.get_own_round()
-            && self.proposer.get_due_time(view) <= now;
-        due_at.min(self.schedule.next_repair_at) <= now
-            || self.get_vertex_request_deadline().is_some_and(|due_at| due_at <= now)
-            || is_proposal_due && self.may_propose() && !self.effects.is_writing()
     }
 
     fn admit_vertices(&mut self) {

@@ -4,7 +4,6 @@ use super::allowance::Allowances;
 use super::fetcher::{Dependency, Fetcher, request_versions};
 use super::parents::verify_differences;
 use super::pending::{PendingSet, PendingVertex};
-use super::unverified::UnverifiedVertices;
 use super::version_check::UncheckedSlots;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
@@ -26,7 +25,8 @@ pub struct VerifiedVertex {
 
 /// The path from a received vertex to the DAG.
 pub struct Synchronizer {
-    unverified: UnverifiedVertices,
+    /// The vertices that have arrived since the last poll, each with its sender.
+    unverified: Vec<(ServerIndex, Arc<Vertex>)>,
     pending: PendingSet,
     allowances: Allowances,
     fetcher: Fetcher,
@@ -37,7 +37,7 @@ impl Synchronizer {
     /// Starts without vertices. `seed` is random.
     pub fn new(committee: Committee, seed: u64) -> Self {
         Self {
-            unverified: UnverifiedVertices::default(),
+            unverified: Vec::new(),
             pending: PendingSet::default(),
             allowances: Allowances::new(committee),
             fetcher: Fetcher::new(committee, seed),
@@ -55,11 +55,6 @@ impl Synchronizer {
         self.fetcher.get_deadline()
     }
 
-    /// Returns when [`Self::verify_vertices`] is due, if a vertex waits for it.
-    pub fn get_verification_deadline(&self) -> Option<Timestamp> {
-        self.unverified.get_deadline()
-    }
-
     /// Queues a valid vertex that may be useful, for batch verification.
     pub fn receive_vertex(
         &mut self,
@@ -75,7 +70,7 @@ impl Synchronizer {
         if is_of_interest(view, &vertex.get_id())
             && !self.merge_duplicate(view, sender, &vertex.get_id())
         {
-            self.unverified.push(view, &self.pending, sender, vertex);
+            self.unverified.push((sender, vertex));
         }
     }
 
@@ -127,7 +122,10 @@ impl Synchronizer {
         effects: &mut Effects,
         max_round: Round,
     ) -> Vec<VerifiedVertex> {
-        let (mut received, excluded) = (self.unverified.take_all(view), view.get_excluded());
+        if self.unverified.is_empty() {
+            return Vec::new();
+        }
+        let (mut received, excluded) = (std::mem::take(&mut self.unverified), view.get_excluded());
         let mut future_vertices: Vec<_> =
             received.extract_if(.., |(_, vertex)| vertex.round > max_round).collect();
         received.retain(|(sender, vertex)| {

@@ -7,7 +7,6 @@ mod parents;
 mod pending;
 mod proofs;
 mod replies;
-mod unverified;
 mod version_check;
 
 pub use intake::{PENDING_WINDOW_ROUNDS, Synchronizer, compute_window};

@@ -68,11 +68,6 @@ impl PendingSet {
         ((id.round, id.author) == (round, author)).then_some(pending)
     }
 
-    /// Returns whether a version of (`round`, `author`) would trigger a pending vertex.
-    pub fn is_awaited(&self, round: Round, author: ServerIndex) -> bool {
-        self.find_waiting((round, Some(author))).is_some()
-    }
-
     /// Adds a vertex from `sender` that is neither pending nor accepted.
     pub fn insert(
         &mut self,

@@ -232,23 +232,3 @@ fn bans_the_sender_of_a_false_proof_and_ignores_a_replayed_one() {
     assert!(authors.get_excluded(Round(5000)).is_empty());
     assert!(!authors.is_new_offence(&twin, Round(5000)));
 }
-
-#[test]
-fn pools_vertices_until_the_pooling_delay_ends_or_one_completes_a_quorum() {
-    let fixture = Fixture::with_size(31);
-    let (mut server, vertices) = (fixture.start_server(Vec::new()), fixture.sign_round(&[]));
-    let pooling_delay = server.view.timing.get_pooling_delay();
-    let mut count_accepted = |now, indexes: std::ops::Range<usize>| {
-        for vertex in &vertices[indexes] {
-            let message = ConsensusMessage::Vertex(vertex.clone());
-            receive_message(&mut server, now, vertex.author.0, message);
-        }
-        server.poll_outputs(now);
-        (server.get_dag().get_authors(Round(1)).len(), server.get_deadline())
-    };
-    assert_eq!(count_accepted(Timestamp::ZERO, 0..17).0, 17);
-    assert_eq!(count_accepted(pooling_delay / 2, 17..19), (17, pooling_delay));
-    assert_eq!(count_accepted(pooling_delay, 0..0).0, 19);
-    assert_eq!(count_accepted(pooling_delay, 19..20).0, 19);
-    assert_eq!(count_accepted(pooling_delay, 20..21).0, 21);
-}
