@@ -151,6 +151,12 @@ impl Timing {
         self.get_round_interval() / 12
     }
 
+    /// Returns how long repair and verification may be overdue before they cause a poll. A busy
+    /// server reads its links this often, so that work then needs no wake-up of its own.
+    pub fn get_timer_slack(&self) -> Duration {
+        self.get_pooling_delay() / 2
+    }
+
     /// Returns the time without progress after which this server repeats its requests to all peers.
     pub fn get_stall_timeout(&self) -> Duration {
         (self.get_round_duration() * 5).max(MIN_STALL_TIMEOUT)

@@ -201,10 +201,13 @@ impl Consensus {
         self.effects.multicast(reachable, messages);
     }
 
-    /// Returns when the next proposal is due, if it waits for nothing else.
+    /// Returns when the next proposal is due, if it waits for nothing else but a write.
     fn get_proposal_time(&self) -> Option<Timestamp> {
         match self.proposal_wait {
             ProposalWait::Timer(due_at) => Some(due_at),
+            ProposalWait::Input if self.effects.is_writing() => {
+                Some(self.proposer.get_due_time(&self.view))
+            }
             ProposalWait::Input | ProposalWait::Backlog(_) | ProposalWait::Quorum { .. } => None,
         }
     }
@@ -220,13 +223,17 @@ impl Consensus {
             ProposalWait::Quorum { timeout_at, .. } => timeout_at,
             ProposalWait::Input => None,
         };
-        let deadlines = [
+        let imprecise_deadlines = [
             needs_repair.then_some(self.schedule.next_repair_at),
-            proposal_due_at,
             self.get_vertex_request_deadline(),
+            self.batches.get_deadline(),
+        ];
+        let slack = self.view.timing.get_timer_slack();
+        let deadlines = [
+            imprecise_deadlines.into_iter().flatten().min().map(|due_at| due_at + slack),
+            proposal_due_at,
             self.recovery.get_deadline(),
             self.effects.get_write_deadline(),
-            self.batches.get_deadline(),
         ];
         let stall_check_at =
             self.schedule.last_stall_check_at + self.view.timing.get_stall_timeout();

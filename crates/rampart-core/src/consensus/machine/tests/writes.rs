@@ -59,3 +59,24 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
     server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
     assert_eq!(append_and_poll(&mut server), Some(3));
 }
+
+#[test]
+fn verification_waits_for_the_next_proposal_during_a_write_and_has_an_imprecise_timer() {
+    let fixture = Fixture::with_size(100);
+    let mut server = start_proposing_server(&fixture);
+    server.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
+    let bytes = fixture.sign_event().as_bytes().clone();
+    let vertex = fixture.sign_vertex(1, &[], |it| it.batch = Some(BatchHeader::compute(&bytes)));
+    for message in [ConsensusMessage::Vertex(vertex), ConsensusMessage::Batch(Payload(bytes))] {
+        receive_message(&mut server, Timestamp::ZERO, 1, message);
+    }
+    let starts_job = |server: &mut Consensus, now| {
+        server.poll_outputs(now).iter().any(|output| matches!(output, ConsensusOutput::Verify(_)))
+    };
+    assert!(!starts_job(&mut server, Timestamp::ZERO));
+    let interval = server.view.timing.get_pacing_interval();
+    let due_at = interval - interval / 6;
+    assert!(!starts_job(&mut server, due_at - Duration::from_micros(1)));
+    assert_eq!(server.get_deadline(), due_at + server.view.timing.get_timer_slack());
+    assert!(starts_job(&mut server, due_at));
+}
