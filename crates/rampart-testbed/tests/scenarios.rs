@@ -69,7 +69,6 @@ define_scenario_tests! {
     lossy_links_keep_committing: "lossy-links",
     distant_server_is_not_censored: "distant-server",
     absent_server_resumes_catch_up: "long-absence",
-    #[ignore = "fails: with 30 ms rounds the server cannot rejoin the DAG; see docs/guarantees.md"]
     server_catches_up_over_saturated_uplinks: "saturated-uplinks",
     batches_for_few_servers_stall_nobody: "partial-batches",
     vertex_attacks_that_start_under_load_stall_nobody: "vertex-attacks",

@@ -30,17 +30,17 @@ impl BatchPauses {
         }
     }
 
-    /// Asks all peers for a pause once in each stall timeout while `is_dag_out_of_reach`, and
+    /// Asks all peers for a pause once in each stall timeout while `needs_pause`, and
     /// ends the pause afterwards.
-    pub fn send_requests(&mut self, view: &View, effects: &mut Effects, is_dag_out_of_reach: bool) {
+    pub fn send_requests(&mut self, view: &View, effects: &mut Effects, needs_pause: bool) {
         let (now, timeout) = (view.now, view.timing.get_stall_timeout());
         let is_due = match self.requested_at {
-            Some(requested_at) => !is_dag_out_of_reach || now >= requested_at + timeout,
-            None => is_dag_out_of_reach,
+            Some(requested_at) => !needs_pause || now >= requested_at + timeout,
+            None => needs_pause,
         };
         if is_due {
-            self.requested_at = is_dag_out_of_reach.then_some(now);
-            let message = ConsensusMessage::PauseBatches { is_paused: is_dag_out_of_reach };
+            self.requested_at = needs_pause.then_some(now);
+            let message = ConsensusMessage::PauseBatches { is_paused: needs_pause };
             effects.multicast(view.peers.get_reachable(), vec![message]);
         }
     }

@@ -1,5 +1,4 @@
-//! Signs checkpoints and gathers commit certificates (L5), and starts catch-up when a certificate
-//! is out of reach (R4).
+//! Signs checkpoints and gathers commit certificates (L5).
 //!
 //! A share goes to a few aggregators, which broadcast the aggregate. That takes two link delays,
 //! but waits for no vertex, and a share that one link loses delays only one aggregator.
@@ -57,11 +56,8 @@ pub struct Certifier {
     invalid_signers: ServerSet,
     /// The highest verified certificate.
     highest: Option<CommitCertificate>,
-    /// Since when `highest` has been above `executed_index`.
-    behind_since: Option<Timestamp>,
     /// When the ledger last executed a commit.
     executed_at: Timestamp,
-    catch_up_index: CommitIndex,
     next_request_at: Timestamp,
     write_started_at: Timestamp,
     /// The moving average of the duration of a group commit.
@@ -79,9 +75,9 @@ impl Certifier {
         self.executed_index
     }
 
-    /// Returns the index up to which the ledger has been told to download the log.
-    pub fn get_catch_up_index(&self) -> CommitIndex {
-        self.catch_up_index
+    /// Returns when the ledger last executed a commit.
+    pub fn get_execution_time(&self) -> Timestamp {
+        self.executed_at
     }
 
     /// Returns when the oldest uncertified checkpoint was executed.
@@ -253,7 +249,7 @@ impl Certifier {
         }
     }
 
-    /// Gives the ledger the highest certificate that it can store, or a target for catch-up.
+    /// Gives the ledger the highest certificate that it can store.
     pub fn certify_checkpoints(&mut self, view: &View, effects: &mut Effects) {
         let aggregated = self.executed.iter().rev().find_map(|(index, commit)| {
             let (context, statement) = (&view.context, Statement::Checkpoint(commit.checkpoint));
@@ -281,7 +277,6 @@ impl Certifier {
             self.advance_to(&certificate);
             effects.push(ConsensusOutput::Ledger(LedgerRequest::Certify(Box::new(certificate))));
         }
-        self.start_catch_up(view, effects);
     }
 
     /// Asks a nearby peer for its certificate while this server's own is overdue, or while it
@@ -299,14 +294,6 @@ impl Certifier {
                 effects.send(peer, self.build_request());
             }
         }
-    }
-
-    /// Returns whether peers have pruned the vertices that this server would need next.
-    pub fn is_dag_out_of_reach(&self, view: &View) -> bool {
-        let reachable_gc_round = view.get_base_round() + view.get_parameters().gc_depth;
-        self.highest
-            .as_ref()
-            .is_some_and(|highest| highest.checkpoint.gc_round > reachable_gc_round)
     }
 
     /// Broadcasts `certificate` if it covers a checkpoint that this server aggregates, and sends it
@@ -335,34 +322,6 @@ impl Certifier {
 
     fn get_highest_index(&self) -> CommitIndex {
         self.highest.as_ref().map_or(CommitIndex(0), |highest| highest.checkpoint.commit_index)
-    }
-
-    fn start_catch_up(&mut self, view: &View, effects: &mut Effects) {
-        let Some(highest) = self
-            .highest
-            .as_ref()
-            .filter(|highest| highest.checkpoint.commit_index > self.executed_index)
-        else {
-            self.behind_since = None;
-            return;
-        };
-        // A download doubles the load of a server that only waits for batches, so one that is close
-        // behind starts it only if its execution has stopped.
-        let timeout = view.timing.get_stall_timeout();
-        let is_close = highest.checkpoint.commit_index
-            <= self.executed_index + view.get_parameters().gc_depth / 2;
-        let behind_since = *self.behind_since.get_or_insert(view.now);
-        let due_at = match is_close {
-            true => behind_since.max(self.executed_at) + timeout * 2,
-            false => behind_since + timeout,
-        };
-        let is_overdue = due_at <= view.now;
-        let is_far_ahead = highest.checkpoint.gc_round > view.get_base_round();
-        if (is_overdue || is_far_ahead) && highest.checkpoint.commit_index > self.catch_up_index {
-            self.catch_up_index = highest.checkpoint.commit_index;
-            effects
-                .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));
-        }
     }
 }
 

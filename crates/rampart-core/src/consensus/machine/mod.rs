@@ -13,7 +13,7 @@ mod vertices;
 
 use super::committer::Committer;
 use crate::consensus::availability::{Availability, BatchPauses};
-use crate::consensus::checkpoint::{Certifier, Delivery};
+use crate::consensus::checkpoint::{CatchUpController, Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Effects, View};
 use crate::consensus::dag::Dag;
@@ -58,6 +58,7 @@ pub struct Consensus {
     committer: Committer,
     delivery: Delivery,
     certifier: Certifier,
+    catch_up: CatchUpController,
     schedule: Schedule,
     /// Vertices of the write-ahead log that lack a parent in the DAG, with their twin parents.
     unreplayed_vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,

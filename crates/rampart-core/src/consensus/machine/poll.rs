@@ -5,7 +5,7 @@ use crate::Timestamp;
 use crate::consensus::proposer::ProposalWait;
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::protocol::ConsensusMessage;
-use rampart_types::Round;
+use rampart_types::{CommitIndex, Round};
 use std::time::Duration;
 
 /// The shortest life of a segment of the write-ahead log.
@@ -31,13 +31,15 @@ impl Consensus {
             self.order_commits();
         }
         self.certifier.certify_checkpoints(&self.view, &mut self.effects);
+        let Self { view, effects, .. } = self;
+        self.catch_up.update_target(view, effects, &self.certifier, self.network_round);
         self.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
         self.forward_excess();
         self.run_availability();
         self.resolve_stall();
-        let is_dag_out_of_reach = self.certifier.is_dag_out_of_reach(&self.view);
-        self.batch_pauses.send_requests(&self.view, &mut self.effects, is_dag_out_of_reach);
+        let is_following = self.catch_up.is_following();
+        self.batch_pauses.send_requests(&self.view, &mut self.effects, is_following);
         let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
         self.report_status(has_advanced);
         self.schedule_next_poll();
@@ -63,18 +65,17 @@ impl Consensus {
             && dag.get_quorum_round() >= self.recovery.get_signing_floor()
             && !self.is_paused()
             && self.network_round <= dag.get_quorum_round() + PENDING_WINDOW_ROUNDS
-            && !self.certifier.is_dag_out_of_reach(&self.view)
+            && !self.catch_up.is_following()
     }
 
     fn run_availability(&mut self) {
         let proposal_due_at = self.get_proposal_time();
         let Self { view, effects, .. } = self;
-        self.batches.review_batches(
-            view,
-            effects,
-            &self.committer,
-            self.certifier.get_catch_up_index(),
-        );
+        let download_index = match self.catch_up.is_following() {
+            true => CommitIndex(u64::MAX),
+            false => self.catch_up.get_target_index(),
+        };
+        self.batches.review_batches(view, effects, &self.committer, download_index);
         self.batches.start_jobs(view, effects, proposal_due_at);
         self.batches.send_pin_report(view, effects, self.mempool.iter_expired_batches());
     }
@@ -183,7 +184,7 @@ impl Consensus {
         let reachable = self.view.peers.get_reachable();
         self.recovery.send_requests(&self.view, &mut self.effects, reachable);
         let mut messages = Vec::new();
-        if self.view.timing.is_stalled(now) && !self.certifier.is_dag_out_of_reach(&self.view) {
+        if self.view.timing.is_stalled(now) && !self.catch_up.skips_vertices() {
             messages.extend(self.build_own_tip());
         }
         if now >= self.schedule.certified_at + 2 * timeout {

@@ -40,6 +40,7 @@ impl Consensus {
             committer: Committer::new(),
             delivery: Delivery::default(),
             certifier: Certifier::default(),
+            catch_up: Default::default(),
             schedule: Schedule {
                 last_stall_check_at: now,
                 certified_at: now,

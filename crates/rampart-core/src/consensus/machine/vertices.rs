@@ -3,9 +3,7 @@
 use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::proposer::{ProposalWait, find_excluded_parents};
-use crate::consensus::synchronizer::{
-    PENDING_WINDOW_ROUNDS, compute_window, gossip_proof, supply_proof, verify_proof,
-};
+use crate::consensus::synchronizer::{compute_window, gossip_proof, supply_proof, verify_proof};
 use crate::protocol::{ConsensusMessage, Payload, WalRecord};
 use rampart_types::{ServerIndex, Vertex, VertexId};
 use std::sync::Arc;
@@ -84,7 +82,7 @@ impl Consensus {
 
     /// Sends the requests for vertices that are due. `is_periodic` is set once in a repair interval.
     pub(super) fn request_vertices(&mut self, is_periodic: bool) {
-        if self.is_waiting_for_download() {
+        if self.catch_up.skips_vertices() {
             return;
         }
         let Self { view, effects, .. } = self;
@@ -109,16 +107,7 @@ impl Consensus {
     /// Returns when [`Self::request_vertices`] next has work, apart from its periodic part.
     pub(super) fn get_vertex_request_deadline(&self) -> Option<Timestamp> {
         let deadline = self.synchronizer.get_deadline();
-        deadline.filter(|_| !self.is_waiting_for_download())
-    }
-
-    /// Returns whether this server requests no vertices, because a download of the log will raise
-    /// its floor. Replies would queue behind that download, and time out.
-    fn is_waiting_for_download(&self) -> bool {
-        let is_far_behind = self.network_round > self.view.get_base_round() + PENDING_WINDOW_ROUNDS;
-        let is_downloading =
-            self.certifier.get_catch_up_index() > self.certifier.get_executed_index();
-        self.certifier.is_dag_out_of_reach(&self.view) || is_far_behind && is_downloading
+        deadline.filter(|_| !self.catch_up.skips_vertices())
     }
 
     fn admit_vertices(&mut self) {

@@ -244,12 +244,15 @@ impl Synchronizer {
 
 /// Returns the rounds for which vertices are kept.
 ///
-/// After a join the federation is at least `gc_depth` and a wave above the floor. Keeping its live
-/// vertices lets the rising floor close the gap, however slowly peers supply the older rounds.
+/// After a join the federation is at least `gc_depth` and a wave above the floor, and further while the
+/// download trails. Keeping its live vertices lets the rising floor close the gap, however slowly peers
+/// supply the older rounds.
 pub fn compute_window(view: &View) -> RangeInclusive<Round> {
     let (parameters, floor) = (view.get_parameters(), view.dag.get_floor());
-    let newest_round =
-        view.get_base_round().max(floor + parameters.gc_depth + parameters.wave_length);
+    let network_round = (view.authors.get_network_round())
+        .min(floor + 2 * parameters.gc_depth)
+        .max(floor + parameters.gc_depth + parameters.wave_length);
+    let newest_round = view.get_base_round().max(network_round);
     floor + 1..=newest_round + PENDING_WINDOW_ROUNDS
 }
 

@@ -111,7 +111,7 @@ impl CatchUp {
         self.append_blocks(log, sources, effects)?;
         let head = log.get_head();
         if self.get_target_index() <= Some(head.commit_index) {
-            // The download continues to its end, which is closer to the live DAG than the target.
+            // A peer's state may have extended the download beyond the target.
             self.target = None;
             let end = self.get_target_size().unwrap_or_default();
             self.states.retain(|index, state| {
@@ -184,7 +184,7 @@ impl CatchUp {
         download.request_chunks(sources, effects.now);
         // Chunks bring only the first state of each log size, and the target may be a later one.
         if let Some(target) = &self.target
-            && download.get_requested_size() >= target.checkpoint.log_size
+            && download.get_verified_size() >= target.checkpoint.log_size
             && effects.check_deadline(self.next_head_request_at)
         {
             sources.request_data(DataRequest::Head);

@@ -3,13 +3,13 @@
 use crate::ledger::LedgerConfig;
 use crate::ledger::effects::Effects;
 use crate::link::{PeerTable, RequestPolicy, RequestTracker};
-use crate::protocol::{DataRequest, LedgerMessage};
+use crate::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES};
 use crate::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// The smallest chunk. Each one costs a certificate check.
+/// The smallest chunk, unless the configured size is less. Each one costs a certificate check.
 const MIN_CHUNK_BYTES: usize = 16 << 10;
 /// The number of requests that may always be outstanding.
 const MIN_REQUEST_COUNT: usize = 4;
@@ -26,7 +26,7 @@ const MAX_REQUESTS_PER_SOURCE: usize = 4;
 /// sources take up their own requests, but cannot shrink the window.
 pub(in crate::ledger) struct Sources {
     request_timeout: Duration,
-    max_chunk_bytes: usize,
+    chunk_bytes: usize,
     chunks_per_window: usize,
     peers: PeerTable,
     tracker: RequestTracker<DataRequest>,
@@ -40,7 +40,7 @@ impl Sources {
     pub fn new(committee: Committee, config: &LedgerConfig, seed: u64) -> Self {
         Self {
             request_timeout: config.request_timeout,
-            max_chunk_bytes: config.chunk_bytes.clamp(1, crate::protocol::MAX_CHUNK_BYTES),
+            chunk_bytes: config.chunk_bytes.clamp(1, MAX_CHUNK_BYTES),
             chunks_per_window: (MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()))
                 .min(MAX_REQUESTS_PER_SOURCE * committee.get_size()),
             peers: PeerTable::new(committee),
@@ -56,14 +56,14 @@ impl Sources {
 
     /// Starts the window of a new download at one full chunk.
     pub fn open_window(&mut self, now: Timestamp) {
-        self.recent_replies.push_back((now, self.max_chunk_bytes));
+        self.recent_replies.push_back((now, self.chunk_bytes));
     }
 
-    /// Returns the size of the next chunk to request.
+    /// Returns the size of the next chunk to request. It may exceed a small configured size, which
+    /// would limit the download to a few entries in a round trip.
     pub fn compute_chunk_bytes(&self) -> usize {
         (self.count_window_bytes() / self.chunks_per_window)
-            .max(MIN_CHUNK_BYTES)
-            .min(self.max_chunk_bytes)
+            .clamp(self.chunk_bytes.min(MIN_CHUNK_BYTES), self.chunk_bytes.max(2 * MIN_CHUNK_BYTES))
     }
 
     /// Returns the number of further requests that fit the window in the current poll.

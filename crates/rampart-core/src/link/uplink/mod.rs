@@ -221,6 +221,11 @@ impl<P: Clone> UplinkScheduler<P> {
         } else if has_control {
             self.control_peers |= recipients;
         }
+        let batches = messages.iter().filter(|it| it.class == TrafficClass::OwnBatch);
+        self.credit_replies(
+            self.connected_peers - recipients,
+            batches.map(|it| it.byte_count).sum(),
+        );
         let mut dropped_count = 0;
         for peer in order {
             for message in messages {
@@ -304,6 +309,17 @@ impl<P: Clone> UplinkScheduler<P> {
         let due_at = if self.batch_order.is_empty() { reply_due_at } else { Some(Timestamp::ZERO) };
         let deferral_end = (!self.deferred_peers.is_empty()).then_some(self.deferred_until);
         due_at.map(|it| it.max(self.pacer.get_paused_until())).into_iter().chain(deferral_end).min()
+    }
+
+    /// Lets the `paused_peers`, which do not get a batch of `byte_count` bytes, have that much more in
+    /// replies. Their download then outruns the log at any load, and costs no more than the batch would.
+    fn credit_replies(&mut self, paused_peers: ServerSet, byte_count: usize) {
+        for peer in paused_peers.iter().filter(|_| byte_count > 0) {
+            let usage = &mut self.peers[peer.as_usize()].reply_usage;
+            self.reply_order.remove(&(*usage, peer));
+            *usage = usage.saturating_sub(byte_count as u64);
+            self.schedule_reply(peer);
+        }
     }
 
     /// Returns `peers` with the farthest first, because their deliveries end the round. Ties start

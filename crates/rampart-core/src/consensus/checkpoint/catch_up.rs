@@ -1,0 +1,79 @@
+//! Decides when the ledger downloads the log, and up to which certificate (R4).
+//!
+//! Events reach a server as live batches or as downloaded entries, and a link that is more than half
+//! full cannot carry both. So a server either *follows* the newest certificate with its download
+//! while its peers pause their batches, or receives batches and downloads to a fixed target.
+
+use super::Certifier;
+use crate::Timestamp;
+use crate::consensus::common::{ConsensusOutput, Effects, View};
+use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
+use crate::protocol::LedgerRequest;
+use rampart_types::{CommitIndex, Round};
+
+/// The state of the download, as consensus controls it.
+#[derive(Default)]
+pub struct CatchUpController {
+    target_index: CommitIndex,
+    is_following: bool,
+    /// Whether the highest certificate is more than `gc_depth / 2` commits ahead of execution.
+    is_far_behind: bool,
+    /// Since when that certificate has been ahead of execution without a download.
+    behind_since: Option<Timestamp>,
+}
+
+impl CatchUpController {
+    /// Returns the index up to which the ledger has been told to download the log.
+    pub fn get_target_index(&self) -> CommitIndex {
+        self.target_index
+    }
+
+    /// Returns whether the download replaces live batches. The server then proposes nothing.
+    pub fn is_following(&self) -> bool {
+        self.is_following
+    }
+
+    /// Returns whether this server requests no vertices, because the download will raise its floor
+    /// above them.
+    pub fn skips_vertices(&self) -> bool {
+        self.is_following && self.is_far_behind
+    }
+
+    /// Starts or extends the download if that is due. `f + 1` authors have reached `network_round`.
+    pub fn update_target(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        certifier: &Certifier,
+        network_round: Round,
+    ) {
+        let Some(highest) = certifier.get_highest() else { return };
+        let (index, executed_index) =
+            (highest.checkpoint.commit_index, certifier.get_executed_index());
+        let is_downloading = self.target_index > executed_index;
+        let is_below_gc_round = highest.checkpoint.gc_round > view.get_base_round();
+        let is_dag_behind = network_round > view.get_base_round() + PENDING_WINDOW_ROUNDS;
+        self.is_far_behind = index > executed_index + view.get_parameters().gc_depth / 2;
+        self.is_following = is_below_gc_round
+            || match self.is_following {
+                true => is_dag_behind || self.is_far_behind,
+                false => is_dag_behind && is_downloading,
+            };
+        if index <= executed_index || is_downloading && !self.is_following {
+            self.behind_since = None;
+            return;
+        }
+        // A server that is close behind probably has the batches, unless its execution has stopped.
+        let timeout = view.timing.get_stall_timeout();
+        let behind_since = *self.behind_since.get_or_insert(view.now);
+        let due_at = match self.is_far_behind {
+            true => behind_since + timeout,
+            false => behind_since.max(certifier.get_execution_time()) + timeout * 2,
+        };
+        if (self.is_following || due_at <= view.now) && index > self.target_index {
+            self.target_index = index;
+            effects
+                .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));
+        }
+    }
+}
