@@ -1,12 +1,14 @@
 //! What both machines know of their links, and how they share them.
 
 mod backoff;
+mod downlink_meter;
 mod peer_table;
 mod request_tracker;
 mod token_bucket;
 mod uplink;
 
 pub use backoff::*;
+pub use downlink_meter::*;
 pub use peer_table::*;
 pub use request_tracker::*;
 pub use token_bucket::*;

@@ -25,6 +25,7 @@ pub struct PeerTable {
     banned_until: BTreeMap<ServerIndex, Timestamp>,
     /// The keys of `banned_until`.
     banned: ServerSet,
+    is_downlink_congested: bool,
 }
 
 impl PeerTable {
@@ -37,6 +38,7 @@ impl PeerTable {
             round_trip_bound: OnceCell::new(),
             banned_until: BTreeMap::new(),
             banned: ServerSet::EMPTY,
+            is_downlink_congested: false,
         }
     }
 
@@ -48,6 +50,16 @@ impl PeerTable {
             LinkEvent::Disconnected => self.connected.remove(peer),
             LinkEvent::RoundTrip(round_trip) => self.round_trips[peer.as_usize()] = round_trip,
         }
+    }
+
+    /// Returns whether replies queue on this server's own downlink.
+    pub fn is_downlink_congested(&self) -> bool {
+        self.is_downlink_congested
+    }
+
+    /// Changes the result of [`Self::is_downlink_congested`].
+    pub fn set_downlink_congested(&mut self, is_congested: bool) {
+        self.is_downlink_congested = is_congested;
     }
 
     /// Returns the connected peers that are not banned.

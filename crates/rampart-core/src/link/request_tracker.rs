@@ -17,6 +17,8 @@ use std::time::Duration;
 const INITIAL_FAILURE_RATE: f32 = 0.25;
 /// The cost of a certain failure in the ranking of sources, in timeouts.
 const FAILURE_COST_TIMEOUTS: f32 = 4.0;
+/// The time that a reply is expected to wait on a congested downlink.
+const CONGESTION_DELAY: Duration = Duration::from_millis(500);
 
 /// How the items of one tracker are requested.
 #[derive(Clone, Debug)]
@@ -32,6 +34,21 @@ pub struct RequestPolicy {
     pub max_outstanding_count: usize,
     /// The limit on the outstanding requests to one source.
     pub max_requests_per_source: usize,
+}
+
+impl RequestPolicy {
+    /// Replies are late on a congested downlink, and every further request makes them later.
+    fn adapt_to_congestion(&self, peers: &PeerTable, server_count: usize) -> Self {
+        if !peers.is_downlink_congested() {
+            return self.clone();
+        }
+        Self {
+            timeout: self.timeout + CONGESTION_DELAY,
+            fan_out: 1..=1,
+            max_outstanding_count: self.max_outstanding_count.min(server_count / 4 + 1),
+            ..*self
+        }
+    }
 }
 
 #[derive(Default)]
@@ -194,6 +211,7 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         mut get_sources: impl FnMut(Key) -> ServerSet,
     ) -> Vec<(ServerIndex, Key)> {
         self.expire_deadlines(now);
+        let policy = &policy.adapt_to_congestion(peers, self.sources.len());
         let (mut requests, mut costs) = (Vec::new(), None);
         let idle_duration = policy.timeout / 2 * self.idle_factor;
         while self.outstanding_count < policy.max_outstanding_count

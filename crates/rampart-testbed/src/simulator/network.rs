@@ -31,6 +31,8 @@ pub struct SlowDownlink {
     pub server: ServerIndex,
     pub period: Range<Duration>,
     pub rate_factor: f64,
+    /// The queueing delay above which that downlink drops writes, also after `period`.
+    pub max_delay: Duration,
 }
 
 /// What a [`LinkRule`] does to a message.
@@ -200,8 +202,10 @@ impl Network {
 
     /// Returns the time for which `transmission` still waits for its recipient's downlink.
     pub fn enter_downlink(&mut self, now: Duration, transmission: &mut Transmission) -> Duration {
-        match (&mut self.links, std::mem::replace(&mut transmission.has_passed_downlink, true)) {
-            (Links::WideArea(links), false) => links.enter_downlink(now, transmission),
+        match &mut self.links {
+            Links::WideArea(links) if !transmission.has_passed_downlink => {
+                links.enter_downlink(now, transmission)
+            }
             _ => Duration::ZERO,
         }
     }

@@ -40,6 +40,8 @@ pub struct WideAreaLinks {
     downlinks: Vec<Duration>,
     /// By connection, the arrival of the last retransmission, which blocks everything behind it.
     retransmissions: Vec<Duration>,
+    /// By sender, the next retransmission to the slow downlink, and the number of consecutive drops.
+    backoffs: Vec<(Duration, u32)>,
     link_rates: Vec<u64>,
     packet_loss_probability: f64,
     slow_downlink: Option<SlowDownlink>,
@@ -59,6 +61,7 @@ impl WideAreaLinks {
             uplinks: vec![Duration::ZERO; server_count],
             downlinks: vec![Duration::ZERO; server_count],
             retransmissions: vec![Duration::ZERO; server_count * server_count],
+            backoffs: vec![(Duration::ZERO, 0); server_count],
             link_rates,
             packet_loss_probability,
             slow_downlink,
@@ -72,8 +75,12 @@ impl WideAreaLinks {
     }
 
     /// Queues `transmission` on its recipient's downlink, where nothing overtakes, and returns the
-    /// time for which it waits behind other messages.
-    pub fn enter_downlink(&mut self, now: Duration, transmission: &Transmission) -> Duration {
+    /// time for which it waits behind other messages or for its retransmission.
+    pub fn enter_downlink(&mut self, now: Duration, transmission: &mut Transmission) -> Duration {
+        if let Some(retransmit_at) = self.try_drop(now, transmission) {
+            return retransmit_at - now;
+        }
+        transmission.has_passed_downlink = true;
         let rate_factor = (self.slow_downlink.as_ref())
             .filter(|slow| slow.server == transmission.recipient && slow.period.contains(&now))
             .map_or(1.0, |slow| slow.rate_factor);
@@ -83,6 +90,24 @@ impl WideAreaLinks {
         let delay = done_at.saturating_sub(now);
         *done_at = now + delay + duration;
         delay.max(self.machines.receive_packets(now, transmission) - now)
+    }
+
+    /// Returns when `transmission` is sent again, if the slow downlink's buffer is full or its
+    /// connection waits for a retransmission timeout. Each consecutive drop doubles that timeout.
+    fn try_drop(&mut self, now: Duration, transmission: &Transmission) -> Option<Duration> {
+        let Transmission { sender, recipient, .. } = *transmission;
+        let slow = self.slow_downlink.as_ref().filter(|slow| slow.server == recipient)?;
+        let is_full = self.downlinks[recipient.as_usize()].saturating_sub(now) > slow.max_delay;
+        let timeout =
+            TAIL_LOSS_TIMEOUT + self.get_round_trip(sender.as_usize(), recipient.as_usize());
+        let (retransmit_at, drop_count) = &mut self.backoffs[sender.as_usize()];
+        if now >= *retransmit_at && is_full {
+            *retransmit_at = now + timeout * 2u32.pow(*drop_count);
+            *drop_count += 1;
+        } else if now >= *retransmit_at {
+            *drop_count = 0;
+        }
+        (now < *retransmit_at).then_some(*retransmit_at)
     }
 
     fn compute_wire_duration(&self, transmission: &Transmission, server: ServerIndex) -> Duration {

@@ -16,8 +16,6 @@ use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
 use rand::seq::IteratorRandom;
 use std::time::Duration;
 
-/// The duration of `--slow-downlink-percent`.
-const SLOW_DOWNLINK_DURATION: Duration = Duration::from_secs(6);
 /// The uplink for which the default `round_payload_bytes` is sized.
 const DEFAULT_UPLINK_MBIT: f64 = 200.0;
 /// The number of servers that share `--machine-packet-rate`.
@@ -68,10 +66,15 @@ pub struct WideAreaArguments {
     /// The share of packets that TCP retransmits.
     #[arg(long, default_value_t = 0.1)]
     loss_percent: f64,
-    /// Lowers one honest server's downlink to this share of its rate for the first 6 s of the
-    /// measurement.
+    /// Lowers one honest server's downlink to this share of its rate when the measurement starts.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
     slow_downlink_percent: Option<u8>,
+    /// The duration of `--slow-downlink-percent`.
+    #[arg(long, default_value_t = 6)]
+    slow_downlink_seconds: u32,
+    /// The queueing delay above which that server's downlink drops writes [default: no limit].
+    #[arg(long, requires = "slow_downlink_percent")]
+    downlink_buffer_ms: Option<u64>,
     /// The share of the servers, at most a third, that crash when the measurement starts. They
     /// replace as many Byzantine servers.
     #[arg(long, default_value_t = 0)]
@@ -311,7 +314,8 @@ impl WideAreaArguments {
         Some(SlowDownlink {
             rate_factor: f64::from(self.slow_downlink_percent?) / 100.0,
             server: (scenario.get_honest_set() - scenario.stopped_servers).iter().next()?,
-            period: start..start + SLOW_DOWNLINK_DURATION,
+            period: start..start + Duration::from_secs(self.slow_downlink_seconds.into()),
+            max_delay: self.downlink_buffer_ms.map_or(Duration::MAX, Duration::from_millis),
         })
     }
 }

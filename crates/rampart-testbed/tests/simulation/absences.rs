@@ -188,3 +188,14 @@ fn a_quarter_of_the_servers_returns_together_at_the_peak_load() {
     assert!(report.return_durations.iter().all(|it| *it < Duration::MAX), "{report:?}");
     assert!(report.worst_server_p99 < Duration::from_secs(3), "{report:?}");
 }
+
+/// At this rate live batches take 55% of the link, as 60,000 events/s do at 400 servers.
+#[test]
+fn a_server_recovers_from_a_congested_downlink_at_twice_the_peak_load() {
+    let report = crate::bandwidth::run_model(
+        "--servers 31 --uplink-mbit 15.5 --rate 4650 --seconds 12 --slow-downlink-percent 20 \
+         --slow-downlink-seconds 2 --downlink-buffer-ms 200",
+    );
+    assert!(report.quantiles[0] < Duration::from_secs(2), "{report:?}");
+    assert!(report.quantiles[1] < LATENCY_LIMIT, "{report:?}");
+}

@@ -13,6 +13,7 @@ impl Consensus {
         match input {
             ConsensusInput::Message { sender, message } => {
                 if !self.view.peers.is_banned(sender) && self.can_handle(&message) {
+                    self.meter_message(sender, &message);
                     self.route_message(sender, message);
                 }
             }

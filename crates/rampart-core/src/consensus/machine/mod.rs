@@ -1,6 +1,7 @@
 //! Connects the components of consensus: `startup` builds them from the write-ahead log, `inputs`
 //! routes each input to one of them, and `poll` runs them in order.
 
+mod congestion;
 mod forwarding;
 mod inputs;
 mod poll;
@@ -22,6 +23,7 @@ use crate::consensus::proposer::{ProposalWait, Proposer};
 use crate::consensus::recovery::Recovery;
 use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::synchronizer::Synchronizer;
+use crate::link::DownlinkMeter;
 use crate::{Machine, Timestamp};
 use rampart_types::{BatchHeader, Round, Vertex, VertexId};
 use std::sync::Arc;
@@ -59,6 +61,7 @@ pub struct Consensus {
     delivery: Delivery,
     certifier: Certifier,
     catch_up: CatchUpController,
+    downlink: DownlinkMeter,
     schedule: Schedule,
     /// Vertices of the write-ahead log that lack a parent in the DAG, with their twin parents.
     unreplayed_vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,
@@ -104,9 +107,12 @@ impl Machine for Consensus {
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<ConsensusOutput> {
         self.view.now = now;
+        self.limit_requests();
         self.run_components();
         self.ban_reported_peers();
-        self.effects.take_outputs()
+        let outputs = self.effects.take_outputs();
+        self.meter_requests(&outputs);
+        outputs
     }
 
     fn get_deadline(&self) -> Timestamp {

@@ -4,7 +4,7 @@ use super::*;
 use crate::Context;
 use crate::consensus::common::{ConsensusConfig, Effects, Timing, View};
 use crate::consensus::dag::Authors;
-use crate::link::PeerTable;
+use crate::link::{DownlinkMeter, PeerTable};
 use crate::protocol::{WalContents, WalRecord};
 use rampart_types::{Batch, CertifiedState, Committee};
 use rand::{Rng, SeedableRng};
@@ -41,6 +41,7 @@ impl Consensus {
             delivery: Delivery::default(),
             certifier: Certifier::default(),
             catch_up: Default::default(),
+            downlink: DownlinkMeter::new(committee, config.upload_bytes_per_second),
             schedule: Schedule {
                 last_stall_check_at: now,
                 certified_at: now,

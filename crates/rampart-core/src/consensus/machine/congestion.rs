@@ -1,0 +1,50 @@
+//! Connects the meter of the downlink to the requests for vertices and batches (S2).
+
+use super::Consensus;
+use crate::consensus::common::ConsensusOutput;
+use crate::protocol::{ConsensusMessage, Message};
+use rampart_types::ServerIndex;
+
+impl Consensus {
+    /// Limits the requests of this poll if the downlink is congested. A download always fills it.
+    pub(super) fn limit_requests(&mut self) {
+        let is_downloading = self.catch_up.get_target_index() > self.certifier.get_executed_index();
+        let is_congested = is_downloading || self.downlink.is_congested(self.view.now);
+        self.view.peers.set_downlink_congested(is_congested);
+    }
+
+    pub(super) fn meter_message(&mut self, sender: ServerIndex, message: &ConsensusMessage) {
+        let byte_count = match message {
+            ConsensusMessage::Vertex(_) => self.estimate_vertex_bytes(),
+            ConsensusMessage::Batch(payload) => payload.0.len(),
+            _ => return,
+        };
+        self.downlink.observe_data(sender, byte_count, self.view.now);
+    }
+
+    pub(super) fn meter_requests(&mut self, outputs: &[ConsensusOutput]) {
+        for output in outputs {
+            let ConsensusOutput::Send(envelope) = output else { continue };
+            for message in &envelope.messages {
+                let byte_count = match message {
+                    Message::Consensus(ConsensusMessage::VerticesRequest { authors, .. }) => {
+                        authors.len() * self.estimate_vertex_bytes()
+                    }
+                    Message::Consensus(ConsensusMessage::BatchRequest { header, .. }) => {
+                        header.size as usize
+                    }
+                    _ => continue,
+                };
+                for peer in envelope.recipients.iter() {
+                    self.downlink.observe_request(peer, byte_count);
+                }
+            }
+        }
+    }
+
+    /// Returns the mean size of this server's own vertices, which no peer controls.
+    fn estimate_vertex_bytes(&self) -> usize {
+        let counters = &self.effects.counters;
+        (counters.proposed_vertex_bytes / counters.proposed_vertex_count.max(1)) as usize
+    }
+}
