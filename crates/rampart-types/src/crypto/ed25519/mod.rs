@@ -1,0 +1,185 @@
+//! Ed25519 under the ZIP-215 rules, on which single and batch verification agree.
+//!
+//! The signed bytes are always `len(namespace) || namespace || message`.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+#[cfg(test)]
+mod tests;
+
+use super::search::{find_invalid_indexes, split_range};
+use crate::Signature;
+use commonware_codec::{DecodeFixed, Encode, EncodeFixed};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use std::ops::Range;
+
+/// Larger batches gain little. The limit also bounds how often a signature is verified again.
+const MAX_BATCH_SIZE: usize = 2048;
+
+/// The code that verifies batches. All follow ZIP-215, so the choice affects only speed.
+#[derive(Clone, Copy, Debug)]
+enum BatchBackend {
+    #[cfg(target_arch = "x86_64")]
+    Avx512(avx512::Avx512Verifier),
+    /// Has vector code for AVX2.
+    Zebra,
+    /// Has vector code for NEON.
+    Commonware,
+}
+
+impl BatchBackend {
+    /// Returns the fastest backend on this CPU.
+    fn detect() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(verifier) = avx512::Avx512Verifier::detect() {
+            return Self::Avx512(verifier);
+        }
+        #[cfg(target_arch = "x86_64")]
+        let has_avx2 = is_x86_feature_detected!("avx2");
+        #[cfg(not(target_arch = "x86_64"))]
+        let has_avx2 = false;
+        if has_avx2 { Self::Zebra } else { Self::Commonware }
+    }
+
+    /// Returns the size below which a group is faster to verify one by one.
+    fn get_min_batch_size(self) -> usize {
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512(_) => 6,
+            Self::Zebra => 2,
+            Self::Commonware => 8,
+        }
+    }
+
+    /// Returns whether all signatures of `batch` are valid.
+    fn verify_batch<const N: usize>(
+        self,
+        namespace: &[u8],
+        batch: &[SignedMessage<[u8; N]>],
+        coefficient_rng: &mut ChaCha20Rng,
+    ) -> bool {
+        let prefix = [&namespace.len().encode(), namespace].concat();
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512(verifier) => verifier.verify_batch(&prefix, batch, coefficient_rng),
+            Self::Zebra => {
+                let mut verifier = ed25519_zebra::batch::Verifier::new();
+                for item in batch {
+                    let signed_bytes = [&prefix[..], &item.message].concat();
+                    verifier.queue((item.key.into(), item.signature.0.into(), &signed_bytes));
+                }
+                verifier.verify(coefficient_rng).is_ok()
+            }
+            Self::Commonware => signing::VerifyingKey::verify_batch(
+                coefficient_rng,
+                &batch.iter().map(|item| (item.decode_fields(), &item.message)).collect::<Vec<_>>(),
+                |_, ((public_key, signature), message)| BatchEntry {
+                    namespace,
+                    message: *message,
+                    public_key,
+                    signature,
+                },
+                &Sequential,
+            ),
+        }
+    }
+}
+
+/// An Ed25519 secret key.
+#[derive(Clone)]
+pub(super) struct SigningKey(signing::SigningKey);
+
+impl SigningKey {
+    /// Expands an RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(DecodeFixed::decode_fixed(seed).expect("any 32 bytes are a seed"))
+    }
+
+    pub fn get_seed(&self) -> [u8; 32] {
+        self.0.encode_fixed()
+    }
+
+    pub fn get_public_key(&self) -> [u8; 32] {
+        self.0.verifying_key().encode_fixed()
+    }
+
+    pub fn sign(&self, namespace: &[u8], message: &[u8]) -> Signature {
+        Signature(self.0.sign(namespace, message).encode_fixed())
+    }
+}
+
+/// A signature with its public key and message.
+pub(super) struct SignedMessage<M> {
+    key: [u8; 32],
+    signature: Signature,
+    message: M,
+}
+
+impl<M: AsRef<[u8]>> SignedMessage<M> {
+    pub fn new(key: [u8; 32], signature: Signature, message: M) -> Self {
+        Self { key, signature, message }
+    }
+
+    pub fn is_valid(&self, namespace: &[u8]) -> bool {
+        let (key, signature) = self.decode_fields();
+        key.verify(namespace, self.message.as_ref(), &signature)
+    }
+
+    fn decode_fields(&self) -> (signing::VerifyingKey, signing::Signature) {
+        (
+            DecodeFixed::decode_fixed(self.key).expect("decoding does not validate the point"),
+            DecodeFixed::decode_fixed(self.signature.0).expect("any 64 bytes decode"),
+        )
+    }
+}
+
+/// Returns the ascending indexes of the `items` whose signature is invalid.
+pub(super) fn find_invalid_signatures<const N: usize>(
+    namespace: &[u8],
+    items: &[SignedMessage<[u8; N]>],
+) -> Vec<usize> {
+    find_invalid_with_backend(BatchBackend::detect(), namespace, items)
+}
+
+fn find_invalid_with_backend<const N: usize>(
+    backend: BatchBackend,
+    namespace: &[u8],
+    items: &[SignedMessage<[u8; N]>],
+) -> Vec<usize> {
+    let mut coefficient_rng = derive_coefficient_rng(namespace, items);
+    let mut is_valid = |range: Range<usize>| match &items[range] {
+        [item] => item.is_valid(namespace),
+        batch => backend.verify_batch(namespace, batch, &mut coefficient_rng),
+    };
+    split_range(0..items.len(), items.len().div_ceil(MAX_BATCH_SIZE))
+        .flat_map(|batch| find_invalid_indexes(batch, backend.get_min_batch_size(), &mut is_valid))
+        .collect()
+}
+
+/// Seeds the batch coefficients with every input (Fiat-Shamir). The result is deterministic, and
+/// a forger who adjusts any signature to the coefficients thereby changes them.
+fn derive_coefficient_rng<const N: usize>(
+    namespace: &[u8],
+    items: &[SignedMessage<[u8; N]>],
+) -> ChaCha20Rng {
+    let mut transcript = Vec::with_capacity(namespace.len() + items.len() * (96 + N));
+    transcript.extend_from_slice(namespace);
+    for item in items {
+        transcript.extend_from_slice(&item.key);
+        transcript.extend_from_slice(&item.signature.0);
+        transcript.extend_from_slice(&item.message);
+    }
+    ChaCha20Rng::from_seed(blake3::derive_key("rampart/ed25519_batch/v1", &transcript))
+}
+
+/// Returns whether `key` encodes a curve point that is not of small order.
+///
+/// Anyone can sign for a small-order key, in its canonical or non-canonical encodings.
+pub fn is_strong_key(key: &[u8; 32]) -> bool {
+    CompressedEdwardsY(*key).decompress().is_some_and(|point| !point.is_small_order())
+}

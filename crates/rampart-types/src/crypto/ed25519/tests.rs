@@ -1,0 +1,114 @@
+//! Compares the batch backends with each other and with single checks.
+
+use super::*;
+use curve25519_dalek::{Scalar, constants::EIGHT_TORSION};
+use std::collections::BTreeSet;
+
+const NAMESPACE: &[u8] = b"test";
+
+fn list_backends() -> [BatchBackend; 3] {
+    [BatchBackend::detect(), BatchBackend::Commonware, BatchBackend::Zebra]
+}
+
+fn sign_item(index: u8) -> SignedMessage<[u8; 1]> {
+    let key = SigningKey::from_seed([index; 32]);
+    SignedMessage::new(key.get_public_key(), key.sign(NAMESPACE, &[index]), [index])
+}
+
+/// Returns a signature with a small-order key and commitment, which is valid if `scalar` is 0.
+fn build_torsion_item(index: usize, scalar: [u8; 32]) -> SignedMessage<[u8; 1]> {
+    let [key, commitment] = [index, 7 - index].map(|index| EIGHT_TORSION[index].compress().0);
+    let signature = Signature([commitment, scalar].as_flattened().try_into().unwrap());
+    SignedMessage::new(key, signature, [0])
+}
+
+#[test]
+fn all_backends_find_the_same_invalid_signatures() {
+    let mut items: Vec<_> = (0..64).map(sign_item).collect();
+    items.extend((0..8).map(|index| build_torsion_item(index, [0; 32])));
+    let backends = list_backends();
+    for backend in backends {
+        let mut rng = derive_coefficient_rng(NAMESPACE, &items);
+        assert!(backend.verify_batch(NAMESPACE, &items, &mut rng), "{backend:?}");
+    }
+    let mut group_order = (-Scalar::ONE).to_bytes();
+    group_order[0] += 1;
+    items[3].message = [0xff];
+    items[40] = build_torsion_item(1, group_order);
+    for backend in backends {
+        assert_eq!(find_invalid_with_backend(backend, NAMESPACE, &items), [3, 40]);
+    }
+}
+
+/// The search checks a rejected batch again one by one, so only this test sees a false rejection.
+#[test]
+fn all_backends_accept_valid_batches_of_every_size() {
+    let items: Vec<_> = (0..=u8::MAX).cycle().take(MAX_BATCH_SIZE).map(sign_item).collect();
+    for backend in list_backends() {
+        for size in (1..=33).chain([100, 255, 256, 700, MAX_BATCH_SIZE]) {
+            let mut rng = derive_coefficient_rng(NAMESPACE, &items[..size]);
+            assert!(backend.verify_batch(NAMESPACE, &items[..size], &mut rng), "{backend:?}");
+        }
+    }
+}
+
+#[test]
+fn all_backends_reject_a_batch_with_any_flipped_bit() {
+    for bit in 0..8 * (32 + 64 + 1) {
+        let mut items: Vec<_> = (0..9).map(sign_item).collect();
+        let SignedMessage { key, signature, message } = &mut items[bit % 9];
+        let mut bytes = key.iter_mut().chain(&mut signature.0).chain(message);
+        *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        for backend in list_backends() {
+            let mut rng = derive_coefficient_rng(NAMESPACE, &items);
+            assert!(!backend.verify_batch(NAMESPACE, &items, &mut rng), "{backend:?}: {bit}");
+        }
+    }
+}
+
+#[test]
+fn all_backends_reject_two_errors_that_cancel_in_a_plain_sum() {
+    let mut items: Vec<_> = (0..9).map(sign_item).collect();
+    for (item, error) in items.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+        let response = &mut item.signature.0.as_chunks_mut().0[1];
+        *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+    }
+    for backend in list_backends() {
+        assert_eq!(find_invalid_with_backend(backend, NAMESPACE, &items), [0, 1]);
+    }
+}
+
+/// Servers with different CPUs use different backends, and must accept the same encodings.
+#[test]
+fn all_backends_agree_with_single_checks_on_non_canonical_points() {
+    // Each `y` from `p` to `p + 18` and each small-order point, with both sign bits.
+    let unreduced_points = (0xed..=0xff).map(|low_byte| {
+        let mut encoding = [0xff; 32];
+        encoding[0] = low_byte;
+        encoding
+    });
+    let encodings = unreduced_points.chain(EIGHT_TORSION.map(|point| point.compress().0));
+    let encodings = encodings.flat_map(|encoding| {
+        [0, 0x80].map(|sign_bit| {
+            let mut encoding = encoding;
+            encoding[31] = encoding[31] & 0x7f | sign_bit;
+            encoding
+        })
+    });
+    let encodings: BTreeSet<_> = encodings.collect();
+    let mut valid_count = 0;
+    for (key, commitment) in
+        encodings.iter().flat_map(|key| encodings.iter().map(move |other| (*key, *other)))
+    {
+        let signature = Signature([commitment, [0; 32]].as_flattened().try_into().unwrap());
+        let items = [SignedMessage::new(key, signature, [0]), sign_item(1)];
+        let expected = items[0].is_valid(NAMESPACE);
+        valid_count += usize::from(expected);
+        for backend in list_backends() {
+            let mut rng = derive_coefficient_rng(NAMESPACE, &items);
+            let actual = backend.verify_batch(NAMESPACE, &items, &mut rng);
+            assert_eq!(actual, expected, "{backend:?}: {key:x?} {commitment:x?}");
+        }
+    }
+    assert_eq!(valid_count, 14 * 14, "ZIP-215 has 14 encodings of small-order points");
+}
