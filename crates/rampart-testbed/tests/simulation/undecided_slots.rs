@@ -140,31 +140,26 @@ fn burst_of_commits_on_f_plus_one_servers_reaches_the_rest_after_liars_stop_liar
 }
 
 #[test]
-fn a_fallback_anchor_decides_a_chain_of_waves_after_a_power_loss() -> TestResult {
-    let (mut simulation, mut liars) = start_with_scripted_liar(4)?;
+fn an_anchor_decides_a_chain_of_waves_above_gc_depth_after_a_power_loss() -> TestResult {
+    let (mut simulation, mut liars) = start_with_scripted_liar(6)?;
     let min_round = get_view(&simulation, 0).proposed_round + 3;
-    // Each slot is the anchor of the previous one. A fallback wave has the coin of the short wave
-    // three rounds later.
+    // Each slot is the anchor of the previous one, and the only slot of its wave.
     let list_chain = |simulation: &Simulation, first_round: u64| {
-        [(0, 4), (4, 4), (8, 4), (12, 6), (18, 6), (24, 6), (30, 6), (36, 6)].map(
-            |(distance, wave_length)| {
-                let round = Round(first_round + distance);
-                let coin_distance = if wave_length == 6 { 3 } else { 0 };
-                (predict_leader(simulation, round + coin_distance), round, wave_length)
-            },
-        )
+        let rounds = [0, 1, 2, 3, 4, 5, 6, 7].map(|index| Round(first_round + 6 * index));
+        rounds.map(|round| (predict_leader(simulation, round), round))
     };
     let first_round = (min_round.0 + 1..).find(|first_round| {
         list_chain(&simulation, *first_round).iter().all(|(leader, ..)| *leader != LIAR)
+            && predict_leader(&simulation, Round(first_round - 1)) != LIAR
     });
     let first_round = first_round.unwrap();
     let honest = build_set(0..3);
     simulation
         .run_until("the chain is next", |it| have_proposed(it, honest, Round(first_round - 4)))?;
     let mut events = Vec::new();
-    for (leader, round, wave_length) in list_chain(&simulation, first_round) {
+    for (leader, round) in list_chain(&simulation, first_round) {
         events.extend(simulation.submit_event(ServerIndex(0)));
-        hide_leader(&mut simulation, &mut liars, leader, round, wave_length)?;
+        hide_leader(&mut simulation, &mut liars, leader, round, 6)?;
     }
     // A server holds events back while its commits are overdue, and a power loss drops its queue.
     let is_proposed = |event: &&VerifiedEvent| {

@@ -142,22 +142,53 @@ impl Sequencer {
             }
             return Some(decision);
         }
-        let (anchor_round, anchor) = self.find_anchor(context, wave.get_anchor_wave())?;
+        let mut anchors = self.find_possible_anchors(context, wave.get_anchor_wave())?.into_iter();
+        let (ballot, (round, anchor)) = (compute_ballot(), anchors.next()?);
+        let decision = ballot.decide_by_anchor(round, anchor);
+        if anchors.any(|(round, anchor)| ballot.decide_by_anchor(round, anchor) != decision) {
+            return None;
+        }
         context.counters.indirect_decision_count += 1;
-        Some(compute_ballot().decide_by_anchor(anchor_round, anchor))
+        Some(decision)
     }
 
-    /// C4: returns the first slot from `wave` on that is not skipped, if it is committed.
-    fn find_anchor(
+    /// C4: returns vertices of which one is the anchor, the first committed slot from `wave` on.
+    ///
+    /// While that is undecided, they are all versions up to the first directly committed slot. A version
+    /// outside the DAG cannot be committed, because the DAG has a quorum of supporters and of voters.
+    fn find_possible_anchors(
         &mut self,
         context: &mut DecisionContext,
         mut wave: Wave,
-    ) -> Option<(Round, NodeKey)> {
-        loop {
-            if let Some(leader) = self.decide_leaders(context, wave, 1)?.first() {
-                return Some((wave.round, *leader));
+    ) -> Option<Vec<(Round, NodeKey)>> {
+        while let Some(leaders) = self.decide_leaders(context, wave, 1) {
+            if let Some(leader) = leaders.first() {
+                return Some(vec![(wave.round, *leader)]);
             }
             wave = wave.get_next();
         }
+        let (dag, federation) = (context.dag, context.federation);
+        if dag.get_quorum_round() < wave.get_coin_round() {
+            return None;
+        }
+        let authors = &self.coins.get(&wave.get_coin_round())?.1;
+        let slot_count = wave.get_slot_count(federation.get_parameters(), federation.committee);
+        let decided_count = self.waves.get(&wave)?.decided_count;
+        let mut anchors = Vec::new();
+        for &author in &authors[decided_count..slot_count] {
+            match Ballot::compute(dag, federation.committee, wave, author).try_direct_decide() {
+                Some(Decision::Commit(leader)) => {
+                    anchors.push((wave.round, leader));
+                    return Some(anchors);
+                }
+                Some(Decision::Skip) => {}
+                None => {
+                    let versions = 0..dag.get_round(wave.round)?.get_versions(author).len();
+                    anchors
+                        .extend(versions.map(|version| (wave.round, NodeKey { author, version })));
+                }
+            }
+        }
+        None
     }
 }

@@ -87,9 +87,28 @@ fn a_short_anchor_skips_a_slot_with_split_votes() {
 }
 
 #[test]
+fn an_undecided_anchor_does_not_block_if_the_next_author_gives_the_same_decision() {
+    let split_anchor = write_split_votes(5);
+    let split_anchor = &split_anchor[..split_anchor.find("8:").unwrap()];
+    let (leaders, indirect_count) =
+        commit_text("DAAAD", &format!("{}{split_anchor}", write_split_votes(1)));
+    assert!(leaders.starts_with('1') && leaders.contains(" 2A 3A 4A"), "{leaders}");
+    assert!(!leaders.contains('D') && indirect_count == 1, "{leaders}, {indirect_count}");
+}
+
+/// Writes `round` to `round + 3`, in which only D certifies its own slot. Only its vertex of `round`
+/// reaches its certifying vertex of the round before.
+fn write_lone_certifier(round: u64) -> String {
+    let isolated = "A<ABC B<ABC C<ABC D<ABD";
+    let first = if round == 1 { "A B C D" } else { isolated };
+    let lines = [first, isolated, "A<ABD B<ABD C<ABC D<ABD", isolated];
+    (round..).zip(lines).map(|(round, line)| format!("{round}: {line}\n")).collect()
+}
+
+#[test]
 fn a_fallback_anchor_ends_a_chain_of_undecided_short_waves() {
     let write_chain = |last_round: u64| {
-        let text: String = (1..=last_round).step_by(4).map(write_split_votes).collect();
+        let text: String = (1..=last_round).step_by(4).map(write_lone_certifier).collect();
         let is_included = |line: &&str| {
             line.split(':').next().unwrap().trim().parse().is_ok_and(|it: u64| it <= last_round)
         };
