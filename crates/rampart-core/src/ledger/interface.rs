@@ -13,7 +13,8 @@ pub struct LedgerConfig {
     pub chain_job_iterations: u64,
     /// The first timeout of a request to a peer. Timeouts double when they expire.
     pub request_timeout: Duration,
-    /// The size of the log chunks that catch-up requests. Peers send at most 1 MiB.
+    /// The size of the log chunks that catch-up requests. Below 16 KiB it is only their initial
+    /// size. Peers send at most 1 MiB.
     pub chunk_bytes: usize,
     /// The limit on the bytes that catch-up has requested and not stored yet.
     pub download_window_bytes: usize,

@@ -102,7 +102,7 @@ impl Ledger {
                 self.log.certify(&certificate)?;
             }
             LedgerInput::Request(LedgerRequest::CatchUp(target)) => {
-                self.catch_up.raise_target(target)
+                self.catch_up.raise_target(target, &mut self.sources)
             }
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),

@@ -1,9 +1,12 @@
 //! Servers that are frozen or absent, and their return. All times are simulated.
 
 use crate::support::*;
+use rampart_core::ledger::LedgerConfig;
 use rampart_core::protocol::ConsensusMessage;
 use rampart_testbed::byzantine::{Behaviour, build_envelope};
-use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, ROUND_INTERVAL, Simulation};
+use rampart_testbed::simulator::{
+    CrashKind, LinkEffect, LinkRule, NetworkModel, ROUND_INTERVAL, Simulation,
+};
 use rampart_types::{CommitIndex, EntryContent, Position, ServerIndex};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -198,4 +201,66 @@ fn a_server_recovers_from_a_congested_downlink_at_twice_the_peak_load() {
     );
     assert!(report.quantiles[0] < Duration::from_secs(2), "{report:?}");
     assert!(report.quantiles[1] < LATENCY_LIMIT, "{report:?}");
+}
+
+/// Returns the numbers of batches and of other authors' vertices that have been sent to `server`.
+fn count_sent_data(simulation: &Simulation, server: ServerIndex) -> [usize; 2] {
+    let mut counts = [0; 2];
+    for (sent, message) in iter_messages(simulation, simulation.get_scenario().committee.to_set()) {
+        match message {
+            _ if !sent.recipients.contains(server) => {}
+            ConsensusMessage::Batch(_) => counts[0] += 1,
+            ConsensusMessage::Vertex(vertex) if vertex.author != sent.sender => counts[1] += 1,
+            _ => {}
+        }
+    }
+    counts
+}
+
+#[test]
+fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResult {
+    let (joiner, mut scenario) = (ServerIndex(3), create_scenario(4));
+    scenario.parameters.gc_depth = 40;
+    scenario.consensus_config.upload_bytes_per_second = 200_000;
+    scenario.ledger_config = LedgerConfig { chunk_bytes: 32 << 10, ..LedgerConfig::default() };
+    let link_rates = vec![200_000; 4];
+    scenario.network = NetworkModel::WideArea {
+        link_rates,
+        packet_loss_probability: 0.0,
+        slow_downlink: None,
+        machines: Default::default(),
+    };
+    scenario.load.events_per_second = 200.0;
+    scenario.load.busiest_server_share = 0.0;
+    let mut simulation = start_simulation(scenario)?;
+    let rule = LinkRule::new(build_set(0..3), build_set([3]), LinkEffect::Disconnect);
+    let rule = simulation.add_rule(rule);
+    run_rounds(&mut simulation, 400)?;
+    let (initial_counts, returned_at) =
+        (count_sent_data(&simulation, joiner), simulation.get_time());
+    simulation.remove_rule(rule);
+    simulation.run_until("the server proposes", |it| get_view(it, 3).proposed_round.0 > 200)?;
+
+    let duration = simulation.get_time() - returned_at;
+    assert!(duration > ROUND_INTERVAL * 80, "the download took only {duration:?}");
+    let [batch_count, vertex_count] = count_sent_data(&simulation, joiner);
+    let counts = [batch_count - initial_counts[0], vertex_count - initial_counts[1]];
+    assert!(counts[0] < 30 && counts[1] < 30, "batches and vertices: {counts:?}");
+    run_until_current(&mut simulation, 3)
+}
+
+#[test]
+fn a_download_that_starts_with_tiny_chunks_outruns_the_log() -> TestResult {
+    let (joiner, mut scenario) = (ServerIndex(3), create_scenario(4));
+    scenario.ledger_config.chunk_bytes = 256;
+    scenario.load.events_per_second = 300.0;
+    let mut simulation = start_simulation(scenario)?;
+    simulation.crash_server(joiner, CrashKind::Kill);
+    run_rounds(&mut simulation, 100)?;
+    let delay = LinkEffect::Delay(ROUND_INTERVAL * 3);
+    simulation.add_rule(LinkRule::new(build_set(0..3), build_set([3]), delay));
+    simulation.start_server(joiner)?;
+    run_rounds(&mut simulation, 200)?;
+    assert!(get_view(&simulation, 3).fresh_at.is_some(), "{:?}", get_view(&simulation, 3).ledger);
+    Ok(())
 }

@@ -2,8 +2,9 @@
 
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
+use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::protocol::ConsensusMessage;
-use rampart_types::{ServerIndex, ServerSet};
+use rampart_types::{ServerIndex, ServerSet, Vertex};
 
 /// This server's request for a pause, and those of its peers.
 ///
@@ -21,12 +22,27 @@ impl BatchPauses {
         self.paused_peers
     }
 
-    /// Starts or ends the pause of `peer`. Its own vertex or a new link also ends it, because the
-    /// request to resume may be lost.
+    /// Starts or ends the pause of `peer`.
     pub fn set_paused(&mut self, peer: ServerIndex, is_paused: bool) {
         match is_paused {
             true => _ = self.paused_peers.insert(peer),
             false => self.paused_peers.remove(peer),
+        }
+    }
+
+    /// Ends the pause of the author of a recent `vertex`, because its request to resume may be lost.
+    /// An older vertex is a reply.
+    pub fn observe_vertex(&mut self, view: &View, vertex: &Vertex) {
+        if vertex.round + PENDING_WINDOW_ROUNDS > view.get_base_round() {
+            self.paused_peers.remove(vertex.author);
+        }
+    }
+
+    /// Ends the pause of `peer`, which may have restarted, and repeats this server's request to it.
+    pub fn handle_connection(&mut self, effects: &mut Effects, peer: ServerIndex) {
+        self.paused_peers.remove(peer);
+        if self.requested_at.is_some() {
+            effects.send(peer, ConsensusMessage::PauseBatches { is_paused: true });
         }
     }
 

@@ -42,7 +42,7 @@ impl Consensus {
         match message {
             ConsensusMessage::Vertex(vertex) => {
                 if vertex.author == sender {
-                    self.batch_pauses.set_paused(sender, false);
+                    self.batch_pauses.observe_vertex(&self.view, &vertex);
                     self.proposer.observe_direct_vertex(&self.view, &vertex);
                 }
                 self.synchronizer.receive_vertex(&self.view, &mut self.effects, sender, vertex);
@@ -130,7 +130,7 @@ impl Consensus {
         }
         if event == LinkEvent::Connected {
             resend_proofs(&self.view, &mut self.effects, peer);
-            self.batch_pauses.set_paused(peer, false);
+            self.batch_pauses.handle_connection(&mut self.effects, peer);
             self.recovery.handle_connection(&self.view, &mut self.effects, peer);
             for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
             {

@@ -113,7 +113,11 @@ impl Consensus {
     fn admit_vertices(&mut self) {
         let is_full = self.get_uncertified_depth() >= 2 || self.effects.is_congested();
         let Self { view, effects, .. } = self;
-        let max_round = if is_full { view.get_base_round() } else { *compute_window(view).end() };
+        let max_round = match (is_full, self.catch_up.skips_vertices()) {
+            (true, _) => view.get_base_round(),
+            (false, true) => self.synchronizer.slide_window(view),
+            (false, false) => *compute_window(view).end(),
+        };
         for verified in self.synchronizer.verify_vertices(view, effects, max_round) {
             if verified.vertex.round <= max_round
                 && let Some(other) = self.synchronizer.admit_vertex(&self.view, &verified)

@@ -222,6 +222,14 @@ impl Synchronizer {
         }
     }
 
+    /// Keeps only the pending vertices of the newest rounds, and returns the highest round to keep. A
+    /// download then ends with the DAG that its last checkpoint needs, without a request.
+    pub fn slide_window(&mut self, view: &View) -> Round {
+        let network_round = view.authors.get_network_round();
+        self.pending.raise_floor(network_round - 2 * view.get_parameters().gc_depth);
+        network_round + PENDING_WINDOW_ROUNDS
+    }
+
     /// Drops the pending vertices at or below `floor`. The DAG has deleted those up to `prune_round`.
     pub fn raise_floor(&mut self, floor: Round, prune_round: Round) {
         self.pending.raise_floor(floor);

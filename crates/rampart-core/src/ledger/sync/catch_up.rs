@@ -45,8 +45,11 @@ impl CatchUp {
         self.download.as_ref().map(Download::get_end)
     }
 
-    pub fn raise_target(&mut self, certificate: Box<CommitCertificate>) {
+    pub fn raise_target(&mut self, certificate: Box<CommitCertificate>, sources: &mut Sources) {
         if Some(certificate.checkpoint.commit_index) > self.get_target_index() {
+            if self.target.is_some() {
+                sources.grow_small_chunks();
+            }
             self.target = Some(certificate);
         }
     }

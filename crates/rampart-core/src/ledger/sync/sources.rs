@@ -26,7 +26,7 @@ const MAX_REQUESTS_PER_SOURCE: usize = 4;
 /// sources take up their own requests, but cannot shrink the window.
 pub(in crate::ledger) struct Sources {
     request_timeout: Duration,
-    chunk_bytes: usize,
+    max_chunk_bytes: usize,
     chunks_per_window: usize,
     peers: PeerTable,
     tracker: RequestTracker<DataRequest>,
@@ -40,7 +40,7 @@ impl Sources {
     pub fn new(committee: Committee, config: &LedgerConfig, seed: u64) -> Self {
         Self {
             request_timeout: config.request_timeout,
-            chunk_bytes: config.chunk_bytes.clamp(1, MAX_CHUNK_BYTES),
+            max_chunk_bytes: config.chunk_bytes.clamp(1, MAX_CHUNK_BYTES),
             chunks_per_window: (MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()))
                 .min(MAX_REQUESTS_PER_SOURCE * committee.get_size()),
             peers: PeerTable::new(committee),
@@ -56,14 +56,21 @@ impl Sources {
 
     /// Starts the window of a new download at one full chunk.
     pub fn open_window(&mut self, now: Timestamp) {
-        self.recent_replies.push_back((now, self.chunk_bytes));
+        self.recent_replies.push_back((now, self.max_chunk_bytes));
     }
 
-    /// Returns the size of the next chunk to request. It may exceed a small configured size, which
-    /// would limit the download to a few entries in a round trip.
+    /// Raises a configured size below [`MIN_CHUNK_BYTES`] by an eighth. With a few entries in each
+    /// round trip, the download would never reach a growing log.
+    pub fn grow_small_chunks(&mut self) {
+        let grown_bytes = MIN_CHUNK_BYTES.min((self.max_chunk_bytes * 9).div_ceil(8));
+        self.max_chunk_bytes = self.max_chunk_bytes.max(grown_bytes);
+    }
+
+    /// Returns the size of the next chunk to request.
     pub fn compute_chunk_bytes(&self) -> usize {
         (self.count_window_bytes() / self.chunks_per_window)
-            .clamp(self.chunk_bytes.min(MIN_CHUNK_BYTES), self.chunk_bytes.max(2 * MIN_CHUNK_BYTES))
+            .max(MIN_CHUNK_BYTES)
+            .min(self.max_chunk_bytes)
     }
 
     /// Returns the number of further requests that fit the window in the current poll.

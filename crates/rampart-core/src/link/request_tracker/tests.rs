@@ -145,3 +145,14 @@ fn the_lowest_keys_fill_the_window_within_the_limit_of_each_source() {
     fixture.tracker.remove(3);
     assert!(matches!(fixture.request_keys(&[])[..], [(peer, 9)] if peer != requests[1].0));
 }
+
+#[test]
+fn a_congested_downlink_limits_requests_lengthens_timeouts_and_ends_hedging() {
+    let mut fixture = Fixture::new(40);
+    fixture.peers.set_downlink_congested(true);
+    assert_eq!(fixture.request_keys(&Vec::from_iter(0..100)).len(), 11);
+    assert_eq!(fixture.wait_for_requests().len(), 11);
+    assert_eq!(fixture.now, ROUND_TRIP + TIMEOUT + CONGESTION_DELAY);
+    fixture.peers.set_downlink_congested(false);
+    assert_eq!(fixture.request_keys(&[]).len(), 89);
+}

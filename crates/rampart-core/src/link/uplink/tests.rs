@@ -358,3 +358,20 @@ fn many_requesters_get_few_vertices_in_a_turn_and_lose_no_request() {
     assert_eq!(counts[..133].iter().sum::<usize>(), 133 * 16);
     assert_eq!(counts.iter().sum::<usize>(), 133 * 8 * 400);
 }
+
+#[test]
+fn paused_peers_get_the_bytes_of_their_batches_as_replies() {
+    let [unpaused_percent, paused_percent] = [1, 134].map(|first_recipient| {
+        let mut driver = Driver::new();
+        driver.start_flood(1..=133, TrafficClass::History, 32 << 10);
+        for _ in 0..50 {
+            let batch = [build_message(TrafficClass::OwnBatch, 4000)];
+            driver.scheduler.push_messages(driver.now, build_set(first_recipient..400), &batch);
+            driver.run_for(ROUND_INTERVAL);
+        }
+        driver.compute_percent(1..=133, TrafficClass::History)
+    });
+    // The omitted batches are 10.6% of the uplink.
+    let extra_percent = paused_percent - unpaused_percent;
+    assert!((8.0..=11.0).contains(&extra_percent), "{unpaused_percent}%, {paused_percent}%");
+}

@@ -78,6 +78,10 @@ pub(super) async fn follow_feed(
             reader.server =
                 local_server.unwrap_or_else(|| session.router.select_next_server(reader.server));
             tokio::time::sleep(RETRY_DELAY).await;
+        } else if !session.recorder.is_reachable(reader.server) {
+            // One page in each round trip to another host is slower than the log grows.
+            let local_server = session.recorder.find_server_with(reader.position, reader.server);
+            reader.server = local_server.unwrap_or(reader.server);
         }
     };
     let comparison = Comparison { kind: ComparisonKind::Feed, server: reader.server, result };

@@ -43,7 +43,7 @@ fn a_pause_is_repeated_after_the_stall_timeout_and_ended_once() {
         &mut Fixture::new().start_server(Vec::new());
     effects.take_outputs();
     let timeout = view.timing.get_stall_timeout();
-    for (now, is_dag_out_of_reach, expected_count) in [
+    for (now, needs_pause, expected_count) in [
         (Timestamp::ZERO, false, 0),
         (Timestamp::ZERO, true, 1),
         (timeout / 2, true, 0),
@@ -52,7 +52,7 @@ fn a_pause_is_repeated_after_the_stall_timeout_and_ended_once() {
         (timeout * 3, false, 0),
     ] {
         view.now = now;
-        batch_pauses.send_requests(view, effects, is_dag_out_of_reach);
+        batch_pauses.send_requests(view, effects, needs_pause);
         assert_eq!(effects.take_outputs().len(), expected_count, "at {now:?}");
     }
 }
