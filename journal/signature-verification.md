@@ -25,6 +25,46 @@ and anyone can submit one.
   depth limit already bounds the worst case.
 - Small-order keys are recognized by decompressing, not by a list of encodings. Only registrations pay for it.
 
+## An own batch equation for AVX-512
+
+On 400 wide-area servers at `ff90539`, Ed25519 took a third of a server's CPU time. The first plan was larger batches, but the
+library's cost is flat from 500 signatures on. Its profile showed why: point additions and square roots were under 40% of it. The rest moved points
+between layouts, or summed eight copies of each bucket. Below 192 signatures it builds tables of 10 KB for each one, so vertices paid for cache misses.
+
+`crypto/ed25519/avx512` puts eight *windows* of one scalar into the lanes, instead of eight points. One vector addition then adds a point to eight
+buckets, no bucket has copies, and the same code serves 6 and 2,048 signatures. A signature takes six additions at the widest window.
+
+`round_cost --rounds 45 --poll-interval-us 8000 --eviction-kib 8192`, both builds at the same time on one Zen 5 core, in ms a round at 400 servers:
+
+| Build | Verification jobs | Consensus machine |
+|---|---|---|
+| `ff90539` | 21.0, 18.8, 18.9 | 16.4, 16.7, 16.5 |
+| `c245af9` | 11.0, 10.1, 10.0 | 14.9, 14.2, 14.2 |
+
+| Step | µs a signature among 1,000 | Among 64 |
+|---|---|---|
+| The first version | 2.69 | 3.78 |
+| Integer products and one reduction, in place of `curve25519-dalek`'s scalar operations | 2.36 | Not run |
+
+Those are single runs of a million signatures. A batch also has a fixed cost of about 60 µs, most of it 250 doublings, so under six signatures are checked one by one.
+
+The price is 800 lines of field arithmetic that no other project tests. What limits that risk:
+
+- The inputs are public, so timing does not matter. Signing and single checks stay with the library.
+- A rejected batch is split down to the library's single checks, so a false rejection costs only time.
+- An arithmetic error gives a random point, not the neutral one. The exception would be `(0, 0, 0, 0)`, which absorbs every sum, so the final test requires `Z != 0`.
+- Tests compare exact sums, small-order components included, with `curve25519-dalek` for every window width, and the verdicts with both libraries. They cover the
+  largest limbs, every non-canonical encoding and every flipped bit. They need a CPU with AVX-512 IFMA, and check only the libraries on any other.
+- The only `unsafe` is the call that enables the instructions.
+
+Coefficients have 126 bits instead of 128, so that their signed digits fit two passes.
+
+| Not built | Why |
+|---|---|
+| One term for a repeated key | A batch of the peak workload repeats under 1% of its keys, by calculation |
+| Tables for the servers' keys | The commitments still need half of the doublings. It would save about 0.6 ms a round at 400 servers |
+| The same method for AVX2 | It needs another field representation. By count, it would halve the 21 µs of those CPUs |
+
 ## Combining the coin
 
 Each server combines `f + 1` shares in every round: one multi-scalar multiplication (MSM) and one pairing check.
