@@ -97,9 +97,8 @@ pub enum ConsensusMessage {
     Tips(Vec<VertexId>),
     /// The slots that the sender has accepted since its last vertex, and holds (V7).
     Held(#[borsh(deserialize_with = "deserialize_slots")] Vec<(Round, ServerSet)>),
-    /// Asks the recipient to put `events` in its next batch. `is_overdue` says that they have
-    /// waited for longer than the sender's admission allows.
-    Forward { forward_id: u64, is_overdue: bool, events: Payload },
+    /// Asks the recipient to put `events` in its next batch. The oldest has waited for `age_ms`.
+    Forward { forward_id: u64, age_ms: u16, events: Payload },
     /// The sender has no spare budget for the forwarded events.
     ForwardRefused { forward_id: u64 },
     /// Asks, after a start, what the recipient knows of the sender's earlier vertices.

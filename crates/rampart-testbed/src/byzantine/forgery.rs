@@ -46,7 +46,7 @@ pub(super) fn build_round_messages(
             messages.push(ConsensusMessage::Batch(events.clone()));
             messages.push(ConsensusMessage::Forward {
                 forward_id: vertex.round.0,
-                is_overdue: true,
+                age_ms: u16::MAX,
                 events,
             });
         }
@@ -56,7 +56,7 @@ pub(super) fn build_round_messages(
         let forward_id = vertex.round.0;
         messages.extend(events.map(|events| ConsensusMessage::Forward {
             forward_id,
-            is_overdue: true,
+            age_ms: u16::MAX,
             events,
         }));
     }

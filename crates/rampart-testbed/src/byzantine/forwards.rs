@@ -37,7 +37,7 @@ pub(super) fn build_forward_flood(
         let event = sign_event(expiry_position, nonce, &vec![0; body_bytes]);
         ConsensusMessage::Forward {
             forward_id: round.0,
-            is_overdue: true,
+            age_ms: u16::MAX,
             events: Payload(event.as_bytes().clone()),
         }
     };

@@ -9,7 +9,7 @@ use rampart_types::{Position, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// The time after the measurement at which an event that is not served counts as infinite.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// A server is `current` while it serves a commit with an own vertex of at most this age (R5).
 const FRESHNESS_BOUND: Duration = Duration::from_secs(5);
 

@@ -2,7 +2,7 @@
 
 use super::command::parse_committee;
 use super::fault::{Fault, FaultKind, MessageClass, draw_late_starts};
-use super::latency::{LatencyReport, get_quantile, measure_latency};
+use super::latency::{DRAIN_TIMEOUT, LatencyReport, get_quantile, measure_latency};
 use super::scenario::create_random;
 use super::stages::STAGE_NAMES;
 use super::traffic::KindTotals;
@@ -75,6 +75,13 @@ pub struct WideAreaArguments {
     /// The queueing delay above which that server's downlink drops writes [default: no limit].
     #[arg(long, requires = "slow_downlink_percent")]
     downlink_buffer_ms: Option<u64>,
+    /// Delays every vertex by this much from the start of the measurement, which lengthens rounds
+    /// as an attack does.
+    #[arg(long, default_value_t = 0)]
+    vertex_delay_ms: u64,
+    /// Holds all vertices for this long, from 1 s after the start of the measurement.
+    #[arg(long, default_value_t = 0)]
+    stall_ms: u64,
     /// The share of the servers, at most a third, that crash when the measurement starts. They
     /// replace as many Byzantine servers.
     #[arg(long, default_value_t = 0)]
@@ -255,6 +262,7 @@ impl WideAreaArguments {
                 kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
             });
         }
+        scenario.faults.extend(self.build_vertex_faults());
         let compute_link_rate = |server| match scenario.liars.contains_key(&server) {
             true => uplink_bytes_per_second * u64::from(self.byzantine_link_factor),
             false => uplink_bytes_per_second,
@@ -307,6 +315,23 @@ impl WideAreaArguments {
             layout.packet_rates.push(f64::from(packet_rate) * f64::from(percent) / 100.0);
         }
         layout
+    }
+
+    /// Returns the faults of `--vertex-delay-ms` and `--stall-ms`.
+    fn build_vertex_faults(&self) -> impl Iterator<Item = Fault> {
+        let (senders, recipients) = (self.servers.to_set(), self.servers.to_set());
+        let build_fault = |start_seconds: u32, duration, effect| Fault {
+            start: Duration::from_secs(start_seconds.into()),
+            duration,
+            kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::Vertices },
+        };
+        let [delay, stall] = [self.vertex_delay_ms, self.stall_ms].map(Duration::from_millis);
+        let run_duration = Duration::from_secs(self.seconds.into()) + DRAIN_TIMEOUT;
+        let faults = [
+            (delay, build_fault(self.warm_up_seconds, run_duration, LinkEffect::Delay(delay))),
+            (stall, build_fault(self.warm_up_seconds + 1, stall, LinkEffect::Hold)),
+        ];
+        faults.into_iter().filter(|(value, _)| !value.is_zero()).map(|(_, fault)| fault)
     }
 
     fn build_slow_downlink(&self, scenario: &Scenario) -> Option<SlowDownlink> {

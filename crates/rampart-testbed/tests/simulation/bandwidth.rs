@@ -106,9 +106,10 @@ fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_c
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
 
+/// The authors' rates total 2,200 events/s. The mean load is 83% of that, and a burst 151%.
 #[test]
 fn bursts_above_the_link_capacity_cause_no_refusal() {
-    let arguments = "--rate 2400 --burst-factor 2 --seconds 20 --round-payload-bytes 256000";
+    let arguments = "--rate 1830 --burst-factor 2 --seconds 20";
     for report in run_seeds(arguments) {
         assert_refused_percent(&report, 0);
         assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
@@ -139,5 +140,31 @@ fn refusals_end_within_3_seconds_after_a_partition() {
     let report = run_model("--rate 1800 --partition-seconds 12");
     assert!(report.refused_count > 0, "{report:?}");
     assert!(report.last_refusal_time < Duration::from_secs(3), "{report:?}");
+    assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
+
+/// 31 servers with the batch sizes of 400 at the peak load. Faults start with the measurement.
+const PEAK_ARGUMENTS: &str =
+    "--servers 31 --uplink-mbit 15 --rate 2250 --burst-factor 2 --warm-up-seconds 7 --seconds 10";
+
+#[test]
+fn slow_rounds_and_a_third_of_faulty_relays_cause_almost_no_refusal() {
+    for behaviours in ["no-acks,drop-retries", "drop-forwards", "drop-forwards,flood-forwards"] {
+        let report = run_model(&format!(
+            "{PEAK_ARGUMENTS} --vertex-delay-ms 250 --onset-round 35 --behaviour {behaviours}"
+        ));
+        assert!(report.mean_round_duration > Duration::from_millis(300), "{report:?}");
+        assert!(1000 * report.refused_count < report.admitted_count as u64, "{report:?}");
+        assert!(report.quantiles[1] < MAX_LATENCY, "{behaviours}: {report:?}");
+        let [_, slowest_proposal_delay] = report.stage_means[0];
+        assert!(slowest_proposal_delay < Duration::from_millis(1500), "{behaviours}: {report:?}");
+    }
+}
+
+#[test]
+fn a_stall_of_2_seconds_causes_almost_no_refusal() {
+    let report = run_model(&format!("{PEAK_ARGUMENTS} --stall-ms 2000"));
+    assert!(report.quantiles[1] > Duration::from_secs(3), "{report:?}");
+    assert!(1000 * report.refused_count < report.admitted_count as u64, "{report:?}");
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }

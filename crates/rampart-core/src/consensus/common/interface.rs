@@ -111,7 +111,7 @@ pub enum ConsensusOutput {
 pub struct ForwardHeader {
     pub origin: ServerIndex,
     pub forward_id: u64,
-    pub is_overdue: bool,
+    pub age_ms: u16,
     pub size: usize,
 }
 

@@ -11,10 +11,10 @@ impl Consensus {
         &mut self,
         origin: ServerIndex,
         forward_id: u64,
-        is_overdue: bool,
+        age_ms: u16,
         events: Payload,
     ) {
-        let header = ForwardHeader { origin, forward_id, is_overdue, size: events.0.len() };
+        let header = ForwardHeader { origin, forward_id, age_ms, size: events.0.len() };
         let may_propose = self.get_admission() != Admission::Unavailable;
         let Self { view, effects, .. } = self;
         if self.relay.try_accept_forward(view, effects, &mut self.mempool, header, may_propose) {
@@ -35,6 +35,8 @@ impl Consensus {
         self.mempool.adjust_limits(view, self.batches.get_unverified_bytes());
         let avoided = self.proposer.get_avoided();
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
+        let (unproposed_bytes, late_bytes) = self.forwarder.count_unproposed_bytes();
+        self.mempool.update_admission(view, unproposed_bytes, late_bytes);
     }
 
     pub(super) fn retry_late_forwards(&mut self) {

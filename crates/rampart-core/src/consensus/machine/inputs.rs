@@ -83,8 +83,8 @@ impl Consensus {
             ConsensusMessage::Held(slots) => {
                 self.proposer.receive_announcement(&self.view, sender, slots)
             }
-            ConsensusMessage::Forward { forward_id, is_overdue, events } => {
-                self.handle_forward(sender, forward_id, is_overdue, events)
+            ConsensusMessage::Forward { forward_id, age_ms, events } => {
+                self.handle_forward(sender, forward_id, age_ms, events)
             }
             ConsensusMessage::ForwardRefused { forward_id } => {
                 self.forwarder.handle_refusal(&self.view, &mut self.mempool, (sender, forward_id))

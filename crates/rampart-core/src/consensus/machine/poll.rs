@@ -97,6 +97,7 @@ impl Consensus {
                     self.mempool.release_batch(commit.index, batch.header);
                 }
             }
+            self.mempool.observe_commit(self.view.now);
             self.mempool.expire_batches(commit.gc_round);
             let own_round = self.committer.find_latest_round(self.view.context.own_index);
             self.delivery

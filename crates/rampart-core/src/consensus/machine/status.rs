@@ -16,7 +16,7 @@ impl Consensus {
             || excluded.contains(self.view.context.own_index)
         {
             Admission::Unavailable
-        } else if self.mempool.get_own_bytes() > self.mempool.get_admission_limit(&self.view) {
+        } else if self.mempool.is_overloaded() {
             Admission::Overloaded
         } else {
             Admission::Open
@@ -50,7 +50,7 @@ impl Consensus {
             round_interval: self.view.timing.get_round_interval(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
-            is_queue_half_full: self.mempool.is_backlogged(&self.view),
+            is_queue_half_full: self.mempool.is_backlogged(),
             pending_vertex_count: self.synchronizer.get_pending_count(),
             latest_rounds: self
                 .view

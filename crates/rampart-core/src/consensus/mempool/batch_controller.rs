@@ -7,7 +7,7 @@
 use super::{round_clock::RoundClock, verification_backlog::VerificationBacklog, window::Window};
 use crate::consensus::common::{ConsensusConfig, View};
 use crate::{Timestamp, link::TokenBucket};
-use rampart_types::{AuthorRate, BatchHeader, CommitIndex, Federation, MAX_EVENT_BYTES};
+use rampart_types::{AuthorRate, BatchHeader, CommitIndex, Federation, MAX_EVENT_BYTES, Round};
 use std::{collections::VecDeque, time::Duration};
 
 /// The share of the uplink for own batches and forwards.
@@ -20,7 +20,7 @@ const ACKNOWLEDGEMENT_ROUNDS: u32 = 6;
 /// The range of that target. Its end keeps an admitted event within the 5 s of P4.
 const ACKNOWLEDGEMENT_DELAYS: [Duration; 2] =
     [Duration::from_millis(600), Duration::from_millis(1200)];
-/// The limit to which that target follows the measured rounds.
+/// The limit to which the target of storage follows the measured rounds.
 const MAX_SLOW_ROUND_DELAY: Duration = Duration::from_millis(2000);
 /// The target delay from a proposal to the storage of its commit, as a multiple of that target.
 const STORAGE_DELAY_FACTOR: u32 = 3;
@@ -35,7 +35,16 @@ pub(super) struct BatchController {
     /// Holds one batch period, so that a burst waits in the mempool, where relays can still take
     /// it, and not in the uplink.
     uplink_bucket: TokenBucket,
+    /// When this server last proposed a vertex.
+    proposed_at: Timestamp,
+    /// When the last commit was ordered.
+    committed_at: Timestamp,
+    /// Stops while rounds pause.
     clock: RoundClock,
+    /// Stops while commits pause, because undecided slots are no congestion. It times `unstored`.
+    commit_clock: RoundClock,
+    /// The last rounds and their starts on `clock`.
+    round_starts: VecDeque<(Round, Timestamp)>,
     unacknowledged: Window,
     unstored: Window,
     verification: VerificationBacklog,
@@ -57,7 +66,11 @@ impl BatchController {
             upload_bytes_per_second: config.upload_bytes_per_second as f64,
             author_bucket: TokenBucket::new(author_rate.bytes_per_second),
             uplink_bucket: TokenBucket::new(author_rate.bytes_per_second),
+            proposed_at: Timestamp::ZERO,
             clock: RoundClock::default(),
+            commit_clock: RoundClock::default(),
+            committed_at: Timestamp::ZERO,
+            round_starts: VecDeque::new(),
             unacknowledged: Window::default(),
             unstored: Window::default(),
             verification: VerificationBacklog::default(),
@@ -72,24 +85,38 @@ impl BatchController {
         self.clock.get_time()
     }
 
+    /// Returns the duration of the current pause of the DAG, or zero.
+    pub fn get_pause_duration(&self) -> Duration {
+        self.clock.get_pause_duration()
+    }
+
+    /// Returns the present time from the proposal of an own batch to the storage of its commit.
+    pub fn get_commit_delay(&self) -> Duration {
+        self.unstored.get_delay(self.commit_clock.get_time())
+    }
+
     /// Returns whether a window limits the batches to less than half of the author rate.
     pub fn is_congested(&self) -> bool {
         let capacities = [&self.unacknowledged, &self.unstored].map(|it| it.get_capacity(0));
         capacities.into_iter().flatten().any(|rate| rate < self.author_rate.bytes_per_second / 2.0)
     }
 
-    /// Returns the rate that the author rate, the uplink and any congestion allow.
+    /// Returns the rate that the author rate and the uplink allow.
+    pub fn get_max_bytes_per_second(&self) -> f64 {
+        self.uplink_bucket.get_bytes_per_second().min(self.author_rate.bytes_per_second)
+    }
+
+    /// Returns the rate that any congestion also allows.
     pub fn get_bytes_per_second(&self) -> f64 {
         let capacity = self.unacknowledged.get_capacity(self.min_window_bytes);
-        let known_rate = self.uplink_bucket.get_bytes_per_second();
-        known_rate.min(self.author_rate.bytes_per_second).min(capacity.unwrap_or(f64::MAX))
+        self.get_max_bytes_per_second().min(capacity.unwrap_or(f64::MAX))
     }
 
     /// Returns the size that no batch exceeds at `time`, if `share` of the author's burst is usable.
     pub fn get_balance(&self, view: &View, time: Timestamp, share: f64) -> usize {
         // On a link far below that of genesis, a maximum batch would hold many seconds of the rate.
         let period_bytes =
-            self.author_rate.bytes_per_second * compute_batch_period(view).as_secs_f64();
+            self.author_rate.bytes_per_second * self.compute_batch_period(view).as_secs_f64();
         let max_bytes = (2.0 * period_bytes) as usize + MAX_EVENT_BYTES;
         let burst_bytes = (self.author_rate.burst_bytes.min(max_bytes) as f64 * share) as usize;
         match self.get_uplink_bytes(view, time) {
@@ -101,20 +128,20 @@ impl BatchController {
 
     /// Returns the bytes that the uplink takes at `time`. A batch may exceed them by one item.
     pub fn get_uplink_bytes(&self, view: &View, time: Timestamp) -> usize {
-        let period = compute_batch_period(view);
+        let period = self.compute_batch_period(view);
         let burst_bytes = self.uplink_bucket.get_bytes_per_second() * period.as_secs_f64();
         self.uplink_bucket.get_balance(burst_bytes.ceil() as usize, time)
     }
 
-    /// Returns the free bytes in `share` of both windows. A batch may exceed them by one item.
-    pub fn get_window_bytes(&self, view: &View, share: f64) -> usize {
+    /// Returns the free bytes in both windows. A batch may exceed them by one item.
+    pub fn get_window_bytes(&self, view: &View) -> usize {
         let batch_period = view.timing.get_active_round_duration() * 3 / 2;
         let get_free_bytes = |window: &Window, factor: u32| {
             let min_bytes = match window.is_congested() {
                 true => self.min_window_bytes,
                 false => self.initial_window_bytes,
             };
-            window.get_free_bytes(min_bytes * factor as usize, share, batch_period)
+            window.get_free_bytes(min_bytes * factor as usize, batch_period)
         };
         get_free_bytes(&self.unacknowledged, 1)
             .min(get_free_bytes(&self.unstored, STORAGE_DELAY_FACTOR))
@@ -122,7 +149,7 @@ impl BatchController {
 
     /// Returns the size at which the next batch is full.
     pub fn get_batch_bytes(&self, view: &View) -> usize {
-        self.get_balance(view, view.now, 1.0).min(self.get_window_bytes(view, 1.0))
+        self.get_balance(view, view.now, 1.0).min(self.get_window_bytes(view))
     }
 
     /// Updates the rate and the windows.
@@ -131,21 +158,51 @@ impl BatchController {
             self.upload_bytes_per_second * PAYLOAD_SHARE_OF_UPLINK / count_recipients(view) as f64;
         self.uplink_bucket.set_bytes_per_second(uplink_rate, view.now);
 
-        self.clock.advance_time(view);
+        self.clock.advance_time(view, view.timing.get_round_advanced_at());
+        self.commit_clock.advance_time(view, self.committed_at);
         let unloaded_delay = compute_target_delay(view);
-        // A flood can slow all rounds, and smaller batches would not shorten them.
-        let slow_round_delay =
-            (view.timing.get_active_round_duration() * 9 / 2).min(MAX_SLOW_ROUND_DELAY);
-        let target_delay = unloaded_delay.max(slow_round_delay);
-        self.unacknowledged.advance_to(self.get_time(), target_delay);
-        let storage_delay = target_delay + unloaded_delay * (STORAGE_DELAY_FACTOR - 1);
-        self.unstored.advance_to(self.get_time(), storage_delay);
+        // An attack can slow all rounds, and smaller batches would not shorten them.
+        let slow_round_delay = self.measure_recent_rounds(view);
+        self.unacknowledged.advance_to(self.get_time(), unloaded_delay.max(slow_round_delay));
+        let storage_delay = unloaded_delay.max(slow_round_delay.min(MAX_SLOW_ROUND_DELAY))
+            + unloaded_delay * (STORAGE_DELAY_FACTOR - 1);
+        self.unstored.advance_to(self.commit_clock.get_time(), storage_delay);
 
         let genesis_rate = AuthorRate::for_author(&view.context.federation, None).bytes_per_second;
         let usual_delay = view.timing.get_unloaded_round_duration() * ACKNOWLEDGEMENT_ROUNDS;
         let initial_delay = usual_delay.min(unloaded_delay).max(slow_round_delay);
         let initial_bytes = (genesis_rate * initial_delay.as_secs_f64()) as usize;
         self.initial_window_bytes = self.min_window_bytes.max(initial_bytes);
+    }
+
+    /// Returns the duration of the rounds within which a batch gets its quorum. An average would
+    /// follow a slowdown too late.
+    fn measure_recent_rounds(&mut self, view: &View) -> Duration {
+        let (round, now) = (view.get_base_round(), self.get_time());
+        if self.round_starts.back().is_none_or(|(last_round, _)| *last_round < round) {
+            self.round_starts.push_back((round, now));
+            let count = self.round_starts.len().saturating_sub(ACKNOWLEDGEMENT_ROUNDS as usize);
+            self.round_starts.drain(..count);
+        }
+        let get_start = |index| self.round_starts.get(index).map_or(now, |(_, start)| *start);
+        (get_start(self.round_starts.len() - 1) - get_start(0)).max(now - get_start(1))
+    }
+
+    /// Returns the time whose share of the uplink one batch may take. A long round loses none of it.
+    fn compute_batch_period(&self, view: &View) -> Duration {
+        (view.timing.get_active_round_duration() * 5 / 4)
+            .max(MIN_BATCH_PERIOD)
+            .max(view.now.saturating_sub(self.proposed_at))
+    }
+
+    /// Records that a commit has been ordered at `now`.
+    pub fn observe_commit(&mut self, now: Timestamp) {
+        self.committed_at = now;
+    }
+
+    /// Records that this server has proposed a vertex at `now`.
+    pub fn observe_proposal(&mut self, now: Timestamp) {
+        self.proposed_at = now;
     }
 
     /// Counts any author's verified batch.
@@ -165,7 +222,7 @@ impl BatchController {
         self.uplink_bucket.spend(header.size as usize, view.now);
         if is_new {
             self.unacknowledged.add_batch(header, self.get_time());
-            self.unstored.add_batch(header, self.get_time());
+            self.unstored.add_batch(header, self.commit_clock.get_time());
         }
     }
 
@@ -184,14 +241,9 @@ impl BatchController {
     pub fn observe_stored(&mut self, stored_index: CommitIndex) {
         while let Some((_, header)) = self.ordered.pop_front_if(|(index, _)| *index <= stored_index)
         {
-            self.unstored.complete_batch(header, self.get_time());
+            self.unstored.complete_batch(header, self.commit_clock.get_time());
         }
     }
-}
-
-/// Returns the time whose share of the uplink one batch may take.
-fn compute_batch_period(view: &View) -> Duration {
-    (view.timing.get_active_round_duration() * 5 / 4).max(MIN_BATCH_PERIOD)
 }
 
 /// Returns the target delay of acknowledgements in unloaded rounds.

@@ -1,5 +1,6 @@
 //! Admits events, builds this server's batches and proposes them until they are ordered (B1, B4).
 
+mod admission;
 mod batch_controller;
 mod event_queue;
 mod own_batches;
@@ -8,22 +9,25 @@ mod round_clock;
 mod verification_backlog;
 mod window;
 
+pub use admission::MAX_QUEUED_BYTES;
 pub use event_queue::QueuedEvent;
 pub use recent_bytes::RecentBytes;
 
 use crate::consensus::common::{ConsensusConfig, Effects, ForwardHeader, View};
 use crate::{Timestamp, link::TokenBucket};
+use admission::{AdmissionLimit, WaitingBytes, compute_queue_delay};
 use batch_controller::BatchController;
 use bytes::Bytes;
 use event_queue::EventQueue;
 use own_batches::OwnBatches;
-use rampart_types::{Batch, BatchHeader, CommitIndex, Federation, Round, VerifiedEvent};
+use rampart_types::{
+    Batch, BatchHeader, CommitIndex, Federation, MAX_EVENT_BYTES, Round, VerifiedEvent,
+};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-/// The size of queued events at which submissions are always refused.
-pub const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// Submissions are refused while the queue exceeds what has left it within this time.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// The share of the author's burst that forwards beyond their origin's reservation may fill. They
+/// still get all the rate that the others leave.
+const UNRESERVED_SHARE: f64 = 0.7;
 /// The rounds that a server may skip before its overdue events all go to relays.
 const MAX_SKIPPED_ROUNDS: u64 = 2;
 
@@ -47,13 +51,12 @@ pub enum Attempt {
 pub struct Mempool {
     /// Indexed by [`Attempt`].
     queues: [EventQueue; 2],
-    /// The bytes that have left the queues, or taken their capacity, within the allowed delay.
-    drained: RecentBytes,
+    admission: AdmissionLimit,
     /// Other servers' verified forwards. Their origins remain responsible for them.
     relayed: VecDeque<Bytes>,
     /// The size of `relayed` and of the accepted forwards that await verification.
     relayed_bytes: usize,
-    /// Counts the overdue forwards that have displaced own events.
+    /// Counts the forwards that have displaced own events.
     priority_bucket: TokenBucket,
     own_batches: OwnBatches,
     controller: BatchController,
@@ -64,7 +67,7 @@ impl Mempool {
     pub fn new(config: &ConsensusConfig, federation: &Federation) -> Self {
         Self {
             queues: Default::default(),
-            drained: RecentBytes::default(),
+            admission: AdmissionLimit::default(),
             relayed: VecDeque::new(),
             relayed_bytes: 0,
             priority_bucket: TokenBucket::new(0.0),
@@ -107,7 +110,7 @@ impl Mempool {
     /// Counts a verified batch of `size` bytes, of which `forwarded_bytes` are this server's events.
     pub fn observe_batch(&mut self, size: usize, forwarded_bytes: usize) {
         self.controller.observe_verified(size);
-        self.drained.add_bytes(forwarded_bytes, self.controller.get_time());
+        self.admission.add_drained(forwarded_bytes, &self.controller);
     }
 
     /// Returns the size of the admitted events that wait for a batch or a relay.
@@ -120,26 +123,23 @@ impl Mempool {
         self.get_own_bytes() + self.relayed_bytes
     }
 
-    /// Returns the size of own events above which submissions must be refused.
-    pub fn get_admission_limit(&self, view: &View) -> usize {
-        // An idle server has drained nothing, and its window covers only a few short rounds. Below
-        // one round of the rate, submissions would be refused before any were forwarded.
-        let min_duration = (MAX_QUEUE_DELAY / 2).max(view.timing.get_unloaded_round_duration());
-        let min_limit = ((self.get_bytes_per_second() * min_duration.as_secs_f64()) as usize)
-            .min(view.context.federation.get_max_batch_bytes());
-        let limit =
-            (self.drained.get_byte_count() + self.controller.get_batch_bytes(view)).max(min_limit);
-        // What a stall admits is a backlog after it, and congestion adds its own delay to the queue's.
-        let divisor = match view.timing.is_stalled(view.now) {
-            true => 3,
-            false => 1 + usize::from(self.controller.is_congested()),
-        };
-        (limit / divisor).min(MAX_QUEUED_BYTES)
+    /// Returns whether submissions must be refused.
+    pub fn is_overloaded(&self) -> bool {
+        self.admission.get_fill_ratio() > 1.0
     }
 
     /// Returns whether the own events exceed half of the admission limit.
-    pub fn is_backlogged(&self, view: &View) -> bool {
-        2 * self.get_own_bytes() > self.get_admission_limit(view)
+    pub fn is_backlogged(&self) -> bool {
+        self.admission.get_fill_ratio() > 0.5
+    }
+
+    /// Updates [`Self::is_overloaded`]. Relays have not proposed `unproposed_bytes` of own events, and
+    /// have got `late_bytes` of those late.
+    pub fn update_admission(&mut self, view: &View, unproposed_bytes: usize, late_bytes: usize) {
+        let own_bytes = self.get_own_bytes();
+        let waiting =
+            WaitingBytes { delayed: own_bytes + late_bytes, total: own_bytes + unproposed_bytes };
+        self.admission.update_fill_ratio(view, &self.controller, waiting);
     }
 
     /// Returns the size of the own events that the next batch gets ordered, which is none while
@@ -161,38 +161,59 @@ impl Mempool {
         self.get_queued_bytes() > 0 || self.own_batches.needs_reproposal()
     }
 
-    /// Returns the rate of own batches that the author rate, the uplink and any congestion allow.
+    /// Returns the rate of own batches that the author rate and the uplink allow.
+    pub fn get_max_bytes_per_second(&self) -> f64 {
+        self.controller.get_max_bytes_per_second()
+    }
+
+    /// Returns the rate that any congestion also allows.
     pub fn get_bytes_per_second(&self) -> f64 {
         self.controller.get_bytes_per_second()
     }
 
-    /// Reserves room for `forward` in the next batch, if it fits `share` of that batch's limits
-    /// behind all queued events.
+    /// Reserves room for `forward` in the next batch, if it fits behind all queued events.
     ///
-    /// An overdue forward may also take half of the rate from a backlog of own events. When a surge
-    /// fills all relays with their own clients' events, a hot origin could not otherwise save what
-    /// it has admitted at its earlier rate.
-    pub fn try_reserve_relayed(&mut self, view: &View, forward: ForwardHeader, share: f64) -> bool {
+    /// A forward that `is_reserved` may also pass the own events that are a round younger, with up to
+    /// half of the rate. A backlog then drains oldest first, wherever it was admitted.
+    pub fn try_reserve_relayed(
+        &mut self,
+        view: &View,
+        forward: ForwardHeader,
+        is_reserved: bool,
+    ) -> bool {
         let round_duration = view.timing.get_active_round_duration();
-        let (queued_bytes, batch_time) = (self.get_queued_bytes(), view.now + round_duration);
-        let is_spare = queued_bytes + forward.size
-            <= self.controller.get_balance(view, batch_time, share)
-            && queued_bytes < self.controller.get_uplink_bytes(view, batch_time)
-            && queued_bytes < self.controller.get_window_bytes(view, share);
-        let round_bytes = (self.get_bytes_per_second() * round_duration.as_secs_f64()) as usize;
-        // A server that drains more than its own rate depends on relays itself.
-        let own_bytes = self.get_bytes_per_second() * compute_max_queue_delay(view).as_secs_f64();
-        self.priority_bucket.set_bytes_per_second(self.get_bytes_per_second() / 2.0, view.now);
-        let has_priority = forward.is_overdue
-            && self.is_backlogged(view)
-            && self.drained.get_byte_count() < own_bytes as usize + round_bytes
-            && self.priority_bucket.get_balance(round_bytes / 2, view.now) > 0;
-        let fits = (is_spare || has_priority) && !self.own_batches.needs_reproposal();
-        if fits && !is_spare {
+        let batch_time = view.now + round_duration;
+        let share = if is_reserved { 1.0 } else { UNRESERVED_SHARE };
+        let fits_behind = |queued_bytes: usize| {
+            queued_bytes + forward.size <= self.controller.get_balance(view, batch_time, share)
+                && queued_bytes < self.controller.get_uplink_bytes(view, batch_time)
+                && queued_bytes + forward.size.saturating_sub(MAX_EVENT_BYTES)
+                    < self.controller.get_window_bytes(view)
+        };
+        if self.own_batches.needs_reproposal() {
+            return false;
+        }
+        if !fits_behind(self.get_queued_bytes()) {
+            let cutoff = batch_time.saturating_sub(Duration::from_millis(forward.age_ms.into()));
+            let older_bytes = self.count_bytes_before(cutoff);
+            let priority_rate = self.get_bytes_per_second() / 2.0;
+            let burst_bytes = (priority_rate * round_duration.as_secs_f64()) as usize;
+            self.priority_bucket.set_bytes_per_second(priority_rate, view.now);
+            if !is_reserved
+                || !fits_behind(self.relayed_bytes + older_bytes)
+                || self.priority_bucket.get_balance(burst_bytes, view.now) == 0
+            {
+                return false;
+            }
             self.priority_bucket.spend(forward.size, view.now);
         }
-        self.relayed_bytes += if fits { forward.size } else { 0 };
-        fits
+        self.relayed_bytes += forward.size;
+        true
+    }
+
+    /// Returns the size of the queued own events that were admitted before `cutoff`.
+    fn count_bytes_before(&self, cutoff: Timestamp) -> usize {
+        self.queues.iter().map(|queue| queue.count_bytes_before(cutoff)).sum()
     }
 
     /// Fills a reservation of `size` bytes with verified `events`, or cancels it.
@@ -208,10 +229,8 @@ impl Mempool {
         self.adjust_batch_limits(view);
         if self.controller.detect_backlog(view, unverified_bytes) {
             // The queue has drained into that backlog, at a rate that cannot last.
-            self.drained = RecentBytes::default();
+            self.admission.clear_drained();
         }
-        let period = compute_max_queue_delay(view);
-        self.drained.expire_samples(self.controller.get_time().saturating_sub(period));
     }
 
     fn adjust_batch_limits(&mut self, view: &View) {
@@ -232,6 +251,17 @@ impl Mempool {
         round: Round,
     ) -> Option<ProposedBatch> {
         self.adjust_batch_limits(view);
+        let proposed = self.select_batch(view, effects, round);
+        self.controller.observe_proposal(view.now);
+        proposed
+    }
+
+    fn select_batch(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        round: Round,
+    ) -> Option<ProposedBatch> {
         let max_bytes = self.controller.get_balance(view, view.now, 1.0);
         let is_new = !self.own_batches.needs_reproposal();
         let batch = if is_new {
@@ -260,12 +290,11 @@ impl Mempool {
             bytes.extend_from_slice(&events);
         }
         self.relayed_bytes -= bytes.len();
-        // Own events can reclaim the capacity of forwards, unless those have had priority.
-        let displacing_bytes = if self.is_backlogged(view) { bytes.len() } else { 0 };
+        let relayed_bytes = bytes.len();
         // A window can shrink tenfold after an admission. The work is due anyway, so overdue events
         // exceed it, and later submissions are refused in their place.
-        let cutoff = view.now.saturating_sub(compute_max_queue_delay(view));
-        let overdue_bytes: usize = self.queues.iter().map(|it| it.count_bytes_before(cutoff)).sum();
+        let overdue_bytes =
+            self.count_bytes_before(view.now.saturating_sub(compute_queue_delay(view)));
         let allowed_bytes = self.controller.get_batch_bytes(view);
         let target_bytes = (allowed_bytes.max(bytes.len() + overdue_bytes).min(max_bytes))
             .min(self.controller.get_uplink_bytes(view, view.now));
@@ -285,8 +314,8 @@ impl Mempool {
         if bytes.is_empty() {
             return None;
         }
-        let drained_bytes = bytes.len().min(allowed_bytes).saturating_sub(displacing_bytes);
-        self.drained.add_bytes(drained_bytes, self.controller.get_time());
+        let drained_bytes = bytes.len().min(allowed_bytes).saturating_sub(relayed_bytes);
+        self.admission.add_drained(drained_bytes, &self.controller);
         let batch = Batch::decode(&view.context.federation.id, bytes.into());
         Some(Arc::new(batch.expect("the bytes are a concatenation of events")))
     }
@@ -299,6 +328,11 @@ impl Mempool {
             self.queues[Attempt::Retry as usize].remove_events(|it| copies.contains(it.as_bytes()));
         }
         self.controller.observe_ordered(commit_index, header);
+    }
+
+    /// Records that a commit has been ordered at `now`.
+    pub fn observe_commit(&mut self, now: Timestamp) {
+        self.controller.observe_commit(now);
     }
 
     /// Records that the ledger has stored the commits up to `stored_index`.
@@ -320,13 +354,4 @@ impl Mempool {
     pub fn iter_expired_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
         self.own_batches.iter_expired()
     }
-}
-
-fn compute_max_queue_delay(view: &View) -> Duration {
-    MAX_QUEUE_DELAY.max(view.timing.get_active_round_duration() * 2)
-}
-
-/// Returns the admission time before which a forward is overdue. A full queue stays below that age.
-pub fn compute_overdue_cutoff(view: &View) -> Timestamp {
-    view.now.saturating_sub(compute_max_queue_delay(view) * 3 / 2)
 }

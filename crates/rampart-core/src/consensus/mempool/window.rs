@@ -13,6 +13,8 @@ pub(super) struct Window {
     in_flight_bytes: usize,
     completed: RecentBytes,
     target_delay: Duration,
+    /// The delay of the last batch that has completed the stage.
+    last_delay: Duration,
     /// Set when a batch exceeds `target_delay`, and cleared when one takes less than half of it.
     is_congested: bool,
 }
@@ -28,12 +30,20 @@ impl Window {
         !std::mem::replace(&mut self.is_congested, true)
     }
 
-    /// Returns the bytes that may enter if `share` of a window of at least `min_bytes` is usable.
-    /// Under congestion a batch gets the throughput of `batch_period`, so that no bursts build up.
-    pub fn get_free_bytes(&self, min_bytes: usize, share: f64, batch_period: Duration) -> usize {
-        let size = self.completed.get_byte_count().max(min_bytes) as f64;
-        let paced_bytes = size * batch_period.div_duration_f64(self.target_delay);
-        let free_bytes = ((size * share) as usize).saturating_sub(self.in_flight_bytes);
+    /// Returns the present delay of the stage.
+    pub fn get_delay(&self, now: Timestamp) -> Duration {
+        self.in_flight
+            .front()
+            .map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at)
+            .max(self.last_delay)
+    }
+
+    /// Returns the bytes that may enter a window of at least `min_bytes`. Under congestion a batch
+    /// gets the throughput of `batch_period`, so that no bursts build up.
+    pub fn get_free_bytes(&self, min_bytes: usize, batch_period: Duration) -> usize {
+        let size = self.completed.get_byte_count().max(min_bytes);
+        let paced_bytes = size as f64 * batch_period.div_duration_f64(self.target_delay);
+        let free_bytes = size.saturating_sub(self.in_flight_bytes);
         if self.is_congested { free_bytes.min(paced_bytes.ceil() as usize) } else { free_bytes }
     }
 
@@ -62,7 +72,8 @@ impl Window {
         let Some(index) = self.in_flight.iter().position(|(sent, _)| *sent == header) else {
             return;
         };
-        self.is_congested &= self.in_flight[index].1 + self.target_delay / 2 <= now;
+        self.last_delay = now - self.in_flight[index].1;
+        self.is_congested &= self.last_delay >= self.target_delay / 2;
         for (completed, _) in self.in_flight.drain(..=index) {
             self.in_flight_bytes -= completed.size as usize;
             self.completed.add_bytes(completed.size as usize, now);

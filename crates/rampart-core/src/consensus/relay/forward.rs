@@ -3,10 +3,10 @@
 //! The timeout counts rounds in which the batches of most authors have gained their quorum. So a
 //! general overload causes no retries, and no `f` servers can lengthen the wait.
 
-use super::relay_table::get_forwarding_round;
+use super::relay_table::{MIN_FORWARDING_ROUND, get_forwarding_round};
 use crate::Timestamp;
 use crate::consensus::{common::View, mempool::QueuedEvent};
-use rampart_types::{Batch, Round, ServerSet};
+use rampart_types::{Batch, Round, ServerIndex, ServerSet};
 
 /// The rounds after the sending within which a relay must propose the events.
 const PROPOSAL_ROUNDS: u64 = 3;
@@ -27,11 +27,13 @@ pub(super) enum Progress {
 pub(super) struct Forward {
     pub events: Vec<QueuedEvent>,
     pub size: usize,
-    /// Whether the events are copies, which need no retry.
-    pub is_probe: bool,
+    /// Whether the events were overdue at `sent_at`.
+    pub is_overdue: bool,
     pub sent_at: Timestamp,
     pub sent_round: Round,
     pub progress: Progress,
+    /// The relay's last round that may propose the events. It is known a round trip after `sent_at`.
+    pub due_round: Option<Round>,
 }
 
 impl Forward {
@@ -40,6 +42,32 @@ impl Forward {
         let ids = self.events.iter().map(|queued| queued.event.get_id());
         let mut windows = batch.events.windows(self.events.len());
         windows.any(|window| window.iter().map(|event| event.get_id()).eq(ids.clone()))
+    }
+
+    /// Returns whether the vertices of `relay` show that it has not proposed the events in time.
+    /// That takes half as long as [`Self::is_late`], which also covers a relay that hides its batches.
+    pub fn detect_omission(
+        &mut self,
+        view: &View,
+        relay: ServerIndex,
+        get_available: impl Fn(Round) -> ServerSet,
+    ) -> bool {
+        let elapsed = view.now.saturating_sub(self.sent_at);
+        if self.progress != Progress::Sent
+            || elapsed < view.peers.get_bounded_round_trip(relay) + MIN_FORWARDING_ROUND
+        {
+            return false;
+        }
+        let due_round =
+            *self.due_round.get_or_insert(view.authors.get_latest_round(relay) + TOLERATED_ROUNDS);
+        let is_known = |round| {
+            view.dag.get_round(round).is_none_or(|it| !it.batch_authors.contains(relay))
+                || get_available(round).contains(relay)
+        };
+        elapsed >= MIN_FORWARDING_ROUND * (PROPOSAL_ROUNDS as u32 + 1)
+            && (view.dag.get_authors(due_round).contains(relay)
+                || view.get_base_round() > due_round)
+            && (self.sent_round.0..=due_round.0).map(Round).all(is_known)
     }
 
     /// Returns whether the relay has missed its next step. `stored_round` is the round of the

@@ -4,11 +4,9 @@
 //! delivery, and takes the events back if one of them is late.
 
 use super::forward::{Forward, Progress, find_settled_round};
-use super::relay_table::{REUSE_ROUNDS, RelayTable, get_forwarding_round};
+use super::relay_table::{FORWARDS_PER_ROUND, REUSE_ROUNDS, RelayTable, get_forwarding_round};
 use crate::consensus::common::{Effects, View};
-use crate::consensus::mempool::{
-    Attempt, Mempool, QueuedEvent, RecentBytes, compute_overdue_cutoff,
-};
+use crate::consensus::mempool::{Attempt, Mempool, QueuedEvent, RecentBytes};
 use crate::protocol::{ConsensusMessage, Payload};
 use rampart_types::{Batch, Committee, Round, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -22,6 +20,26 @@ const CONGESTION_TIMEOUT_ROUNDS: u64 = 10;
 /// A relay and a forward ID.
 type ForwardKey = (ServerIndex, u64);
 
+/// The size of the forwards that no relay has proposed or refused yet.
+#[derive(Default)]
+struct UnproposedBytes {
+    total: usize,
+    /// Those whose events had waited [`OVERDUE_ROUNDS`] when they were sent.
+    overdue: usize,
+}
+
+impl UnproposedBytes {
+    fn add_forward(&mut self, forward: &Forward) {
+        self.total += forward.size;
+        self.overdue += if forward.is_overdue { forward.size } else { 0 };
+    }
+
+    fn remove_forward(&mut self, forward: &Forward) {
+        self.total -= forward.size;
+        self.overdue -= if forward.is_overdue { forward.size } else { 0 };
+    }
+}
+
 /// The forwarded events that are not delivered yet.
 pub struct Forwarder {
     forwards: BTreeMap<ForwardKey, Forward>,
@@ -30,6 +48,7 @@ pub struct Forwarder {
     /// The bytes that relays have lately proposed, and those that have come back.
     proposed: RecentBytes,
     returned: RecentBytes,
+    unproposed: UnproposedBytes,
 }
 
 impl Forwarder {
@@ -41,6 +60,7 @@ impl Forwarder {
             relays: RelayTable::new(committee, draw_number),
             proposed: RecentBytes::default(),
             returned: RecentBytes::default(),
+            unproposed: UnproposedBytes::default(),
         }
     }
 
@@ -57,7 +77,7 @@ impl Forwarder {
         mempool: &mut Mempool,
         avoided: ServerSet,
     ) {
-        self.relays.set_rate(view, mempool.get_bytes_per_second());
+        self.relays.set_rate(view, mempool.get_max_bytes_per_second());
         let cutoff = view.now.saturating_sub(get_forwarding_round(view) * REUSE_ROUNDS);
         self.proposed.expire_samples(cutoff);
         self.returned.expire_samples(cutoff);
@@ -70,33 +90,26 @@ impl Forwarder {
         let round = view.get_base_round();
         let proposers = view.dag.get_authors(round) | view.dag.get_authors(round - 1);
         let candidates = (proposers & view.peers.get_reachable()) - avoided;
-        let (mut probe, mut is_short) = (None, false);
         for attempt in [Attempt::Retry, Attempt::First] {
-            while let Some((index, queued)) = self.find_excess(view, mempool, attempt) {
-                probe = Some(queued.clone());
-                let selected =
-                    self.relays.select_relay(view.now, candidates, attempt, queued.get_size());
-                let Some((relay, max_bytes)) = selected else {
-                    is_short = true;
-                    break;
-                };
+            while let Some((index, queued)) = self.find_excess(view, mempool, attempt)
+                && let Some((relay, max_bytes)) =
+                    self.relays.select_relay(view, candidates, attempt, queued.get_size())
+            {
                 let events = mempool.take_events(attempt, index, max_bytes);
-                self.send_forward(view, effects, relay, events, false);
-            }
-        }
-        let Some(probe) = probe.filter(|it| it.get_size() <= self.relays.get_round_bytes()) else {
-            return;
-        };
-        for relay in (self.relays.get_probed(view.now, is_short) & candidates).iter() {
-            if self.forwards.range(get_keys(relay)).next().is_none() {
-                self.send_forward(view, effects, relay, vec![probe.clone()], true);
+                self.send_forward(view, effects, relay, events);
             }
         }
     }
 
+    /// Returns the size of the forwards that no relay has proposed, and that of the overdue ones
+    /// among them. Events that circulate between full relays would otherwise leave the queue short.
+    pub fn count_unproposed_bytes(&self) -> (usize, usize) {
+        (self.unproposed.total, self.unproposed.overdue)
+    }
+
     /// Returns whether most forwards come back. Events would then only circulate.
     fn are_relays_full(&self) -> bool {
-        let useful_bytes = self.proposed.get_byte_count() + self.relays.count_unproposed_bytes();
+        let useful_bytes = self.proposed.get_byte_count() + self.unproposed.total;
         self.returned.get_byte_count() > 2 * (useful_bytes + self.relays.get_round_bytes())
     }
 
@@ -128,7 +141,6 @@ impl Forwarder {
         effects: &mut Effects,
         relay: ServerIndex,
         events: Vec<QueuedEvent>,
-        is_probe: bool,
     ) {
         let slices: Vec<_> = events.iter().map(|queued| &queued.event.as_bytes()[..]).collect();
         let payload = Payload(slices.concat().into());
@@ -136,11 +148,15 @@ impl Forwarder {
         self.next_forward_id = forward_id.wrapping_add(1);
         self.relays.add_unproposed(view, relay, size);
         effects.counters.forwarded_event_count += events.len() as u64;
-        let is_overdue = events[0].admitted_at < compute_overdue_cutoff(view);
-        effects.send(relay, ConsensusMessage::Forward { forward_id, is_overdue, events: payload });
+        let age = view.now.saturating_sub(events[0].admitted_at);
+        let age_ms = age.as_millis().try_into().unwrap_or(u16::MAX);
+        effects.send(relay, ConsensusMessage::Forward { forward_id, age_ms, events: payload });
         let (sent_at, sent_round) = (view.now, view.get_base_round());
+        let is_overdue = age > get_forwarding_round(view) * OVERDUE_ROUNDS;
+        let (progress, due_round) = (Progress::Sent, None);
         let forward =
-            Forward { events, size, is_probe, sent_at, sent_round, progress: Progress::Sent };
+            Forward { events, size, is_overdue, sent_at, sent_round, progress, due_round };
+        self.unproposed.add_forward(&forward);
         self.forwards.insert((relay, forward_id), forward);
     }
 
@@ -165,6 +181,7 @@ impl Forwarder {
             if forward.progress == Progress::Sent && forward.is_contained_in(batch) {
                 forward.progress = Progress::Proposed(round);
                 self.relays.observe_proposal(author, forward.size);
+                self.unproposed.remove_forward(forward);
                 forwarded_bytes += forward.size;
             }
         }
@@ -176,9 +193,10 @@ impl Forwarder {
     pub fn observe_delivery(&mut self, author: ServerIndex, batch: &Batch) {
         let is_delivered = |_: &_, forward: &mut Forward| forward.is_contained_in(batch);
         for (_, forward) in self.forwards.extract_if(get_keys(author), is_delivered) {
-            self.relays.observe_confirmation(author, forward.sent_at, forward.is_probe);
+            self.relays.observe_confirmation(author, forward.sent_at);
             if forward.progress == Progress::Sent {
                 self.relays.observe_proposal(author, forward.size);
+                self.unproposed.remove_forward(&forward);
             }
         }
     }
@@ -196,7 +214,7 @@ impl Forwarder {
             return;
         }
         let extra_rounds = if mempool.is_congested() { CONGESTION_TIMEOUT_ROUNDS } else { 0 };
-        let settled_round = find_settled_round(view, get_available) - extra_rounds;
+        let settled_round = find_settled_round(view, &get_available) - extra_rounds;
         let stored_round = stored_round - extra_rounds;
         let quorum = view.get_committee().get_quorum();
         let is_late = |(relay, _): &ForwardKey, forward: &mut Forward| {
@@ -204,14 +222,16 @@ impl Forwarder {
                 && view.dag.count_acknowledgers(round, *relay) >= quorum
             {
                 forward.progress = Progress::Acknowledged(view.get_base_round() + 1);
-                self.relays.observe_confirmation(*relay, forward.sent_at, forward.is_probe);
+                self.relays.observe_confirmation(*relay, forward.sent_at);
             }
             forward.is_late(view, settled_round, stored_round)
+                || extra_rounds == 0 && forward.detect_omission(view, *relay, &get_available)
         };
         for ((relay, _), forward) in self.forwards.extract_if(.., is_late).collect::<Vec<_>>() {
-            effects.counters.forward_retry_count += u64::from(!forward.is_probe);
-            self.relays.observe_failure(view, relay);
+            effects.counters.forward_retry_count += 1;
+            let sent_at = forward.sent_at;
             self.take_back(view, mempool, relay, forward);
+            self.relays.observe_failure(view, relay, sent_at);
         }
     }
 
@@ -224,12 +244,12 @@ impl Forwarder {
     ) {
         if forward.progress == Progress::Sent {
             self.relays.observe_refusal(view, relay, forward.size);
+            self.unproposed.remove_forward(&forward);
         }
-        if !forward.is_probe {
-            // A large event is refused even by relays that have capacity.
-            self.returned.add_bytes(forward.size.min(self.relays.get_round_bytes() / 4), view.now);
-            mempool.requeue_events(forward.events);
-        }
+        // A large event is refused even by relays that have capacity.
+        let full_bytes = self.relays.get_round_bytes() / FORWARDS_PER_ROUND;
+        self.returned.add_bytes(forward.size.min(full_bytes), view.now);
+        mempool.requeue_events(forward.events);
     }
 }
 

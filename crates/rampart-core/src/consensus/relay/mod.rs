@@ -14,10 +14,6 @@ use reservations::Reservations;
 
 pub use forwarder::Forwarder;
 
-/// The share of a relay's batch limits that forwards beyond their origin's reservation may fill.
-/// They still get all the rate that the others leave.
-const UNRESERVED_SHARE: f64 = 0.7;
-
 /// Decides which of its peers' forwards this server proposes.
 pub struct Relay {
     reservations: Reservations,
@@ -44,8 +40,7 @@ impl Relay {
         let max_bytes = (view.context.federation.get_max_batch_bytes() / FORWARDS_PER_ROUND)
             .max(MAX_EVENT_BYTES);
         let try_accept = |is_reserved| {
-            let share = if is_reserved { 1.0 } else { UNRESERVED_SHARE };
-            size <= max_bytes && mempool.try_reserve_relayed(view, header, share)
+            size <= max_bytes && mempool.try_reserve_relayed(view, header, is_reserved)
         };
         let is_accepted = may_propose
             && size >= EVENT_OVERHEAD_BYTES

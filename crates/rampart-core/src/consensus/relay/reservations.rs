@@ -24,7 +24,7 @@ const CONTENDED_SHARE: f64 = 0.25;
 struct Origin {
     usage_seconds: f64,
     reserved: TokenBucket,
-    /// While this bucket is empty, all forwards of the origin are refused.
+    /// While this bucket is empty, the origin's unreserved forwards are refused.
     refused: TokenBucket,
 }
 
@@ -73,9 +73,9 @@ impl Reservations {
         origin.reserved.set_bytes_per_second(reserved_rate, now);
         origin.refused.set_bytes_per_second(refused_rate, now);
         let refused_burst = (refused_rate * BURST_SECONDS / 2.0).ceil() as usize;
-        let is_flooding = origin.refused.get_balance(refused_burst, now) == 0;
         let is_reserved =
             size <= origin.reserved.get_balance((reserved_rate * BURST_SECONDS) as usize, now);
+        let is_flooding = !is_reserved && origin.refused.get_balance(refused_burst, now) == 0;
         self.refused.set_bytes_per_second(2.0 * bytes_per_second, now);
         self.contended.set_bytes_per_second(CONTENDED_SHARE * bytes_per_second, now);
         let total_burst = (2.0 * bytes_per_second) as usize + MAX_EVENT_BYTES;
