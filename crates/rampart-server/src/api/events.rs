@@ -8,6 +8,7 @@ use super::request::{self, Request};
 use super::{Api, shares::Lease, snapshot::Snapshot, status};
 use bytes::Bytes;
 use http::StatusCode;
+use rampart_storage::LogReader;
 use rampart_types::api::{
     BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes, DEFAULT_SUBMIT_WAIT_MS, ErrorCode,
     ErrorReply, FieldError, JsonEntry, JsonEvent, MAX_BULK_EVENT_COUNT, PendingReply, Placement,
@@ -321,12 +322,14 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
     // In this order, an event that leaves the table meanwhile is within the snapshot.
     let is_pending = api.pending.lock().get_event(&id).is_some();
     let snapshot = Snapshot::capture(&api.handle);
-    let log_size = snapshot.position;
-    match api.read_log(&request.lease, move |log| log.find_entry_with_proof(&id, log_size)).await? {
-        Some((entry, proof)) => Ok(build_receipt_reply(&snapshot, (&entry).into(), proof)),
-        None if is_pending => Ok(build_pending_reply(&snapshot, id)),
-        None => {
-            Ok(snapshot.build_not_found(format!("event {id} is neither saved nor pending here")))
-        }
-    }
+    let build_reply = move |log: &LogReader| {
+        Ok(match log.find_entry_with_proof(&id, snapshot.position)? {
+            Some((entry, proof)) => build_receipt_reply(&snapshot, (&entry).into(), proof),
+            None if is_pending => build_pending_reply(&snapshot, id),
+            None => {
+                snapshot.build_not_found(format!("event {id} is neither saved nor pending here"))
+            }
+        })
+    };
+    api.read_log(&request.lease, build_reply).await
 }

@@ -10,6 +10,9 @@ use std::collections::VecDeque;
 
 /// Nodes below this level are recomputed from a tile of `1 << TILE_LEVEL` entries.
 pub(super) const TILE_LEVEL: u8 = 6;
+/// Higher levels keep as many nodes in memory as this one. That costs little, and saves the proof of
+/// an older leaf one read for each of them.
+const MAX_HALVING_LEVEL: u8 = TILE_LEVEL - 1;
 /// The limit on nodes added in one hold of the lock that proofs take.
 const MAX_NODES_PER_LOCK: usize = 1024;
 
@@ -68,7 +71,8 @@ impl Tree {
         let recent = &mut levels[usize::from(level)];
         recent.nodes.extend(nodes);
         // The extra nodes are the left sibling and a partly expired parent.
-        let surplus = recent.nodes.len().saturating_sub((self.recent_leaf_count >> level) + 3);
+        let kept_count = (self.recent_leaf_count >> level.min(MAX_HALVING_LEVEL)) + 3;
+        let surplus = recent.nodes.len().saturating_sub(kept_count);
         recent.nodes.drain(..surplus);
         recent.first_index += surplus as u64;
     }
