@@ -112,9 +112,9 @@ impl Home {
     pub fn read_federation(&self) -> Result<Federation> {
         let mut federation =
             parse_file(&self.get_genesis_path(), |text| Ok(Federation::from_json(text)?))?;
-        if self.get_epoch_path().exists() {
-            federation.epoch =
-                parse_file(&self.get_epoch_path(), |text| parse_epoch(text, federation.id))?;
+        let path = self.get_epoch_path();
+        if path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+            federation.epoch = parse_file(&path, |text| parse_epoch(text, federation.id))?;
         }
         Ok(federation)
     }

@@ -35,8 +35,11 @@ impl Participant {
         let (epoch, head) =
             (federation.epoch.max(storage.get_epoch()), storage.log_store.get_head());
         let plan_path = get_signed_plan_path(home);
+        // An error must not count as absence, or this server could sign a shorter log than before.
+        let has_signed_plan = (plan_path.try_exists())
+            .with_context(|| format!("cannot read {}", plan_path.display()))?;
         let signed_plan =
-            plan_path.exists().then(|| read_file(&plan_path, &federation)).transpose()?;
+            has_signed_plan.then(|| read_file(&plan_path, &federation)).transpose()?;
         let head_index = head.as_ref().map(|head| head.certificate.checkpoint.commit_index);
         let federation =
             Federation { epoch: head_index.unwrap_or_default().get_epoch(), ..federation };
