@@ -58,8 +58,10 @@ def observe_return(cluster: Cluster, core_count: int, max_day_count: int) -> Non
             ("current", is_current),
             ("proofs_verified", status["verified_day"] >= target_day),
         ]:
-            if is_reached:
-                stages.setdefault(stage, requested_at - started_at)
+            if is_reached and stage not in stages:
+                stages[stage] = requested_at - started_at
+                if stage == "downloaded":
+                    thread_seconds = cluster.read_thread_cpu_seconds([RETURNING_INDEX])
         peak_anonymous_bytes = max(peak_anonymous_bytes, metrics["process_anonymous_bytes"])
         peak_resident_bytes = max(peak_resident_bytes, metrics["process_resident_bytes"])
         time.sleep(0.05)
@@ -79,6 +81,7 @@ def observe_return(cluster: Cluster, core_count: int, max_day_count: int) -> Non
         invalid_replies=int(metrics["invalid_replies_total"]),
         timeouts=int(metrics["request_timeouts_total"]),
     )
+    print_figures("  download cpu_s", **{name: total for name, total in thread_seconds.items() if total >= 0.1})
 
 
 def main() -> None:
@@ -103,11 +106,14 @@ def main() -> None:
             bench = cluster.start_bench("--rate", rate, "--seconds", arguments.days, "--exclude", RETURNING_INDEX)
             print_report("history", wait_for_report(bench))
         cluster.wait_for_status(0, lambda status: status["day"] >= arguments.days, 3 * arguments.days + 60)
+        # A server that still catches up would ban the peer that sends false history.
+        for index in range(RETURNING_INDEX):
+            cluster.wait_for_status(index, lambda status: status["state"] == "current")
         accomplices = ",".join(map(str, LIAR_BEHAVIOURS))
         for index, behaviour in LIAR_BEHAVIOURS.items():
             cluster.kill_server(index)
             cluster.start_server(index, [TESTBED, "liar", "--behaviour", behaviour, "--accomplices", accomplices])
-            cluster.wait_for_status(index, lambda status: status["state"] == "current")
+            cluster.wait_for_status(index, lambda status: status["catch_up_target"] is None)
         bench = cluster.start_bench(
             *["--rate", arguments.live_rate, "--seconds", arguments.live_seconds],
             *["--exclude", f"{accomplices},{RETURNING_INDEX}"],
