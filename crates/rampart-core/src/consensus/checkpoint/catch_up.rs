@@ -18,6 +18,8 @@ pub struct CatchUpController {
     is_following: bool,
     /// Whether the highest certificate is more than `gc_depth / 2` commits ahead of execution.
     is_far_behind: bool,
+    /// The lowest lag in commits since that was last true, and the certificate's index at that lag.
+    lowest_lag: (u64, CommitIndex),
     /// Since when that certificate has been ahead of execution without a download.
     behind_since: Option<Timestamp>,
 }
@@ -51,13 +53,14 @@ impl CatchUpController {
         let (index, executed_index) =
             (highest.checkpoint.commit_index, certifier.get_executed_index());
         let is_downloading = self.target_index > executed_index;
-        let is_below_gc_round = highest.checkpoint.gc_round > view.get_base_round();
-        let is_dag_behind = network_round > view.get_base_round() + PENDING_WINDOW_ROUNDS;
-        self.is_far_behind = index > executed_index + view.get_parameters().gc_depth / 2;
-        self.is_following = is_below_gc_round
+        let is_approaching = self.observe_lag(view, index, (index - executed_index.0).0);
+        let is_behind =
+            self.is_far_behind || network_round > view.get_base_round() + PENDING_WINDOW_ROUNDS;
+        self.is_following = highest.checkpoint.gc_round > view.get_base_round()
             || match self.is_following {
-                true => is_dag_behind || self.is_far_behind,
-                false => is_dag_behind && is_downloading,
+                // The rest of the download shares the link with the batches, so it must be short.
+                true => is_behind || is_approaching,
+                false => is_behind && is_downloading,
             };
         if index <= executed_index || is_downloading && !self.is_following {
             self.behind_since = None;
@@ -75,5 +78,16 @@ impl CatchUpController {
             effects
                 .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));
         }
+    }
+
+    /// Records that execution is `lag` commits behind the certificate of `index`. Returns whether that
+    /// exceeds a wave and has lately fallen; a distant server cannot get closer than its round trips allow.
+    fn observe_lag(&mut self, view: &View, index: CommitIndex, lag: u64) -> bool {
+        let parameters = view.get_parameters();
+        self.is_far_behind = lag > parameters.gc_depth / 2;
+        if self.is_far_behind || !self.is_following || lag < self.lowest_lag.0 {
+            self.lowest_lag = (lag, index);
+        }
+        lag > parameters.wave_length && index < self.lowest_lag.1 + parameters.gc_depth / 4
     }
 }
