@@ -331,14 +331,15 @@ impl Availability {
     }
 
     /// Once in each repair interval, admits and stores the batches that have waited for time or for
-    /// acknowledgements, and requests the missing ones. The ledger downloads the commits up to
-    /// `catch_up_index`, so a request for their batches would only take its bandwidth.
+    /// acknowledgements, and requests the missing ones if it `may_request`. The ledger downloads the
+    /// commits up to `catch_up_index`, so a request for their batches would only take its bandwidth.
     pub fn review_batches(
         &mut self,
         view: &View,
         effects: &mut Effects,
         committer: &Committer,
         catch_up_index: CommitIndex,
+        may_request: bool,
     ) {
         if view.now < self.next_review_at {
             return;
@@ -354,12 +355,14 @@ impl Availability {
                 queue.admit_pinned(view, &self.store, list);
             }
             // Until a joiner has computed those commits it cannot tell which batches they order.
-            if committer.is_restored() && committer.get_index() >= catch_up_index {
+            if may_request && committer.is_restored() && committer.get_index() >= catch_up_index {
                 queue.fetch_missing(view, effects, &self.store, &mut self.fetcher);
             }
             self.advance_queue(view, effects, author);
         }
-        self.fetcher.send_requests(view, effects);
+        if may_request {
+            self.fetcher.send_requests(view, effects);
+        }
     }
 
     /// Starts the verification jobs that are due, given when the next proposal is.

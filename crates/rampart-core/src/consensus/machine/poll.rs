@@ -5,7 +5,7 @@ use crate::Timestamp;
 use crate::consensus::proposer::ProposalWait;
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::protocol::ConsensusMessage;
-use rampart_types::{CommitIndex, Round};
+use rampart_types::Round;
 use std::time::Duration;
 
 /// The shortest life of a segment of the write-ahead log.
@@ -71,11 +71,9 @@ impl Consensus {
     fn run_availability(&mut self) {
         let proposal_due_at = self.get_proposal_time();
         let Self { view, effects, .. } = self;
-        let download_index = match self.catch_up.is_following() {
-            true => CommitIndex(u64::MAX),
-            false => self.catch_up.get_target_index(),
-        };
-        self.batches.review_batches(view, effects, &self.committer, download_index);
+        let (target_index, may_request) =
+            (self.catch_up.get_target_index(), !self.catch_up.is_following());
+        self.batches.review_batches(view, effects, &self.committer, target_index, may_request);
         self.batches.start_jobs(view, effects, proposal_due_at);
         self.batches.send_pin_report(view, effects, self.mempool.iter_expired_batches());
     }
