@@ -72,7 +72,7 @@ and is too optimistic wherever a quorum needs every honest server.
 - **Simulation:** 100,000 runs from seed 27,000,000 at `88ed827`, and as many from 28,000,000 at `38c76c6`, had no violation. In three and four of them one server never
   caught up, while the others kept committing: seeds 27026500, 27077685, 27081536, 28056735, 28059436, 28080306 and 28088974. Its download was slower than the log grew. Six have
   chunks of 256 B, each of which the uplink charges as 16 KiB. The first three pass with 2 KiB chunks, but 28080306 has those.
-- **Catch-up on a full link is weaker than in 0.1.0.** Beside those seeds, `saturated-uplinks.toml` fails, and at 60,000 events/s two machines' servers fell behind after two minutes
+- **Catch-up on a full link was weaker than in 0.1.0;** [the causes](lagging-servers.md) were found later. Beside those seeds, `saturated-uplinks.toml` fails, and at 60,000 events/s two machines' servers fell behind after two minutes
   and stayed there. Neither machine lost much CPU time. The common cause is not traced; the limit on replies is the first suspect.
   One cause is fixed. On a 100 KB/s uplink a history reply of one entry cost half a second of the requester's share, so requests timed out and piled up. With one server
   paused briefly, 13 of 60 runs of an API test had not ended after 20 s. With a minimum charge that scales with the uplink, one had not, and its download was almost complete.

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use rampart_core::ledger::LedgerConfig;
-use rampart_core::protocol::ConsensusMessage;
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::{Behaviour, build_envelope};
 use rampart_testbed::simulator::{
     CrashKind, LinkEffect, LinkRule, NetworkModel, ROUND_INTERVAL, Simulation,
@@ -245,7 +245,7 @@ fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResu
     assert!(duration > ROUND_INTERVAL * 80, "the download took only {duration:?}");
     let [batch_count, vertex_count] = count_sent_data(&simulation, joiner);
     let counts = [batch_count - initial_counts[0], vertex_count - initial_counts[1]];
-    assert!(counts[0] < 30 && counts[1] < 30, "batches and vertices: {counts:?}");
+    assert!(counts[0] < 10 && counts[1] < 4, "batches and vertices: {counts:?}");
     run_until_current(&mut simulation, 3)
 }
 
@@ -262,5 +262,26 @@ fn a_download_that_starts_with_tiny_chunks_outruns_the_log() -> TestResult {
     simulation.start_server(joiner)?;
     run_rounds(&mut simulation, 200)?;
     assert!(get_view(&simulation, 3).fresh_at.is_some(), "{:?}", get_view(&simulation, 3).ledger);
+    Ok(())
+}
+
+#[test]
+fn a_server_that_the_quorum_needs_fetches_the_batches_above_its_last_download() -> TestResult {
+    // Only a crash in some part of a round leaves a commit without a certificate.
+    for step in 0..8 {
+        let mut scenario = create_scenario(4);
+        scenario.parameters.gc_depth = 40;
+        scenario.load.events_per_second = 100.0;
+        let mut simulation = start_simulation(scenario)?;
+        let rule = LinkRule::new(build_set(0..3), build_set([3]), LinkEffect::Drop(1.0));
+        let rule = simulation.add_rule(rule.with_selector(Message::is_bulk));
+        run_rounds(&mut simulation, 35)?;
+        simulation.run_for(ROUND_INTERVAL * step / 8)?;
+        assert!(get_view(&simulation, 3).catch_up_index.is_some());
+        simulation.crash_server(ServerIndex(0), CrashKind::Kill);
+        run_rounds(&mut simulation, 10)?;
+        simulation.remove_rule(rule);
+        save_event(&mut simulation, 1)?;
+    }
     Ok(())
 }
