@@ -10,10 +10,13 @@ const MAX_LEDGER_MESSAGE_BYTES: usize = 2 << 20;
 const MESSAGE_SLACK_BYTES: usize = 64 << 10;
 /// Below this size, a wake-up for each message costs less than any delay.
 const MIN_COALESCING_SERVER_COUNT: usize = 24;
-const WAKE_UPS_PER_ROUND: u32 = 24;
+/// The limit on the passes that write paced data in a round.
+const WRITE_PASSES_PER_ROUND: u32 = 24;
+/// The limit on the passes that read in a round. Each also wakes consensus; see `journal/round-cost.md`.
+const READ_PASSES_PER_ROUND: u32 = 12;
 /// The same for the time by which a shortage of CPU lengthens a round. Each wake-up then finds cold
 /// caches; see `journal/pacing-by-cpu-time.md`.
-const WAKE_UPS_PER_EXTENSION: u32 = 6;
+const READ_PASSES_PER_EXTENSION: u32 = 6;
 
 /// Timers and limits that depend on the federation or the configuration.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +25,7 @@ pub(crate) struct LinkSettings {
     pub max_message_bytes: usize,
     /// The pacing interval of consensus.
     pub round_interval: Duration,
-    /// The shortest time between two passes over the sockets while rounds take `round_interval`.
+    /// The shortest time between two passes that write paced data.
     pub coalescing_delay: Duration,
     /// The longest time without a write. All liveness timeouts are multiples of it.
     pub keepalive_interval: Duration,
@@ -51,7 +54,7 @@ impl LinkSettings {
             round_interval,
             coalescing_delay: match server_count {
                 ..MIN_COALESCING_SERVER_COUNT => Duration::ZERO,
-                _ => round_interval / WAKE_UPS_PER_ROUND,
+                _ => round_interval / WRITE_PASSES_PER_ROUND,
             },
             keepalive_interval: (round_interval * 6)
                 .max(consensus.max_round_interval)
@@ -71,8 +74,8 @@ impl LinkSettings {
         if self.coalescing_delay.is_zero() {
             return Duration::ZERO;
         }
-        self.coalescing_delay
-            + interval.saturating_sub(self.round_interval) / WAKE_UPS_PER_EXTENSION
+        self.round_interval / READ_PASSES_PER_ROUND
+            + interval.saturating_sub(self.round_interval) / READ_PASSES_PER_EXTENSION
     }
 
     /// Returns the silence after which a peer does not count toward a reachable quorum.

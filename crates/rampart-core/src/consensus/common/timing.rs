@@ -151,8 +151,8 @@ impl Timing {
         self.get_round_interval() / 12
     }
 
-    /// Returns how long repair and verification may be overdue before they cause a poll. A busy
-    /// server reads its links this often, so that work then needs no wake-up of its own.
+    /// Returns how long repair and verification may be overdue before they cause a poll. On a busy
+    /// server the next read of the links usually comes first, and saves that wake-up.
     pub fn get_timer_slack(&self) -> Duration {
         self.get_pooling_delay() / 2
     }
