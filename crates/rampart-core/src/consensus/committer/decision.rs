@@ -3,7 +3,7 @@
 use super::wave::Wave;
 use crate::consensus::dag::{Dag, NodeKey, NodeSet};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The outcome of a leader slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +87,22 @@ impl<'a> Ballot<'a> {
                 })
         })?;
         Some(Decision::Commit(*version))
+    }
+
+    /// C4: iterates over the versions that an anchor may still commit. Such a version has `q` voters
+    /// or supporters, which is impossible once `q` authors have another vertex in each of those rounds.
+    ///
+    /// That evidence only grows, and the quorums of both rounds already give it for every version
+    /// outside the DAG. So no later vertex adds a version, and a replay (R6) repeats every decision.
+    pub fn iter_possible_versions(&self) -> impl Iterator<Item = NodeKey> {
+        let quorum = self.committee.get_quorum();
+        let select_versions = |round, nodes_by_version: &'_ BTreeMap<NodeKey, NodeSet>| {
+            let nodes = self.dag.get_referenced_round(round).get_nodes();
+            let is_possible = |voters| nodes.subtract(voters).get_authors().len() < quorum;
+            nodes_by_version.iter().filter(|it| is_possible(it.1)).map(|it| *it.0).collect()
+        };
+        let voted: BTreeSet<_> = select_versions(self.voting_round, &self.voters);
+        (&voted | &select_versions(self.voting_round - 1, &self.supporters)).into_iter()
     }
 
     /// C4: commits if the strong history of the committed `anchor` holds a certifying vertex, or

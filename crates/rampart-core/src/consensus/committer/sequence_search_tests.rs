@@ -204,10 +204,7 @@ impl SequenceSearch<'_> {
         for server in 0..5 {
             let start_count = self.random.random_range(0..=commits.len()) * usize::from(server > 1);
             let server_commits = self.run_server(rules, commits[..start_count].last());
-            // A late twin adds a possible anchor, so the number of those last commits can differ.
-            let is_equal = server_commits.iter().zip(&commits[start_count..]).all(|(a, b)| a == b);
-            let is_complete = start_count + server_commits.len() >= expected_leaders.len();
-            assert!(is_equal && is_complete, "seed {seed}, start {start_count}");
+            assert!(server_commits == commits[start_count..], "seed {seed}, start {start_count}");
         }
     }
 }

@@ -154,8 +154,7 @@ impl Sequencer {
 
     /// C4: returns vertices of which one is the anchor, the first committed slot from `wave` on.
     ///
-    /// While that is undecided, they are all versions up to the first directly committed slot. A version
-    /// outside the DAG cannot be committed, because the DAG has a quorum of supporters and of voters.
+    /// While that is undecided, they are the possible versions up to the first directly committed slot.
     fn find_possible_anchors(
         &mut self,
         context: &mut DecisionContext,
@@ -176,17 +175,14 @@ impl Sequencer {
         let decided_count = self.waves.get(&wave)?.decided_count;
         let mut anchors = Vec::new();
         for &author in &authors[decided_count..slot_count] {
-            match Ballot::compute(dag, federation.committee, wave, author).try_direct_decide() {
+            let ballot = Ballot::compute(dag, federation.committee, wave, author);
+            match ballot.try_direct_decide() {
                 Some(Decision::Commit(leader)) => {
                     anchors.push((wave.round, leader));
                     return Some(anchors);
                 }
                 Some(Decision::Skip) => {}
-                None => {
-                    let versions = 0..dag.get_round(wave.round)?.get_versions(author).len();
-                    anchors
-                        .extend(versions.map(|version| (wave.round, NodeKey { author, version })));
-                }
+                None => anchors.extend(ballot.iter_possible_versions().map(|it| (wave.round, it))),
             }
         }
         None

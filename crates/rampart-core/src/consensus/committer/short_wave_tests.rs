@@ -105,6 +105,20 @@ fn write_lone_certifier(round: u64) -> String {
     (round..).zip(lines).map(|(round, line)| format!("{round}: {line}\n")).collect()
 }
 
+/// A replay (R6) inserts all stored vertices first, and must reproduce every signed commit.
+#[test]
+fn a_late_twin_of_an_undecided_anchor_does_not_revoke_a_decision() {
+    let commit_with_twin = |twin: &str| {
+        let anchor_wave = format!(
+            "5: A<ABC B<ABC C<ABC D<ABC {twin} \n 6: A<ABC B<ABC C<ABC D<ABD \n\
+             7: A<ABD B<ABC C<ABC D<ABD"
+        );
+        commit_text("DAAAD", &format!("{}{anchor_wave}", write_lone_certifier(1)))
+    };
+    assert_eq!(commit_with_twin("").1, 1);
+    assert_eq!(commit_with_twin("D'<ABD"), commit_with_twin(""));
+}
+
 #[test]
 fn a_fallback_anchor_ends_a_chain_of_undecided_short_waves() {
     let write_chain = |last_round: u64| {
