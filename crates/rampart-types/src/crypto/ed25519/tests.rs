@@ -1,7 +1,9 @@
 //! Compares the batch backends with each other and with single checks.
 
 use super::*;
-use curve25519_dalek::{Scalar, constants::EIGHT_TORSION};
+use commonware_cryptography::{Hasher, Sha512};
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
+use rand::RngExt;
 use std::collections::BTreeSet;
 
 const NAMESPACE: &[u8] = b"test";
@@ -111,4 +113,46 @@ fn all_backends_agree_with_single_checks_on_non_canonical_points() {
         }
     }
     assert_eq!(valid_count, 14 * 14, "ZIP-215 has 14 encodings of small-order points");
+}
+
+/// Returns a signature whose key and commitment have small-order components. It is valid under
+/// ZIP-215, and usually not under the equation without the cofactor.
+fn sign_mixed_order_item(rng: &mut ChaCha20Rng) -> SignedMessage<[u8; 1]> {
+    let [secret, nonce] = [(); 2].map(|()| Scalar::from_bytes_mod_order(rng.random()));
+    let [key, commitment] = [secret, nonce].map(|scalar| {
+        (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[rng.random_range(0..8)]).compress().0
+    });
+    let message = [rng.random()];
+    let challenge =
+        Sha512::hash(&[&commitment[..], &key, &NAMESPACE.len().encode(), NAMESPACE, &message]);
+    let response = nonce + Scalar::from_bytes_mod_order_wide(&challenge.0) * secret;
+    let signature = [commitment, response.to_bytes()].as_flattened().try_into().unwrap();
+    SignedMessage::new(key, Signature(signature), message)
+}
+
+/// Adds the group order to `s`, which leaves the signature's equation true.
+fn add_group_order(item: &mut SignedMessage<[u8; 1]>) {
+    let mut carry = 1;
+    for (byte, summand) in item.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        carry += u16::from(*byte) + u16::from(summand);
+        (*byte, carry) = (carry as u8, carry >> 8);
+    }
+}
+
+#[test]
+fn all_backends_agree_with_single_checks_on_mixed_order_points_and_unreduced_scalars() {
+    let mut rng = ChaCha20Rng::seed_from_u64(1);
+    for size in (2..=40).chain([127, 128, 129, 600]) {
+        let mut items: Vec<_> = (0..size).map(|_| sign_mixed_order_item(&mut rng)).collect();
+        assert!(items.iter().all(|item| item.is_valid(NAMESPACE)));
+        let invalid_index = rng.random_range(0..size);
+        for expected in [true, false] {
+            assert_eq!(items[invalid_index].is_valid(NAMESPACE), expected);
+            for backend in list_backends() {
+                let actual = backend.verify_batch(NAMESPACE, &items, &mut rng);
+                assert_eq!(actual, expected, "{backend:?}, size {size}");
+            }
+            add_group_order(&mut items[invalid_index]);
+        }
+    }
 }
