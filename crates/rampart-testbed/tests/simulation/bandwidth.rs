@@ -106,10 +106,19 @@ fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_c
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
 
-/// The authors' rates total 2,200 events/s. The mean load is 83% of that, and a burst 151%.
+/// The authors' rates total 2,800 events/s, and the links carry at most 3,700. A burst has 4,360.
 #[test]
 fn bursts_above_the_link_capacity_cause_no_refusal() {
-    let arguments = "--rate 1830 --burst-factor 2 --seconds 20";
+    assert_no_refusal("--rate 2400 --burst-factor 2 --seconds 20 --round-payload-bytes 256000");
+}
+
+/// The authors' rates total 2,200 events/s. The mean load is 83% of that, and a burst 151%.
+#[test]
+fn bursts_above_the_default_author_rates_cause_no_refusal() {
+    assert_no_refusal("--rate 1830 --burst-factor 2 --seconds 20");
+}
+
+fn assert_no_refusal(arguments: &str) {
     for report in run_seeds(arguments) {
         assert_refused_percent(&report, 0);
         assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
