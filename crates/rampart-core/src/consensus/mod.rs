@@ -7,11 +7,12 @@
 //! responder       replay
 //! checkpoint      relay
 //! proposer        availability    mempool
-//! synchronizer    committer       recovery
+//! synchronizer    committer       recovery    attestation
 //! common
 //! dag
 //! ```
 
+mod attestation;
 mod availability;
 mod checkpoint;
 mod committer;

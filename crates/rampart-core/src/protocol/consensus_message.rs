@@ -29,6 +29,8 @@ impl ConsensusMessage {
             | Self::VersionsRequest(_)
             | Self::ParentsRequest(_)
             | Self::VersionCheck(_)
+            | Self::AttestationRequest { .. }
+            | Self::AncestryRequest { .. }
             | Self::CertificateRequest { .. }
             | Self::RecoveryRequest { .. } => Some(TrafficClass::Repair),
             Self::BatchRequest { is_urgent: true, .. } => Some(TrafficClass::OrderedBatch),
@@ -115,6 +117,28 @@ pub enum ConsensusMessage {
     Coin { round: Round, signature: BlsSignature },
     /// Asks for the recipient's first versions that are not the sender's.
     VersionCheck(Box<VersionCheck>),
+    /// The sender's next vertex needs certified parents (V9).
+    Blocked,
+    /// Asks for votes on `ids`. A recipient above the sender's `floor` replies with its certificate.
+    AttestationRequest { floor: Round, ids: Vec<VertexId> },
+    /// The sender's floor, and its votes on requested vertices or on those of the latest rounds.
+    Attestations { floor: Round, votes: Vec<Attestation> },
+    /// Asks for the vertex `id`, and for the digests of its parents above `floor`.
+    AncestryRequest { floor: Round, id: VertexId },
+    /// That vertex and those digests, in the order of its edges.
+    Ancestry { vertex: Arc<Vertex>, parent_digests: Vec<[u8; 32]> },
+}
+
+/// A server's vote on a vertex that it has accepted (V9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub id: VertexId,
+    /// Whether a quorum has accepted the vertex, or one of its descendants.
+    pub is_ready: bool,
+    /// Whether it is the server's first version of its slot, and a parent of an own vertex.
+    pub is_parent: bool,
+    /// Whether the server sponsors it.
+    pub is_exposed: bool,
 }
 
 /// The limit on the rounds in one `Held` message.

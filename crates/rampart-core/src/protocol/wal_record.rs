@@ -3,7 +3,7 @@
 use super::consensus_message::Payload;
 use super::message::Envelope;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{Epoch, Round, Vertex, VertexId};
+use rampart_types::{Epoch, Round, ServerSet, Vertex, VertexId};
 use std::sync::Arc;
 
 /// Two signed versions of one (round, author).
@@ -15,6 +15,25 @@ pub struct Equivocation {
     pub offence_count: u32,
     /// The round until which the author gets no edges.
     pub excluded_until: Round,
+}
+
+/// What a quorum has reported about a vertex (V9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AttestationStage {
+    /// A quorum has accepted it.
+    Ready,
+    /// A quorum is ready for it.
+    Certified,
+}
+
+/// The first versions of `authors` in `round`, and their histories, have reached `stage`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AttestationRecord {
+    pub stage: AttestationStage,
+    pub round: Round,
+    pub authors: ServerSet,
+    /// The round of the server's latest vertex at that time.
+    pub own_round: Round,
 }
 
 /// One record of the write-ahead log.
@@ -34,6 +53,8 @@ pub enum WalRecord {
     SigningState { floor: Round, is_recovering: bool },
     /// The epoch of all records, repeated in every segment. Logs of the legacy rules have none.
     Epoch(Epoch),
+    /// A result of votes that peers or this server's later vertices rely on.
+    Attestation(AttestationRecord),
 }
 
 impl WalRecord {
@@ -42,6 +63,7 @@ impl WalRecord {
         match self {
             Self::Vertex { vertex, .. } => vertex.round,
             Self::Batch { round, .. } => *round,
+            Self::Attestation(record) => record.round,
             Self::LatestVertex(_)
             | Self::Equivocation(_)
             | Self::SigningState { .. }

@@ -118,6 +118,8 @@ impl LyingConsensus {
                 VerticesRequest { .. }
                 | VersionsRequest(_)
                 | ParentsRequest { .. }
+                | AttestationRequest { .. }
+                | AncestryRequest { .. }
                 | BatchRequest { .. }
                 | CertificateRequest { .. },
                 _,

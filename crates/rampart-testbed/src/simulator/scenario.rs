@@ -236,6 +236,8 @@ impl Scenario {
         scenario.fault_duration = ROUND_INTERVAL * choose(random, &[40, 60, 60, 100, 160]);
         scenario.draw_parameters(random);
         scenario.draw_batch_handling(&mut create_random(!seed, 0));
+        scenario.consensus_config.twin_limit_percent =
+            choose(&mut create_random(!seed, 9), &[0, 3, 100, 100, 100]);
         scenario.draw_hardware(random);
         scenario.draw_faulty_servers(random);
         let adversary_random = &mut create_random(!seed, 1);

@@ -6,6 +6,7 @@ mod certificates;
 mod days;
 mod delays;
 mod forks;
+mod heavy_histories;
 mod lies;
 mod log_damage;
 mod lost_disks;

@@ -1,7 +1,7 @@
 //! Liars whose every vertex a script chooses.
 
 use crate::support::TestResult;
-use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_core::protocol::{Attestation, ConsensusMessage, Message};
 use rampart_testbed::byzantine::build_envelope;
 use rampart_testbed::simulator::{ROUND_INTERVAL, Simulation};
 use rampart_types::{
@@ -80,7 +80,7 @@ impl ScriptedLiars {
         Ok(simulation.send_envelope(vertex.author, envelope)?)
     }
 
-    /// Answers requests for vertices and digest lists until `condition` holds, for at most
+    /// Answers requests for vertices, digest lists and votes until `condition` holds, for at most
     /// `round_count` round intervals. Returns whether it holds.
     pub fn serve_until(
         &mut self,
@@ -96,12 +96,15 @@ impl ScriptedLiars {
             let requests = simulation.get_sent_messages()[self.answered_count..].to_vec();
             self.answered_count += requests.len();
             for sent in &requests {
-                let Some(liar) = (sent.recipients & self.liars).iter().next() else { continue };
                 let replies = self.build_replies(&sent.message);
-                *self.fetched_counts.entry(sent.sender).or_default() +=
-                    replies.iter().filter(|it| matches!(it, ConsensusMessage::Vertex(_))).count();
-                let recipients = ServerSet::from_iter([sent.sender]);
-                simulation.send_envelope(liar, build_envelope(recipients, replies))?;
+                for liar in (sent.recipients & self.liars).iter() {
+                    *self.fetched_counts.entry(sent.sender).or_default() += replies
+                        .iter()
+                        .filter(|it| matches!(it, ConsensusMessage::Vertex(_)))
+                        .count();
+                    let recipients = ServerSet::from_iter([sent.sender]);
+                    simulation.send_envelope(liar, build_envelope(recipients, replies.clone()))?;
+                }
             }
         }
         Ok(condition(simulation))
@@ -131,6 +134,10 @@ impl ScriptedLiars {
                 let round = request.vertex.round - request.depth.into();
                 let group = parents.iter().copied().filter(|parent| parent.round == round);
                 vec![request.build_reply(&request.find_differences(group))]
+            }
+            Message::Consensus(ConsensusMessage::Attestations { floor, votes }) => {
+                let votes = votes.iter().map(|vote| Attestation { is_ready: true, ..*vote });
+                vec![ConsensusMessage::Attestations { floor: *floor, votes: votes.collect() }]
             }
             _ => Vec::new(),
         }

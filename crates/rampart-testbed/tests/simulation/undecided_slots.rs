@@ -129,13 +129,8 @@ fn burst_of_commits_on_f_plus_one_servers_reaches_the_rest_after_liars_stop_liar
     assert_eq!(get_index(&simulation, 2), first_index);
     assert!((0..2).all(|server| get_index(&simulation, server) > first_index + 16));
 
-    let paused_at = simulation.get_time();
     simulation.remove_rule(rule);
     simulation.converge()?;
-    let mut messages = iter_messages(&simulation, build_set(0..2));
-    assert!(messages.any(
-        |(sent, message)| sent.time > paused_at && matches!(message, ConsensusMessage::Tips(_))
-    ));
     Ok(())
 }
 

@@ -85,13 +85,6 @@ impl Certifier {
         self.executed.values().next().map(|commit| commit.executed_at)
     }
 
-    /// Returns the servers that have sent a share of the oldest uncertified checkpoint.
-    pub fn get_next_signers(&self) -> ServerSet {
-        self.collectors
-            .get(&(self.certified_index + 1))
-            .map_or(ServerSet::EMPTY, ShareCollector::get_senders)
-    }
-
     /// Returns the messages that resolve a stall of certification: a request, and a certificate
     /// that this server cannot reach. No peer may have stored it, but its signers can once they see it.
     pub fn build_stall_messages(&self) -> Vec<ConsensusMessage> {

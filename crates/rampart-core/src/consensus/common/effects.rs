@@ -105,9 +105,14 @@ impl Effects {
         peer: ServerIndex,
         vertices: impl Iterator<Item = &'a Arc<Vertex>>,
     ) {
-        let durable = vertices.filter(|vertex| Some(vertex.get_id()) != self.volatile_vertex);
+        let durable = vertices.filter(|vertex| !self.is_volatile(&vertex.get_id()));
         let replies = durable.cloned().map(ConsensusMessage::Vertex).collect();
         self.send_replies(peer, TrafficClass::Repair, replies);
+    }
+
+    /// Returns whether `id` is this server's vertex and not durable yet, so that it must not be sent (V5).
+    pub fn is_volatile(&self, id: &VertexId) -> bool {
+        self.volatile_vertex == Some(*id)
     }
 
     /// Broadcasts this server's new `vertex` after a group commit, which starts `now`.
@@ -157,6 +162,11 @@ impl Effects {
     /// Returns whether a group commit is outstanding.
     pub fn is_writing(&self) -> bool {
         self.is_writing
+    }
+
+    /// Returns whether a group commit is outstanding or scheduled.
+    pub fn has_unfinished_write(&self) -> bool {
+        self.is_writing || self.write_due_at.is_some()
     }
 
     /// Returns whether the disk is so far behind that no more vertices should be accepted.

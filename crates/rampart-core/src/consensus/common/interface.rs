@@ -35,6 +35,10 @@ pub struct ConsensusConfig {
     pub retained_batch_bytes: usize,
     /// The size of buffered batches at which records go to the disk ahead of their group commit.
     pub write_ahead_bytes: usize,
+    /// The share of the peers' allowances (V8) and of the limit on exposure (V9) that the server
+    /// uses, at most 100. A lower value is only slower; the simulator draws it to reach the rules
+    /// behind those limits. See `journal/twins.md`.
+    pub twin_limit_percent: usize,
 }
 
 impl ConsensusConfig {
@@ -55,7 +59,13 @@ impl ConsensusConfig {
             verification_load_percent: 50,
             retained_batch_bytes: 16 << 20,
             write_ahead_bytes: 512 << 10,
+            twin_limit_percent: 100,
         }
+    }
+
+    /// Returns [`Self::twin_limit_percent`] of `byte_count`.
+    pub(crate) fn scale_twin_limit(&self, byte_count: usize) -> usize {
+        byte_count * self.twin_limit_percent.min(100) / 100
     }
 }
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// The smallest stall timeout, which keeps scheduling noise from causing broadcasts.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(250);
+/// The stall timeouts in [`Timing::get_long_stall_timeout`].
+const LONG_STALL_TIMEOUT_COUNT: u32 = 16;
 /// The smallest repair interval.
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(10);
 /// The limit of the round estimate, in idle intervals, so that timeouts recover after an outage.
@@ -78,6 +80,11 @@ impl Timing {
         }
         (self.round, self.round_advanced_at) = (quorum_round, now);
         true
+    }
+
+    /// Returns the local settings.
+    pub fn get_config(&self) -> &ConsensusConfig {
+        &self.config
     }
 
     /// Counts time for which the consensus thread has waited for a core.
@@ -160,6 +167,11 @@ impl Timing {
     /// Returns the time without progress after which this server repeats its requests to all peers.
     pub fn get_stall_timeout(&self) -> Duration {
         (self.get_round_duration() * 5).max(MIN_STALL_TIMEOUT)
+    }
+
+    /// Returns a time that covers the fetch of `f` twins from every peer.
+    pub fn get_long_stall_timeout(&self) -> Duration {
+        self.get_stall_timeout() * LONG_STALL_TIMEOUT_COUNT
     }
 
     /// Returns whether the quorum round has not increased for the stall timeout.

@@ -46,6 +46,14 @@ impl NodeSet {
         }
     }
 
+    /// Returns whether `key` is a member.
+    pub fn contains(&self, key: NodeKey) -> bool {
+        match key.version {
+            0 => self.first_versions.contains(key.author),
+            _ => self.twins.contains(&key),
+        }
+    }
+
     /// Adds all members of `other`.
     pub fn extend(&mut self, other: &Self) {
         self.first_versions |= other.first_versions;
@@ -429,27 +437,8 @@ impl Dag {
         let vertices = self.get_round(round).filter(|_| round > node.floor)?;
         let mut keys: Vec<_> = node.get_parents(group).iter().collect();
         keys.sort();
-        Some(keys.into_iter().map(|key| vertices.get_node(key).vertex.get_id()).collect())
-    }
-
-    /// Returns the vertices above the floor that no accepted vertex references, highest first.
-    pub fn find_tips(&self) -> Vec<VertexId> {
-        let mut referenced = BTreeMap::<Round, NodeSet>::new();
-        let mut tips = Vec::new();
-        for (round, vertices) in self.iter_live_rounds().rev() {
-            let children = referenced.remove(&round).unwrap_or_default();
-            let mut nodes = NodeSet::default();
-            for (key, node) in vertices.iter() {
-                nodes.insert(key);
-                for (parent_round, group) in self.get_live_groups(&node.vertex) {
-                    node.add_parents_to(group, referenced.entry(parent_round).or_default());
-                }
-            }
-            tips.extend(
-                nodes.subtract(&children).iter().map(|key| vertices.get_node(key).vertex.get_id()),
-            );
-        }
-        tips
+        let find_node = |key: NodeKey| vertices.get_versions(key.author).get(key.version);
+        keys.into_iter().map(|key| Some(find_node(key)?.vertex.get_id())).collect()
     }
 
     /// Adds a new, valid vertex above the floor whose live groups all match, given `twin_parents`.
@@ -511,6 +500,19 @@ impl Dag {
             self.insert(vertex.clone(), twin_parents);
         }
         is_insertable
+    }
+
+    /// Deletes the twins of `round`, which is at or below the floor.
+    pub fn remove_twins(&mut self, round: Round) {
+        assert!(round <= self.floor, "round {round} is above the floor {}", self.floor);
+        let Some(vertices) = self.rounds.get_mut(&round) else { return };
+        for key in std::mem::take(&mut vertices.forked_nodes.twins) {
+            if let Versions::Any(nodes) = &mut vertices.versions[key.author.as_usize()] {
+                nodes.truncate(1);
+                nodes.shrink_to_fit();
+            }
+            vertices.node_count -= 1;
+        }
     }
 
     /// Raises the floor and deletes the rounds at or below `prune_round` (C6).

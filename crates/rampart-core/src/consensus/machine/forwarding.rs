@@ -46,7 +46,7 @@ impl Consensus {
             view,
             effects,
             &mut self.mempool,
-            self.certified_round,
+            self.stored.resume_state.round,
             |round| self.batches.get_available(round),
         );
     }

@@ -1,6 +1,6 @@
 //! Routes each input to the component that handles it.
 
-use super::Consensus;
+use super::{Consensus, StoredCommit};
 use crate::LinkEvent;
 use crate::consensus::common::{ConsensusInput, PayloadPurpose, VerificationResult};
 use crate::consensus::responder::answer_request;
@@ -76,6 +76,13 @@ impl Consensus {
             ConsensusMessage::Parents { vertex, depth, differences } => {
                 self.synchronizer.receive_parents(&self.view, sender, (vertex, depth), &differences)
             }
+            ConsensusMessage::Blocked => self.attestations.observe_blocked_peer(&self.view, sender),
+            ConsensusMessage::Attestations { floor, votes } => {
+                self.attestations.receive_votes(&self.view, sender, floor, &votes)
+            }
+            ConsensusMessage::Ancestry { vertex, parent_digests } => {
+                self.receive_ancestry(sender, vertex, &parent_digests)
+            }
             ConsensusMessage::Tips(tips) => {
                 self.synchronizer.receive_tips(&self.view, &mut self.effects, sender, &tips)
             }
@@ -98,6 +105,8 @@ impl Consensus {
             | ConsensusMessage::VersionsRequest(_)
             | ConsensusMessage::ParentsRequest { .. }
             | ConsensusMessage::VersionCheck(_)
+            | ConsensusMessage::AttestationRequest { .. }
+            | ConsensusMessage::AncestryRequest { .. }
             | ConsensusMessage::BatchRequest { .. }
             | ConsensusMessage::CertificateRequest { .. }) => self.handle_request(sender, &request),
         }
@@ -115,8 +124,8 @@ impl Consensus {
         if let ConsensusMessage::VerticesRequest { authors, .. } = request {
             self.proposer.observe_request(**authors);
         }
-        let Self { view, effects, .. } = self;
-        answer_request(view, effects, &self.batches, &self.certifier, sender, request);
+        let Self { view, effects, batches, certifier, attestations, .. } = self;
+        answer_request(view, effects, batches, certifier, attestations, sender, request);
     }
 
     /// Repeats on a new connection what the peer may have missed.
@@ -175,11 +184,18 @@ impl Consensus {
         }
         self.mempool.observe_stored(checkpoint.commit_index);
         self.delivery.skip_to(checkpoint);
-        self.certified_round = state.resume_state.round;
+        self.stored = StoredCommit {
+            index: checkpoint.commit_index,
+            resume_state: state.resume_state.clone(),
+            is_next_decided: None,
+        };
         self.schedule.certified_at = self.view.now;
         let prune_round = checkpoint.gc_round - self.view.get_parameters().gc_depth;
         self.view.dag.raise_floor(checkpoint.gc_round, prune_round);
         self.synchronizer.raise_floor(checkpoint.gc_round, prune_round);
+        for round in self.attestations.raise_floor(checkpoint.gc_round) {
+            self.view.dag.remove_twins(round);
+        }
         self.proposer.raise_floor(checkpoint.gc_round);
         self.batches.prune(&self.view, checkpoint.commit_index, prune_round);
         self.replay_vertices();

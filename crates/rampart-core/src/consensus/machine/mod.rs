@@ -4,6 +4,7 @@
 mod congestion;
 mod forwarding;
 mod inputs;
+mod pause;
 mod poll;
 mod recovery;
 mod startup;
@@ -13,6 +14,7 @@ mod tests;
 mod vertices;
 
 use super::committer::Committer;
+use crate::consensus::attestation::Attestations;
 use crate::consensus::availability::{Availability, BatchPauses};
 use crate::consensus::checkpoint::{CatchUpController, Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
@@ -25,6 +27,7 @@ use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::synchronizer::Synchronizer;
 use crate::link::DownlinkMeter;
 use crate::{Machine, Timestamp};
+use pause::StoredCommit;
 use rampart_types::{BatchHeader, Round, Vertex, VertexId};
 use std::sync::Arc;
 
@@ -49,6 +52,7 @@ pub struct Consensus {
     effects: Effects,
     recovery: Recovery,
     synchronizer: Synchronizer,
+    attestations: Attestations,
     batches: Availability,
     batch_pauses: BatchPauses,
     mempool: Mempool,
@@ -65,8 +69,7 @@ pub struct Consensus {
     schedule: Schedule,
     /// Vertices of the write-ahead log that lack a parent in the DAG, with their twin parents.
     unreplayed_vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,
-    /// The commit round of the latest checkpoint that the ledger has stored.
-    certified_round: Round,
+    stored: StoredCommit,
     /// The highest round that `f + 1` authors have reached.
     network_round: Round,
     /// The round up to which accepted vertices need the short pacing interval.

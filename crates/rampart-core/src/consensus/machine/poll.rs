@@ -4,14 +4,11 @@ use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::proposer::ProposalWait;
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
-use crate::protocol::ConsensusMessage;
 use rampart_types::Round;
 use std::time::Duration;
 
 /// The shortest life of a segment of the write-ahead log.
 const MIN_SEGMENT_DURATION: Duration = Duration::from_secs(1);
-/// The limit of one `Tips` message, which exceeds what the twin allowances admit.
-const MAX_TIP_COUNT: usize = 32_768;
 
 impl Consensus {
     pub(super) fn run_components(&mut self) {
@@ -43,17 +40,6 @@ impl Consensus {
         let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
         self.report_status(has_advanced);
         self.schedule_next_poll();
-    }
-
-    /// Returns the number of rounds by which ordering is ahead of the stored checkpoint, in GC depths.
-    pub(super) fn get_uncertified_depth(&self) -> u64 {
-        (self.committer.get_resume_state().round - self.certified_round.0).0
-            / self.view.get_parameters().gc_depth
-    }
-
-    /// V4: ordering that runs ahead of certification would grow memory without bound.
-    pub(super) fn is_paused(&self) -> bool {
-        self.get_uncertified_depth() >= 1
     }
 
     /// Returns whether this server may sign a vertex on the DAG as it is.
@@ -166,7 +152,8 @@ impl Consensus {
         self.schedule.next_repair_at = self.view.now + self.view.timing.get_repair_interval();
         let network_round = self.network_round;
         let parameters = self.view.get_parameters();
-        let is_lagging = network_round > self.certified_round + 3 * parameters.wave_length;
+        let is_lagging =
+            network_round > self.stored.resume_state.round + 3 * parameters.wave_length;
         self.certifier.request_overdue(&self.view, &mut self.effects, is_lagging);
         self.retry_late_forwards();
     }
@@ -188,15 +175,7 @@ impl Consensus {
         }
         if now >= self.schedule.certified_at + 2 * timeout {
             messages.extend(self.certifier.build_stall_messages());
-            // Peers that have not signed the next checkpoint may lack the vertices that decide it.
-            if self.is_paused() {
-                let mut tips = self.view.dag.find_tips();
-                tips.truncate(MAX_TIP_COUNT);
-                self.effects.multicast(
-                    reachable - self.certifier.get_next_signers(),
-                    vec![ConsensusMessage::Tips(tips)],
-                );
-            }
+            self.review_pause();
         }
         self.effects.multicast(reachable, messages);
     }
@@ -216,6 +195,7 @@ impl Consensus {
         let needs_repair = self.synchronizer.get_pending_count() > 0
             || self.network_round > self.view.get_base_round() + 1
             || self.forwarder.is_busy()
+            || self.attestations.is_busy(&self.view)
             || (matches!(self.proposal_wait, ProposalWait::Quorum { .. })
                 && !self.view.timing.is_stalled(self.view.now));
         let proposal_due_at = match self.proposal_wait {

@@ -29,6 +29,7 @@ impl Consensus {
         let mut consensus = Self {
             recovery: Recovery::new(context.federation.epoch, &wal, own_vertex, random.next_u64()),
             synchronizer: Synchronizer::new(committee, random.next_u64()),
+            attestations: Attestations::new(committee, &wal.records),
             batches: Availability::new(&config, &context.federation, || random.next_u64()),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config, &context.federation),
@@ -48,7 +49,7 @@ impl Consensus {
                 ..Schedule::default()
             },
             unreplayed_vertices: Vec::new(),
-            certified_round: Round(0),
+            stored: StoredCommit::default(),
             network_round: Round(0),
             active_until: Round(0),
             reported_admission: None,
@@ -105,12 +106,14 @@ impl Consensus {
         for (vertex, twin_parents) in vertices.filter(|(vertex, _)| vertex.round > floor) {
             if self.view.dag.try_restore(&vertex, &twin_parents) {
                 self.synchronizer.observe_acceptance(&vertex);
+                self.attestations.observe_acceptance(&self.view, &vertex);
                 let Self { view, effects, .. } = self;
                 self.batches.restore_vertex(view, effects, &vertex);
             } else {
                 self.unreplayed_vertices.push((vertex, twin_parents));
             }
         }
+        self.attestations.replay_records(&self.view);
     }
 }
 
@@ -125,7 +128,7 @@ fn restore_authors(committee: Committee, records: &[WalRecord]) -> Authors {
             WalRecord::Equivocation(equivocation) => {
                 authors.restore_equivocation(equivocation.clone())
             }
-            WalRecord::SigningState { .. } | WalRecord::Epoch(_) | WalRecord::Batch { .. } => {}
+            _ => {}
         }
     }
     authors

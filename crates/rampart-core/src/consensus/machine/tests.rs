@@ -11,6 +11,7 @@ use rampart_types::*;
 use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
+mod attestation;
 mod availability;
 mod batch_pauses;
 mod coins;

@@ -5,7 +5,7 @@ use crate::Timestamp;
 use crate::consensus::proposer::{ProposalWait, find_excluded_parents};
 use crate::consensus::synchronizer::{compute_window, gossip_proof, supply_proof, verify_proof};
 use crate::protocol::{ConsensusMessage, Payload, WalRecord};
-use rampart_types::{ServerIndex, Vertex, VertexId};
+use rampart_types::{Round, ServerIndex, Vertex, VertexId};
 use std::sync::Arc;
 
 /// The number of rounds by which `f + 1` authors may be ahead for a proposal to be of any use.
@@ -33,6 +33,27 @@ impl Consensus {
         accepted.iter().for_each(|vertex| self.register_batch(vertex));
     }
 
+    /// Accepts `vertex` if a walk needs it, its parents are accepted, and it is no twin or has the votes.
+    pub(super) fn receive_ancestry(
+        &mut self,
+        sender: ServerIndex,
+        vertex: Arc<Vertex>,
+        parent_digests: &[[u8; 32]],
+    ) {
+        let (ancestry, max_round) = ((&*vertex, parent_digests), self.compute_max_round());
+        let Self { view, effects, attestations, .. } = self;
+        if let Some(twin_parents) =
+            attestations.receive_ancestry(view, effects, sender, ancestry, max_round)
+        {
+            if let Some(other) = view.dag.get_first_version(vertex.round, vertex.author).cloned() {
+                self.exclude_author(&other, &vertex);
+            }
+            self.view.authors.observe_vertex(&vertex);
+            self.insert_vertex(vertex.clone(), twin_parents);
+            self.register_batch(&vertex);
+        }
+    }
+
     /// Excludes the author of `versions`, if they prove a new offence.
     pub(super) fn receive_proof(&mut self, sender: ServerIndex, versions: &[Arc<Vertex>; 2]) {
         let Self { view, effects, .. } = self;
@@ -58,13 +79,24 @@ impl Consensus {
                 Ok(parents) => parents,
                 Err(wait) => return wait,
             };
+        let is_expected = || !self.proposer.find_expected(&self.view, parents.0 - 1).is_empty();
+        let mut plan =
+            match self.attestations.plan_edges(&self.view, parents, signing_floor, is_expected) {
+                Ok(plan) => plan,
+                Err(retry_at) => {
+                    return ProposalWait::Quorum {
+                        round: parents.0 - 1,
+                        timeout_at: Some(retry_at),
+                    };
+                }
+            };
         let Self { view, effects, .. } = self;
         self.batches.store_deferred(view, effects);
-        let proposed = self.mempool.take_batch(view, effects, parents.0);
+        let proposed = self.mempool.take_batch(view, effects, plan.round);
         let vertex = self.proposer.sign_vertex(
             view,
             effects,
-            parents,
+            &mut plan,
             proposed.as_ref().map(|proposed| proposed.batch.header),
             self.committer.get_gc_round(),
             |round, depth| self.batches.get_acknowledgeable(view, round, depth),
@@ -75,7 +107,7 @@ impl Consensus {
         }
         self.batches.add_own_batch(view, effects, vertex.round, proposed.map(|it| it.batch));
         view.authors.observe_vertex(&vertex);
-        self.insert_vertex(vertex.clone(), Vec::new());
+        self.insert_vertex(vertex.clone(), plan.twin_parents);
         self.register_batch(&vertex);
         ProposalWait::Input
     }
@@ -93,6 +125,8 @@ impl Consensus {
                 self.network_round,
                 self.proposer.get_avoided(),
             );
+            self.attestations
+                .send_requests(view, effects, || self.synchronizer.find_exhausted(view));
         }
         self.synchronizer.send_requests(view, effects);
         if let ProposalWait::Quorum { round, .. } = self.proposal_wait
@@ -110,14 +144,19 @@ impl Consensus {
         deadline.filter(|_| !self.catch_up.skips_vertices())
     }
 
+    /// Returns the highest round of which vertices are kept.
+    fn compute_max_round(&mut self) -> Round {
+        let is_full = self.is_dag_full() || self.effects.is_congested();
+        match (is_full, self.catch_up.skips_vertices()) {
+            (true, _) => self.view.get_base_round(),
+            (false, true) => self.synchronizer.slide_window(&self.view),
+            (false, false) => *compute_window(&self.view).end(),
+        }
+    }
+
     fn admit_vertices(&mut self) {
-        let is_full = self.get_uncertified_depth() >= 2 || self.effects.is_congested();
+        let max_round = self.compute_max_round();
         let Self { view, effects, .. } = self;
-        let max_round = match (is_full, self.catch_up.skips_vertices()) {
-            (true, _) => view.get_base_round(),
-            (false, true) => self.synchronizer.slide_window(view),
-            (false, false) => *compute_window(view).end(),
-        };
         for verified in self.synchronizer.verify_vertices(view, effects, max_round) {
             if verified.vertex.round <= max_round
                 && let Some(other) = self.synchronizer.admit_vertex(&self.view, &verified)
@@ -142,6 +181,7 @@ impl Consensus {
         let Self { view, effects, .. } = self;
         view.dag.insert(vertex.clone(), &twin_parents);
         self.synchronizer.observe_acceptance(&vertex);
+        self.attestations.observe_acceptance(view, &vertex);
         effects.append_record(WalRecord::Vertex { vertex, twin_parents });
     }
 

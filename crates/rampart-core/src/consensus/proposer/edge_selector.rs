@@ -5,9 +5,9 @@
 //! or one of its parents is held. It is released once most servers have accepted it.
 
 use super::announcements::Announcements;
-use super::own_history::OwnHistory;
+use crate::consensus::attestation::EdgePlan;
 use crate::consensus::common::View;
-use crate::consensus::dag::{DagRound, Node, NodeSet};
+use crate::consensus::dag::{Closure, DagRound, Node, NodeSet};
 use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerIndex, ServerSet, hash_parents};
 use std::collections::BTreeMap;
 
@@ -44,7 +44,8 @@ struct RoundEdges {
 #[derive(Default)]
 pub struct EdgeSelector {
     pub announcements: Announcements,
-    history: OwnHistory,
+    /// What this server's vertices reach. An edge to it makes no peer fetch anything more.
+    history: Closure,
     edges: BTreeMap<Round, RoundEdges>,
     holds: BTreeMap<Round, RoundHolds>,
     avoided: ServerSet,
@@ -108,7 +109,7 @@ impl EdgeSelector {
         count
     }
 
-    /// Returns the edge groups of this server's vertex of `round`, down to `lowest_round`.
+    /// Returns the edge groups of this server's vertex of `plan`, down to `lowest_round`.
     /// `get_acknowledgeable` returns the authors of a round whose batches an edge of a depth acknowledges.
     ///
     /// Every vertex that enters the own history gets an edge, even if a parent reaches it. A peer
@@ -116,11 +117,14 @@ impl EdgeSelector {
     pub fn build_edges(
         &mut self,
         view: &View,
-        (round, strong_parents): (Round, ServerSet),
+        plan: &mut EdgePlan,
         lowest_round: Round,
         get_acknowledgeable: impl Fn(Round, u16) -> ServerSet,
     ) -> Vec<EdgeGroup> {
-        let excluded = view.get_excluded();
+        if let Some(group) = plan.copied_group.take() {
+            return vec![group];
+        }
+        let (round, excluded) = (plan.round, view.get_excluded());
         let mut groups = Vec::new();
         let mut spare_edge_count = MAX_EDGES_PER_SERVER * view.get_committee().get_size();
         for parent_round in (lowest_round.0..round.0).rev().map(Round) {
@@ -132,9 +136,10 @@ impl EdgeSelector {
             let is_endorsement = view.get_parameters().is_endorsement_depth(depth);
             let acknowledged = &mut edges.acknowledged[usize::from(is_endorsement)];
             let parents = match depth {
-                1 => strong_parents,
+                1 => plan.strong_parents,
                 _ => (eligible - edges.referenced) | (eligible & (available - *acknowledged)),
             };
+            let parents = plan.limit_parents(view, parent_round, parents);
             // V2: the next vertex gets the edges that do not fit.
             if parents.is_empty() || parents.len() > spare_edge_count {
                 continue;

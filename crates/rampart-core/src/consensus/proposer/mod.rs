@@ -2,7 +2,6 @@
 
 mod announcements;
 mod edge_selector;
-mod own_history;
 mod pacer;
 mod proposal;
 mod suspicion;

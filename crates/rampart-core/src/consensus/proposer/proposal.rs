@@ -4,6 +4,7 @@ use super::edge_selector::EdgeSelector;
 use super::pacer::Pacer;
 use super::suspicion::Suspicion;
 use crate::Timestamp;
+use crate::consensus::attestation::EdgePlan;
 use crate::consensus::common::{Effects, View};
 use crate::link::TokenBucket;
 use crate::protocol::ConsensusMessage;
@@ -19,9 +20,6 @@ const MAX_FILLED_ROUND_COUNT: u64 = 2;
 /// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
 /// out of their quorums. Those may be honest, and faulty authors then control the wait.
 const MAX_WAITING_SHARE: f64 = 0.125;
-/// The wait before excluded authors complete a quorum, in stall timeouts. It covers the fetch of
-/// `f` twins for every peer, which each edge to those authors can cause again.
-const EXCLUSION_TIMEOUT_COUNT: u32 = 16;
 /// The inverse of the share of the servers whose exclusion within one pacing interval delays a proposal.
 const EXCLUSION_BURST_DIVISOR: usize = 32;
 
@@ -202,26 +200,26 @@ impl Proposer {
         Ok((round + 1, self.selector.select_strong_parents(view, round)))
     }
 
-    /// Signs the vertex with the `parents` of [`Self::select_parents`], and queues it behind the next
+    /// Signs the vertex of `plan`, which limits the result of [`Self::select_parents`], and queues it behind the next
     /// group commit. The caller adds it to the DAG, which puts its record into that commit.
     /// `get_acknowledgeable` returns the authors of a round whose batches an edge of a depth acknowledges.
     pub fn sign_vertex(
         &mut self,
         view: &View,
         effects: &mut Effects,
-        parents: (Round, ServerSet),
+        plan: &mut EdgePlan,
         batch: Option<BatchHeader>,
         gc_round: Round,
         get_acknowledgeable: impl Fn(Round, u16) -> ServerSet,
     ) -> Arc<Vertex> {
-        let (round, signer) = (parents.0, &view.context.signer);
+        let (round, signer) = (plan.round, &view.context.signer);
         let lowest_round =
             (round - view.get_parameters().gc_depth).max(gc_round + 1).min(round - 1);
         self.suspicion.observe_proposal(round);
         let body = VertexBody {
             round,
             author: view.context.own_index,
-            edges: self.selector.build_edges(view, parents, lowest_round, get_acknowledgeable),
+            edges: self.selector.build_edges(view, plan, lowest_round, get_acknowledgeable),
             suspected: self.suspicion.build_report(view, round),
             batch,
             coin_share: signer.sign_coin_share(round),
@@ -269,9 +267,7 @@ impl Proposer {
             || can_replace_authors(view, round, excluded);
         let short_timeout = view.timing.get_pacing_interval() / 2;
         let timeout = match (1..=expected_count).contains(&missing_count) {
-            _ if can_replace_authors(view, round, excluded) => {
-                view.timing.get_stall_timeout() * EXCLUSION_TIMEOUT_COUNT
-            }
+            _ if can_replace_authors(view, round, excluded) => view.timing.get_long_stall_timeout(),
             _ if is_awaiting_peers => view.timing.get_stall_timeout(),
             true if self.blocked_since.is_some_and(|it| view.now >= it + short_timeout) => {
                 let count = *(self.exposed_count)

@@ -1,5 +1,6 @@
 //! Builds the replies to a request. The uplink scheduler decides when a request gets here (S1).
 
+use crate::consensus::attestation::Attestations;
 use crate::consensus::availability::Availability;
 use crate::consensus::checkpoint::Certifier;
 use crate::consensus::common::{Effects, View};
@@ -13,6 +14,7 @@ pub fn answer_request(
     effects: &mut Effects,
     batches: &Availability,
     certifier: &Certifier,
+    attestations: &Attestations,
     peer: ServerIndex,
     request: &ConsensusMessage,
 ) {
@@ -26,7 +28,8 @@ pub fn answer_request(
             certifier.build_reply(*certified_index)
         }
         _ => {
-            let is_pruned = answer_vertex_request(view, effects, peer, request);
+            let is_pruned = answer_vertex_request(view, effects, peer, request)
+                || attestations.answer_request(view, effects, peer, request);
             let certificate = certifier.get_highest().filter(|_| is_pruned).cloned();
             certificate.map(Box::new).map(ConsensusMessage::Certificate).into_iter().collect()
         }

@@ -61,8 +61,18 @@ impl Allowances {
                 && (earlier_authors - excluded).len() < view.get_committee().get_quorum();
         let is_regular =
             (is_behind || usage.twin_count < self.max_usage.twin_count) && !excluded.contains(peer);
-        usage.byte_count < self.compute_max_bytes(view, peer)
-            && (is_regular || view.timing.is_stalled(view.now))
+        !self.is_exhausted(view, peer) && (is_regular || view.timing.is_stalled(view.now))
+    }
+
+    /// Returns the peers that have reached the limit on bytes.
+    pub fn find_exhausted(&self, view: &View) -> ServerSet {
+        view.get_other_servers().iter().filter(|peer| self.is_exhausted(view, *peer)).collect()
+    }
+
+    fn is_exhausted(&self, view: &View, peer: ServerIndex) -> bool {
+        let max_bytes =
+            view.timing.get_config().scale_twin_limit(self.compute_max_bytes(view, peer));
+        self.usages[peer.as_usize()].byte_count >= max_bytes
     }
 
     fn compute_max_bytes(&self, view: &View, peer: ServerIndex) -> usize {

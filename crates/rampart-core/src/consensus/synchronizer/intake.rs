@@ -195,6 +195,11 @@ impl Synchronizer {
         self.fetcher.update_rounds(view, &self.pending, network_round);
     }
 
+    /// Returns the peers that may supply no more twins.
+    pub fn find_exhausted(&self, view: &View) -> ServerSet {
+        self.allowances.find_exhausted(view)
+    }
+
     /// Sends the requests that are due.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects) {
         self.unchecked.send_checks(view, effects);

@@ -253,7 +253,7 @@ fn build_group(depth: u16, vertices: &[Arc<Vertex>]) -> EdgeGroup {
     EdgeGroup { depth, parents, unacknowledged: parents, parents_digest: hash_parents(&digests) }
 }
 
-fn sign_rounds(fixture: &Fixture, round_count: usize) -> Vec<Vec<Arc<Vertex>>> {
+pub(super) fn sign_rounds(fixture: &Fixture, round_count: usize) -> Vec<Vec<Arc<Vertex>>> {
     let rounds = std::iter::successors(Some(Vec::new()), |it| Some(fixture.sign_round(it)));
     rounds.skip(1).take(round_count).collect()
 }

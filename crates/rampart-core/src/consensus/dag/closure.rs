@@ -1,17 +1,21 @@
-//! The vertices that this server's own vertices reach, directly or through their ancestors. An edge
-//! to one of them makes no peer fetch anything that it would not fetch anyway.
+//! A set of accepted vertices that holds all ancestors of its members.
 
-use crate::consensus::dag::{Dag, NodeSet};
-use rampart_types::{Round, ServerSet};
+use super::{Dag, NodeKey, NodeSet};
+use rampart_types::{Committee, Round, ServerSet};
 use std::collections::BTreeMap;
 
 /// The reached vertices of each round above the DAG's floor.
-#[derive(Default)]
-pub struct OwnHistory {
+#[derive(Clone, Default)]
+pub struct Closure {
     rounds: BTreeMap<Round, NodeSet>,
 }
 
-impl OwnHistory {
+impl Closure {
+    /// Returns whether the vertex `key` of `round` is reached.
+    pub fn contains(&self, round: Round, key: NodeKey) -> bool {
+        self.rounds.get(&round).is_some_and(|nodes| nodes.contains(key))
+    }
+
     /// Returns the authors whose first version of `round` is reached.
     pub fn get_authors(&self, round: Round) -> ServerSet {
         self.rounds.get(&round).map(|nodes| nodes.first_versions).unwrap_or_default()
@@ -48,8 +52,30 @@ impl OwnHistory {
     /// Adds the first versions of `authors` in `round`, and their ancestors.
     pub fn add_vertices(&mut self, dag: &Dag, round: Round, authors: ServerSet) {
         for (round, nodes) in self.iter_additions(dag, round, authors).collect::<Vec<_>>() {
-            self.rounds.entry(round).or_default().extend(&nodes);
+            self.insert_nodes(round, &nodes);
         }
+    }
+
+    /// Adds one item of [`Self::iter_additions`]. The caller adds all the others too.
+    pub fn insert_nodes(&mut self, round: Round, nodes: &NodeSet) {
+        self.rounds.entry(round).or_default().extend(nodes);
+    }
+
+    /// Returns a DAG with the floor of `dag` and only the reached vertices.
+    pub fn build_dag(&self, dag: &Dag, committee: Committee) -> Dag {
+        let mut result = Dag::new(committee);
+        result.raise_floor(dag.get_floor(), dag.get_floor());
+        let get_node = |round, key| dag.get_referenced_round(round).get_node(key);
+        for (round, nodes) in &self.rounds {
+            for node in nodes.iter().map(|key| get_node(*round, key)) {
+                let twin_parents = dag.get_live_groups(&node.vertex).flat_map(|(round, group)| {
+                    let keys = node.get_parents(group).twins.into_iter();
+                    keys.map(move |key| get_node(round, key).vertex.get_id())
+                });
+                result.insert(node.vertex.clone(), &twin_parents.collect::<Vec<_>>());
+            }
+        }
+        result
     }
 
     /// Forgets the rounds at or below `floor`.

@@ -1,0 +1,316 @@
+//! The limit on exposure, and the twins that votes admit beyond the allowances (V9).
+
+use super::equivocation::sign_twin;
+use super::synchronization::receive_broadcasts;
+use super::*;
+use crate::protocol::{Attestation, RecoveryReply, WalWrite};
+
+/// The flags of a vote: `is_ready`, `is_parent` and `is_exposed`.
+type Flags = (bool, bool, bool);
+const HOLDER: Flags = (false, false, false);
+const READY: Flags = (true, false, false);
+const PARENT: Flags = (false, true, false);
+const SPONSOR: Flags = (false, false, true);
+
+/// Server 0 of 7, and scripted peers that answer only the requests of V9.
+struct Harness {
+    fixture: Fixture,
+    server: Consensus,
+    now: Timestamp,
+    records: Vec<WalRecord>,
+    /// The vertices that the peers supply, each with its parents.
+    supplied: Vec<(Arc<Vertex>, Vec<VertexId>)>,
+}
+
+impl Harness {
+    fn start(fixture: Fixture, records: Vec<WalRecord>) -> Self {
+        let server = fixture.start_server(records.clone());
+        Self { fixture, server, now: Timestamp::ZERO, records, supplied: Vec::new() }
+    }
+
+    /// Completes the start-up handshake, so that the server signs.
+    fn enable_signing(&mut self) {
+        let messages = poll_messages(&mut self.server, self.now);
+        let nonce = messages.iter().find_map(|(_, message)| match message {
+            ConsensusMessage::RecoveryRequest { nonce } => Some(*nonce),
+            _ => None,
+        });
+        let (nonce, round) = (nonce.unwrap(), Round(1));
+        let reply = RecoveryReply { nonce, round, latest_vertex: None, is_signing: true };
+        for peer in 1..7 {
+            let message = ConsensusMessage::RecoveryReply(reply.clone());
+            receive_message(&mut self.server, self.now, peer, message);
+        }
+    }
+
+    /// Restarts the server from its records, with those of `vertices` and of all supplied ones.
+    fn restart(mut self, vertices: &[Arc<Vertex>]) -> Self {
+        self.records.extend(build_records(vertices));
+        self.supplied.sort_by_key(|(vertex, _)| vertex.round);
+        for (vertex, twin_parents) in self.supplied {
+            self.records.push(WalRecord::Vertex { vertex, twin_parents });
+        }
+        let mut harness = Self::start(self.fixture, self.records);
+        harness.enable_signing();
+        harness
+    }
+
+    /// Signs a version that the peers supply.
+    fn supply(&mut self, author: u16, parents: &[Arc<Vertex>], version: u32) -> Arc<Vertex> {
+        let vertex = self.fixture.sign_vertex(author, parents, |_| {});
+        let vertex = sign_twin(&self.fixture, &vertex, version);
+        self.supplied.push((vertex.clone(), parents.iter().map(|it| it.get_id()).collect()));
+        vertex
+    }
+
+    /// Runs for 100 stall timeouts. `get_flags` returns the vote of a peer on a vertex.
+    fn run(&mut self, get_flags: impl Fn(u16, &VertexId) -> Option<Flags>) {
+        for _ in 0..1000 {
+            self.now += self.server.view.timing.get_stall_timeout() / 10;
+            for output in self.server.poll_outputs(self.now) {
+                match output {
+                    ConsensusOutput::Write(write) => {
+                        let store = |write: &WalWrite| {
+                            self.records.extend(write.records.iter().cloned());
+                            Ok::<_, ()>(())
+                        };
+                        write.complete(store).unwrap();
+                        self.server.handle_input(self.now, ConsensusInput::WriteCompleted);
+                    }
+                    ConsensusOutput::Send(envelope) => {
+                        let peers = envelope.recipients.iter().map(|peer| peer.0);
+                        for (peer, request) in peers.flat_map(|it| {
+                            envelope.messages.iter().map(move |request| (it, request))
+                        }) {
+                            if let Some(reply) = self.build_reply(request, |id| get_flags(peer, id))
+                            {
+                                receive_message(&mut self.server, self.now, peer, reply);
+                            }
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn build_reply(
+        &self,
+        request: &Message,
+        get_flags: impl Fn(&VertexId) -> Option<Flags>,
+    ) -> Option<ConsensusMessage> {
+        let build_votes = |ids: Vec<VertexId>| {
+            let build_vote = |id| {
+                let (is_ready, is_parent, is_exposed) = get_flags(&id)?;
+                Some(Attestation { id, is_ready, is_parent, is_exposed })
+            };
+            let votes = ids.into_iter().filter_map(build_vote).collect();
+            Some(ConsensusMessage::Attestations { floor: Round(0), votes })
+        };
+        match request {
+            Message::Consensus(ConsensusMessage::AttestationRequest { ids, .. }) => {
+                build_votes(ids.clone())
+            }
+            Message::Consensus(ConsensusMessage::Attestations { votes, .. }) => {
+                build_votes(votes.iter().map(|vote| vote.id).collect())
+            }
+            Message::Consensus(ConsensusMessage::AncestryRequest { id, .. }) => {
+                let entry = self.supplied.iter().find(|(vertex, _)| vertex.get_id() == *id);
+                let (vertex, parents) = entry?.clone();
+                let parent_digests = parents.iter().map(|id| id.digest.0).collect();
+                Some(ConsensusMessage::Ancestry { vertex, parent_digests })
+            }
+            _ => None,
+        }
+    }
+
+    fn has_accepted(&self, vertex: &Vertex) -> bool {
+        self.server.get_dag().find_node(&vertex.get_id()).is_some()
+    }
+
+    /// Returns the server's vote on `vertex` for a peer.
+    fn request_vote(&mut self, vertex: &Vertex) -> Flags {
+        let (floor, ids) = (Round(0), vec![vertex.get_id()]);
+        let request = ConsensusMessage::AttestationRequest { floor, ids };
+        receive_message(&mut self.server, self.now, 1, request);
+        let mut outputs = self.server.effects.take_outputs().into_iter();
+        let Some(ConsensusOutput::Send(envelope)) = outputs.next_back() else { panic!("no reply") };
+        let Message::Consensus(ConsensusMessage::Attestations { votes, .. }) =
+            &envelope.messages[0]
+        else {
+            panic!("unexpected reply {:?}", envelope.messages);
+        };
+        (votes[0].is_ready, votes[0].is_parent, votes[0].is_exposed)
+    }
+}
+
+/// Returns a server that has the first round of its peers, and that round.
+fn start_after_first_round() -> (Harness, Vec<Arc<Vertex>>) {
+    let fixture = Fixture::with_size(7);
+    let first_round = fixture.sign_round(&[]);
+    (Harness::start(fixture, build_records(&first_round)), first_round)
+}
+
+/// Makes `author` broadcast a vertex of the round after `parents`, whose last one it replaces with a new twin.
+fn broadcast_child_of_twin(
+    harness: &mut Harness,
+    author: u16,
+    parents: &[Arc<Vertex>],
+) -> Arc<Vertex> {
+    let twin = harness.supply(6, &[], author.into());
+    let child = harness.supply(author, &[&parents[..5], &[twin]].concat(), 0);
+    receive_broadcasts(&mut harness.server, harness.now, std::slice::from_ref(&child));
+    child
+}
+
+#[test]
+fn accepts_the_vertex_of_a_sponsor_whose_allowance_other_twins_have_used_up() {
+    let (mut harness, first_round) = start_after_first_round();
+    harness.now = Duration::from_secs(10);
+    for version in 100..5000 {
+        let twin = ConsensusMessage::Vertex(sign_twin(&harness.fixture, &first_round[5], version));
+        receive_message(&mut harness.server, harness.now, 1, twin);
+    }
+    harness.server.poll_outputs(harness.now);
+    let exhausted = harness.server.synchronizer.find_exhausted(&harness.server.view);
+    assert!(exhausted.contains(ServerIndex(1)));
+
+    let child = broadcast_child_of_twin(&mut harness, 1, &first_round);
+    harness.run(|peer, _| (peer == 1).then_some(SPONSOR));
+    assert!(harness.has_accepted(&child));
+}
+
+#[test]
+fn a_twin_without_a_sponsor_needs_f_plus_one_votes_of_one_kind() {
+    for (flags, voter_count, is_accepted) in [
+        (HOLDER, 6, false),
+        (READY, 2, false),
+        (READY, 3, true),
+        (PARENT, 2, false),
+        (PARENT, 3, true),
+    ] {
+        let (mut harness, first_round) = start_after_first_round();
+        let child = broadcast_child_of_twin(&mut harness, 1, &first_round);
+        harness.run(|peer, _| (peer <= voter_count).then_some(flags));
+        assert_eq!(harness.has_accepted(&child), is_accepted, "{voter_count} votes of {flags:?}");
+    }
+}
+
+#[test]
+fn the_same_referrers_admit_only_one_version_of_a_slot() {
+    let (mut harness, first_round) = start_after_first_round();
+    let children = [1, 2].map(|author| broadcast_child_of_twin(&mut harness, author, &first_round));
+    harness.run(|peer, _| (peer <= 5).then_some(PARENT));
+    assert_eq!(children.iter().filter(|child| harness.has_accepted(child)).count(), 1);
+}
+
+/// The first 9 rounds of the peers. A tree of twins below round 10 weighs 1.3 MB, above the limit of 1 MiB.
+struct Forest {
+    harness: Harness,
+    rounds: Vec<Vec<Arc<Vertex>>>,
+}
+
+impl Forest {
+    fn new() -> Self {
+        let fixture = Fixture::with_size(7);
+        let rounds = super::equivocation::sign_rounds(&fixture, 9);
+        Self { harness: Harness::start(fixture, build_records(rounds.iter().flatten())), rounds }
+    }
+
+    /// Returns a version of `round` whose parents by servers 5 and 6 are again such versions.
+    fn supply_tree(&mut self, author: u16, round: usize) -> Arc<Vertex> {
+        let mut parents = Vec::new();
+        if round > 1 {
+            parents.extend_from_slice(&self.rounds[round - 2][..4]);
+            parents.extend([5, 6].map(|author| self.supply_tree(author, round - 1)));
+        }
+        self.harness.supply(author, &parents, self.harness.supplied.len() as u32 + 1)
+    }
+
+    /// Supplies round 10, in which server 0 has a quorum only with the returned trees.
+    fn supply_heavy_round(&mut self) -> (Vec<Arc<Vertex>>, [Arc<Vertex>; 2]) {
+        let light = (1..=3).map(|author| self.harness.supply(author, &self.rounds[8], 0)).collect();
+        (light, [5, 6].map(|author| self.supply_tree(author, 10)))
+    }
+}
+
+fn count_twins(harness: &Harness) -> usize {
+    let rounds = harness.server.get_dag().iter_live_rounds();
+    rounds.map(|(_, vertices)| vertices.get_nodes().twins.len()).sum()
+}
+
+#[test]
+fn a_sponsor_supplies_only_its_reserve_and_is_refunded_for_one_version_of_each_slot() {
+    let mut forest = Forest::new();
+    let tip = [forest.supply_tree(1, 10)];
+    let mut harness = forest.harness;
+    receive_broadcasts(&mut harness.server, Timestamp::ZERO, &tip);
+    harness.run(|peer, _| (peer == 1).then_some(SPONSOR));
+    let sponsored_count = count_twins(&harness);
+    assert!((690..=1023).contains(&sponsored_count), "{sponsored_count} twins");
+    assert!(!harness.has_accepted(&tip[0]));
+
+    let ids = harness.supplied.iter().filter(|it| harness.has_accepted(&it.0));
+    let accepted: Vec<_> = ids.map(|(vertex, _)| vertex.get_id()).collect();
+    harness.run(|peer, id| match peer {
+        1 => Some(SPONSOR),
+        _ => accepted.contains(id).then_some(PARENT),
+    });
+    let refunded_count = count_twins(&harness) - sponsored_count;
+    assert!((1..=27).contains(&refunded_count), "{refunded_count} further twins");
+
+    harness.run(|_, _| Some(READY));
+    assert!(harness.has_accepted(&tip[0]));
+}
+
+#[test]
+fn sponsors_its_parents_across_a_restart_until_a_quorum_references_them() {
+    let (mut harness, first_round) = start_after_first_round();
+    harness.enable_signing();
+    harness.run(|_, _| None);
+    assert_eq!(harness.server.view.get_own_round(), Round(2));
+    let mut harness = harness.restart(&[]);
+    assert_eq!(harness.request_vote(&first_round[5]), (false, true, true));
+
+    let second_round = harness.fixture.sign_round(&first_round[..5]);
+    let mut harness = harness.restart(&second_round);
+    harness.run(|_, _| None);
+    assert_eq!(harness.request_vote(&first_round[4]), PARENT);
+    assert_eq!(harness.request_vote(&first_round[5]), (false, true, true));
+}
+
+#[test]
+fn references_a_heavy_history_only_once_a_quorum_is_ready_for_it() {
+    let mut forest = Forest::new();
+    let (_, trees) = forest.supply_heavy_round();
+    let twin = forest.harness.supplied[3].0.clone();
+    let mut harness = forest.harness.restart(&[]);
+    harness.run(|peer, _| (peer <= 3).then_some(HOLDER));
+    assert_eq!(harness.server.view.get_own_round(), Round(10));
+    assert_eq!(harness.request_vote(&twin), HOLDER);
+
+    harness.run(|peer, _| Some(if peer <= 3 { READY } else { HOLDER }));
+    assert_eq!(harness.server.view.get_own_round(), Round(10));
+    let mut harness = harness.restart(&[]);
+    assert_eq!(harness.request_vote(&twin), READY);
+
+    harness.run(|peer, _| (peer <= 4).then_some(READY));
+    let vertex = harness.server.get_dag().get_first_version(Round(11), ServerIndex(0)).unwrap();
+    assert!(trees.iter().any(|tree| vertex.get_strong_parents().contains(tree.author)));
+    // The peers get a certified history without a sponsor.
+    assert_eq!(harness.restart(&[]).request_vote(&twin), READY);
+}
+
+#[test]
+fn copies_the_certified_quorum_of_a_round_that_an_honest_server_has_skipped() {
+    let mut forest = Forest::new();
+    let (mut parents, _) = forest.supply_heavy_round();
+    parents.extend([5, 6].map(|author| forest.harness.supply(author, &forest.rounds[8], 0)));
+    let child = forest.harness.supply(4, &parents, 0);
+    let mut harness = forest.harness.restart(&[]);
+    harness.run(|peer, id| (peer <= 4 && id.author.0 <= 4).then_some(READY));
+
+    let harness = harness.restart(&[]);
+    let vertex = harness.server.get_dag().get_first_version(Round(11), ServerIndex(0)).unwrap();
+    assert_eq!(vertex.edges[0].parents_digest, child.edges[0].parents_digest);
+}
