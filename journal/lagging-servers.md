@@ -29,6 +29,8 @@ retransmission timeouts (`--downlink-buffer-ms`), 2 s at a fifth of the rate gav
 | Following starts at a lag of `gc_depth / 2`, and lasts while the lag falls | 22 servers, 4 s at a fifth of the rate: a peak of 8 s instead of 11 with a start at `gc_depth`. With a start at `2 gc_depth`, a milder fault at 31 servers reached 27 s | The server proposes nothing from that lag on |
 | Chunks below 16 KiB grow while the target rises | All seven seeds | Real servers have at least 32 KiB |
 
+Together, in the model with 61 servers, 12 of them absent for 30 s: the last was `current` after 14.3 to 15.0 s under `mix`, `equivocate`, `reveal-selectively` and `withhold-from-some`, against 18.0 to 19.8 s at `ff90539`.
+
 ### The meter
 
     rampart-testbed simulate-wide-area --servers 31 --uplink-mbit 15.5 --round-interval-ms 200 --rate 4650 --seconds 10 \
@@ -56,3 +58,16 @@ Rejected on paper, because faulty servers control the signal: timeouts from the 
 
 It helps a server that has the batches and lacks the DAG. No trace showed one. In the collapse the DAG was 10 rounds behind and execution 75, for want of batches. The machine that set the p99 without faults
 was on average 0.4 to 0.7 rounds behind in its DAG, while a certificate comes about two rounds after its commit. It would also need an executor that can roll back a false list.
+
+## Not reached: 5 s with a downlink at half its rate
+
+In that test the slow server receives no duplicates. The flooders' own batches and forwards fill about three quarters of its link, the model's downlink has no back-pressure, and every batch waits for its acknowledgement.
+
+| Variant, two seeds | p99 in seconds | Refused |
+|---|---|---|
+| As built | 5.9, 6.4 | 12, 18% |
+| Relays refuse unreserved forwards while acknowledgements take over three rounds | 5.9, 5.8 | 4, 10% |
+| Relays accept no forward | 5.2, 5.4 | 12, 18% |
+| Half the target delay of acknowledgements, also in slow rounds | 4.7, 3.5 | 48, 47% |
+
+Only the last meets 5 s, and it would refuse events under every attack that slows rounds. The test keeps its limit of 8 s.
