@@ -145,7 +145,9 @@ Seconds until `current`, after an absence of 10 s, in alternating runs of optimi
 The second column also has other work on overload. The price is live throughput: saturated servers commit 680 to 1,500
 events/s during the download, against about 2,300 before it in most runs.
 
-### What remains: a downlink that live batches almost fill
+### What remained: a downlink that live batches almost fill
+
+[A later change](lagging-servers.md) solved this.
 
 `saturated-uplinks.toml` first gave the returning server a link of 600 KB/s, of which live batches took 42%. Later work on overload
 almost doubled the live rate, and the scenario failed. The download still reaches the head. But then it chases new certificates

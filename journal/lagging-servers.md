@@ -26,10 +26,12 @@ retransmission timeouts (`--downlink-buffer-ms`), 2 s at a fifth of the rate gav
 | The meter of the downlink | See below | |
 | A paused peer gets its batches' bytes as replies | Saturated uplinks: 20 s, measured together with the two changes above. Without it, `2f` sources supply `2/3 L` to a log that can grow by `0.63 L` | None in bytes |
 | The newest vertices are kept during the download; the pause survives a reply with an own vertex | 31 servers, 60 s absent: 33.5 to 31 s. The download alone takes 27.5 s | The signatures were verified anyway |
-| Following starts at a lag of `gc_depth / 2`, and lasts while the lag falls | 22 servers, 4 s at a fifth of the rate: a peak of 8 s instead of 11 with a start at `gc_depth`. With a start at `2 gc_depth`, a milder fault at 31 servers reached 27 s | The server proposes nothing from that lag on |
+| Following starts at a lag of `gc_depth / 2` | 22 servers, 4 s at a fifth of the rate: a peak of 8 s instead of 11 with a start at `gc_depth`. With a start at `2 gc_depth`, a milder fault at 31 servers reached 27 s | The server proposes nothing from that lag on |
+| Following ends only once the lag stops falling | 13 servers at 60% of the link, six runs: one stayed 6 s behind and one needed 52 s without it | Returns take 3 to 4 s longer at that load, 36 s instead of 33. In a lossy model the lag still rises again by up to 3 s when batches resume |
 | Chunks below 16 KiB grow while the target rises | All seven seeds | Real servers have at least 32 KiB |
 
-Together, in the model with 61 servers, 12 of them absent for 30 s: the last was `current` after 14.3 to 15.0 s under `mix`, `equivocate`, `reveal-selectively` and `withhold-from-some`, against 18.0 to 19.8 s at `ff90539`.
+Together, `saturated-uplinks.toml` passed 10 of 10 runs at 600 KB/s, two of them on 2 cores, with the server `current` after 18 to 19 s.
+In the model with 61 servers, 12 of them absent for 30 s: the last was `current` after 14.3 to 15.0 s under `mix`, `equivocate`, `reveal-selectively` and `withhold-from-some`, against 18.0 to 19.8 s at `ff90539`.
 
 ### The meter
 

@@ -35,7 +35,7 @@ pub enum LedgerRequest {
     /// Indexes may skip. The ledger ignores a certificate at or below its stored one.
     Certify(Box<CommitCertificate>),
     /// A verified certificate that this server should reach by downloading the log. Consensus
-    /// raises the target as it learns of higher ones. It also keeps sending any commit whose batches
+    /// may raise the target as it learns of higher ones. It also keeps sending any commit whose batches
     /// it has, because no peer may have stored the target yet.
     CatchUp(Box<CommitCertificate>),
 }

@@ -277,7 +277,8 @@ fn a_server_that_the_quorum_needs_fetches_the_batches_above_its_last_download() 
         let rule = simulation.add_rule(rule.with_selector(Message::is_bulk));
         run_rounds(&mut simulation, 35)?;
         simulation.run_for(ROUND_INTERVAL * step / 8)?;
-        assert!(get_view(&simulation, 3).catch_up_index.is_some());
+        let is_pause = |(_, it): (_, &_)| matches!(it, ConsensusMessage::PauseBatches { .. });
+        assert!(iter_messages(&simulation, build_set([3])).any(is_pause), "it does not follow");
         simulation.crash_server(ServerIndex(0), CrashKind::Kill);
         run_rounds(&mut simulation, 10)?;
         simulation.remove_rule(rule);

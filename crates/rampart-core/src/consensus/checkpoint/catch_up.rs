@@ -9,7 +9,7 @@ use crate::Timestamp;
 use crate::consensus::common::{ConsensusOutput, Effects, View};
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::protocol::LedgerRequest;
-use rampart_types::{CommitIndex, Round};
+use rampart_types::{CommitIndex, Parameters, Round};
 
 /// The state of the download, as consensus controls it.
 #[derive(Default)]
@@ -53,7 +53,8 @@ impl CatchUpController {
         let (index, executed_index) =
             (highest.checkpoint.commit_index, certifier.get_executed_index());
         let is_downloading = self.target_index > executed_index;
-        let is_approaching = self.observe_lag(view, index, (index - executed_index.0).0);
+        let is_approaching =
+            self.observe_lag(view.get_parameters(), index, (index - executed_index.0).0);
         let is_behind =
             self.is_far_behind || network_round > view.get_base_round() + PENDING_WINDOW_ROUNDS;
         self.is_following = highest.checkpoint.gc_round > view.get_base_round()
@@ -82,12 +83,27 @@ impl CatchUpController {
 
     /// Records that execution is `lag` commits behind the certificate of `index`. Returns whether that
     /// exceeds a wave and has lately fallen; a distant server cannot get closer than its round trips allow.
-    fn observe_lag(&mut self, view: &View, index: CommitIndex, lag: u64) -> bool {
-        let parameters = view.get_parameters();
+    fn observe_lag(&mut self, parameters: &Parameters, index: CommitIndex, lag: u64) -> bool {
         self.is_far_behind = lag > parameters.gc_depth / 2;
         if self.is_far_behind || !self.is_following || lag < self.lowest_lag.0 {
             self.lowest_lag = (lag, index);
         }
         lag > parameters.wave_length && index < self.lowest_lag.1 + parameters.gc_depth / 4
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_download_approaches_until_its_lag_is_a_wave_or_stops_falling() {
+        let mut controller = CatchUpController { is_following: true, ..Default::default() };
+        for (index, lag, expected) in
+            [(100, 30, true), (120, 15, true), (129, 16, true), (130, 15, false), (131, 4, false)]
+        {
+            let actual = controller.observe_lag(&Parameters::default(), CommitIndex(index), lag);
+            assert_eq!(actual, expected, "lag {lag} at commit {index}");
+        }
     }
 }

@@ -56,3 +56,25 @@ fn a_pause_is_repeated_after_the_stall_timeout_and_ended_once() {
         assert_eq!(effects.take_outputs().len(), expected_count, "at {now:?}");
     }
 }
+
+#[test]
+fn a_pause_is_repeated_on_a_new_link() {
+    let Consensus { view, effects, batch_pauses, .. } =
+        &mut Fixture::new().start_server(Vec::new());
+    for needs_pause in [false, true] {
+        batch_pauses.send_requests(view, effects, needs_pause);
+        effects.take_outputs();
+        batch_pauses.handle_connection(effects, ServerIndex(3));
+        assert_eq!(effects.take_outputs().len(), usize::from(needs_pause));
+    }
+}
+
+#[test]
+fn a_reply_with_an_old_own_vertex_ends_no_pause() {
+    let fixture = Fixture::new();
+    let Consensus { view, batch_pauses, .. } = &mut fixture.start_server(Vec::new());
+    view.dag.raise_floor(Round(20), Round(0));
+    batch_pauses.set_paused(ServerIndex(3), true);
+    batch_pauses.observe_vertex(view, &fixture.sign_vertex(3, &[], |_| {}));
+    assert!(batch_pauses.get_paused_peers().contains(ServerIndex(3)));
+}
