@@ -26,6 +26,8 @@ from cluster import (
 
 SERVER_COUNT = 4
 NGINX_WORKER_COUNT = 4
+# One destination port has too few source ports for the generator's connections.
+PROXY_PORT_COUNT = 4
 SITE_PATH = pathlib.Path(__file__).parent / "../packaging/nginx.conf"
 
 
@@ -40,8 +42,9 @@ def restart_with_defaults(cluster: Cluster, cores: list[int], socket_path: pathl
 
 
 @contextlib.contextmanager
-def start_nginx(directory: pathlib.Path, port: int, server_port: int) -> Iterator[None]:
-    site = SITE_PATH.read_text().replace(":7101", f":{server_port}").replace(":8080", f":{port}")
+def start_nginx(directory: pathlib.Path, ports: range, server_port: int) -> Iterator[None]:
+    site = SITE_PATH.read_text().replace(":7101", f":{server_port}")
+    site = re.sub(r"listen \S+:8080.*", lambda line: "".join(line[0].replace("8080", str(port)) for port in ports), site)
     site = site.replace("/run/rampart", str(directory))
     # Workers that root starts run as another user.
     directory.chmod(0o755)
@@ -85,23 +88,26 @@ def main() -> None:
     parser.add_argument("phases", nargs="*", default=["writes", "reads", "all"], help="writes, reads or all")
     parser.add_argument("--rate", type=float, default=30_000)
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--round-interval-ms", type=int, default=200, help="a commit takes about five rounds")
     parser.add_argument("--base-port", type=int, default=7100)
     parser.add_argument("--first-core", type=int, default=0, help="the first of the server's two cores")
     parser.add_argument("--tcp", action="store_true", help="nginx connects over TCP, not the Unix socket")
     arguments = parser.parse_args()
-    server_cores, proxy_port = [arguments.first_core, arguments.first_core + 1], arguments.base_port + 2 * SERVER_COUNT
+    server_cores = [arguments.first_core, arguments.first_core + 1]
+    proxy_ports = range(arguments.base_port + 2 * SERVER_COUNT, 1 << 16)[:PROXY_PORT_COUNT]
+    urls = ",".join(f"http://127.0.0.1:{port}" for port in proxy_ports)
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(server_cores))
     phases = {"writes": (0, 0, 0), "reads": (2, 0, 0), "all": (2, 32, 4)}
-    cluster_options = ["--accounts", 1_000_000, "--round-interval-ms", 200, "--day-seconds", 86_400]
-    cluster_options += ["--day-iterations", 1000, "--base-port", arguments.base_port]
+    cluster_options = ["--accounts", 1_000_000, "--round-interval-ms", arguments.round_interval_ms]
+    cluster_options += ["--day-seconds", 86_400, "--day-iterations", 1000, "--base-port", arguments.base_port]
     with (
         start_cluster(SERVER_COUNT, *cluster_options) as cluster,
-        start_nginx(cluster.directory, proxy_port, arguments.base_port + 1),
+        start_nginx(cluster.directory, proxy_ports, arguments.base_port + 1),
     ):
         restart_with_defaults(cluster, server_cores, None if arguments.tcp else cluster.directory / "api.sock")
         for name in arguments.phases:
             reads_per_event, history_reader_count, subscriber_count = phases[name]
-            options = ["--rate", arguments.rate, "--public-url", f"http://127.0.0.1:{proxy_port}"]
+            options = ["--rate", arguments.rate, "--public-url", urls]
             options += ["--reads-per-event", reads_per_event, "--history-reader-count", history_reader_count]
             options += ["--subscriber-count", subscriber_count]
             request_rate = arguments.rate / SERVER_COUNT * (1 + reads_per_event)

@@ -76,7 +76,8 @@ fn bench_reports_costs_replays_a_trace_and_fails_over() {
 fn a_public_server_gets_single_events_point_reads_downloads_and_subscribers() {
     let hosts = TestHosts::start(2, 100);
     let url = &Cluster::read(&hosts.get_path("host-0")).unwrap().servers[0].api_url;
-    let options = format!("--rate 300 --seconds 5 --public-url {url} --history-reader-count 1");
+    let options =
+        format!("--rate 300 --seconds 5 --public-url {url},{url} --history-reader-count 1");
     let loads = start_loads(&hosts, &options);
     loads.into_iter().for_each(|load| _ = assert_success(load.wait_with_output().unwrap()));
     let report = hosts.get_report("hosts report load-0 load-1");

@@ -115,7 +115,7 @@ fn compute_thread_count(rate: f64) -> usize {
 impl Workload {
     /// Returns the rate of events in bulk requests that would cost the generator as much.
     pub fn compute_equivalent_rate(&self, duration: Duration, options: &ClientOptions) -> f64 {
-        let cost_factor = if options.public_url.is_some() { PUBLIC_COST_FACTOR } else { 1.0 };
+        let cost_factor = if options.public_url.is_empty() { 1.0 } else { PUBLIC_COST_FACTOR };
         self.compute_rate(duration) * cost_factor
     }
 

@@ -32,8 +32,9 @@ pub struct ClientOptions {
     pub reader_count: Option<NonZeroUsize>,
     /// The URL of the public server or of its proxy. That server then gets each event in its own
     /// JSON request, and also point reads, downloads and subscribers, all over HTTP/1.1.
-    #[arg(long, value_name = "URL")]
-    pub public_url: Option<String>,
+    /// Give one URL, each with another port or address, for every 5,000 open requests.
+    #[arg(long, value_name = "URL[,URL...]", value_delimiter = ',')]
+    pub public_url: Vec<String>,
     /// The index of the public server.
     #[arg(long, default_value_t = 0, requires = "public_url")]
     pub public_server: u16,

@@ -22,7 +22,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The HTTP/1.1 connections to the public server, and the results of its reads.
 pub(super) struct PublicClients {
     pub server: ServerIndex,
-    pub client: ServerClient,
+    /// One for each URL. Linux has about 14,000 source ports that it finds quickly for one
+    /// destination, and beyond them each `connect` searches for a millisecond.
+    clients: Vec<ServerClient>,
     /// Entries whose receipts came from `server`, so that it must serve them.
     targets: Mutex<Vec<Entry>>,
     open_reads: Semaphore,
@@ -31,11 +33,15 @@ pub(super) struct PublicClients {
 }
 
 impl PublicClients {
-    pub fn new(server: ServerIndex, client: ServerClient) -> Result<Self> {
+    pub fn new(server: ServerIndex, clients: Vec<ServerClient>) -> Result<Self> {
         let (targets, summary) = Default::default();
         let (open_reads, read_times_us) =
             (Semaphore::new(MAX_OPEN_READ_COUNT), Histogram::new(2)?.into());
-        Ok(Self { server, client, targets, open_reads, summary, read_times_us })
+        Ok(Self { server, clients, targets, open_reads, summary, read_times_us })
+    }
+
+    pub fn draw_client(&self) -> &ServerClient {
+        &self.clients[rand::random_range(0..self.clients.len())]
     }
 
     /// Makes `entry`, which the public server has saved, a target of point reads.
@@ -103,12 +109,13 @@ impl PublicClients {
         let EntryContent::Event { event, verdict } = &entry.content else { return Ok(()) };
         if *verdict == Verdict::Accepted && !session.options.is_opaque && rand::random() {
             let key = event.get_header().account;
-            let account = self.client.get_account(&key).await?.body;
+            let account = self.draw_client().get_account(&key).await?.body;
             ensure!(account.is_some_and(|account| account.key == key), "account {key} is missing");
             return Ok(());
         }
         let id = event.get_id();
-        let Some(EventStatus::Saved(receipt)) = self.client.get_event(&id).await?.body else {
+        let Some(EventStatus::Saved(receipt)) = self.draw_client().get_event(&id).await?.body
+        else {
             anyhow::bail!("saved event {id} has no receipt");
         };
         let served_entry = session.certificates.verifier.verify_receipt(&receipt)?;
@@ -137,7 +144,8 @@ impl PublicClients {
         loop {
             let last_position = session.recorder.get_known_position().0 / 2;
             let mut next_position = Position(rand::random_range(0..=last_position) + 1);
-            let page = self.client.get_entries(next_position, MAX_PAGE_ENTRY_COUNT).await?.body;
+            let page =
+                self.draw_client().get_entries(next_position, MAX_PAGE_ENTRY_COUNT).await?.body;
             for entry in &page.entries {
                 check_entry(session, entry, &mut next_position)?;
                 tokio::task::consume_budget().await;
@@ -155,7 +163,7 @@ impl PublicClients {
         session: &Session,
         next_position: &mut Position,
     ) -> Result<Infallible> {
-        let mut stream = self.client.stream_entries(*next_position).await?;
+        let mut stream = self.draw_client().stream_entries(*next_position).await?;
         let (mut awaited_position, mut known_at) = (Position(0), Instant::now());
         loop {
             let message = stream.read_message().await?;

@@ -50,7 +50,7 @@ impl Session {
             let urls = cluster.servers.iter().map(|server| &server.api_url);
             urls.map(|url| Ok(ServerClient::with_config(url, &config)?)).collect()
         };
-        let build_public_clients = |url: &String| {
+        let build_public_clients = || {
             let (server, count) = (ServerIndex(options.public_server), cluster.servers.len());
             anyhow::ensure!(
                 server.as_usize() < count,
@@ -62,10 +62,14 @@ impl Session {
                 connect_timeout,
                 reply_timeout,
             };
-            PublicClients::new(server, ServerClient::with_config(url, &config)?).map(Arc::new)
+            let urls = options.public_url.iter();
+            let clients = urls.map(|url| ServerClient::with_config(url, &config));
+            PublicClients::new(server, clients.collect::<Result<_, _>>()?).map(Arc::new)
         };
         Ok(Self {
-            public_clients: options.public_url.as_ref().map(build_public_clients).transpose()?,
+            public_clients: (!options.public_url.is_empty())
+                .then(build_public_clients)
+                .transpose()?,
             recorder: Arc::default(),
             certificates: CertificateChecker::new(
                 Arc::new(cluster.load_federation()?),

@@ -132,7 +132,8 @@ impl Submission<'_> {
     }
 
     async fn send_json(&self, server: ServerIndex, wait: Duration) -> Result<(), ClientError> {
-        let public_client = self.session.get_public_clients(server).map(|clients| &clients.client);
+        let public_client =
+            self.session.get_public_clients(server).map(|clients| clients.draw_client());
         let client = public_client.unwrap_or(self.session.router.get_client(server));
         let reply = client.submit(&self.events[0].event, wait).await?;
         if let EventStatus::Saved(receipt) = reply.body
