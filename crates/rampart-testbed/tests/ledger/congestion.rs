@@ -62,6 +62,24 @@ fn download_fills_a_narrow_link_with_few_duplicates() {
 }
 
 #[test]
+fn a_silent_source_does_not_idle_a_fast_link() {
+    const BYTES_PER_SECOND: u64 = 8_000_000;
+    let (mut federation, log_bytes) = create_history(256);
+    let network = &mut federation.network;
+    // The window holds 128 chunks, as with the defaults, and lasts less than a request's timeout.
+    let config = &mut network.servers[JOINER].config;
+    (config.chunk_bytes, config.download_window_bytes) = (16 << 10, 2 << 20);
+    network.bottleneck = Some(Bottleneck::new(BYTES_PER_SECOND));
+    network.link_model =
+        Box::new(|_, recipient, _| (recipient != 0).then_some(Duration::from_millis(1)));
+    network.start(JOINER);
+    federation.set_target(JOINER);
+    let seconds = federation.wait_for_catch_up(JOINER).as_secs_f64();
+    let ideal_seconds = log_bytes as f64 / BYTES_PER_SECOND as f64;
+    assert!(seconds < 1.3 * ideal_seconds, "{seconds} s for {ideal_seconds} s");
+}
+
+#[test]
 fn download_resumes_within_10_seconds_after_a_slow_link_has_dropped_replies() {
     let (mut federation, _) = create_history(16 << 10);
     federation.network.link_model = Box::new(|_, _, _| Some(Duration::from_secs(5)));

@@ -128,11 +128,8 @@ impl Sources {
         let (now, needed) = (effects.now, std::mem::take(&mut self.needed));
         self.peers.lift_expired_bans(now);
         self.tracker.retain(|request| needed.contains(&request));
-        for request in needed {
-            if !self.tracker.contains(request) {
-                self.tracker.insert(request, now);
-            }
-        }
+        // A request that found no free source takes the next one, because it may block the window.
+        needed.into_iter().for_each(|request| self.tracker.insert(request, now));
         let period = self.request_timeout / 2 + 2 * self.peers.get_round_trip_bound();
         while self.recent_replies.pop_front_if(|(time, _)| *time + period < now).is_some() {}
         let policy = RequestPolicy {
