@@ -119,6 +119,19 @@ fn a_late_twin_of_an_undecided_anchor_does_not_revoke_a_decision() {
     assert_eq!(commit_with_twin("D'<ABD"), commit_with_twin(""));
 }
 
+/// 7D certifies 5D early, so an anchor can commit 5D although three authors vote for its twin.
+#[test]
+fn a_version_with_a_quorum_of_supporters_and_few_voters_is_a_possible_anchor() {
+    let count_indirect = |parents: &str| {
+        let anchor_wave = format!(
+            "5: A<ABC B<ABC C<ABC D<{parents} D'<ABC \n 6: A<ABD' B<BCD C<BCD D<BCD \n\
+             7: A<ABC B<ABC C<ABC D<BCD"
+        );
+        commit_text("DAAAD", &format!("{}{anchor_wave}", write_lone_certifier(1))).1
+    };
+    assert_eq!(["ABC", "ABD"].map(count_indirect), [1, 0]);
+}
+
 #[test]
 fn a_fallback_anchor_ends_a_chain_of_undecided_short_waves() {
     let write_chain = |last_round: u64| {
