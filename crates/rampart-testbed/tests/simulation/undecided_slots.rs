@@ -135,6 +135,50 @@ fn burst_of_commits_on_f_plus_one_servers_reaches_the_rest_after_liars_stop_liar
 }
 
 #[test]
+fn a_lagging_server_with_a_burst_of_uncertified_commits_completes_the_quorum() -> TestResult {
+    let (mut simulation, mut liars) = start_with_scripted_liar(8)?;
+    let mut min_round = get_view(&simulation, 0).proposed_round + 3;
+    let mut withheld_votes = Vec::new();
+    for _ in 0..8 {
+        let vote = create_undecided_slot(&mut simulation, &mut liars, min_round)?;
+        min_round = vote.round + 2;
+        withheld_votes.push(vote);
+    }
+    // Only server 0 orders the chain. The others run ahead of it, but not up to their next anchor.
+    let (lagging, others) = (build_set([0]), build_set(1..3));
+    let mut vertex =
+        sign_next_vertex(&mut simulation, &mut liars, min_round, build_set(0..3), None)?;
+    simulation.run_until("the last wave ends", |it| have_proposed(it, others, min_round))?;
+    let rules = [(lagging, others), (others, lagging)]
+        .map(|(from, to)| simulation.add_rule(LinkRule::new(from, to, LinkEffect::Drop(1.0))));
+    for vote in &withheld_votes {
+        liars.send_vertex(&mut simulation, vote, lagging)?;
+    }
+    for _ in 0..7 {
+        liars.send_vertex(&mut simulation, &vertex, others)?;
+        vertex =
+            sign_next_vertex(&mut simulation, &mut liars, vertex.round + 1, others, Some(&vertex))?;
+    }
+    liars.stop_liars(&mut simulation);
+    run_rounds(&mut simulation, 100)?;
+    let get_index = |server| get_view(&simulation, server).consensus.commit_index;
+    let gc_depth = simulation.get_scenario().parameters.gc_depth;
+    assert!(get_index(0) > get_index(1) + 2 * gc_depth, "{} {}", get_index(0), get_index(1));
+
+    // It learns their round and accepts a round above its own vertex, before the rest arrives.
+    let delayed_rounds = get_view(&simulation, 0).proposed_round + 2..vertex.round;
+    let rule = LinkRule::new(others, lagging, LinkEffect::Drop(1.0)).with_selector(move |message| {
+        matches!(message, Message::Consensus(ConsensusMessage::Vertex(vertex)) if delayed_rounds.contains(&vertex.round))
+    });
+    let rule = simulation.add_rule(rule);
+    rules.into_iter().for_each(|rule| simulation.remove_rule(rule));
+    run_rounds(&mut simulation, 100)?;
+    simulation.remove_rule(rule);
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
 fn an_anchor_decides_a_chain_of_waves_above_gc_depth_after_a_power_loss() -> TestResult {
     let (mut simulation, mut liars) = start_with_scripted_liar(6)?;
     let min_round = get_view(&simulation, 0).proposed_round + 3;

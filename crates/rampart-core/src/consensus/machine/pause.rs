@@ -28,6 +28,13 @@ impl Consensus {
         self.get_uncertified_depth() >= 2 && !(self.is_pause_lifted() && is_proposing)
     }
 
+    /// Returns whether `f + 1` authors are more than `max_lag_rounds` ahead, so that a proposal is
+    /// useless. During a lifted pause it never is, because the DAG needs it to take the next round.
+    pub(super) fn is_too_late_to_propose(&self, max_lag_rounds: u64) -> bool {
+        self.network_round > self.view.dag.get_quorum_round() + max_lag_rounds
+            && !self.is_pause_lifted()
+    }
+
     /// Returns the number of rounds by which ordering is ahead of the stored checkpoint, in GC depths.
     fn get_uncertified_depth(&self) -> u64 {
         (self.committer.get_resume_state().round - self.stored.resume_state.round.0).0

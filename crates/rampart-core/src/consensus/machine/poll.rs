@@ -50,7 +50,7 @@ impl Consensus {
             && has_joined
             && dag.get_quorum_round() >= self.recovery.get_signing_floor()
             && !self.is_paused()
-            && self.network_round <= dag.get_quorum_round() + PENDING_WINDOW_ROUNDS
+            && !self.is_too_late_to_propose(PENDING_WINDOW_ROUNDS)
             && !self.catch_up.is_following()
     }
 

@@ -65,9 +65,8 @@ impl Consensus {
 
     /// Signs the next vertex if it is due, and returns what the one after it waits for.
     pub(super) fn propose_vertex(&mut self) -> ProposalWait {
-        let quorum_round = self.view.dag.get_quorum_round();
         if !self.may_propose()
-            || self.network_round > quorum_round + MAX_PROPOSAL_LAG_ROUNDS
+            || self.is_too_late_to_propose(MAX_PROPOSAL_LAG_ROUNDS)
             || self.effects.is_writing()
         {
             return ProposalWait::Input;
