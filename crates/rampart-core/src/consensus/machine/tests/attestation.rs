@@ -1,6 +1,6 @@
 //! The limit on exposure, and the twins that votes admit beyond the allowances (V9).
 
-use super::equivocation::sign_twin;
+use super::equivocation::{sign_rounds, sign_twin, sign_wide_vertex};
 use super::synchronization::receive_broadcasts;
 use super::*;
 use crate::protocol::{Attestation, RecoveryReply, WalWrite};
@@ -213,7 +213,7 @@ struct Forest {
 impl Forest {
     fn new() -> Self {
         let fixture = Fixture::with_size(7);
-        let rounds = super::equivocation::sign_rounds(&fixture, 9);
+        let rounds = sign_rounds(&fixture, 9);
         Self { harness: Harness::start(fixture, build_records(rounds.iter().flatten())), rounds }
     }
 
@@ -313,4 +313,75 @@ fn copies_the_certified_quorum_of_a_round_that_an_honest_server_has_skipped() {
     let harness = harness.restart(&[]);
     let vertex = harness.server.get_dag().get_first_version(Round(11), ServerIndex(0)).unwrap();
     assert_eq!(vertex.edges[0].parents_digest, child.edges[0].parents_digest);
+}
+
+#[test]
+fn wide_vertices_displace_no_ordinary_parent_and_leave_room_for_the_next_round() {
+    let fixture = Fixture::with_size(160);
+    let mut rounds: Vec<Vec<Arc<Vertex>>> = Vec::new();
+    for _ in 0..41 {
+        let parents = rounds.last().map_or(&[][..], Vec::as_slice);
+        rounds.push((53..160).map(|author| fixture.sign_vertex(author, parents, |_| {})).collect());
+    }
+    let mut records = build_records(rounds.iter().flatten());
+    // Each chain weighs 42 KB, which is 20 KB above an equal share of the limit of 1,187 KB.
+    for author in 1..53 {
+        let first = sign_wide_vertex(&fixture, author, &rounds[..39]);
+        let mut earlier_rounds = rounds[..40].to_vec();
+        earlier_rounds[39].insert(0, first.clone());
+        records
+            .extend(build_records([&first, &sign_wide_vertex(&fixture, author, &earlier_rounds)]));
+    }
+    let Consensus { attestations, view, .. } = &mut fixture.start_server(records);
+    let proposed = (Round(42), view.dag.get_authors(Round(41)));
+    let plan = attestations.plan_edges(view, proposed, Round(0), || false).unwrap();
+    let ordinary_authors: ServerSet = (53..160).map(ServerIndex).collect();
+    assert!(ordinary_authors.is_subset(&plan.strong_parents));
+    assert_eq!((plan.strong_parents - ordinary_authors).len(), 15);
+}
+
+#[test]
+fn deletes_the_sponsored_twins_that_the_floor_passes() {
+    let (mut harness, first_round) = start_after_first_round();
+    let child = broadcast_child_of_twin(&mut harness, 1, &first_round);
+    harness.run(|_, _| Some(SPONSOR));
+    let twin_id = harness.supplied[0].0.get_id();
+    assert!(harness.server.get_dag().find_node(&twin_id).is_some());
+
+    let Consensus { attestations, view, .. } = &mut harness.server;
+    view.dag.raise_floor(Round(1), Round(0));
+    attestations.raise_floor(Round(1)).into_iter().for_each(|it| view.dag.remove_twins(it));
+    assert!(view.dag.find_node(&twin_id).is_none());
+    assert_eq!(view.dag.find_parents(&child.get_id(), 1), None);
+    assert_eq!(view.dag.get_round(Round(1)).unwrap().get_node_count(), 6);
+}
+
+#[test]
+fn f_blocked_peers_beside_one_honest_server_start_no_votes_in_a_timely_round() {
+    let mut forest = Forest::new();
+    forest.supply_heavy_round();
+    let mut harness = forest.harness.restart(&[]);
+    let interval = harness.server.view.timing.get_pacing_interval();
+    let count_votes = |server: &mut Consensus, now, blocked_peers: &[u16]| {
+        blocked_peers
+            .iter()
+            .for_each(|it| receive_message(server, now, *it, ConsensusMessage::Blocked));
+        let mut vote_count = 0;
+        for step in 0..10 {
+            let messages = poll_messages(server, now + interval * step / 10);
+            server.handle_input(now, ConsensusInput::WriteCompleted);
+            vote_count += messages
+                .iter()
+                .filter(|it| matches!(it.1, ConsensusMessage::Attestations { .. }))
+                .count();
+        }
+        vote_count
+    };
+    // Servers 2 and 3 have proposed, so a quorum has finished fetching.
+    let nodes = harness.server.get_dag().get_round(Round(10)).unwrap().iter();
+    let parents: Vec<_> = nodes.map(|(_, node)| node.vertex.clone()).collect();
+    let children = [2, 3].map(|author| harness.fixture.sign_vertex(author, &parents, |_| {}));
+    receive_broadcasts(&mut harness.server, Timestamp::ZERO, &children);
+    assert_eq!(count_votes(&mut harness.server, interval, &[1, 5, 6]), 0);
+    assert!(count_votes(&mut harness.server, interval * 4, &[]) > 0);
 }

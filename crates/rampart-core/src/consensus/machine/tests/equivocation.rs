@@ -259,7 +259,11 @@ pub(super) fn sign_rounds(fixture: &Fixture, round_count: usize) -> Vec<Vec<Arc<
 }
 
 /// Signs the vertex of `author` after `rounds`, with an edge group for each of them.
-fn sign_wide_vertex(fixture: &Fixture, author: u16, rounds: &[Vec<Arc<Vertex>>]) -> Arc<Vertex> {
+pub(super) fn sign_wide_vertex(
+    fixture: &Fixture,
+    author: u16,
+    rounds: &[Vec<Arc<Vertex>>],
+) -> Arc<Vertex> {
     fixture.sign_vertex(author, rounds.last().unwrap(), |body| {
         let earlier_rounds = (1..).zip(rounds.iter().rev()).skip(1);
         body.edges.extend(earlier_rounds.map(|(depth, it)| build_group(depth, &it[..1])));
