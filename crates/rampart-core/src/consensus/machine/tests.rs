@@ -16,6 +16,7 @@ mod availability;
 mod batch_pauses;
 mod coins;
 mod equivocation;
+mod mempool;
 mod parent_selection;
 mod replay;
 mod synchronization;

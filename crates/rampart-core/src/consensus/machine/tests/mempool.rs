@@ -1,0 +1,37 @@
+//! The priority of forwards at a relay, and their share of the admission limit at their origin.
+
+use super::*;
+use crate::consensus::common::ForwardHeader;
+
+const FORWARD_BYTES: usize = 500;
+const QUEUED_AT: Timestamp = Duration::from_secs(10);
+
+/// Returns the bytes that a relay with a full queue accepts of forwards, and its rate in one round.
+fn offer_forwards(age_ms: u16, is_reserved: bool) -> [usize; 2] {
+    let fixture = Fixture::with_size(100);
+    let Consensus { mempool, view, .. } = &mut fixture.start_server(Vec::new());
+    view.now = QUEUED_AT;
+    mempool.submit_events(view, vec![fixture.sign_event(); 2000]);
+    let header =
+        ForwardHeader { origin: ServerIndex(1), forward_id: 0, age_ms, size: FORWARD_BYTES };
+    let accepted = (0..1000).filter(|_| mempool.try_reserve_relayed(view, header, is_reserved));
+    let accepted_bytes = accepted.count() * FORWARD_BYTES;
+    let round_seconds = view.timing.get_active_round_duration().as_secs_f64();
+    [accepted_bytes, (mempool.get_bytes_per_second() * round_seconds) as usize]
+}
+
+#[test]
+fn only_an_older_reserved_forward_passes_own_events_and_no_age_gives_it_over_half_of_the_rate() {
+    assert_eq!([offer_forwards(0, true)[0], offer_forwards(u16::MAX, false)[0]], [0, 0]);
+    let [accepted_bytes, round_bytes] = offer_forwards(u16::MAX, true);
+    assert!(accepted_bytes.abs_diff(round_bytes / 2) <= FORWARD_BYTES, "{accepted_bytes} bytes");
+}
+
+#[test]
+fn overdue_events_at_relays_count_against_the_admission_limit() {
+    let Consensus { mempool, view, .. } = &mut Fixture::with_size(100).start_server(Vec::new());
+    for (late_bytes, expected) in [(0, false), (1 << 20, true)] {
+        mempool.update_admission(view, 1 << 20, late_bytes);
+        assert_eq!(mempool.is_overloaded(), expected, "{late_bytes} late bytes");
+    }
+}
