@@ -4,16 +4,16 @@
 //! cache when its reply is due. So that state is one small task. See `journal/public-server.md`.
 
 use super::http1_reader::{HeadError, Http1Reader};
-use super::{HEADER_TIMEOUT, MAX_BUFFER_BYTES, Socket, WRITE_TIMEOUT};
+use super::{HEADER_TIMEOUT, Socket, WRITE_TIMEOUT};
 use crate::api::reply::{self, Reply, ReplyBody};
 use crate::api::request::RequestHead;
 use crate::api::shares::{ConnectionId, RequestClass};
 use crate::api::{Api, service};
 use bytes::{Buf, Bytes};
-use futures::{FutureExt, StreamExt, stream::BoxStream};
+use futures::{StreamExt, stream::BoxStream};
 use http::{Method, StatusCode};
 use rampart_types::api::{ErrorCode, ErrorReply};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{pin::pin, time::Duration};
@@ -103,7 +103,10 @@ async fn write_reply(
         ReplyBody::Whole(body) => {
             write_all(&mut reader.socket, Buf::chain(&head[..], body)).await?
         }
-        ReplyBody::Streamed(parts) => write_parts(reader, head, parts, is_chunked).await?,
+        ReplyBody::Streamed(parts) => {
+            write_all(&mut reader.socket, &head[..]).await?;
+            write_parts(reader, parts, is_chunked).await?
+        }
     }
     Ok(is_persistent)
 }
@@ -127,41 +130,29 @@ fn encode_head(reply: &Reply, is_persistent: bool, is_chunked: bool) -> Vec<u8> 
     head
 }
 
-/// Writes `output` and then `parts`. Parts that are ready at once share a write.
+/// Polls `parts` only while no write is blocked. Other streams may wait for a part that this one has
+/// started to load, so a slow reader must not suspend that.
 async fn write_parts(
     reader: &mut Http1Reader<impl Socket>,
-    mut output: Vec<u8>,
     mut parts: BoxStream<'static, Bytes>,
     is_chunked: bool,
 ) -> io::Result<()> {
     loop {
-        let ready_part = match output.len() < MAX_BUFFER_BYTES {
-            true => parts.next().now_or_never(),
-            false => None,
+        let part = tokio::select! {
+            biased;
+            part = parts.next() => part,
+            error = reader.wait_for_close() => return Err(error),
         };
-        let part = match ready_part {
-            Some(part) => part,
-            None => {
-                write_all(&mut reader.socket, &std::mem::take(&mut output)[..]).await?;
-                tokio::select! {
-                    biased;
-                    part = parts.next() => part,
-                    error = reader.wait_for_close() => return Err(error),
-                }
+        match part {
+            // An empty chunk would end the body.
+            Some(part) if is_chunked && !part.is_empty() => {
+                let size_line = format!("{:x}\r\n", part.len());
+                let chunk = Buf::chain(size_line.as_bytes(), part).chain(&b"\r\n"[..]);
+                write_all(&mut reader.socket, chunk).await?
             }
-        };
-        // An empty chunk ends the body.
-        let data = part.as_deref().unwrap_or_default();
-        if !is_chunked {
-            output.extend_from_slice(data);
-        } else if !data.is_empty() || part.is_none() {
-            write!(output, "{:x}\r\n", data.len())?;
-            output.reserve(data.len() + 2);
-            output.extend_from_slice(data);
-            output.extend_from_slice(b"\r\n");
-        }
-        if part.is_none() {
-            return write_all(&mut reader.socket, &output[..]).await;
+            Some(part) => write_all(&mut reader.socket, part).await?,
+            None if is_chunked => return write_all(&mut reader.socket, &b"0\r\n\r\n"[..]).await,
+            None => return Ok(()),
         }
     }
 }
@@ -173,4 +164,34 @@ async fn write_all(socket: &mut impl Socket, mut bytes: impl Buf) -> io::Result<
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::atomic::AtomicUsize;
+    use tokio::{net::UnixStream, task::yield_now};
+
+    #[tokio::test]
+    async fn a_blocked_write_suspends_no_part_that_is_being_produced() {
+        // The count is odd while a part is being produced.
+        static STEP_COUNT: AtomicUsize = AtomicUsize::new(0);
+        const TURN_COUNT: usize = 10_000;
+        let parts = futures::stream::repeat(()).then(async |()| {
+            STEP_COUNT.fetch_add(1, Ordering::Relaxed);
+            yield_now().await;
+            STEP_COUNT.fetch_add(1, Ordering::Relaxed);
+            Bytes::from_static(&[0; 4096])
+        });
+        let (socket, _unread_peer) = UnixStream::pair().unwrap();
+        tokio::spawn(async {
+            write_parts(&mut Http1Reader::new(socket), parts.boxed(), true).await
+        });
+        for _ in 0..TURN_COUNT {
+            yield_now().await;
+        }
+        let step_count = STEP_COUNT.load(Ordering::Relaxed);
+        assert!((2..TURN_COUNT / 2).contains(&step_count), "no write blocked: {step_count} steps");
+        assert_eq!(step_count % 2, 0);
+    }
 }

@@ -21,7 +21,7 @@ use tokio::net::{TcpStream, UnixStream};
 const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A connection is closed after this long without a written byte. It exceeds `MAX_WAIT_MS`.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(90);
-/// The size limit of a request's headers, and of the unsent data of one streamed reply.
+/// The size limit of a request's headers, and of the unsent data of one reply over HTTP/2.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 
 /// A connected TCP or Unix socket.
