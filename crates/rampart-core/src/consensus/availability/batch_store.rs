@@ -5,7 +5,8 @@ use crate::consensus::common::{Effects, View};
 use crate::protocol::{Payload, WalRecord};
 use foldhash::quality::FixedState;
 use rampart_types::{Batch, BatchHeader, CommitIndex, Round, ServerIndex, ServerSet};
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 /// The multiple of `retained_batch_bytes` that is retained of batches that a peer may still lack.
@@ -38,8 +39,9 @@ struct Entry {
     round: Round,
     /// The round of the batch's latest record in the write-ahead log.
     recorded_round: Round,
-    /// The slots that propose the batch.
-    slots: BTreeSet<(Round, ServerIndex)>,
+    /// The slots that propose the batch, ascending. The usual one is inline, which saves a cache miss
+    /// in most lookups.
+    slots: SmallVec<[(Round, ServerIndex); 1]>,
 }
 
 struct RetentionQueue {
@@ -133,7 +135,10 @@ impl BatchStore {
     /// Keeps the batch of `proposal` in memory until its round is pruned.
     pub fn add_proposal(&mut self, proposal: Proposal) {
         let entry = self.entries.entry(proposal.header).or_default();
-        entry.slots.insert((proposal.round, proposal.author));
+        let slot = (proposal.round, proposal.author);
+        if let Err(index) = entry.slots.binary_search(&slot) {
+            entry.slots.insert(index, slot);
+        }
         if proposal.round > entry.round {
             entry.round = proposal.round;
             self.headers_by_round.entry(proposal.round).or_default().push(proposal.header);
@@ -190,7 +195,7 @@ impl BatchStore {
         for header in pruned.into_values().flatten() {
             match self.entries.get_mut(&header) {
                 Some(entry) if entry.round > prune_round => {
-                    entry.slots = entry.slots.split_off(&(prune_round + 1, ServerIndex(0)));
+                    entry.slots.retain(|(round, _)| *round > prune_round)
                 }
                 _ => _ = self.entries.remove(&header),
             }
@@ -199,7 +204,7 @@ impl BatchStore {
 
     fn release_batch(&mut self, Proposal { round, author, header }: Proposal) {
         let has_no_other_use =
-            |entry: &Entry| entry.round == round && entry.slots.iter().eq([&(round, author)]);
+            |entry: &Entry| entry.round == round && entry.slots[..] == [(round, author)];
         if self.entries.get(&header).is_some_and(has_no_other_use) {
             self.entries.remove(&header);
         }
