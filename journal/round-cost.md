@@ -46,6 +46,8 @@ Unrelated commits lie between the rows. One later change was not timed: sparse g
 
 ### Pooled vertices
 
+[The second pass](#the-second-pass) removed this pool.
+
 Vertices wait for a twelfth of the round interval. They are verified at once if one is a reply or may complete a quorum, if a sixth of the
 committee waits, or if a proposal or a request is due. In the model of 200 servers p99 was 1,407 ms before and 1,393 ms after.
 
@@ -117,3 +119,64 @@ Page faults were 14% of that, because memory grows for the first 80 rounds.
 | Keeping a vertex's encoding | Saves 1 ms a round at 1,000 servers, and costs 40 to 80 MB |
 | Entropy coding of the bitmaps | Perhaps a third of a vertex at 1,000 servers, which would still exceed 600 B when servers lag |
 | A longer idle interval | A tenth of the idle traffic needs rounds of 2 s. A commit takes five of them, which exceeds the freshness bound of 5 s |
+
+## The second pass
+
+At `ff90539` a server of 400 still took 0.52 core at peak. Three machines' profiles gave Ed25519 33% of that, the links 19%, BLAKE3 4%, BLS 4%, and
+the kernel's side of thread wake-ups 8%. A wake-up cost about 80 µs on those virtual machines, for the waker and the woken thread together. The replay
+has no wake-ups, which is why it had shown almost no effect of the number of polls.
+
+Real figures are the process's CPU time without the prover, as the mean of all servers during the load. Each row is one run of 15 to 24 s.
+
+| Commit | Cores | Consensus | Links | Polls a round | p50, p99 in s |
+|---|---|---|---|---|---|
+| `920c0be`, two runs | 0.59, 0.54 | 0.16, 0.15 | 0.10, 0.09 | 50 | 1.33, 1.96 in one |
+| `ff90539`, two runs on the same machines | 0.53, 0.51 | 0.16, 0.16 | 0.10, 0.10 | 52 | 1.40, 1.82; 1.42, 1.94 |
+| After `0505d92`, on other machines: [the own batch equation](signature-verification.md#an-own-batch-equation-for-avx-512), no vertex pool, timer slack | 0.43 | 0.14 | 0.10 | 39 | 1.41, 1.86 |
+
+### Reads and timers
+
+In one run, the four servers of each machine had different settings, so each row is the mean of 100 servers under the same noise:
+
+| Reads a round | Timer slack | Cores | Consensus | Links | Polls a round |
+|---|---|---|---|---|---|
+| 24 | None | 0.444 | 0.153 | 0.107 | 47 |
+| 24 | One read | 0.438 | 0.150 | 0.107 | 39 |
+| 12 | One read | 0.407 | 0.131 | 0.094 | 29 |
+| 8 | One read | 0.407 | 0.123 | 0.089 | 25 |
+
+The last row's servers also had 0.006 core more API work. We chose 12 reads, with the slack of 24. By calculation that adds 4 ms to each of
+about four hops. That run had a p50 of 1.45 s, and its peers supplied 58% of the coins instead of 82%, because combiners read later. A slack of a
+whole read made one simulation test refuse 0.16% of its events, and gains little: most timers fall due just before a read.
+
+The reads pool vertices, so the second pool in consensus went. By itself that costs 8% in the replay at 25 polls (14.7, 18.2 and 18.9 ms became 15.8, 19.8 and 20.6),
+which does not count the pool's own timer wake-ups. At 12 reads the batches are as large as the pool's were.
+
+### Smaller changes, and failures
+
+The replay ran both builds at the same time on one core, three times. Its figures are for the consensus machine.
+
+| Change | Result |
+|---|---|
+| A batch's one slot inline, in place of a `BTreeSet` | Adopted. About 0.3 of 23 ms at 400 servers, by profile |
+| With it, a prefetch pass over a leader's history, and selecting a random peer by bitmap words | 2 to 4% for all three. These two were 0.1 to 0.2 ms, and were dropped |
+| `target-cpu=x86-64-v3` | 0 to 4%, which does not justify excluding older CPUs |
+| Hashing the edges and batches of one poll in shared BLAKE3 lanes | The hash function's time fell from 4.4 to 2.6 ms at 400 servers, but cold scratch memory and gathering took most of that back: 21.1, 21.1 and 22.9 ms became 20.4, 20.4 and 22.2. At 1,000 servers it was 2% slower. It also needs an undocumented module |
+| Edges of depth 2 to all known vertices, so that equal groups hit the cache | No gain in the model of 200 servers, and none visible on 400 real ones |
+| Acknowledgement matrices by row | Insertion saved 0.1 ms at 1,000 servers, and reading columns lost 0.4 |
+| No pooling delay for batches shortly before a proposal | More jobs, each of which counts its wait for a poll as job time. In the model that exhausted the time budget, so 44% more batches went unverified and vertices grew by a tenth |
+| Holding a late batch until `f + 1` verifiers have acknowledged it | Not built. By the sites' delays, those acknowledgements arrive only in the last 30 ms before the proposal |
+| Fewer version checks | They cost about 0.02 core by calculation, but bound the cost of one version for each server |
+
+### What remains
+
+| Part of 0.43 core, at 24 reads | Cores | Limit |
+|---|---|---|
+| Links | 0.10 | 0.03 for plain TCP. A round has 576 writes for 399 peers, each with TLS on cold state |
+| Event signatures and decoding | 0.09 | 0.05 at 2.3 µs and two thirds of the events |
+| Consensus: edge and batch hashes, vertex signatures, BLS | 0.06 | 0.04 |
+| Consensus: wake-ups, and cache misses in about 60 functions | 0.08 | None has over 0.004 |
+| Ledger, write-ahead log, API and the rest | 0.09 | |
+
+At 1,000 servers, eight on a machine, the consensus thread took 0.11 core while rounds took 0.85 s, so its CPU time did not set their length. The first use of
+memory was 23% of the servers' samples there.
