@@ -32,6 +32,7 @@ retransmission timeouts (`--downlink-buffer-ms`), 2 s at a fifth of the rate gav
 
 Together, `saturated-uplinks.toml` passed 10 of 10 runs at 600 KB/s, two of them on 2 cores, with the server `current` after 18 to 19 s.
 In the model with 61 servers, 12 of them absent for 30 s: the last was `current` after 14.3 to 15.0 s under `mix`, `equivocate`, `reveal-selectively` and `withhold-from-some`, against 18.0 to 19.8 s at `ff90539`.
+100,000 simulator seeds from 41,000,000 had no stall and no violation at `3cba1a6`.
 
 ### The meter
 
