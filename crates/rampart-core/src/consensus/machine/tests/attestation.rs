@@ -17,6 +17,8 @@ struct Harness {
     fixture: Fixture,
     server: Consensus,
     now: Timestamp,
+    /// The floor that the peers report with their votes.
+    peer_floor: Round,
     records: Vec<WalRecord>,
     /// The vertices that the peers supply, each with its parents.
     supplied: Vec<(Arc<Vertex>, Vec<VertexId>)>,
@@ -25,7 +27,8 @@ struct Harness {
 impl Harness {
     fn start(fixture: Fixture, records: Vec<WalRecord>) -> Self {
         let server = fixture.start_server(records.clone());
-        Self { fixture, server, now: Timestamp::ZERO, records, supplied: Vec::new() }
+        let (now, peer_floor) = (Timestamp::ZERO, Round(0));
+        Self { fixture, server, now, peer_floor, records, supplied: Vec::new() }
     }
 
     /// Completes the start-up handshake, so that the server signs.
@@ -105,7 +108,7 @@ impl Harness {
                 Some(Attestation { id, is_ready, is_parent, is_exposed })
             };
             let votes = ids.into_iter().filter_map(build_vote).collect();
-            Some(ConsensusMessage::Attestations { floor: Round(0), votes })
+            Some(ConsensusMessage::Attestations { floor: self.peer_floor, votes })
         };
         match request {
             Message::Consensus(ConsensusMessage::AttestationRequest { ids, .. }) => {
@@ -194,6 +197,56 @@ fn a_twin_without_a_sponsor_needs_f_plus_one_votes_of_one_kind() {
         harness.run(|peer, _| (peer <= voter_count).then_some(flags));
         assert_eq!(harness.has_accepted(&child), is_accepted, "{voter_count} votes of {flags:?}");
     }
+}
+
+#[test]
+fn votes_from_a_higher_floor_do_not_count() {
+    let (mut harness, first_round) = start_after_first_round();
+    let child = broadcast_child_of_twin(&mut harness, 1, &first_round);
+    for (peer_floor, is_accepted) in [(Round(1), false), (Round(0), true)] {
+        harness.peer_floor = peer_floor;
+        harness.run(|_, _| Some(READY));
+        assert_eq!(harness.has_accepted(&child), is_accepted, "floor {peer_floor}");
+    }
+}
+
+#[test]
+fn neither_an_own_vertex_nor_its_votes_leave_before_its_fsync() {
+    let (mut harness, first_round) = start_after_first_round();
+    harness.enable_signing();
+    harness.now = Duration::from_secs(10);
+    let server = &mut harness.server;
+    while server.view.get_own_round() < Round(2) {
+        if server.effects.is_writing() {
+            server.handle_input(harness.now, ConsensusInput::WriteCompleted);
+        }
+        harness.now += Duration::from_millis(10);
+        server.poll_outputs(harness.now);
+    }
+    let id = server.get_dag().get_first_version(Round(2), ServerIndex(0)).unwrap().get_id();
+    for (reply_count, flags) in [(0, HOLDER), (1, (false, true, true))] {
+        assert_eq!(harness.request_vote(&first_round[0]), flags);
+        let request = ConsensusMessage::AncestryRequest { floor: Round(0), id };
+        receive_message(&mut harness.server, harness.now, 1, request);
+        assert_eq!(harness.server.effects.take_outputs().len(), reply_count);
+        if reply_count == 0 {
+            harness.server.handle_input(harness.now, ConsensusInput::WriteCompleted);
+        }
+    }
+}
+
+#[test]
+fn copied_edges_end_no_sponsorship() {
+    let (mut harness, first_round) = start_after_first_round();
+    harness.enable_signing();
+    harness.run(|_, _| None);
+    let copy_edges = |body: &mut VertexBody| body.edges[0].unacknowledged = body.edges[0].parents;
+    let second_round: Vec<_> =
+        (1..7).map(|it| harness.fixture.sign_vertex(it, &first_round, copy_edges)).collect();
+    let mut harness = harness.restart(&second_round);
+    harness.run(|_, _| None);
+    assert_eq!(harness.server.view.get_own_round(), Round(3));
+    assert_eq!(harness.request_vote(&first_round[4]), (false, true, true));
 }
 
 #[test]
@@ -384,4 +437,20 @@ fn f_blocked_peers_beside_one_honest_server_start_no_votes_in_a_timely_round() {
     receive_broadcasts(&mut harness.server, Timestamp::ZERO, &children);
     assert_eq!(count_votes(&mut harness.server, interval, &[1, 5, 6]), 0);
     assert!(count_votes(&mut harness.server, interval * 4, &[]) > 0);
+}
+
+#[test]
+fn a_lifted_pause_admits_further_rounds_only_while_the_server_proposes() {
+    let (mut harness, _) = start_after_first_round();
+    for is_proposing in [false, true] {
+        if is_proposing {
+            harness = harness.restart(&[]);
+            harness.run(|_, _| None);
+        }
+        let resume_state = ResumeState { round: Round(100), ..ResumeState::default() };
+        harness.server.committer.resume_at(CommitIndex(100), Round(0), &resume_state);
+        assert!(harness.server.is_dag_full());
+        harness.server.stored.is_next_decided = Some(false);
+        assert_eq!(harness.server.is_dag_full(), !is_proposing);
+    }
 }

@@ -9,8 +9,10 @@ const QUEUED_AT: Timestamp = Duration::from_secs(10);
 /// Returns the bytes that a relay with a full queue accepts of forwards, and its rate in one round.
 fn offer_forwards(age_ms: u16, is_reserved: bool) -> [usize; 2] {
     let fixture = Fixture::with_size(100);
-    let Consensus { mempool, view, .. } = &mut fixture.start_server(Vec::new());
+    let Consensus { mempool, view, effects, .. } = &mut fixture.start_server(Vec::new());
     view.now = QUEUED_AT;
+    // A proposal sets the windows.
+    assert!(mempool.take_batch(view, effects, Round(1)).is_none());
     mempool.submit_events(view, vec![fixture.sign_event(); 2000]);
     let header =
         ForwardHeader { origin: ServerIndex(1), forward_id: 0, age_ms, size: FORWARD_BYTES };
