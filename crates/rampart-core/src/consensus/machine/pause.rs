@@ -21,15 +21,14 @@ impl Consensus {
         self.get_uncertified_depth() >= 1 && !self.is_pause_lifted()
     }
 
-    /// Returns whether the DAG takes no further round. A lifted pause adds only rounds in which this
-    /// server proposes, because only those end it.
+    /// Returns whether the DAG takes no further round. A lifted pause adds rounds only while this
+    /// server may propose, because only its vertices end it.
     pub(super) fn is_dag_full(&self) -> bool {
-        let is_proposing = self.view.get_own_round() >= self.view.get_base_round();
-        self.get_uncertified_depth() >= 2 && !(self.is_pause_lifted() && is_proposing)
+        self.get_uncertified_depth() >= 2 && !(self.is_pause_lifted() && self.may_propose())
     }
 
     /// Returns whether `f + 1` authors are more than `max_lag_rounds` ahead, so that a proposal is
-    /// useless. During a lifted pause it never is, because the DAG needs it to take the next round.
+    /// useless. During a lifted pause it never is, because the DAG would be full without it.
     pub(super) fn is_too_late_to_propose(&self, max_lag_rounds: u64) -> bool {
         self.network_round > self.view.dag.get_quorum_round() + max_lag_rounds
             && !self.is_pause_lifted()

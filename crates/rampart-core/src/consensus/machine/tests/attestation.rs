@@ -440,17 +440,23 @@ fn f_blocked_peers_beside_one_honest_server_start_no_votes_in_a_timely_round() {
 }
 
 #[test]
-fn a_lifted_pause_admits_further_rounds_only_while_the_server_proposes() {
+fn a_lifted_pause_admits_further_rounds_only_if_the_server_may_propose() {
     let (mut harness, _) = start_after_first_round();
-    for is_proposing in [false, true] {
-        if is_proposing {
+    for may_sign in [false, true] {
+        if may_sign {
             harness = harness.restart(&[]);
-            harness.run(|_, _| None);
+            harness.server.poll_outputs(harness.now);
         }
+        let server = &mut harness.server;
+        // A server that the limit on exposure blocks is also behind its DAG.
+        for vertex in sign_rounds(&harness.fixture, 4).into_iter().skip(1).flatten() {
+            server.view.dag.insert(vertex, &[]);
+        }
+        assert!(server.view.get_own_round() < server.view.get_base_round());
         let resume_state = ResumeState { round: Round(100), ..ResumeState::default() };
-        harness.server.committer.resume_at(CommitIndex(100), Round(0), &resume_state);
-        assert!(harness.server.is_dag_full());
-        harness.server.stored.is_next_decided = Some(false);
-        assert_eq!(harness.server.is_dag_full(), !is_proposing);
+        server.committer.resume_at(CommitIndex(100), Round(0), &resume_state);
+        assert!(server.is_dag_full());
+        server.stored.is_next_decided = Some(false);
+        assert_eq!(server.is_dag_full(), !may_sign);
     }
 }
