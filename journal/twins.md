@@ -38,6 +38,7 @@ Two consequences were not in the first sketch:
 
 All are predictions of the wide-area model, from single runs with rounds of 200 ms. Without faults, and with `equivocate`, `equivocate-per-server` (also wide), `equivocate-in-turn,no-acks`,
 `fork-bomb` and `reveal-to-one` at 100 servers, every printed figure is identical with and without V9. With `wide-vertices` the p99 is 1.83 s instead of 1.82.
+Those runs precede the equal shares. With them, at 160 servers on 30 Mbit/s, `wide-vertices` gives 2.21 s instead of 2.18, and 2.13 instead of 2.00 with `withhold-in-turn`; no vote is sent.
 
 The votes start only if many honest servers reference their own wide twins. With `--servers 31 --uplink-mbit 4 --rate 20 --warm-up-seconds 8 --seconds 10 --onset-round 45
 --behaviour equivocate-per-server,wide-vertices`, the p99 of seeds 0 to 2 rises from 3.2, 2.8 and 3.3 s to 3.6, 3.5 and 3.6 s.
@@ -53,11 +54,13 @@ The votes start only if many honest servers reference their own wide twins. With
 | Edges fill the whole limit, in the order of their number of additions | `wide-vertices` at 200 servers blocked most rounds: p99 5.2 s. 100 servers had hidden it, below the minimum of 1 MiB. Honest servers each exposed other wide vertices, and no quorum of theirs fitted |
 | Order by weight, and wide vertices beyond a quarter of the limit only to complete a quorum | 4.3 s at 160 servers, against 2.2 without V9: each server completed its quorum with another long chain. A server now waits for the expected vertices instead |
 | `f + 1` blocked servers start the votes | A reviewing model noted that `f` of them can be faulty, in any round. It also found that a lifted pause let the DAG of a server that does not propose grow without bound |
+| A full DAG takes further rounds only while its server proposes | The same reviewer scripted a permanent stall: a server that was over three rounds behind did not propose. A blocked server had the same problem, by reading only |
 | A limit below the weight of one honest vertex, in the simulator | That author never got an edge. The limit is at least 1 MiB, which holds a whole chain in a small committee |
 | The fallback to the round below the quorum round omitted round 0 | Seed 37 stalled in round 1 |
 | A request for 800 votes | The uplink scheduler drops requests above 16 KiB. Found by reading; no test below 400 servers would have shown it |
 
 No seed reaches the real limits, so two of five now run with `twin_limit_percent` 0 or 3. At 0, every round needs votes and every twin a walk.
+Three sets of 20,000 seeds passed, the last on `f285e7a`.
 
 ## What remains
 
