@@ -39,6 +39,7 @@ Two consequences were not in the first sketch:
 All are predictions of the wide-area model, from single runs with rounds of 200 ms. Without faults, and with `equivocate`, `equivocate-per-server` (also wide), `equivocate-in-turn,no-acks`,
 `fork-bomb` and `reveal-to-one` at 100 servers, every printed figure is identical with and without V9. With `wide-vertices` the p99 is 1.83 s instead of 1.82.
 Those runs precede the equal shares. With them, at 160 servers on 30 Mbit/s, `wide-vertices` gives 2.21 s instead of 2.18, and 2.13 instead of 2.00 with `withhold-in-turn`; no vote is sent.
+At 400 servers it gives 2.30 s instead of 2.18, and a p50 of 1.67 s instead of 1.41. Over half of that simulation's CPU time went to V7's measurement of held chains, which the model does not charge.
 
 The votes start only if many honest servers reference their own wide twins. With `--servers 31 --uplink-mbit 4 --rate 20 --warm-up-seconds 8 --seconds 10 --onset-round 45
 --behaviour equivocate-per-server,wide-vertices`, the p99 of seeds 0 to 2 rises from 3.2, 2.8 and 3.3 s to 3.6, 3.5 and 3.6 s.
