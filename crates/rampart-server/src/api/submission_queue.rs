@@ -28,7 +28,10 @@ const BACKLOG_LIMITS: [(usize, Duration); 2] = [
     (JOB_EVENT_COUNT, Duration::from_millis(500)),
     (8 * JOB_EVENT_COUNT, Duration::from_millis(100)),
 ];
-/// For this long after an overload, one job verifies signatures and one job's events may wait.
+/// The bytes of the admission limit for which one event may wait after an overload. Typical events
+/// then take a fifth of that limit.
+const LIMIT_BYTES_PER_WAITING_EVENT: usize = 1024;
+/// For this long after an overload, one job verifies signatures and few events may wait.
 /// Admission reopens for moments, and more events would overfill the queue of consensus.
 const SHORT_QUEUE_DURATION: Duration = Duration::from_secs(2);
 
@@ -113,6 +116,8 @@ struct SubmissionQueues {
     /// A submission to be refused still needs a job, because its events may be saved or pending.
     refusals: JobQueue,
     short_queue_until: Instant,
+    /// The events that may wait until then.
+    short_queue_count: usize,
 }
 
 impl SubmissionQueues {
@@ -121,6 +126,7 @@ impl SubmissionQueues {
             verifications: JobQueue::new(pooling_interval),
             refusals: JobQueue::new(MIN_POOLING_INTERVAL),
             short_queue_until: Instant::now(),
+            short_queue_count: JOB_EVENT_COUNT,
         }
     }
 
@@ -131,7 +137,7 @@ impl SubmissionQueues {
         }
         let queue = &mut self.verifications;
         let event_count = queue.get_event_count();
-        let is_full = now < self.short_queue_until && event_count >= JOB_EVENT_COUNT
+        let is_full = now < self.short_queue_until && event_count >= self.short_queue_count
             || queue.is_backlogged(now);
         queue.push(submission, now);
         while is_full
@@ -162,7 +168,10 @@ pub(super) async fn admit_submissions(
             job = queues.refusals.take_job(false) => (job, true),
             job = queues.verifications.take_job(is_queue_short) => (job, false),
         };
-        let round_interval = api.handle.get_consensus_status().round_interval;
+        let status = api.handle.get_consensus_status();
+        let round_interval = status.round_interval;
+        queues.short_queue_count = (status.admission_limit_bytes / LIMIT_BYTES_PER_WAITING_EVENT)
+            .clamp(1, JOB_EVENT_COUNT);
         queues.verifications.pooling_interval = (round_interval / POOLING_INTERVALS_PER_ROUND)
             .clamp(MIN_POOLING_INTERVAL, MAX_POOLING_INTERVAL);
         let api = api.clone();

@@ -78,10 +78,13 @@ fn false_pins_delay_no_honest_author() {
 #[test]
 fn commits_continue_with_f_arbitrarily_slow_servers_beside_f_that_acknowledge_nothing() -> TestResult
 {
-    for (max_faulty, delay_in_gc_depths) in [(1, 3), (2, 3), (1, 20)] {
+    // Seed 2 closes the relays' windows, and seed 10 has an event of the largest size.
+    for (max_faulty, delay_in_gc_depths, seed) in
+        [(1, 3, 1), (2, 3, 1), (1, 20, 1), (1, 3, 2), (1, 3, 10)]
+    {
         let server_count = 3 * max_faulty + 1;
         let mut scenario = create_liar_scenario(server_count.into(), &[Behaviour::NoAcks]);
-        scenario.load.events_per_second = 2.0;
+        (scenario.seed, scenario.load.events_per_second) = (seed, 2.0);
         let delay = ROUND_INTERVAL * delay_in_gc_depths * scenario.parameters.gc_depth as u32;
         let mut simulation = start_simulation(scenario)?;
         let (slow, all) = (build_set(0..max_faulty), build_set(0..server_count));

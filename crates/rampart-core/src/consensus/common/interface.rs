@@ -196,7 +196,9 @@ pub struct ConsensusStatus {
     /// The last commit that consensus has ordered.
     pub commit_index: CommitIndex,
     pub queued_event_bytes: usize,
-    /// Whether the own events exceed half of the size at which `admission` becomes `Overloaded`.
+    /// The size of waiting own events above which `admission` becomes `Overloaded`.
+    pub admission_limit_bytes: usize,
+    /// Whether they exceed half of it.
     pub is_queue_half_full: bool,
     pub pending_vertex_count: usize,
     /// The round of each server's latest accepted vertex.

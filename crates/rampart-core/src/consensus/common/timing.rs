@@ -141,11 +141,15 @@ impl Timing {
         self.round_duration
     }
 
-    /// Returns the duration of a round that only pacing and the distances between servers limit. It
-    /// includes half of the wait for stragglers.
+    /// Returns the duration of a round that only `round_interval` and the distances between servers limit.
+    pub fn get_configured_round_duration(&self) -> Duration {
+        self.config.round_interval.max(self.longest_round_trip.min(MAX_PACED_ROUND_TRIP) / 2)
+    }
+
+    /// Returns the duration of a round that CPU time also limits, with half of the wait for stragglers.
     pub fn get_unloaded_round_duration(&self) -> Duration {
         (self.get_round_interval() + self.get_straggler_timeout() / 2)
-            .max(self.longest_round_trip.min(MAX_PACED_ROUND_TRIP) / 2)
+            .max(self.get_configured_round_duration())
     }
 
     /// Returns the period of repair, and the time for which missing data counts as in flight.

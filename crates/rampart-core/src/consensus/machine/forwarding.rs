@@ -32,7 +32,7 @@ impl Consensus {
 
     pub(super) fn forward_excess(&mut self) {
         let Self { view, effects, .. } = self;
-        self.mempool.adjust_limits(view, self.batches.get_unverified_bytes());
+        self.mempool.adjust_limits(view, effects, self.batches.get_unverified_bytes());
         let avoided = self.proposer.get_avoided();
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
         let (unproposed_bytes, late_bytes) = self.forwarder.count_unproposed_bytes();

@@ -50,6 +50,7 @@ impl Consensus {
             round_interval: self.view.timing.get_round_interval(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
+            admission_limit_bytes: self.mempool.get_admission_limit(),
             is_queue_half_full: self.mempool.is_backlogged(),
             pending_vertex_count: self.synchronizer.get_pending_count(),
             latest_rounds: self

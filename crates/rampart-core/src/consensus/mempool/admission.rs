@@ -1,23 +1,25 @@
 //! Decides how many bytes of own events may wait for a batch or a relay (journal/admission.md).
 //!
-//! A queue grows because the load has risen, or because the DAG pauses. In the first case a long
-//! queue only adds delay, so it holds what has left it in about a second. In the second it drains
-//! again, so it may grow for as long as its events can still commit in time.
+//! In an overload a long queue only adds delay, so the queue holds what has left it in about a
+//! second. After a pause or a burst it drains again, so it may grow further while its events can
+//! still commit in time. It grows faster in an overload, which tells the two apart.
 
 use super::{batch_controller::BatchController, recent_bytes::RecentBytes};
 use crate::{Timestamp, consensus::common::View};
+use rampart_types::MAX_EVENT_BYTES;
 use std::time::Duration;
 
 /// The size of waiting events at which submissions are always refused.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The time for which an event may wait at any load, unless two rounds are longer.
 const QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// The predicted time to storage up to which a pause extends that wait. The rest of the 5 s of P4
-/// covers the error of the prediction.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(4500);
+/// The predicted time to storage up to which it may wait longer. The rest of the 5 s of P4 covers
+/// the error of the prediction.
+pub(super) const MAX_COMMIT_DELAY: Duration = Duration::from_millis(4500);
 
 /// The own events that are in no batch yet.
-pub struct WaitingBytes {
+#[derive(Clone, Copy)]
+pub(super) struct WaitingBytes {
     /// The size of those in the queues, and of those that relays have got late.
     pub delayed: usize,
     /// The size of all, with the forwards that no relay has proposed.
@@ -29,11 +31,14 @@ pub struct WaitingBytes {
 pub(super) struct AdmissionLimit {
     /// The own events that have entered an own or a relay's batch, on the controller's clock.
     drained: RecentBytes,
-    /// What has arrived in a pause and still waits. It does not count against the limit.
-    backlog_bytes: f64,
+    /// What a pause or a burst has added to the limit.
+    allowance_bytes: f64,
     /// Set by a pause that no queue can bridge, until most of its backlog has drained.
     is_draining: bool,
+    /// The end of the period after a refusal, in which no burst adds to the limit.
+    overloaded_until: Timestamp,
     updated_at: Timestamp,
+    limit_bytes: usize,
     fill_ratio: f64,
 }
 
@@ -48,13 +53,18 @@ impl AdmissionLimit {
         self.drained = RecentBytes::default();
     }
 
-    /// Returns the size of the waiting events as a share of that above which submissions are refused.
+    /// Returns the size of waiting events above which submissions are refused.
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    /// Returns the size of the waiting events as a share of that limit.
     pub fn get_fill_ratio(&self) -> f64 {
         self.fill_ratio
     }
 
-    /// Computes that share.
-    pub fn update_fill_ratio(
+    /// Computes the limit and that share.
+    pub fn update_limit(
         &mut self,
         view: &View,
         controller: &BatchController,
@@ -62,30 +72,67 @@ impl AdmissionLimit {
     ) {
         let queue_delay = compute_queue_delay(view);
         self.drained.expire_samples(controller.get_time().saturating_sub(queue_delay));
-        let drained_bytes = self.drained.get_byte_count() as f64;
-        // An idle server has drained nothing, and its window covers only a few short rounds. Below
-        // one round of the rate, submissions would be refused before any were forwarded.
-        let idle_bytes = (controller.get_bytes_per_second() * queue_delay.as_secs_f64() / 2.0)
-            .min(view.context.federation.get_max_batch_bytes() as f64);
-        let mut limit = (drained_bytes + controller.get_batch_bytes(view) as f64).max(idle_bytes);
-        // Congestion adds its own delay to that of the queue.
-        limit /= if controller.is_congested() { 2.0 } else { 1.0 };
+        let base_bytes = self.compute_base_bytes(view, controller);
+        self.update_allowance(view, controller, waiting, base_bytes);
 
-        let elapsed = view.now.saturating_sub(std::mem::replace(&mut self.updated_at, view.now));
         let pause = controller.get_pause_duration();
-        if pause.is_zero() {
-            // The allowance decays, so that a lasting overload does not keep a long queue.
-            let decay = elapsed.div_duration_f64(2 * MAX_COMMIT_DELAY).min(1.0);
-            self.backlog_bytes = (self.backlog_bytes * (1.0 - decay)).min(waiting.total as f64);
-            self.is_draining &= waiting.delayed as f64 > limit / 2.0;
-        } else {
-            self.backlog_bytes += drained_bytes * elapsed.div_duration_f64(queue_delay);
-            self.is_draining |= pause > MAX_COMMIT_DELAY.max(2 * queue_delay);
-        }
+        self.is_draining = pause > MAX_COMMIT_DELAY.max(2 * queue_delay)
+            || self.is_draining && waiting.delayed as f64 > base_bytes / 2.0;
         let is_late = view.timing.is_stalled(view.now)
             && pause + queue_delay + controller.get_commit_delay() > MAX_COMMIT_DELAY;
-        limit = if self.is_draining || is_late { limit / 2.0 } else { limit + self.backlog_bytes };
-        self.fill_ratio = waiting.delayed as f64 / limit.clamp(1.0, MAX_QUEUED_BYTES as f64);
+        let limit = match self.is_draining || is_late {
+            true => base_bytes / 2.0,
+            false => base_bytes + self.allowance_bytes,
+        };
+        self.limit_bytes = (limit as usize).clamp(1, MAX_QUEUED_BYTES);
+        self.fill_ratio = waiting.delayed as f64 / self.limit_bytes as f64;
+        if self.fill_ratio > 1.0 {
+            self.overloaded_until = view.now + MAX_COMMIT_DELAY;
+        }
+    }
+
+    /// Returns the limit in an overload.
+    fn compute_base_bytes(&self, view: &View, controller: &BatchController) -> f64 {
+        let bytes = (self.drained.get_byte_count() + controller.get_batch_bytes(view)) as f64;
+        // An idle server has drained nothing, and its next batch covers only one short round.
+        let idle_seconds = compute_queue_delay(view).as_secs_f64();
+        let idle_bytes = controller.get_initial_bytes_per_second() * idle_seconds;
+        match controller.is_congested() {
+            // Congestion adds its own delay to that of the queue.
+            true => (bytes.max(idle_bytes / 2.0) / 2.0)
+                .max(2.0 * controller.get_min_window_bytes() as f64),
+            // One large event must not close admission.
+            false => bytes.max(idle_bytes + MAX_EVENT_BYTES as f64),
+        }
+    }
+
+    /// The allowance grows at the drain rate in a pause, and at half of it while a queue waits
+    /// without a refusal. It ends with the queue, and decays so that no overload keeps it.
+    fn update_allowance(
+        &mut self,
+        view: &View,
+        controller: &BatchController,
+        waiting: WaitingBytes,
+        base_bytes: f64,
+    ) {
+        let elapsed = view.now.saturating_sub(std::mem::replace(&mut self.updated_at, view.now));
+        let (pause, queue_delay) = (controller.get_pause_duration(), compute_queue_delay(view));
+        let drained_bytes = self.drained.get_byte_count() as f64;
+        let get_bytes = |duration: Duration| drained_bytes * duration.div_duration_f64(queue_delay);
+        if !pause.is_zero() {
+            self.allowance_bytes += get_bytes(elapsed.min(pause));
+            return;
+        }
+        // The wait counts twice, because the drain rate can halve.
+        let predicted_delay = controller.get_commit_delay() + 2 * queue_delay;
+        if view.now >= self.overloaded_until
+            && waiting.delayed as f64 > base_bytes / 4.0
+            && self.allowance_bytes < get_bytes(MAX_COMMIT_DELAY.saturating_sub(predicted_delay))
+        {
+            self.allowance_bytes += get_bytes(elapsed / 2);
+        }
+        let decay = elapsed.div_duration_f64(2 * MAX_COMMIT_DELAY).min(1.0);
+        self.allowance_bytes = (self.allowance_bytes * (1.0 - decay)).min(waiting.total as f64);
     }
 }
 

@@ -24,6 +24,11 @@ const ACKNOWLEDGEMENT_DELAYS: [Duration; 2] =
 const MAX_SLOW_ROUND_DELAY: Duration = Duration::from_millis(2000);
 /// The target delay from a proposal to the storage of its commit, as a multiple of that target.
 const STORAGE_DELAY_FACTOR: u32 = 3;
+/// The configured rounds of the genesis rate that the storage window allows at first. Fsyncs and
+/// CPU time make a loaded round of a few milliseconds many times as long.
+const INITIAL_STORAGE_ROUNDS: u32 = 90;
+/// One batch takes at most the storage window divided by this, so that a slow disk gets short rounds.
+const MIN_BATCHES_IN_FLIGHT: usize = 4;
 /// The smallest windows of all authors total `round_payload_bytes` divided by this.
 const MIN_WINDOW_DIVISOR: usize = 16;
 
@@ -37,6 +42,10 @@ pub(super) struct BatchController {
     uplink_bucket: TokenBucket,
     /// When this server last proposed a vertex.
     proposed_at: Timestamp,
+    /// The share of about the last second in which a group commit was outstanding.
+    writing_share: f64,
+    /// The time of the last update, and whether one was outstanding then.
+    write_sample: (Timestamp, bool),
     /// When the last commit was ordered.
     committed_at: Timestamp,
     /// Stops while rounds pause.
@@ -50,9 +59,6 @@ pub(super) struct BatchController {
     verification: VerificationBacklog,
     /// The own batches in commits that the ledger has not stored.
     ordered: VecDeque<(CommitIndex, BatchHeader)>,
-    /// The size of `unacknowledged` while its capacity is unknown.
-    initial_window_bytes: usize,
-    min_window_bytes: usize,
 }
 
 impl BatchController {
@@ -69,14 +75,17 @@ impl BatchController {
             proposed_at: Timestamp::ZERO,
             clock: RoundClock::default(),
             commit_clock: RoundClock::default(),
+            writing_share: 0.0,
+            write_sample: (Timestamp::ZERO, false),
             committed_at: Timestamp::ZERO,
             round_starts: VecDeque::new(),
-            unacknowledged: Window::default(),
-            unstored: Window::default(),
-            verification: VerificationBacklog::default(),
+            unacknowledged: Window::new(min_window_bytes, ACKNOWLEDGEMENT_DELAYS[0]),
+            unstored: Window::new(
+                min_window_bytes * STORAGE_DELAY_FACTOR as usize,
+                ACKNOWLEDGEMENT_DELAYS[0],
+            ),
+            verification: VerificationBacklog::new(federation.get_parameters().round_payload_bytes),
             ordered: VecDeque::new(),
-            initial_window_bytes: min_window_bytes,
-            min_window_bytes,
         }
     }
 
@@ -95,9 +104,14 @@ impl BatchController {
         self.unstored.get_delay(self.commit_clock.get_time())
     }
 
+    /// Returns the smallest size of the acknowledgement window.
+    pub fn get_min_window_bytes(&self) -> usize {
+        self.unacknowledged.get_min_bytes()
+    }
+
     /// Returns whether a window limits the batches to less than half of the author rate.
     pub fn is_congested(&self) -> bool {
-        let capacities = [&self.unacknowledged, &self.unstored].map(|it| it.get_capacity(0));
+        let capacities = [&self.unacknowledged, &self.unstored].map(|it| it.get_capacity());
         capacities.into_iter().flatten().any(|rate| rate < self.author_rate.bytes_per_second / 2.0)
     }
 
@@ -108,8 +122,13 @@ impl BatchController {
 
     /// Returns the rate that any congestion also allows.
     pub fn get_bytes_per_second(&self) -> f64 {
-        let capacity = self.unacknowledged.get_capacity(self.min_window_bytes);
-        self.get_max_bytes_per_second().min(capacity.unwrap_or(f64::MAX))
+        let capacities = [&self.unacknowledged, &self.unstored].map(|it| it.get_capacity());
+        capacities.into_iter().flatten().fold(self.get_max_bytes_per_second(), f64::min)
+    }
+
+    /// Returns the rate that is safe to expect of a server that has proposed little lately.
+    pub fn get_initial_bytes_per_second(&self) -> f64 {
+        self.get_bytes_per_second().min(self.unstored.get_bytes_per_second())
     }
 
     /// Returns the size that no batch exceeds at `time`, if `share` of the author's burst is usable.
@@ -136,15 +155,10 @@ impl BatchController {
     /// Returns the free bytes in both windows. A batch may exceed them by one item.
     pub fn get_window_bytes(&self, view: &View) -> usize {
         let batch_period = view.timing.get_active_round_duration() * 3 / 2;
-        let get_free_bytes = |window: &Window, factor: u32| {
-            let min_bytes = match window.is_congested() {
-                true => self.min_window_bytes,
-                false => self.initial_window_bytes,
-            };
-            window.get_free_bytes(min_bytes * factor as usize, batch_period)
-        };
-        get_free_bytes(&self.unacknowledged, 1)
-            .min(get_free_bytes(&self.unstored, STORAGE_DELAY_FACTOR))
+        self.unacknowledged
+            .get_free_bytes(batch_period)
+            .min(self.unstored.get_free_bytes(batch_period))
+            .min(self.unstored.get_size() / MIN_BATCHES_IN_FLIGHT)
     }
 
     /// Returns the size at which the next batch is full.
@@ -160,19 +174,39 @@ impl BatchController {
 
         self.clock.advance_time(view, view.timing.get_round_advanced_at());
         self.commit_clock.advance_time(view, self.committed_at);
-        let unloaded_delay = compute_target_delay(view);
-        // An attack can slow all rounds, and smaller batches would not shorten them.
-        let slow_round_delay = self.measure_recent_rounds(view);
-        self.unacknowledged.advance_to(self.get_time(), unloaded_delay.max(slow_round_delay));
-        let storage_delay = unloaded_delay.max(slow_round_delay.min(MAX_SLOW_ROUND_DELAY))
-            + unloaded_delay * (STORAGE_DELAY_FACTOR - 1);
-        self.unstored.advance_to(self.commit_clock.get_time(), storage_delay);
+        self.adjust_windows(view);
+    }
 
+    /// Sets the target delays, and the sizes that allow the rate of genesis until a batch is late.
+    fn adjust_windows(&mut self, view: &View) {
         let genesis_rate = AuthorRate::for_author(&view.context.federation, None).bytes_per_second;
-        let usual_delay = view.timing.get_unloaded_round_duration() * ACKNOWLEDGEMENT_ROUNDS;
-        let initial_delay = usual_delay.min(unloaded_delay).max(slow_round_delay);
-        let initial_bytes = (genesis_rate * initial_delay.as_secs_f64()) as usize;
-        self.initial_window_bytes = self.min_window_bytes.max(initial_bytes);
+        let get_initial_bytes = |delay: Duration| (genesis_rate * delay.as_secs_f64()) as usize;
+        let configured_round = view.timing.get_configured_round_duration();
+        let configured_delay = compute_target_delay(configured_round);
+        let usual_delay = (configured_round * ACKNOWLEDGEMENT_ROUNDS).min(configured_delay);
+
+        // An attack can slow all rounds, and smaller batches would not shorten them.
+        let recent_delay = self.measure_recent_rounds(view);
+        let unloaded_delay = compute_target_delay(view.timing.get_unloaded_round_duration());
+        let slow_delay = recent_delay.min(MAX_SLOW_ROUND_DELAY);
+        self.unacknowledged.advance_to(
+            self.get_time(),
+            unloaded_delay.max(recent_delay),
+            get_initial_bytes(usual_delay.max(slow_delay)),
+        );
+
+        // The load can slow them too, so this window follows them only as far as P4 allows, and
+        // not for the time that they wait for this server's disk.
+        let slow_delay = slow_delay.mul_f64(1.0 - self.writing_share);
+        let storage_delay =
+            configured_delay.max(slow_delay) + configured_delay * (STORAGE_DELAY_FACTOR - 1);
+        let initial_delay = (configured_round * INITIAL_STORAGE_ROUNDS)
+            .min(configured_delay * STORAGE_DELAY_FACTOR);
+        self.unstored.advance_to(
+            self.commit_clock.get_time(),
+            storage_delay,
+            get_initial_bytes(initial_delay),
+        );
     }
 
     /// Returns the duration of the rounds within which a batch gets its quorum. An average would
@@ -195,6 +229,14 @@ impl BatchController {
             .max(view.now.saturating_sub(self.proposed_at))
     }
 
+    /// Records whether a group commit is outstanding from `now` on.
+    pub fn observe_writing(&mut self, now: Timestamp, is_writing: bool) {
+        let (sampled_at, was_writing) =
+            std::mem::replace(&mut self.write_sample, (now, is_writing));
+        let weight = now.saturating_sub(sampled_at).as_secs_f64().min(1.0);
+        self.writing_share += weight * (f64::from(u8::from(was_writing)) - self.writing_share);
+    }
+
     /// Records that a commit has been ordered at `now`.
     pub fn observe_commit(&mut self, now: Timestamp) {
         self.committed_at = now;
@@ -212,8 +254,11 @@ impl BatchController {
 
     /// Returns whether a verification queue of `queued_bytes` is the first evidence of congestion.
     pub fn detect_backlog(&mut self, view: &View, queued_bytes: usize) -> bool {
-        self.verification.detect_backlog(view.now, queued_bytes, compute_target_delay(view) / 2)
-            && self.unacknowledged.set_congested()
+        self.verification.detect_backlog(
+            view.now,
+            queued_bytes,
+            compute_target_delay(view.timing.get_unloaded_round_duration()) / 2,
+        ) && self.unacknowledged.set_congested()
     }
 
     /// Charges a proposal. Receivers count a repeated one against the author rate too.
@@ -246,9 +291,9 @@ impl BatchController {
     }
 }
 
-/// Returns the target delay of acknowledgements in unloaded rounds.
-fn compute_target_delay(view: &View) -> Duration {
-    let delay = view.timing.get_unloaded_round_duration() * ACKNOWLEDGEMENT_ROUNDS;
+/// Returns the target delay of acknowledgements in rounds of `round_duration`.
+fn compute_target_delay(round_duration: Duration) -> Duration {
+    let delay = round_duration * ACKNOWLEDGEMENT_ROUNDS;
     let [min_delay, max_delay] = ACKNOWLEDGEMENT_DELAYS;
     delay.clamp(min_delay, max_delay).max(delay / 2)
 }

@@ -15,7 +15,7 @@ pub use recent_bytes::RecentBytes;
 
 use crate::consensus::common::{ConsensusConfig, Effects, ForwardHeader, View};
 use crate::{Timestamp, link::TokenBucket};
-use admission::{AdmissionLimit, WaitingBytes, compute_queue_delay};
+use admission::{AdmissionLimit, MAX_COMMIT_DELAY, WaitingBytes, compute_queue_delay};
 use batch_controller::BatchController;
 use bytes::Bytes;
 use event_queue::EventQueue;
@@ -102,9 +102,13 @@ impl Mempool {
         self.queues[attempt as usize].take_events(index, max_bytes, usize::MAX)
     }
 
-    /// Takes back events that a relay has refused or failed.
-    pub fn requeue_events(&mut self, events: Vec<QueuedEvent>) {
-        self.queues[Attempt::Retry as usize].insert_all(events);
+    /// Takes back events that a relay has refused or failed. Those that are too late anyway take
+    /// turns, because a very slow server never learns that a relay has saved the oldest.
+    pub fn requeue_events(&mut self, view: &View, events: Vec<QueuedEvent>) {
+        let cutoff = view.now.saturating_sub(MAX_COMMIT_DELAY);
+        let limit_age =
+            |it: QueuedEvent| QueuedEvent { admitted_at: it.admitted_at.max(cutoff), ..it };
+        self.queues[Attempt::Retry as usize].insert_all(events.into_iter().map(limit_age));
     }
 
     /// Counts a verified batch of `size` bytes, of which `forwarded_bytes` are this server's events.
@@ -123,6 +127,11 @@ impl Mempool {
         self.get_own_bytes() + self.relayed_bytes
     }
 
+    /// Returns the size of waiting own events above which submissions must be refused.
+    pub fn get_admission_limit(&self) -> usize {
+        self.admission.get_limit_bytes()
+    }
+
     /// Returns whether submissions must be refused.
     pub fn is_overloaded(&self) -> bool {
         self.admission.get_fill_ratio() > 1.0
@@ -139,7 +148,7 @@ impl Mempool {
         let own_bytes = self.get_own_bytes();
         let waiting =
             WaitingBytes { delayed: own_bytes + late_bytes, total: own_bytes + unproposed_bytes };
-        self.admission.update_fill_ratio(view, &self.controller, waiting);
+        self.admission.update_limit(view, &self.controller, waiting);
     }
 
     /// Returns the size of the own events that the next batch gets ordered, which is none while
@@ -174,7 +183,8 @@ impl Mempool {
     /// Reserves room for `forward` in the next batch, if it fits behind all queued events.
     ///
     /// A forward that `is_reserved` may also pass the own events that are a round younger, with up to
-    /// half of the rate. A backlog then drains oldest first, wherever it was admitted.
+    /// half of the rate. A backlog then drains oldest first, wherever it was admitted. Within the same
+    /// half, one that is too late anyway passes closed windows, so that those censor no slow origin.
     pub fn try_reserve_relayed(
         &mut self,
         view: &View,
@@ -183,26 +193,30 @@ impl Mempool {
     ) -> bool {
         let round_duration = view.timing.get_active_round_duration();
         let batch_time = view.now + round_duration;
-        let share = if is_reserved { 1.0 } else { UNRESERVED_SHARE };
-        let fits_behind = |queued_bytes: usize| {
+        let age = Duration::from_millis(forward.age_ms.into());
+        let is_late = age >= MAX_COMMIT_DELAY;
+        // The largest event can exceed the unreserved share of a full bucket.
+        let may_fill = is_reserved || is_late && forward.size > MAX_EVENT_BYTES / 2;
+        let share = if may_fill { 1.0 } else { UNRESERVED_SHARE };
+        let fits_buckets = |queued_bytes: usize| {
             queued_bytes + forward.size <= self.controller.get_balance(view, batch_time, share)
                 && queued_bytes < self.controller.get_uplink_bytes(view, batch_time)
-                && queued_bytes + forward.size.saturating_sub(MAX_EVENT_BYTES)
-                    < self.controller.get_window_bytes(view)
+        };
+        let fits_behind = |queued_bytes: usize| {
+            let required_bytes = queued_bytes + forward.size.saturating_sub(MAX_EVENT_BYTES);
+            fits_buckets(queued_bytes) && required_bytes < self.controller.get_window_bytes(view)
         };
         if self.own_batches.needs_reproposal() {
             return false;
         }
         if !fits_behind(self.get_queued_bytes()) {
-            let cutoff = batch_time.saturating_sub(Duration::from_millis(forward.age_ms.into()));
-            let older_bytes = self.count_bytes_before(cutoff);
+            let older_bytes = self.count_bytes_before(batch_time.saturating_sub(age));
+            let has_priority = is_reserved && fits_behind(self.relayed_bytes + older_bytes)
+                || is_late && self.is_congested() && fits_buckets(self.relayed_bytes);
             let priority_rate = self.get_bytes_per_second() / 2.0;
-            let burst_bytes = (priority_rate * round_duration.as_secs_f64()) as usize;
+            let burst_bytes = (priority_rate * round_duration.as_secs_f64()).ceil() as usize;
             self.priority_bucket.set_bytes_per_second(priority_rate, view.now);
-            if !is_reserved
-                || !fits_behind(self.relayed_bytes + older_bytes)
-                || self.priority_bucket.get_balance(burst_bytes, view.now) == 0
-            {
+            if !has_priority || self.priority_bucket.get_balance(burst_bytes, view.now) == 0 {
                 return false;
             }
             self.priority_bucket.spend(forward.size, view.now);
@@ -225,7 +239,8 @@ impl Mempool {
     }
 
     /// Updates the limits of batches and of admission. `unverified_bytes` wait for verification.
-    pub fn adjust_limits(&mut self, view: &View, unverified_bytes: usize) {
+    pub fn adjust_limits(&mut self, view: &View, effects: &Effects, unverified_bytes: usize) {
+        self.controller.observe_writing(view.now, effects.is_writing());
         self.adjust_batch_limits(view);
         if self.controller.detect_backlog(view, unverified_bytes) {
             // The queue has drained into that backlog, at a rate that cannot last.

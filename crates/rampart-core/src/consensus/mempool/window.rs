@@ -13,16 +13,19 @@ pub(super) struct Window {
     in_flight_bytes: usize,
     completed: RecentBytes,
     target_delay: Duration,
+    /// The smallest size under congestion, and the smallest while the capacity is unknown.
+    min_bytes: usize,
+    initial_bytes: usize,
     /// The delay of the last batch that has completed the stage.
     last_delay: Duration,
-    /// Set when a batch exceeds `target_delay`, and cleared when one takes less than half of it.
+    /// Set when a batch exceeds `target_delay`, and cleared when one takes less than two thirds of it.
     is_congested: bool,
 }
 
 impl Window {
-    /// Returns whether the measured throughput is the capacity of the stage.
-    pub fn is_congested(&self) -> bool {
-        self.is_congested
+    /// Returns an empty window that always allows `min_bytes`.
+    pub fn new(min_bytes: usize, target_delay: Duration) -> Self {
+        Self { min_bytes, target_delay, ..Self::default() }
     }
 
     /// Marks the stage as congested on other evidence, and returns whether it was not before.
@@ -38,25 +41,39 @@ impl Window {
             .max(self.last_delay)
     }
 
-    /// Returns the bytes that may enter a window of at least `min_bytes`. Under congestion a batch
-    /// gets the throughput of `batch_period`, so that no bursts build up.
-    pub fn get_free_bytes(&self, min_bytes: usize, batch_period: Duration) -> usize {
-        let size = self.completed.get_byte_count().max(min_bytes);
-        let paced_bytes = size as f64 * batch_period.div_duration_f64(self.target_delay);
-        let free_bytes = size.saturating_sub(self.in_flight_bytes);
+    /// Returns the bytes that may enter. Under congestion a batch gets the throughput of
+    /// `batch_period`, so that no bursts build up.
+    pub fn get_free_bytes(&self, batch_period: Duration) -> usize {
+        let free_bytes = self.get_size().saturating_sub(self.in_flight_bytes);
+        let paced_bytes = self.get_bytes_per_second() * batch_period.as_secs_f64();
         if self.is_congested { free_bytes.min(paced_bytes.ceil() as usize) } else { free_bytes }
     }
 
-    /// Returns the rate that a window of at least `min_bytes` sustains, if the stage is congested.
-    pub fn get_capacity(&self, min_bytes: usize) -> Option<f64> {
-        let size = self.completed.get_byte_count().max(min_bytes);
-        self.is_congested.then(|| size as f64 / self.target_delay.as_secs_f64())
+    /// Returns the rate that the window sustains at its target delay.
+    pub fn get_bytes_per_second(&self) -> f64 {
+        self.get_size() as f64 / self.target_delay.as_secs_f64()
+    }
+
+    /// Returns that rate if the stage is congested.
+    pub fn get_capacity(&self) -> Option<f64> {
+        self.is_congested.then(|| self.get_bytes_per_second())
+    }
+
+    /// Returns the size below which the window never shrinks.
+    pub fn get_min_bytes(&self) -> usize {
+        self.min_bytes
+    }
+
+    /// Returns the bytes that may be in the stage.
+    pub fn get_size(&self) -> usize {
+        let initial_bytes = if self.is_congested { 0 } else { self.initial_bytes };
+        self.completed.get_byte_count().max(self.min_bytes).max(initial_bytes)
     }
 
     /// Moves the measured period to end at `now`.
-    pub fn advance_to(&mut self, now: Timestamp, target_delay: Duration) {
+    pub fn advance_to(&mut self, now: Timestamp, target_delay: Duration, initial_bytes: usize) {
         let cutoff = now.saturating_sub(target_delay);
-        self.target_delay = target_delay;
+        (self.target_delay, self.initial_bytes) = (target_delay, initial_bytes);
         self.completed.expire_samples(cutoff);
         self.is_congested |= self.in_flight.front().is_some_and(|(_, sent_at)| *sent_at < cutoff);
     }
@@ -73,7 +90,7 @@ impl Window {
             return;
         };
         self.last_delay = now - self.in_flight[index].1;
-        self.is_congested &= self.last_delay >= self.target_delay / 2;
+        self.is_congested &= self.last_delay >= self.target_delay * 2 / 3;
         for (completed, _) in self.in_flight.drain(..=index) {
             self.in_flight_bytes -= completed.size as usize;
             self.completed.add_bytes(completed.size as usize, now);

@@ -110,7 +110,7 @@ impl Forwarder {
     /// Returns whether most forwards come back. Events would then only circulate.
     fn are_relays_full(&self) -> bool {
         let useful_bytes = self.proposed.get_byte_count() + self.unproposed.total;
-        self.returned.get_byte_count() > 2 * (useful_bytes + self.relays.get_round_bytes())
+        self.returned.get_byte_count() > useful_bytes + self.relays.get_round_bytes()
     }
 
     /// Returns the first event of the next forward from one queue, and its index.
@@ -231,7 +231,10 @@ impl Forwarder {
             effects.counters.forward_retry_count += 1;
             let sent_at = forward.sent_at;
             self.take_back(view, mempool, relay, forward);
-            self.relays.observe_failure(view, relay, sent_at);
+            // If its own batches expire too, this server is the slow one.
+            if mempool.iter_expired_batches().next().is_none() {
+                self.relays.observe_failure(view, relay, sent_at);
+            }
         }
     }
 
@@ -249,7 +252,7 @@ impl Forwarder {
         // A large event is refused even by relays that have capacity.
         let full_bytes = self.relays.get_round_bytes() / FORWARDS_PER_ROUND;
         self.returned.add_bytes(forward.size.min(full_bytes), view.now);
-        mempool.requeue_events(forward.events);
+        mempool.requeue_events(view, forward.events);
     }
 }
 
