@@ -103,6 +103,25 @@ impl Fixture {
             .collect()
     }
 
+    /// Returns the certified state of an empty log after the commit at `index`, with `gc_round`.
+    fn certify_commit(&self, index: u64, gc_round: Round) -> CertifiedState {
+        let resume_state = ResumeState { round: Round(index), ..ResumeState::default() };
+        let checkpoint = Checkpoint {
+            commit_index: CommitIndex(index),
+            gc_round,
+            log_size: Position(0),
+            log_root: Digest::default(),
+            day: Day(0),
+            committee_digest: Digest::default(),
+            resume_digest: resume_state.compute_digest(),
+        };
+        let statement = Statement::Checkpoint(checkpoint);
+        let sign = |it: &Context| (it.own_index, it.signer.sign_statement(&statement));
+        let shares: Vec<_> = self.contexts.iter().map(sign).collect();
+        let quorum = self.contexts[0].verifier.aggregate_shares(&statement, &shares).unwrap();
+        CertifiedState { certificate: CommitCertificate { checkpoint, quorum }, resume_state }
+    }
+
     fn sign_event(&self) -> VerifiedEvent {
         let Context { federation, verifier, .. } = &self.contexts[0];
         let event = AccountSigner::for_test_account(0)

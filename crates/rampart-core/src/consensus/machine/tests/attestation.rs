@@ -401,9 +401,8 @@ fn deletes_the_sponsored_twins_that_the_floor_passes() {
     let twin_id = harness.supplied[0].0.get_id();
     assert!(harness.server.get_dag().find_node(&twin_id).is_some());
 
-    let Consensus { attestations, view, .. } = &mut harness.server;
-    view.dag.raise_floor(Round(1), Round(0));
-    attestations.raise_floor(Round(1)).into_iter().for_each(|it| view.dag.remove_twins(it));
+    harness.server.advance_to_stored(&harness.fixture.certify_commit(41, Round(1)));
+    let view = &harness.server.view;
     assert!(view.dag.find_node(&twin_id).is_none());
     assert_eq!(view.dag.find_parents(&child.get_id(), 1), None);
     assert_eq!(view.dag.get_round(Round(1)).unwrap().get_node_count(), 6);

@@ -290,6 +290,19 @@ fn a_banned_author_has_no_batch_verified() {
 }
 
 #[test]
+fn a_download_that_replaces_the_batches_starts_no_fetch() {
+    for (may_request, expected_count) in [(false, 0), (true, 1)] {
+        let mut harness = Harness::new(|_| {});
+        harness.add_round(Some(&harness.sign_batch(0)), 0);
+        harness.add_round(None, 4);
+        let Consensus { batches, view, effects, committer, .. } = &mut harness.server;
+        view.now += Duration::from_secs(10);
+        batches.review_batches(view, effects, committer, CommitIndex(0), may_request);
+        assert_eq!(effects.take_outputs().len(), expected_count, "may_request {may_request}");
+    }
+}
+
+#[test]
 fn the_acknowledgements_of_a_missing_batch_select_its_sources_and_its_urgency() {
     for (acknowledger_count, source_count, is_urgent) in
         [(2, 1, false), (4, 4, false), (5, 5, true)]

@@ -78,3 +78,20 @@ fn a_reply_with_an_old_own_vertex_ends_no_pause() {
     batch_pauses.observe_vertex(view, &fixture.sign_vertex(3, &[], |_| {}));
     assert!(batch_pauses.get_paused_peers().contains(ServerIndex(3)));
 }
+
+#[test]
+fn a_download_limits_requests_and_follows_the_certificates_until_its_lag_is_a_wave() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let certificate = Box::new(fixture.certify_commit(100, Round(60)).certificate);
+    receive_message(&mut server, Timestamp::ZERO, 1, ConsensusMessage::Certificate(certificate));
+    for (stored_index, expected) in
+        [(50, [true; 2]), (90, [true; 2]), (97, [false, true]), (100, [false; 2])]
+    {
+        server.advance_to_stored(&fixture.certify_commit(stored_index, Round(stored_index - 30)));
+        // The second poll sees the target that the first has set.
+        (0..2).for_each(|_| _ = server.poll_outputs(Timestamp::ZERO));
+        let actual = [server.catch_up.is_following(), server.view.peers.is_downlink_congested()];
+        assert_eq!(actual, expected, "at commit {stored_index}");
+    }
+}
