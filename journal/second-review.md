@@ -53,16 +53,8 @@ The first finding is no disagreement between servers, which is all that the sear
 ## Disabled mechanisms
 
 41 changes to `rampart-core` each disabled one rule of the committer, admission, catch-up or V9, and ran against that component's unit tests and simulations.
-22 failed a test, and three more after tests that their author added meanwhile. New tests cover ten. These six still fail none:
-
-| Rule | Affects |
-|---|---|
-| The storage window's clock stops while commits pause | Refusals |
-| A download counts as congestion | Speed of catch-up |
-| Following continues while the lag falls; only the function that measures it has a test | Speed of catch-up |
-| No batch is requested while following | Speed of catch-up |
-| The machine deletes sponsored twins at the floor; only the two calls have a test | Memory |
-| A walk keeps at most `4n` IDs | Memory |
+22 failed a test, and three more after tests that their author added meanwhile. New tests cover 14. Two rules still have no such test: the storage window's clock
+stops while commits pause, and a walk keeps at most `4n` IDs.
 
 The scenarios with real processes did not run against these changes. The rules of the proposer, HTTP/1 and Ed25519 were not disabled.
 
