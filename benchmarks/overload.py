@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from cluster import Cluster, JsonObject, print_figures, run_command, start_cluster, wait_for_report
 
 RESOURCES = ["cpu", "disk", "links"]
-CALIBRATION_SECONDS = 4
+CALIBRATION_SECONDS = 6
 NORMAL_SECONDS = 6
 RECOVERY_SECONDS = 10
 NORMAL_SHARE = 0.5
@@ -46,15 +46,23 @@ def start_limited_cluster(resource: str, arguments: argparse.Namespace) -> Itera
         yield cluster
 
 
+def measure_log_rate(cluster: Cluster, seconds: float) -> float:
+    """Waits for `seconds` and returns the growth of the log, without the first third, in which queues fill."""
+    time.sleep(seconds / 3)
+    started_at, initial_position = time.monotonic(), cluster.get_metrics(1)["position"]
+    time.sleep(seconds * 2 / 3)
+    return (cluster.get_metrics(1)["position"] - initial_position) / (time.monotonic() - started_at)
+
+
 def measure_capacity(cluster: Cluster, rate: int) -> float:
-    """Doubles a steady load from `rate` until the cluster falls behind, and returns its highest rate."""
+    """Doubles a steady load from `rate` until the log falls behind it, and returns the highest rate of the log."""
     capacity = 0.0
-    while True:
+    while capacity == 0 or capacity > 0.85 * rate / 2:
         bench = cluster.start_bench("--rate", rate, "--seconds", CALIBRATION_SECONDS, "--burst-factor", 1)
-        capacity = max(capacity, wait_for_report(bench)["events_per_second"])
-        if capacity < 0.7 * rate:
-            return capacity
+        capacity = max(capacity, measure_log_rate(cluster, CALIBRATION_SECONDS), 1)
+        wait_for_report(bench)
         rate *= 2
+    return capacity
 
 
 def get_p99(second: JsonObject) -> int:
@@ -68,11 +76,7 @@ def measure_overload(resource: str, cluster: Cluster, arguments: argparse.Namesp
     normal_bench = cluster.start_bench("--rate", normal_rate, "--seconds", end_second + RECOVERY_SECONDS)
     time.sleep(NORMAL_SECONDS)
     excess_bench = cluster.start_bench("--rate", excess_rate, "--seconds", arguments.seconds)
-    # The rate of the log excludes the first seconds, in which queues fill.
-    time.sleep(arguments.seconds / 4)
-    started_at, initial_position = time.monotonic(), cluster.get_metrics(1)["position"]
-    time.sleep(arguments.seconds * 3 / 4)
-    saved_rate = (cluster.get_metrics(1)["position"] - initial_position) / (time.monotonic() - started_at)
+    saved_rate = measure_log_rate(cluster, arguments.seconds)
     normal, excess = wait_for_report(normal_bench), wait_for_report(excess_bench)
 
     series = normal["time_series"]
@@ -107,7 +111,7 @@ def main() -> None:
     parser.add_argument("--disk-bytes-per-second", type=int, default=10_000_000, help="of each server")
     parser.add_argument("--upload-bytes-per-second", type=int, default=3_000_000, help="of each server")
     parser.add_argument("--round-interval-ms", type=int, help="replaces that of `rampart cluster up`")
-    parser.add_argument("--initial-rate", type=int, default=4000, help="the first load of the calibration")
+    parser.add_argument("--initial-rate", type=int, default=8000, help="the first load of the calibration")
     parser.add_argument("--capacity", type=int, help="events a second; skips the calibration")
     parser.add_argument("--factor", type=int, default=5, help="the overload, as a multiple of the capacity")
     parser.add_argument("--seconds", type=int, default=15, help="the duration of the overload")

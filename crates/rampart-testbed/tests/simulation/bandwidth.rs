@@ -102,7 +102,9 @@ fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_c
         "--servers 49 --uplink-mbit 8 --rate 20 --warm-up-seconds 2 --seconds 8 --poll-delay-ms 50 \
          --behaviour equivocate --onset-round 12 --late-start-ms 3500 --seed 8",
     );
+    // No quorum runs in the first 1.5 s of the measurement, and the late servers then catch up.
     assert_refused_percent(&report, 50);
+    assert!(report.last_refusal_time < Duration::from_secs(4), "{report:?}");
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
 

@@ -95,14 +95,18 @@ impl AdmissionLimit {
     fn compute_base_bytes(&self, view: &View, controller: &BatchController) -> f64 {
         let bytes = (self.drained.get_byte_count() + controller.get_batch_bytes(view)) as f64;
         // An idle server has drained nothing, and its next batch covers only one short round.
-        let idle_seconds = compute_queue_delay(view).as_secs_f64();
+        let idle_seconds = compute_queue_delay(view).as_secs_f64() / 2.0;
         let idle_bytes = controller.get_initial_bytes_per_second() * idle_seconds;
         match controller.is_congested() {
             // Congestion adds its own delay to that of the queue.
-            true => (bytes.max(idle_bytes / 2.0) / 2.0)
-                .max(2.0 * controller.get_min_window_bytes() as f64),
-            // One large event must not close admission.
-            false => bytes.max(idle_bytes + MAX_EVENT_BYTES as f64),
+            true => {
+                (bytes.max(idle_bytes) / 2.0).max(2.0 * controller.get_min_window_bytes() as f64)
+            }
+            // One large event must not close admission, nor two if they take under a second.
+            false => {
+                let event_bytes = MAX_EVENT_BYTES as f64;
+                bytes.max(idle_bytes + event_bytes + idle_bytes.min(event_bytes))
+            }
         }
     }
 

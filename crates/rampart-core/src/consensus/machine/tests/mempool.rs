@@ -37,3 +37,24 @@ fn overdue_events_at_relays_count_against_the_admission_limit() {
         assert_eq!(mempool.is_overloaded(), expected, "{late_bytes} late bytes");
     }
 }
+
+#[test]
+fn an_unstored_batch_is_congestion_only_while_commits_continue() {
+    for has_commits in [false, true] {
+        let fixture = Fixture::with_size(100);
+        let Consensus { mempool, view, effects, .. } = &mut fixture.start_server(Vec::new());
+        view.now = QUEUED_AT;
+        mempool.submit_events(view, vec![fixture.sign_event()]);
+        let header = mempool.take_batch(view, effects, Round(1)).unwrap().batch.header;
+        mempool.release_batch(rampart_types::CommitIndex(1), header);
+        for round in 1..100 {
+            view.now += Duration::from_millis(50);
+            view.timing.observe_round(Round(round), view.now);
+            if has_commits {
+                mempool.observe_commit(view.now);
+            }
+            mempool.adjust_limits(view, effects, 0);
+        }
+        assert_eq!(mempool.is_congested(), has_commits);
+    }
+}
