@@ -13,7 +13,7 @@ use crate::consensus::{
 };
 use crate::{Timestamp, link::TokenBucket};
 use bytes::Bytes;
-use rampart_types::{AuthorRate, BatchHeader};
+use rampart_types::{AuthorRate, BatchHeader, Round};
 use std::{collections::VecDeque, time::Duration};
 
 /// The limit on the batches of one author that wait for their vertices or their admission.
@@ -30,6 +30,8 @@ struct PendingProposal {
     is_admitted: bool,
     /// Whether [`probe_acknowledger`] has been called.
     is_probed: bool,
+    /// Whether the vertex came from another peer than its author.
+    is_vertex_fetched: bool,
 }
 
 /// One author's pending proposals, oldest first.
@@ -71,7 +73,15 @@ impl AuthorQueue {
             in_transit_since: view.now,
             is_admitted,
             is_probed: false,
+            is_vertex_fetched: false,
         });
+    }
+
+    /// Notes that the vertex of the latest proposal came from another peer than its author.
+    pub fn observe_fetched_vertex(&mut self, round: Round) {
+        if let Some(pending) = self.pending.last_mut().filter(|it| it.proposal.round == round) {
+            pending.is_vertex_fetched = true;
+        }
     }
 
     /// Notes that the author has sent its batch `header`. A link delivers in order, so the next few
@@ -182,12 +192,17 @@ impl AuthorQueue {
             if self.has_arrived(store, index) {
                 continue;
             }
-            let PendingProposal { proposal, in_transit_since, is_admitted, is_probed } =
+            let PendingProposal { proposal, in_transit_since, is_admitted, is_probed, .. } =
                 self.pending[index];
             let acknowledger_count = proposal.count_acknowledgers(view);
+            // A vertex overtakes all batches, so its absence shows a lost packet and not a queue.
+            let is_lost = self.pending[index].is_vertex_fetched
+                && acknowledger_count >= committee.get_majority()
+                && !view.peers.is_downlink_congested();
+            let expected_at = in_transit_since + self.estimate_transit_duration(view, proposal);
             if acknowledger_count >= committee.get_quorum() {
                 fetcher.fetch_urgent(proposal, view.now);
-            } else if view.now < in_transit_since + self.estimate_transit_duration(view, proposal) {
+            } else if view.now < expected_at && !is_lost {
                 continue;
             } else if acknowledger_count >= committee.get_majority() {
                 if proposal.get_size() <= spare_bytes

@@ -163,6 +163,11 @@ impl Availability {
         self.add_proposal(view, effects, vertex, false);
     }
 
+    /// Notes that the last vertex of [`Self::add_vertex`] came from another peer than its author.
+    pub fn observe_fetched_vertex(&mut self, vertex: &Vertex) {
+        self.queues[vertex.author.as_usize()].observe_fetched_vertex(vertex.round);
+    }
+
     /// Like [`Self::add_vertex`], for a vertex of the write-ahead log. A restored batch has been admitted.
     pub fn restore_vertex(&mut self, view: &View, effects: &mut Effects, vertex: &Vertex) {
         let is_stored = vertex.batch.is_some_and(|header| self.get_batch(&header).is_some());

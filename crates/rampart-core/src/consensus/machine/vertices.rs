@@ -20,7 +20,7 @@ impl Consensus {
         while let Some(resolved) = self.synchronizer.find_resolved(&self.view) {
             self.proposer.observe_acceptance(&self.view, &resolved.vertex, resolved.was_fetched);
             let twin_parents = resolved.iter_twin_parents().copied().collect();
-            let vertex = resolved.vertex.clone();
+            let (vertex, was_fetched) = (resolved.vertex.clone(), resolved.was_fetched);
             self.insert_vertex(vertex.clone(), twin_parents);
             if self.view.peers.get_reachable().contains(vertex.author)
                 && !self.view.get_excluded().contains(vertex.author)
@@ -28,9 +28,14 @@ impl Consensus {
                 let authors = find_excluded_parents(&self.view, &vertex);
                 supply_proof(&self.view, &mut self.effects, vertex.author, authors);
             }
-            accepted.push(vertex);
+            accepted.push((vertex, was_fetched));
         }
-        accepted.iter().for_each(|vertex| self.register_batch(vertex));
+        for (vertex, was_fetched) in accepted {
+            self.register_batch(&vertex);
+            if was_fetched {
+                self.batches.observe_fetched_vertex(&vertex);
+            }
+        }
     }
 
     /// Accepts `vertex` if a walk needs it, its parents are accepted, and it is no twin or has the votes.
@@ -128,13 +133,15 @@ impl Consensus {
                 .send_requests(view, effects, || self.synchronizer.find_exhausted(view));
         }
         self.synchronizer.send_requests(view, effects);
-        if let ProposalWait::Quorum { round, .. } = self.proposal_wait
-            && is_periodic
-        {
-            let peers = view.dag.get_authors(round) - self.proposer.get_avoided();
-            let expected = self.proposer.find_expected(view, round);
-            self.synchronizer.request_overdue(view, effects, (round, expected), peers);
-        }
+        let (round, authors) = match self.proposal_wait {
+            ProposalWait::Quorum { round, .. } => (round, self.proposer.find_expected(view, round)),
+            ProposalWait::Timer(_) => {
+                (view.get_own_round(), self.proposer.find_overdue(view, view.get_own_round()))
+            }
+            ProposalWait::Input | ProposalWait::Backlog(_) => return,
+        };
+        let peers = view.dag.get_authors(round) - self.proposer.get_avoided();
+        self.synchronizer.request_overdue(view, effects, (round, authors), peers);
     }
 
     /// Returns when [`Self::request_vertices`] next has work, apart from its periodic part.

@@ -36,6 +36,11 @@ impl Pacer {
         self.proposed_at = Some(now);
     }
 
+    /// Returns when the earliest `f + 1` authors sent their vertices of `round`.
+    pub fn get_round_start(&self, view: &View, round: Round) -> Option<Timestamp> {
+        self.send_times.get(&round)?.get(view.get_committee().get_weak_quorum() - 1).copied()
+    }
+
     /// Returns when the next proposal is due: at once if others have overtaken this server, and
     /// otherwise after the pacing interval, which is longer while a vertex `is_expected`.
     pub fn get_due_time(&self, view: &View, is_expected: bool) -> Timestamp {
@@ -47,10 +52,8 @@ impl Pacer {
             return Timestamp::ZERO;
         };
         let interval = view.timing.get_pacing_interval();
-        let round_start =
-            self.send_times.get(&own_round).and_then(|send_times| send_times.get(weak_quorum - 1));
-        let phase = round_start.map_or(proposed_at, |start| {
-            (*start).clamp(proposed_at.saturating_sub(interval / 2), proposed_at)
+        let phase = self.get_round_start(view, own_round).map_or(proposed_at, |start| {
+            start.clamp(proposed_at.saturating_sub(interval / 2), proposed_at)
         });
         phase
             + interval

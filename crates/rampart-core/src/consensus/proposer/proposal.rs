@@ -137,6 +137,24 @@ impl Proposer {
         ((earlier | previous) & view.get_other_servers()) - accepted - next - self.get_avoided()
     }
 
+    /// Returns the expected authors whose vertex of `round` should have arrived, given their distance,
+    /// if the other eligible ones are no quorum.
+    pub fn find_overdue(&self, view: &View, round: Round) -> ServerSet {
+        let expected = self.find_expected(view, round);
+        let possible_count =
+            (view.dag.get_authors(round) - self.get_avoided()).len() + expected.len();
+        let Some(started_at) = self.pacer.get_round_start(view, round) else {
+            return ServerSet::EMPTY;
+        };
+        let sent_at = started_at + view.timing.get_repair_interval();
+        let is_overdue = |it: &_| view.now >= sent_at + view.peers.get_round_trip(*it) / 2;
+        let overdue: ServerSet = expected.iter().filter(is_overdue).collect();
+        match possible_count - overdue.len() < view.get_committee().get_quorum() {
+            true => overdue,
+            false => ServerSet::EMPTY,
+        }
+    }
+
     /// Returns when this process created its vertex of `round`.
     pub fn get_creation_time(&self, round: Round) -> Option<Timestamp> {
         self.creation_times.get(&round).copied()

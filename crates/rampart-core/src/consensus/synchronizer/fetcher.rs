@@ -7,7 +7,7 @@ use super::pending::{PendingSet, PendingVertex};
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::ServerMatrix;
-use crate::link::{Backoff, RequestPolicy, RequestTracker};
+use crate::link::{RequestPolicy, RequestTracker};
 use crate::protocol::{ConsensusMessage, TrafficClass};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use rand::Rng;
@@ -47,14 +47,6 @@ struct RoundClaims {
     sources: ServerMatrix,
 }
 
-/// The requests for the overdue vertices of one round.
-#[derive(Default)]
-struct OverdueRequests {
-    round: Round,
-    backoff: Backoff,
-    due_at: Timestamp,
-}
-
 /// The twins that one peer has been asked for and has not sent.
 #[derive(Default)]
 struct TwinRequests {
@@ -80,7 +72,8 @@ pub struct Fetcher {
     dependencies: RequestTracker<Dependency>,
     claims: BTreeMap<Round, RoundClaims>,
     rounds: RequestTracker<Round>,
-    overdue: OverdueRequests,
+    /// The earliest time of the next request for overdue vertices.
+    overdue_due_at: Timestamp,
     twin_requests: BTreeMap<ServerIndex, TwinRequests>,
     /// The sources that get no request in this repair interval.
     suspended: ServerSet,
@@ -95,7 +88,7 @@ impl Fetcher {
             dependencies: RequestTracker::new(committee, seed).with_reported_sources(),
             claims: BTreeMap::new(),
             rounds: RequestTracker::new(committee, !seed),
-            overdue: OverdueRequests::default(),
+            overdue_due_at: Timestamp::ZERO,
             twin_requests: BTreeMap::new(),
             suspended: ServerSet::EMPTY,
             has_skipped_vertex: false,
@@ -314,15 +307,15 @@ impl Fetcher {
         (round, authors): (Round, ServerSet),
         peers: ServerSet,
     ) {
-        if self.overdue.round != round {
-            self.overdue = OverdueRequests { round, ..OverdueRequests::default() };
-        }
-        if authors.is_empty() || view.now < self.overdue.due_at {
+        if authors.is_empty() || view.now < self.overdue_due_at {
             return;
         }
         let interval = view.timing.get_repair_interval();
         if let Some(peer) = view.peers.draw_nearby(peers, &mut effects.random) {
-            self.overdue.due_at = view.now + self.overdue.backoff.take_delay(interval / 4);
+            let round_end =
+                view.timing.get_round_advanced_at() + view.timing.get_active_round_duration();
+            let lateness = view.now.saturating_sub(round_end);
+            self.overdue_due_at = view.now + lateness.clamp(interval / 2, interval * 16);
             request_slots(effects, peer, round, authors);
         }
     }

@@ -209,8 +209,8 @@ impl Synchronizer {
         self.fetcher.send_requests(view, effects, &mut self.pending, &self.allowances);
     }
 
-    /// Asks one of `peers` for the vertices of `authors` in `round`, for which the next proposal
-    /// waits. If many are missing the whole round is slow, and a request would only add load.
+    /// Asks one of `peers` for the vertices of `authors` in `round`, which the next proposal
+    /// needs. If many are missing the whole round is slow, and a request would only add load.
     pub fn request_overdue(
         &mut self,
         view: &View,
@@ -219,7 +219,8 @@ impl Synchronizer {
         peers: ServerSet,
     ) {
         let (committee, timing) = (view.get_committee(), &view.timing);
-        if peers.len() + 1 + committee.get_size() / 16 >= committee.get_quorum()
+        if authors.len() <= committee.get_size() / 16
+            || peers.len() + 1 + committee.get_size() / 16 >= committee.get_quorum()
             || view.now >= timing.get_round_advanced_at() + timing.get_round_duration() * 2
         {
             let authors = authors - self.pending.get_authors(round..round + 1);

@@ -323,6 +323,24 @@ fn the_acknowledgements_of_a_missing_batch_select_its_sources_and_its_urgency() 
 }
 
 #[test]
+fn the_batch_of_a_fetched_vertex_is_requested_as_soon_as_a_majority_acknowledges_it() {
+    for (sender, acknowledger_count, is_requested) in [(2, 4, true), (2, 3, false), (1, 4, false)] {
+        let mut harness = Harness::new(|_| {});
+        let batch = harness.sign_batch(0);
+        let vertex = harness.fixture.sign_vertex(AUTHOR.0, &harness.last_round, |body| {
+            body.batch = Some(BatchHeader::compute(&batch));
+            body.edges[0].unacknowledged.insert(AUTHOR);
+        });
+        harness.receive(sender, ConsensusMessage::Vertex(vertex));
+        harness.advance_time(0);
+        harness.add_round(Some(&batch), 0);
+        harness.add_round(None, acknowledger_count);
+        harness.advance_time(20);
+        assert_eq!(harness.requests.len(), usize::from(is_requested), "{sender}");
+    }
+}
+
+#[test]
 fn a_backlog_of_urgent_batches_is_not_hedged_and_gets_longer_timeouts() {
     let mut harness = Harness::new(|_| {});
     (0..12).for_each(|seed| _ = harness.add_round(Some(&harness.sign_batch(seed)), 5));

@@ -174,6 +174,38 @@ fn backs_off_while_the_vertices_of_a_round_stay_overdue() {
     assert!((10..25).contains(&request_count), "{request_count} requests");
 }
 
+#[test]
+fn requests_a_vertex_that_the_quorum_needs_once_it_is_overdue_for_its_distance() {
+    // Of 16 servers, 11 are a quorum. Server 1 is silent in round 2, and the pacing interval is 200 ms.
+    for (author_count, round_trip_ms, is_requested) in
+        [(10, 20, true), (10, 290, false), (11, 20, false)]
+    {
+        let fixture = Fixture::with_size(16);
+        let mut server = fixture.start_server(Vec::new());
+        super::parent_selection::finish_recovery(&mut server);
+        let event = LinkEvent::RoundTrip(Duration::from_millis(round_trip_ms));
+        server.handle_input(Timestamp::ZERO, ConsensusInput::Link { peer: ServerIndex(1), event });
+        let first_round = fixture.sign_round(&[]);
+        let mut propose = |now, vertices: &[Arc<Vertex>]| {
+            server.poll_outputs(now);
+            server.handle_input(now, ConsensusInput::WriteCompleted);
+            receive_broadcasts(&mut server, now, vertices);
+            server.get_dag().get_first_version(Round(1), ServerIndex(0)).unwrap().clone()
+        };
+        let own_vertex = propose(Timestamp::ZERO, &first_round[..author_count]);
+        let parents = [&[own_vertex], &first_round[..author_count]].concat();
+        let started_at = Duration::from_millis(200);
+        propose(started_at, &fixture.sign_round(&parents)[1..author_count]);
+        let requests = poll_slot_requests(&mut server, started_at + Duration::from_millis(80));
+        let is_expected = |(_, round, author): &_| (*round, *author) == (2, 1);
+        assert_eq!(
+            requests.iter().any(is_expected),
+            is_requested,
+            "{author_count} {round_trip_ms}"
+        );
+    }
+}
+
 /// Signs `vertex` again with `weak_group_count` copies of its strong edges as weak ones.
 fn widen_vertex(fixture: &Fixture, vertex: &Vertex, weak_group_count: u16) -> Arc<Vertex> {
     fixture.sign_vertex(vertex.author.0, &[], |body| {
