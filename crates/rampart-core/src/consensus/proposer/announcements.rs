@@ -75,6 +75,17 @@ impl Announcements {
         })
     }
 
+    /// Returns whether so many servers hold the vertex of (`round`, `author`) that fetching it is fast.
+    pub fn is_common(
+        &self,
+        view: &View,
+        (round, author): (Round, ServerIndex),
+        avoided: ServerSet,
+    ) -> bool {
+        let holders = self.rounds.get(&round).map(|it| it.holders.get_column(author) - avoided);
+        holders.unwrap_or_default().len() >= view.get_committee().get_weak_quorum()
+    }
+
     /// Forgets the rounds at or below `floor`.
     pub fn raise_floor(&mut self, floor: Round) {
         self.rounds = self.rounds.split_off(&(floor + 1));

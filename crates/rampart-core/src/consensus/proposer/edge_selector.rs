@@ -96,12 +96,14 @@ impl EdgeSelector {
     }
 
     /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the
-    /// own history for the sake of avoided authors. Every peer may have to fetch them from this server.
-    pub fn count_exposed(&self, view: &View, round: Round) -> usize {
+    /// own history for the sake of avoided authors, and that few servers have announced. Every peer may
+    /// have to fetch those from this server.
+    pub fn count_rare_additions(&self, view: &View, round: Round) -> usize {
         let authors = self.find_completion(view, round) & self.avoided;
         let (mut count, max_count) = (0, view.get_committee().get_max_faulty());
-        for (_, nodes) in self.history.iter_additions(&view.dag, round, authors) {
-            count += nodes.get_count();
+        for (round, nodes) in self.history.iter_additions(&view.dag, round, authors) {
+            let is_rare = |it: &_| !self.announcements.is_common(view, (round, *it), self.avoided);
+            count += nodes.twins.len() + nodes.first_versions.iter().filter(is_rare).count();
             if count >= max_count {
                 return max_count;
             }
@@ -201,9 +203,8 @@ impl EdgeSelector {
         nodes: NodeSet,
     ) -> NodeSet {
         let mut held = NodeSet { first_versions: nodes.first_versions & self.avoided, ..nodes };
-        let is_wide =
-            |it: &_| vertices.get_versions(*it)[0].vertex.edges.len() > MAX_UNHELD_GROUP_COUNT;
-        held.first_versions |= nodes.first_versions.iter().filter(is_wide).collect();
+        held.first_versions |=
+            nodes.first_versions.iter().filter(|it| is_wide(vertices, *it)).collect();
         // Usually nothing is held, and then no edge is read.
         if self.holds.values().any(|holds| !holds.held.is_empty()) {
             let authors = (nodes.first_versions - self.avoided).iter();
@@ -254,4 +255,9 @@ impl EdgeSelector {
         }
         Some(additions)
     }
+}
+
+/// Returns whether the first version of `author` has more than [`MAX_UNHELD_GROUP_COUNT`] edge groups.
+fn is_wide(vertices: &DagRound, author: ServerIndex) -> bool {
+    vertices.get_versions(author)[0].vertex.edges.len() > MAX_UNHELD_GROUP_COUNT
 }

@@ -4,6 +4,7 @@ mod announcements;
 mod edge_selector;
 mod pacer;
 mod proposal;
+mod quorum_wait;
 mod suspicion;
 
 pub use proposal::{ProposalWait, Proposer};

@@ -2,24 +2,21 @@
 
 use super::edge_selector::EdgeSelector;
 use super::pacer::Pacer;
+use super::quorum_wait::QuorumWait;
 use super::suspicion::Suspicion;
 use crate::Timestamp;
 use crate::consensus::attestation::EdgePlan;
 use crate::consensus::common::{Effects, View};
-use crate::link::TokenBucket;
 use crate::protocol::ConsensusMessage;
 use rampart_types::{
     BatchHeader, Committee, DayCertificate, Round, ServerIndex, ServerSet, Vertex, VertexBody,
     encode,
 };
 use std::collections::{BTreeMap, VecDeque};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// The rounds below the quorum round on which a proposal may still build.
 const MAX_FILLED_ROUND_COUNT: u64 = 2;
-/// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
-/// out of their quorums. Those may be honest, and faulty authors then control the wait.
-const MAX_WAITING_SHARE: f64 = 0.125;
 /// The inverse of the share of the servers whose exclusion within one pacing interval delays a proposal.
 const EXCLUSION_BURST_DIVISOR: usize = 32;
 
@@ -42,12 +39,7 @@ pub struct Proposer {
     suspicion: Suspicion,
     selector: EdgeSelector,
     day_certificate: Option<Box<DayCertificate>>,
-    /// Since when only held vertices complete the quorum of the next proposal.
-    blocked_since: Option<Timestamp>,
-    /// The vertices that completing it would expose, from half an interval after `blocked_since` on.
-    exposed_count: Option<usize>,
-    /// The microseconds of [`MAX_WAITING_SHARE`].
-    wait_budget: TokenBucket,
+    quorum_wait: QuorumWait,
     /// The times of the latest exclusions, at most those of one burst.
     exclusion_times: VecDeque<Timestamp>,
     /// The time at which the latest burst of exclusions has ended.
@@ -64,9 +56,7 @@ impl Proposer {
             suspicion: Suspicion::new(committee),
             selector: EdgeSelector::default(),
             day_certificate: None,
-            blocked_since: None,
-            exposed_count: None,
-            wait_budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
+            quorum_wait: QuorumWait::new(),
             exclusion_times: VecDeque::new(),
             burst_end: Timestamp::ZERO,
             creation_times: BTreeMap::new(),
@@ -84,6 +74,9 @@ impl Proposer {
     /// Notes that the DAG has accepted `vertex`.
     pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
         self.suspicion.observe_acceptance(view, vertex, was_fetched);
+        if vertex.round >= view.get_own_round() && !self.get_avoided().contains(vertex.author) {
+            self.quorum_wait.observe_arrival(view.now);
+        }
     }
 
     /// Notes a new proof of equivocation. While many arrive, further authors of the same round have
@@ -205,16 +198,16 @@ impl Proposer {
         let has_quorum = |round: &Round| {
             self.selector.get_eligible(view, *round).len() >= view.get_committee().get_quorum()
         };
-        let round = match (lowest_round.0..=quorum_round.0).map(Round).rfind(has_quorum) {
-            Some(round) => round,
-            None => self.wait_for_expected(view, lowest_round).map(|()| lowest_round)?,
-        };
-        self.exposed_count = None;
-        if let Some(blocked_since) = self.blocked_since.take() {
-            let short_wait_end = blocked_since + view.timing.get_pacing_interval() / 2;
-            let duration = view.now.saturating_sub(short_wait_end).min(self.get_wait_balance(view));
-            self.wait_budget.spend(duration.as_micros() as usize, view.now);
+        let eligible_round = (lowest_round.0..=quorum_round.0).map(Round).rfind(has_quorum);
+        let round = eligible_round.unwrap_or(lowest_round);
+        if eligible_round.is_none() {
+            let expected = (round, self.find_expected(view, round));
+            let timeout_at = self.quorum_wait.poll_deadline(view, &self.selector, expected);
+            if timeout_at.is_some() {
+                return Err(ProposalWait::Quorum { round, timeout_at });
+            }
         }
+        self.quorum_wait.finish_wait(view);
         Ok((round + 1, self.selector.select_strong_parents(view, round)))
     }
 
@@ -257,67 +250,4 @@ impl Proposer {
         self.creation_times.insert(round, view.now);
         vertex
     }
-
-    /// Returns the balance of `wait_budget` at the start of the current wait. Its size must not follow
-    /// the measured rounds, or each wait would pay for the next one.
-    fn get_wait_balance(&self, view: &View) -> Duration {
-        let burst = compute_fetch_duration(view, view.get_committee().get_max_faulty());
-        let now = self.blocked_since.unwrap_or(view.now);
-        Duration::from_micros(self.wait_budget.get_balance(burst.as_micros() as usize, now) as u64)
-    }
-
-    /// Fails while the expected vertices of `round` are worth waiting for, before held ones complete
-    /// its quorum. The wait is long only if it can keep avoided authors out of that quorum, and has
-    /// no budget only while it can keep excluded ones out, because the honest vertices then end it.
-    fn wait_for_expected(&mut self, view: &View, round: Round) -> Result<(), ProposalWait> {
-        let (committee, avoided) = (view.get_committee(), self.get_avoided());
-        let expected_count = self.find_expected(view, round).len();
-        let [accepted_count, next_count] =
-            [round, round + 1].map(|it| (view.dag.get_authors(it) - avoided).len());
-        let missing_count = committee.get_quorum().saturating_sub(accepted_count);
-        let excluded = view.get_excluded();
-        let has_excluded_parent = |author: &ServerIndex| {
-            let vertex = view.dag.get_first_version(round, *author);
-            vertex.is_some_and(|it| !(it.get_strong_parents() & excluded).is_empty())
-        };
-        let carriers: ServerSet = avoided.iter().filter(has_excluded_parent).collect();
-        let is_awaiting_peers = can_replace_authors(view, round, excluded | carriers)
-            || can_replace_authors(view, round, excluded);
-        let short_timeout = view.timing.get_pacing_interval() / 2;
-        let timeout = match (1..=expected_count).contains(&missing_count) {
-            _ if can_replace_authors(view, round, excluded) => view.timing.get_long_stall_timeout(),
-            _ if is_awaiting_peers => view.timing.get_stall_timeout(),
-            true if self.blocked_since.is_some_and(|it| view.now >= it + short_timeout) => {
-                let count = *(self.exposed_count)
-                    .get_or_insert_with(|| self.selector.count_exposed(view, round));
-                short_timeout + compute_fetch_duration(view, count).min(self.get_wait_balance(view))
-            }
-            _ => short_timeout,
-        };
-        let timeout_at = *self.blocked_since.get_or_insert(view.now) + timeout;
-        if (expected_count > 0 || is_awaiting_peers)
-            && next_count < committee.get_weak_quorum()
-            && view.now < timeout_at
-        {
-            return Err(ProposalWait::Quorum { round, timeout_at: Some(timeout_at) });
-        }
-        Ok(())
-    }
-}
-
-/// Returns the expected time in which all peers fetch `vertex_count` vertices from this server: half a
-/// pacing interval, and four more for `f` vertices. No wait that avoids the fetch is worth more.
-fn compute_fetch_duration(view: &View, vertex_count: usize) -> Duration {
-    let interval = view.timing.get_pacing_interval();
-    interval / 2
-        + interval * 4 * vertex_count as u32 / view.get_committee().get_max_faulty().max(1) as u32
-}
-
-/// Returns whether the quorum of `round` needs `authors` only because connected peers lag.
-/// The twins behind `authors` cost those peers three round trips a round, so they catch up only if the others wait.
-fn can_replace_authors(view: &View, round: Round, authors: ServerSet) -> bool {
-    let accepted = view.dag.get_authors(round);
-    let possible = accepted | (view.peers.get_reachable() - view.dag.get_authors(round + 1));
-    let has_quorum = |set: ServerSet| (set - authors).len() >= view.get_committee().get_quorum();
-    round > Round(0) && !has_quorum(accepted) && has_quorum(possible)
 }

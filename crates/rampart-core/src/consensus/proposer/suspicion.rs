@@ -38,7 +38,7 @@ impl AuthorState {
     }
 }
 
-/// How the vertices of one round have arrived before this server's proposal on that round.
+/// How the vertices of one round have arrived before this server's proposal two rounds above it.
 #[derive(Default)]
 struct Arrivals {
     /// The authors that have sent their vertex themselves.
@@ -82,9 +82,9 @@ impl Suspicion {
         true
     }
 
-    /// Notes that the author of `vertex` has sent it, if that was in time for a strong edge.
+    /// Notes that the author of `vertex` has sent it, if this server has not proposed two rounds above it.
     pub fn observe_direct_copy(&mut self, view: &View, vertex: &Vertex) {
-        if (view.get_own_round()..=view.get_own_round() + 1).contains(&vertex.round) {
+        if (view.get_own_round() - 1..=view.get_own_round() + 1).contains(&vertex.round) {
             self.arrivals.entry(vertex.round).or_default().direct.insert(vertex.author);
         }
     }
@@ -94,7 +94,7 @@ impl Suspicion {
     pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex, was_fetched: bool) {
         let (state, own_round) =
             (&mut self.authors[vertex.author.as_usize()], view.get_own_round());
-        if was_fetched && vertex.round < own_round
+        if was_fetched && vertex.round + 1 < own_round
             || !find_excluded_parents(view, vertex).is_empty()
         {
             state.update_score(false);
@@ -105,11 +105,12 @@ impl Suspicion {
         }
     }
 
-    /// Scores the vertices below the proposal of `round` that came through another peer first. Any
-    /// peer can make its copy overtake the author's, so that costs a timely author nothing.
+    /// Scores the vertices two rounds below the proposal of `round` that came through another peer first.
+    /// Any peer can make its copy overtake the author's, and under load a third of all vertices miss
+    /// the next proposal, so neither costs an author anything.
     pub fn observe_proposal(&mut self, round: Round) {
         self.authors.iter_mut().for_each(|state| state.request_count = 0);
-        for (_, arrivals) in self.arrivals.extract_if(..round, |_, _| true) {
+        for (_, arrivals) in self.arrivals.extract_if(..round - 1, |_, _| true) {
             for author in arrivals.indirect.iter() {
                 self.authors[author.as_usize()].update_score(arrivals.direct.contains(author));
             }

@@ -138,10 +138,10 @@ fn reports_an_author_until_it_has_sent_16_vertices_after_a_fetched_one() {
     let mut vertices = proposer.fixture.sign_round(&[]);
     let message = ConsensusMessage::Vertex(vertices[5].clone());
     receive_message(&mut proposer.server, proposer.now, 1, message);
-    for index in 0..=16 {
+    for index in 0..=17 {
         let broadcasts = &vertices[..if index == 0 { 5 } else { 6 }];
         let suspected = proposer.propose_after(broadcasts).unwrap().suspected;
-        assert_eq!(suspected, (index < 16).then_some(SUSPECT).into_iter().collect());
+        assert_eq!(suspected, (1..17).contains(&index).then_some(SUSPECT).into_iter().collect());
         vertices = proposer.fixture.sign_round(&vertices);
     }
 }
@@ -153,6 +153,18 @@ fn reports_no_timely_author_whose_vertex_another_peer_has_sent_first() {
     let message = ConsensusMessage::Vertex(vertices[5].clone());
     receive_message(&mut proposer.server, proposer.now, 1, message);
     assert!(proposer.propose_after(&[]).is_none());
+    assert_eq!(proposer.propose_after(&vertices).unwrap().suspected, ServerSet::EMPTY);
+}
+
+#[test]
+fn reports_no_author_whose_own_copy_misses_only_one_proposal() {
+    let mut proposer = TestProposer::new();
+    let first_round = proposer.fixture.sign_round(&[]);
+    proposer.propose_after(&first_round[..5]).unwrap();
+    let message = ConsensusMessage::Vertex(first_round[5].clone());
+    receive_message(&mut proposer.server, proposer.now, 1, message);
+    assert!(proposer.propose_after(&[]).is_none());
+    let vertices = [&first_round[5..], &proposer.fixture.sign_round(&first_round)].concat();
     assert_eq!(proposer.propose_after(&vertices).unwrap().suspected, ServerSet::EMPTY);
 }
 
@@ -331,17 +343,41 @@ fn releases_no_vertex_that_adds_a_long_chain_of_an_equivocator() {
     }
 }
 
-#[test]
-fn the_wait_before_a_held_vertex_completes_a_quorum_grows_with_its_hidden_history() {
-    for (parent_count, expected_index) in [(5, 3), (6, 5)] {
-        let mut proposer = TestProposer::new();
-        let first_round = proposer.sign_round(&[]);
-        proposer.propose_after(&first_round).unwrap();
-        let mut second_round = proposer.sign_round(&first_round[..5]);
-        second_round[5] = proposer.sign_round(&first_round[..parent_count]).remove(5);
-        let proposals = [(); 6].map(|()| proposer.propose_after(&second_round[2..]));
-        assert_eq!(proposals.iter().position(Option::is_some), Some(expected_index));
+/// Returns the number of half intervals for which the proposal of round 3 waits, while the quorum of
+/// 31 servers needs six expected vertices, or those of avoided authors with `hidden_count` held parents.
+fn count_wait_steps(hidden_count: usize, announcer_count: u16, has_arrivals: bool) -> usize {
+    let mut proposer = TestProposer::with_size(31);
+    let first_round = proposer.sign_reports(&[], 20, (21..31).map(ServerIndex).collect());
+    let own_vertex = proposer.propose_after(&first_round).unwrap();
+    assert_eq!(own_vertex.get_strong_parents().len(), 21);
+    for author in 21..31 {
+        proposer.announce_slot(&Vec::from_iter(1..=announcer_count), 1, author);
     }
+    let sign_round = |count: usize| {
+        let own_parent = proposer.server.get_dag().get_first_version(Round(1), ServerIndex(0));
+        let parents = [&[own_parent.unwrap().clone()], &first_round[..count]].concat();
+        proposer.sign_reports(&parents, 20, (21..31).map(ServerIndex).collect())
+    };
+    let (trusted, avoided) = (sign_round(20), sign_round(20 + hidden_count));
+    let mut late = trusted[14..19].iter().filter(|_| has_arrivals);
+    assert!(proposer.propose_after(&[&trusted[..14], &avoided[20..]].concat()).is_none());
+    (1..)
+        .find(|step| {
+            let vertices = Vec::from_iter((step % 2 == 1).then(|| late.next()).flatten().cloned());
+            proposer.propose_with_delay(ROUND_DURATION / 2, &vertices).is_some()
+        })
+        .unwrap()
+}
+
+#[test]
+fn the_wait_for_a_quorum_grows_with_the_rare_vertices_that_it_keeps_out() {
+    assert_eq!([count_wait_steps(0, 0, true), count_wait_steps(10, 0, true)], [6, 10]);
+    assert_eq!(count_wait_steps(10, 10, true), 6, "f + 1 servers hold the parents");
+}
+
+#[test]
+fn the_wait_for_a_quorum_ends_an_interval_after_the_last_arrival() {
+    assert_eq!(count_wait_steps(10, 0, false), 2);
 }
 
 #[test]

@@ -1,0 +1,130 @@
+//! Decides how long a proposal waits for expected vertices before held ones complete its quorum (V7).
+//!
+//! A held vertex may cost every peer a fetch, and no wait that avoids that fetch is worth more.
+
+use super::edge_selector::EdgeSelector;
+use crate::Timestamp;
+use crate::consensus::common::View;
+use crate::link::TokenBucket;
+use rampart_types::{Round, ServerIndex, ServerSet};
+use std::time::Duration;
+
+/// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
+/// out of their quorums. Those may be honest, and faulty authors then control the wait.
+const MAX_WAITING_SHARE: f64 = 0.125;
+
+/// The wait of the next proposal, and the budget that all waits share.
+pub struct QuorumWait {
+    /// Since when only held vertices complete the quorum.
+    blocked_since: Option<Timestamp>,
+    /// The result of [`EdgeSelector::count_rare_additions`], from half an interval later on.
+    rare_count: Option<usize>,
+    /// When the DAG last accepted a vertex that the quorum can use.
+    arrived_at: Timestamp,
+    /// The microseconds of [`MAX_WAITING_SHARE`].
+    budget: TokenBucket,
+}
+
+impl QuorumWait {
+    /// Starts with a full budget.
+    pub fn new() -> Self {
+        Self {
+            blocked_since: None,
+            rare_count: None,
+            arrived_at: Timestamp::ZERO,
+            budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
+        }
+    }
+
+    /// Notes that the DAG has accepted a vertex that the next quorum can use.
+    pub fn observe_arrival(&mut self, now: Timestamp) {
+        self.arrived_at = now;
+    }
+
+    /// Returns the end of the wait for the `expected` vertices of `round`, unless it has ended.
+    pub fn poll_deadline(
+        &mut self,
+        view: &View,
+        selector: &EdgeSelector,
+        (round, expected): (Round, ServerSet),
+    ) -> Option<Timestamp> {
+        let blocked_since = *self.blocked_since.get_or_insert(view.now);
+        let (avoided, excluded) = (selector.get_avoided(), view.get_excluded());
+        let next_count = (view.dag.get_authors(round + 1) - avoided).len();
+        let has_excluded_parent = |author: &ServerIndex| {
+            let vertex = view.dag.get_first_version(round, *author);
+            vertex.is_some_and(|it| !(it.get_strong_parents() & excluded).is_empty())
+        };
+        let carriers: ServerSet = avoided.iter().filter(has_excluded_parent).collect();
+        // The honest vertices end the first two waits, so those need no budget.
+        let deadline = if next_count >= view.get_committee().get_weak_quorum() {
+            return None;
+        } else if can_replace_authors(view, round, excluded) {
+            blocked_since + view.timing.get_long_stall_timeout()
+        } else if can_replace_authors(view, round, excluded | carriers) {
+            blocked_since + view.timing.get_stall_timeout()
+        } else if expected.is_empty() {
+            return None;
+        } else {
+            self.compute_deadline(view, selector, (round, expected), blocked_since)
+        };
+        (view.now < deadline).then_some(deadline)
+    }
+
+    /// Ends the wait, if there was one, and charges it.
+    pub fn finish_wait(&mut self, view: &View) {
+        if let Some(blocked_since) = self.blocked_since.take() {
+            let short_wait_end = blocked_since + view.timing.get_pacing_interval() / 2;
+            let balance = self.get_balance(view, blocked_since);
+            let duration = view.now.saturating_sub(short_wait_end).min(balance);
+            self.budget.spend(duration.as_micros() as usize, view.now);
+            self.rare_count = None;
+        }
+    }
+
+    /// The wait is long only if it can keep avoided authors out of the quorum, and while vertices
+    /// still arrive.
+    fn compute_deadline(
+        &mut self,
+        view: &View,
+        selector: &EdgeSelector,
+        (round, expected): (Round, ServerSet),
+        blocked_since: Timestamp,
+    ) -> Timestamp {
+        let (committee, interval) = (view.get_committee(), view.timing.get_pacing_interval());
+        let accepted = view.dag.get_authors(round) - selector.get_avoided();
+        let missing_count = committee.get_quorum().saturating_sub(accepted.len());
+        let short_wait_end = blocked_since + interval / 2;
+        if view.now < short_wait_end || !(1..=expected.len()).contains(&missing_count) {
+            return short_wait_end;
+        }
+        let count =
+            *self.rare_count.get_or_insert_with(|| selector.count_rare_additions(view, round));
+        let duration =
+            compute_fetch_duration(view, count).min(self.get_balance(view, blocked_since));
+        (self.arrived_at + interval).min(short_wait_end + duration)
+    }
+
+    /// The size of the budget must not follow the measured rounds, or each wait would pay for the next.
+    fn get_balance(&self, view: &View, now: Timestamp) -> Duration {
+        let burst = compute_fetch_duration(view, view.get_committee().get_max_faulty());
+        Duration::from_micros(self.budget.get_balance(burst.as_micros() as usize, now) as u64)
+    }
+}
+
+/// Returns the expected time in which all peers fetch `vertex_count` vertices from this server: half a
+/// pacing interval, and four more for `f` vertices.
+fn compute_fetch_duration(view: &View, vertex_count: usize) -> Duration {
+    let interval = view.timing.get_pacing_interval();
+    interval / 2
+        + interval * 4 * vertex_count as u32 / view.get_committee().get_max_faulty().max(1) as u32
+}
+
+/// Returns whether the quorum of `round` needs `authors` only because connected peers lag.
+/// The twins behind `authors` cost those peers three round trips a round, so they catch up only if the others wait.
+fn can_replace_authors(view: &View, round: Round, authors: ServerSet) -> bool {
+    let accepted = view.dag.get_authors(round);
+    let possible = accepted | (view.peers.get_reachable() - view.dag.get_authors(round + 1));
+    let has_quorum = |set: ServerSet| (set - authors).len() >= view.get_committee().get_quorum();
+    round > Round(0) && !has_quorum(accepted) && has_quorum(possible)
+}
