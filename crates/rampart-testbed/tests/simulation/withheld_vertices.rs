@@ -38,6 +38,18 @@ fn liars_that_have_made_honest_authors_avoided_cannot_stretch_every_round() {
     );
 }
 
+/// The relays are excluded after they have proposed events. With timeouts alone, those take 2.9 to 3.6 s.
+#[test]
+fn events_at_relays_that_become_avoided_are_retried_at_once() {
+    for seed in 1..=3 {
+        let report = run_model(&format!(
+            "--servers 31 --uplink-mbit 15 --rate 1500 --seconds 6 --onset-round 24 \
+             --behaviour future-vertices --seed {seed}"
+        ));
+        assert!(report.quantiles[2] < Duration::from_millis(2800), "{report:?}");
+    }
+}
+
 /// Below 32 servers there are no version checks, so the honest vertices reference the twins. On these
 /// links, repeated requests and new edges to the equivocators would stop commits permanently.
 #[test]

@@ -46,7 +46,7 @@ impl Consensus {
             view,
             effects,
             &mut self.mempool,
-            self.stored.resume_state.round,
+            (self.stored.resume_state.round, self.proposer.get_avoided()),
             |round| self.batches.get_available(round),
         );
     }

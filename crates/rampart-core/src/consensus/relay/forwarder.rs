@@ -201,13 +201,13 @@ impl Forwarder {
         }
     }
 
-    /// Takes back the events whose relay is late. See [`Forward::is_late`] and [`find_settled_round`].
+    /// Takes back the events whose relay is `avoided` or late. See [`Forward::is_late`] and [`find_settled_round`].
     pub fn retry_late_forwards(
         &mut self,
         view: &View,
         effects: &mut Effects,
         mempool: &mut Mempool,
-        stored_round: Round,
+        (stored_round, avoided): (Round, ServerSet),
         get_available: impl Fn(Round) -> ServerSet,
     ) {
         if self.forwards.is_empty() {
@@ -224,7 +224,9 @@ impl Forwarder {
                 forward.progress = Progress::Acknowledged(view.get_base_round() + 1);
                 self.relays.observe_confirmation(*relay, forward.sent_at);
             }
-            forward.is_late(view, settled_round, stored_round)
+            // An avoided author's vertex may never enter the history, whoever acknowledges its batch.
+            avoided.contains(*relay)
+                || forward.is_late(view, settled_round, stored_round)
                 || extra_rounds == 0 && forward.detect_omission(view, *relay, &get_available)
         };
         for ((relay, _), forward) in self.forwards.extract_if(.., is_late).collect::<Vec<_>>() {
