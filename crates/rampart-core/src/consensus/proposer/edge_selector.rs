@@ -49,8 +49,10 @@ pub struct EdgeSelector {
     edges: BTreeMap<Round, RoundEdges>,
     holds: BTreeMap<Round, RoundHolds>,
     avoided: ServerSet,
-    /// The authors with an announced vertex that adds too much. Their later ones are not measured.
+    /// The authors with an announced vertex that adds too much. None of theirs is measured again in
+    /// the same period of [`RELEASE_ROUND_COUNT`] rounds, unless a quorum has needed held vertices.
     unreleasable: ServerSet,
+    release_period: u64,
 }
 
 impl EdgeSelector {
@@ -62,7 +64,11 @@ impl EdgeSelector {
     /// Decides which vertices are held. Each is examined once for a proposal and set of `avoided`.
     pub fn classify_vertices(&mut self, view: &View, avoided: ServerSet) {
         if std::mem::replace(&mut self.avoided, avoided) != avoided {
-            self.take_holds();
+            self.holds.clear();
+        }
+        let period = view.get_own_round().0 / RELEASE_ROUND_COUNT as u64;
+        if std::mem::replace(&mut self.release_period, period) != period {
+            self.unreleasable = ServerSet::EMPTY;
         }
         for (round, vertices) in view.dag.iter_live_rounds() {
             let examined = &mut self.holds.entry(round).or_default().examined;
@@ -89,7 +95,8 @@ impl EdgeSelector {
         if !completion.is_empty() {
             let parents = self.get_eligible(view, round) | completion;
             self.history.add_vertices(&view.dag, round, parents);
-            self.take_holds();
+            self.holds.clear();
+            self.unreleasable = ServerSet::EMPTY;
             self.classify_vertices(view, self.avoided);
         }
         self.get_eligible(view, round)
@@ -159,7 +166,7 @@ impl EdgeSelector {
 
     /// Ends a proposal, and returns the held vertices that this server has not announced yet.
     pub fn take_announcement(&mut self, view: &View) -> Vec<(Round, ServerSet)> {
-        let (holds, excluded) = (self.take_holds(), view.get_excluded());
+        let (holds, excluded) = (std::mem::take(&mut self.holds), view.get_excluded());
         let slots = holds.iter().map(|(round, it)| (*round, it.held.first_versions - excluded));
         self.announcements.announce_slots(view, slots.collect())
     }
@@ -170,11 +177,6 @@ impl EdgeSelector {
         self.history.raise_floor(floor);
         self.edges = self.edges.split_off(&(floor + 1));
         self.holds = self.holds.split_off(&(floor + 1));
-    }
-
-    fn take_holds(&mut self) -> BTreeMap<Round, RoundHolds> {
-        self.unreleasable = ServerSet::EMPTY;
-        std::mem::take(&mut self.holds)
     }
 
     /// Returns the cheapest held vertices that give the eligible ones of `round` a quorum.
