@@ -43,13 +43,19 @@ fn commits_take_under_3_seconds_while_old_batches_are_sent_together() {
 
 #[test]
 fn batches_for_two_honest_servers_or_half_of_them_delay_no_commit() {
-    for behaviours in [
-        "batch-for-two",
-        "batch-for-half,exceed-limits",
-        "batch-for-two,delay-acks --seconds 9",
-        "batch-for-two,delay-acks,delay-batches --seconds 9",
-    ] {
+    for behaviours in
+        ["batch-for-two", "batch-for-half,exceed-limits", "batch-for-two,delay-acks --seconds 9"]
+    {
         check_latency(behaviours, 3000);
+    }
+}
+
+/// The batches of 32 rounds fill the downlinks of the two recipients for over a second.
+#[test]
+fn old_batches_for_two_honest_servers_delay_commits_only_while_they_fill_those_links() {
+    for seed in 0..4 {
+        let behaviours = "batch-for-two,delay-acks,delay-batches --seconds 9";
+        check_latency(&format!("{behaviours} --seed {seed}"), 3500);
     }
 }
 
