@@ -154,7 +154,7 @@ which does not count the pool's own timer wake-ups. At 12 reads the batches are 
 
 ### Smaller changes, and failures
 
-The replay ran both builds at the same time on one core, three times. Its figures are for the consensus machine.
+The replay ran both builds at the same time on one core, three times. Its figures are for the consensus machine. Those of one function come from single profiles.
 
 | Change | Result |
 |---|---|
