@@ -1,6 +1,6 @@
 //! A set of accepted vertices that holds all ancestors of its members.
 
-use super::{Dag, NodeKey, NodeSet};
+use super::{Dag, DagRound, NodeKey, NodeSet};
 use rampart_types::{Committee, Round, ServerSet};
 use std::collections::BTreeMap;
 
@@ -35,18 +35,35 @@ impl Closure {
         authors: ServerSet,
     ) -> impl Iterator<Item = (Round, NodeSet)> + 'a {
         let roots = NodeSet { first_versions: authors, ..NodeSet::default() };
-        let mut frontier = BTreeMap::from([(round, roots)]);
-        let levels = std::iter::from_fn(move || {
-            let (round, nodes) = frontier.pop_last()?;
-            let (vertices, nodes) = (dag.get_round(round)?, self.find_unreached(round, nodes));
-            for node in nodes.iter().map(|key| vertices.get_node(key)) {
-                for (parent_round, group) in dag.get_live_groups(&node.vertex) {
-                    node.add_parents_to(group, frontier.entry(parent_round).or_default());
+        // Element `i` has the vertices of `round - i` to which the added ones have edges.
+        let (mut frontier, mut next_index) = (vec![roots], 0);
+        // A level's edges are read only if the caller continues.
+        let mut last_level: Option<(&DagRound, NodeSet)> = None;
+        std::iter::from_fn(move || {
+            if let Some((vertices, nodes)) = last_level.take() {
+                for node in nodes.iter().map(|key| vertices.get_node(key)) {
+                    for (parent_round, group) in dag.get_live_groups(&node.vertex) {
+                        let index = (round.0 - parent_round.0) as usize;
+                        if index >= frontier.len() {
+                            frontier.resize_with(index + 1, NodeSet::default);
+                        }
+                        node.add_parents_to(group, &mut frontier[index]);
+                    }
                 }
             }
-            Some((round, nodes))
-        });
-        levels.filter(|(_, nodes)| nodes.get_count() > 0)
+            loop {
+                let (round, parents) = (round - next_index as u64, frontier.get_mut(next_index)?);
+                next_index += 1;
+                if parents.is_empty() {
+                    continue;
+                }
+                let nodes = self.find_unreached(round, std::mem::take(parents));
+                if !nodes.is_empty() {
+                    last_level = Some((dag.get_round(round)?, nodes.clone()));
+                    return Some((round, nodes));
+                }
+            }
+        })
     }
 
     /// Adds the first versions of `authors` in `round`, and their ancestors.

@@ -122,7 +122,12 @@ impl Node {
     }
 
     /// Adds [`Self::get_parents`] to `nodes`.
+    #[inline]
     pub fn add_parents_to(&self, group: &EdgeGroup, nodes: &mut NodeSet) {
+        if self.twin_groups.is_empty() {
+            nodes.first_versions |= group.parents;
+            return;
+        }
         let (first_versions, twins) = self.split_parents(group);
         nodes.first_versions |= first_versions;
         nodes.twins.extend(twins);
