@@ -179,7 +179,8 @@ impl EdgeSelector {
         self.holds = self.holds.split_off(&(floor + 1));
     }
 
-    /// Returns the cheapest held vertices that give the eligible ones of `round` a quorum.
+    /// Returns the cheapest held vertices that give the eligible ones of `round` a quorum. Those that are
+    /// held only for a parent come first, because a wide one may be a twin that no check has found yet.
     fn find_completion(&self, view: &View, round: Round) -> ServerSet {
         let (eligible, excluded) = (self.get_eligible(view, round), view.get_excluded());
         let missing_count = view.get_committee().get_quorum().saturating_sub(eligible.len());
@@ -191,7 +192,10 @@ impl EdgeSelector {
             let count = self
                 .measure_additions(view, round, author)
                 .map_or(usize::MAX, |it| it.vertex_count);
-            (excluded.contains(author), self.avoided.contains(author), count)
+            let vertices = view.dag.get_referenced_round(round);
+            let is_suspect = self.avoided.contains(author) || is_wide(vertices, author);
+            let group_count = vertices.get_versions(author)[0].vertex.edges.len();
+            (excluded.contains(author), is_suspect, count.saturating_add(group_count))
         });
         held.into_iter().take(missing_count).collect()
     }

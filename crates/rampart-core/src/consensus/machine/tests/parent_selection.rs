@@ -512,6 +512,38 @@ fn sends_the_proof_to_a_peer_that_still_references_the_equivocator() {
     assert_eq!(proof_counts, [0, 0, 1]);
 }
 
+/// Signs a vertex of the round of `rounds[0]`, with an edge to server 1 in each older one of `rounds`.
+fn sign_wide_vertex(
+    fixture: &Fixture,
+    author: u16,
+    rounds: &[Vec<Arc<Vertex>>],
+    group_count: u16,
+) -> Arc<Vertex> {
+    fixture.sign_vertex(author, &rounds[1][..5], |body| {
+        body.edges.extend((2..=group_count).map(|depth| {
+            let parent = &rounds[usize::from(depth)][0];
+            let parents = ServerSet::from_iter([parent.author]);
+            let parents_digest = hash_parents(&[parent.get_digest().0]);
+            EdgeGroup { depth, parents, unacknowledged: parents, parents_digest }
+        }));
+    })
+}
+
+#[test]
+fn the_children_of_a_held_vertex_complete_a_quorum_before_a_wide_vertex() {
+    let mut proposer = TestProposer::new();
+    let mut rounds = vec![proposer.sign_round(&[])];
+    for _ in 0..17 {
+        proposer.propose_after(&rounds[0]).unwrap();
+        rounds.insert(0, proposer.sign_round(&rounds[0][..5]));
+    }
+    let wide = sign_wide_vertex(&proposer.fixture, 5, &rounds, 17);
+    let children = proposer.sign_round(&rounds[1]);
+    let vertices = [&children[..2], &rounds[0][2..4], std::slice::from_ref(&wide)].concat();
+    let proposal = proposer.propose_after(&vertices).unwrap();
+    assert!(has_edge(&proposal, &children[0]) && !has_edge(&proposal, &wide));
+}
+
 #[test]
 fn holds_a_vertex_with_more_than_16_edge_groups() {
     for (group_count, is_referenced) in [(16, true), (17, false)] {
@@ -521,15 +553,7 @@ fn holds_a_vertex_with_more_than_16_edge_groups() {
             proposer.propose_after(&rounds[0]).unwrap();
             rounds.insert(0, proposer.fixture.sign_round(&rounds[0]));
         }
-        let add_weak_edges = |body: &mut VertexBody| {
-            body.edges.extend((2..=group_count).map(|depth| {
-                let parent = &rounds[usize::from(depth)][0];
-                let parents = ServerSet::from_iter([parent.author]);
-                let parents_digest = hash_parents(&[parent.get_digest().0]);
-                EdgeGroup { depth, parents, unacknowledged: parents, parents_digest }
-            }));
-        };
-        let wide = proposer.fixture.sign_vertex(6, &rounds[1], add_weak_edges);
+        let wide = sign_wide_vertex(&proposer.fixture, 6, &rounds, group_count);
         rounds[0][5] = wide.clone();
         assert_eq!(has_edge(&proposer.propose_after(&rounds[0]).unwrap(), &wide), is_referenced);
     }
