@@ -14,7 +14,8 @@ from collections.abc import Iterator
 from cluster import Cluster, JsonObject, print_figures, run_command, start_cluster, wait_for_report
 
 RESOURCES = ["cpu", "disk", "links"]
-CALIBRATION_SECONDS = 6
+STEP_SECONDS = 3
+CALIBRATION_SECONDS = 12
 NORMAL_SECONDS = 6
 RECOVERY_SECONDS = 10
 NORMAL_SHARE = 0.5
@@ -54,15 +55,19 @@ def measure_log_rate(cluster: Cluster, seconds: float) -> float:
     return (cluster.get_metrics(1)["position"] - initial_position) / (time.monotonic() - started_at)
 
 
+def run_steady_load(cluster: Cluster, rate: int, seconds: int) -> float:
+    """Returns the rate of the log under a load without bursts."""
+    bench = cluster.start_bench("--rate", rate, "--seconds", seconds, "--burst-factor", 1)
+    log_rate = measure_log_rate(cluster, seconds)
+    wait_for_report(bench)
+    return log_rate
+
+
 def measure_capacity(cluster: Cluster, rate: int) -> float:
-    """Doubles a steady load from `rate` until the log falls behind it, and returns the highest rate of the log."""
-    capacity = 0.0
-    while capacity == 0 or capacity > 0.85 * rate / 2:
-        bench = cluster.start_bench("--rate", rate, "--seconds", CALIBRATION_SECONDS, "--burst-factor", 1)
-        capacity = max(capacity, measure_log_rate(cluster, CALIBRATION_SECONDS), 1)
-        wait_for_report(bench)
+    """Doubles `rate` until the log falls behind, and returns the rate of the log at twice that load."""
+    while run_steady_load(cluster, rate, STEP_SECONDS) > 0.8 * rate:
         rate *= 2
-    return capacity
+    return run_steady_load(cluster, 2 * rate, CALIBRATION_SECONDS)
 
 
 def get_p99(second: JsonObject) -> int:
