@@ -17,8 +17,8 @@ const SATURATION_DURATION: Duration = Duration::from_secs(1);
 /// An honest origin stays below it, because each refusal shrinks its window.
 const MAX_REFUSED_SHARE: f64 = 0.125;
 /// The share of the relay's rate for unreserved forwards while all origins together offer twice
-/// that rate in vain. They would otherwise keep every author at its full rate.
-const CONTENDED_SHARE: f64 = 0.25;
+/// that rate in vain. Flooders get nearly all of it, and it is lost for the drain of a backlog.
+const CONTENDED_SHARE: f64 = 0.0625;
 
 #[derive(Clone, Copy)]
 struct Origin {
@@ -159,12 +159,9 @@ mod tests {
     }
 
     #[test]
-    fn origins_that_each_flood_slowly_get_a_quarter_of_the_rate() {
+    fn origins_that_each_flood_slowly_get_a_sixteenth_of_the_rate() {
         let [established_bytes, flooded_bytes] = run_flood(133, 4000, 100);
         assert_eq!(established_bytes, 700_000);
-        assert!(
-            (14 * RATE as usize..17 * RATE as usize).contains(&flooded_bytes),
-            "{flooded_bytes}"
-        );
+        assert!((3 * RATE as usize..6 * RATE as usize).contains(&flooded_bytes), "{flooded_bytes}");
     }
 }
