@@ -159,7 +159,8 @@ The replay ran both builds at the same time on one core, three times. Its figure
 | Change | Result |
 |---|---|
 | A batch's one slot inline, in place of a `BTreeSet` | Adopted. About 0.3 of 23 ms at 400 servers, by profile |
-| With it, a prefetch pass over a leader's history, and selecting a random peer by bitmap words | 2 to 4% for all three. These two were 0.1 to 0.2 ms, and were dropped |
+| `Closure::iter_additions` with an array for its frontier, and no expansion of an unread level | Adopted. A whole model run of 160 servers with `wide-vertices` took 58, 61 and 48 s instead of 66, 71 and 57, with the same output |
+| With the inline slot, a prefetch pass over a leader's history, and selecting a random peer by bitmap words | 2 to 4% for all three. These two were 0.1 to 0.2 ms, and were dropped |
 | `target-cpu=x86-64-v3` | 0 to 4%, which does not justify excluding older CPUs |
 | Hashing the edges and batches of one poll in shared BLAKE3 lanes | The hash function's time fell from 4.4 to 2.6 ms at 400 servers, but cold scratch memory and gathering took most of that back: 21.1, 21.1 and 22.9 ms became 20.4, 20.4 and 22.2. At 1,000 servers it was 2% slower. It also needs an undocumented module |
 | Edges of depth 2 to all known vertices, so that equal groups hit the cache | No gain in the model of 200 servers, and none visible on 400 real ones |
@@ -169,6 +170,9 @@ The replay ran both builds at the same time on one core, three times. Its figure
 | Fewer version checks | They cost about 0.02 core by calculation, but bound the cost of one version for each server |
 
 ### What remains
+
+On one Zen 5 machine, `benchmarks/load.py 400 2000:20 --accounts 100000` had a p99 of 4.3 s at `e39368a`, and refused 6 events, in one run. BLS was a quarter of
+the consensus threads there, and page faults a ninth of the machine.
 
 | Part of 0.43 core, at 24 reads | Cores | Limit |
 |---|---|---|
