@@ -68,3 +68,13 @@ Three sets of 20,000 seeds passed, the last on `f285e7a`.
 - The worst case grew. Faulty sponsors add 550 MiB at 400 servers and 6 GiB at 1,000, because a twin's references to twins grow with `f`. Certified twins can add twice what a server holds otherwise.
   A 16-bit version number in place of the 16-byte key would cut the weight at 1,000 by two thirds. No script has tried to reach these bounds.
 - The allowances, their tiers and the version checks stay. They are no longer needed for progress, but a walk moves only 16 vertices a round trip for each peer.
+
+## The limit on real servers
+
+At `55b998c`, `wide-vertices,no-acks,drop-retries` nearly stopped 400 real servers. Consensus took 0.43 core at two rounds a second, because each poll with an incomplete quorum measured
+133 wide chains. Servers then took different wide vertices, which blocked them all, and their reports filled the uplinks: 33 MB/s, and rounds of 3 s. The earlier model runs had
+neither that CPU time nor the missing acknowledgements.
+
+A vertex above half of its author's share now gets no optional edge, is not measured, and scores like a fetched one. `W` doubled, because an honest vertex in a flood has up to 20 groups and
+weighs 19 KB, which was above half of a share. That doubles the worst case of sponsored memory, to 1.1 GiB at 400 servers. Both changes together, in the model of 160 servers with
+one seed: p99 6.0 to 2.7 s, and half of the simulator's CPU time. Per-server wide twins and a flood gave identical results.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 /// The memory of an accepted twin and of the votes on it, without its edge groups.
 const VERTEX_BYTES: usize = 1024;
 /// The number of ordinary vertices of each of `f` authors that a server may expose.
-const EXPOSED_ROUND_COUNT: usize = 8;
+const EXPOSED_ROUND_COUNT: usize = 16;
 
 /// Returns the memory of `vertex` at a server where it and all of its faulty parents are twins.
 pub fn compute_weight(view: &View, vertex: &Vertex) -> usize {
@@ -26,6 +26,13 @@ pub fn compute_max_weight(view: &View) -> usize {
     let max_faulty = view.get_committee().get_max_faulty();
     // In a small committee, 1 MiB still holds the whole chain of an author that has had no edges.
     (max_faulty * EXPOSED_ROUND_COUNT * compute_bytes(2, max_faulty)).max(1 << 20)
+}
+
+/// Returns whether `vertex` weighs more than half of its author's share of that limit. Edges to such
+/// vertices in two rounds could leave no room for the next quorum.
+pub fn is_heavy(view: &View, vertex: &Vertex) -> bool {
+    let max_faulty = view.get_committee().get_max_faulty();
+    2 * max_faulty * compute_weight(view, vertex) > compute_max_weight(view)
 }
 
 fn compute_bytes(group_count: usize, twin_parent_count: usize) -> usize {

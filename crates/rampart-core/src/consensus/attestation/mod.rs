@@ -10,7 +10,7 @@ mod replies;
 mod votes;
 mod walk;
 
-pub use exposure::EdgePlan;
+pub use exposure::{EdgePlan, is_heavy};
 
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};

@@ -5,7 +5,7 @@
 //! or one of its parents is held. It is released once most servers have accepted it.
 
 use super::announcements::Announcements;
-use crate::consensus::attestation::EdgePlan;
+use crate::consensus::attestation::{EdgePlan, is_heavy};
 use crate::consensus::common::View;
 use crate::consensus::dag::{Closure, DagRound, Node, NodeSet};
 use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerIndex, ServerSet, hash_parents};
@@ -240,14 +240,17 @@ impl EdgeSelector {
         })
     }
 
-    /// Returns what an edge to (`round`, `author`) would add to the own history, unless that exceeds
-    /// the committee size or [`RELEASE_ROUND_COUNT`] rounds.
+    /// Returns what an edge to (`round`, `author`) would add to the own history, unless that vertex is
+    /// heavy or the result exceeds the committee size or [`RELEASE_ROUND_COUNT`] rounds.
     fn measure_additions(
         &self,
         view: &View,
         round: Round,
         author: ServerIndex,
     ) -> Option<Additions> {
+        if is_heavy(view, view.dag.get_first_version(round, author)?) {
+            return None;
+        }
         let (mut additions, excluded) = (Additions::default(), view.get_excluded());
         let levels = self.history.iter_additions(&view.dag, round, ServerSet::from_iter([author]));
         for (index, (_, nodes)) in levels.enumerate() {

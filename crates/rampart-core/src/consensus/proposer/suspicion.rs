@@ -1,12 +1,13 @@
 //! Finds the authors whose vertices most peers would have to fetch (V7). The result affects only
 //! which optional edges this server chooses.
 
+use crate::consensus::attestation::is_heavy;
 use crate::consensus::common::View;
 use crate::consensus::dag::NodeSet;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
 use std::collections::BTreeMap;
 
-/// The score for a vertex that had to be fetched, or references an excluded author.
+/// The score for a vertex that had to be fetched, is heavy, or references an excluded author.
 /// A timely vertex from its author removes one point.
 const FETCH_POINTS: u8 = 16;
 /// The rounds after the start of an exclusion in which an honest peer may still lack the proof.
@@ -95,6 +96,7 @@ impl Suspicion {
         let (state, own_round) =
             (&mut self.authors[vertex.author.as_usize()], view.get_own_round());
         if was_fetched && vertex.round + 1 < own_round
+            || is_heavy(view, vertex)
             || !find_excluded_parents(view, vertex).is_empty()
         {
             state.update_score(false);

@@ -1,6 +1,6 @@
 //! The limit on exposure, and the twins that votes admit beyond the allowances (V9).
 
-use super::equivocation::{sign_rounds, sign_twin, sign_wide_vertex};
+use super::equivocation::{build_group, sign_rounds, sign_twin, sign_wide_vertex};
 use super::synchronization::receive_broadcasts;
 use super::*;
 use crate::protocol::{Attestation, RecoveryReply, WalWrite};
@@ -40,7 +40,7 @@ impl Harness {
         });
         let (nonce, round) = (nonce.unwrap(), Round(1));
         let reply = RecoveryReply { nonce, round, latest_vertex: None, is_signing: true };
-        for peer in 1..7 {
+        for peer in 1..self.server.view.get_committee().get_size() as u16 {
             let message = ConsensusMessage::RecoveryReply(reply.clone());
             receive_message(&mut self.server, self.now, peer, message);
         }
@@ -368,29 +368,62 @@ fn copies_the_certified_quorum_of_a_round_that_an_honest_server_has_skipped() {
     assert_eq!(vertex.edges[0].parents_digest, child.edges[0].parents_digest);
 }
 
-#[test]
-fn wide_vertices_displace_no_ordinary_parent_and_leave_room_for_the_next_round() {
-    let fixture = Fixture::with_size(160);
+/// Returns 41 rounds of the smallest quorum of 160 servers, whose authors start at 53.
+fn sign_quorum_rounds(fixture: &Fixture) -> Vec<Vec<Arc<Vertex>>> {
     let mut rounds: Vec<Vec<Arc<Vertex>>> = Vec::new();
     for _ in 0..41 {
         let parents = rounds.last().map_or(&[][..], Vec::as_slice);
         rounds.push((53..160).map(|author| fixture.sign_vertex(author, parents, |_| {})).collect());
     }
+    rounds
+}
+
+#[test]
+fn a_heavy_vertex_is_reported_and_gets_no_edge_although_all_servers_hold_it() {
+    // The vertices weigh 21 and 25 KB, and half of a share is 22 KB.
+    for (weak_parent_count, is_heavy) in [(1, false), (8, true)] {
+        let fixture = Fixture::with_size(160);
+        let rounds = sign_quorum_rounds(&fixture);
+        let build_weak_group =
+            |depth| build_group(depth, &rounds[40 - usize::from(depth)][..weak_parent_count]);
+        let wide = fixture
+            .sign_vertex(1, &rounds[39], |body| body.edges.extend((2..=40).map(build_weak_group)));
+        let mut harness = Harness::start(fixture, build_records(rounds[..40].iter().flatten()));
+        harness.enable_signing();
+        harness.run(|_, _| None);
+        let (server, now) = (&mut harness.server, harness.now);
+        for vertex in rounds[40].iter().chain([&wide]) {
+            receive_message(server, now, vertex.author.0, ConsensusMessage::Vertex(vertex.clone()));
+            let slots = vec![(wide.round, ServerSet::from_iter([wide.author]))];
+            receive_message(server, now, vertex.author.0, ConsensusMessage::Held(slots));
+        }
+        poll_messages(server, now);
+        let vertex = server.get_dag().get_first_version(Round(42), ServerIndex(0)).unwrap();
+        assert_eq!(vertex.get_strong_parents().contains(wide.author), !is_heavy);
+        assert_eq!(vertex.suspected.contains(wide.author), is_heavy);
+    }
+}
+
+#[test]
+fn wide_vertices_displace_no_ordinary_parent_and_leave_room_for_the_next_round() {
+    let fixture = Fixture::with_size(160);
+    let rounds = sign_quorum_rounds(&fixture);
     let mut records = build_records(rounds.iter().flatten());
-    // Each chain weighs 42 KB, which is 20 KB above an equal share of the limit of 1,187 KB.
+    // Each chain weighs 82 KB, which is 37 KB above an equal share of the limit of 2,374 KB.
     for author in 1..53 {
-        let first = sign_wide_vertex(&fixture, author, &rounds[..39]);
-        let mut earlier_rounds = rounds[..40].to_vec();
-        earlier_rounds[39].insert(0, first.clone());
-        records
-            .extend(build_records([&first, &sign_wide_vertex(&fixture, author, &earlier_rounds)]));
+        let mut earlier_rounds = rounds.clone();
+        for round_count in 37..=40 {
+            let vertex = sign_wide_vertex(&fixture, author, &earlier_rounds[..round_count]);
+            records.extend(build_records([&vertex]));
+            earlier_rounds[round_count].insert(0, vertex);
+        }
     }
     let Consensus { attestations, view, .. } = &mut fixture.start_server(records);
     let proposed = (Round(42), view.dag.get_authors(Round(41)));
     let plan = attestations.plan_edges(view, proposed, Round(0), || false).unwrap();
     let ordinary_authors: ServerSet = (53..160).map(ServerIndex).collect();
     assert!(ordinary_authors.is_subset(&plan.strong_parents));
-    assert_eq!((plan.strong_parents - ordinary_authors).len(), 15);
+    assert_eq!((plan.strong_parents - ordinary_authors).len(), 16);
 }
 
 #[test]

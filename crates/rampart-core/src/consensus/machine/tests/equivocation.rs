@@ -247,7 +247,7 @@ fn twins_of_twins_stay_within_their_suppliers_share_of_512_mib_in_a_long_stall()
     );
 }
 
-fn build_group(depth: u16, vertices: &[Arc<Vertex>]) -> EdgeGroup {
+pub(super) fn build_group(depth: u16, vertices: &[Arc<Vertex>]) -> EdgeGroup {
     let digests: Vec<_> = vertices.iter().map(|vertex| vertex.get_digest().0).collect();
     let parents = vertices.iter().map(|vertex| vertex.author).collect();
     EdgeGroup { depth, parents, unacknowledged: parents, parents_digest: hash_parents(&digests) }
