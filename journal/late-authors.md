@@ -36,8 +36,9 @@ The relay attack needs an honest author that is slow enough to be avoided. The m
 | A sole holder needed a majority of honest vertices to notice, but proposed on `f + 1`. A real one supplied 2.4 rounds | Vertices that have not arrived count as lacking | None at 130, where the holder had noticed anyway. A unit test shows it |
 | An undecided anchor cost four more rounds, and the next seven | A slot is decided once all its possible anchors agree | Longest delay in the attacked DAGs: over 24 rounds to 17 |
 | One missed proposal earned a report, and under load a third of all vertices miss one | A copy may miss one proposal | Relay attack on contended servers: p99 4.0 to 3.6 s on one seed, none on another |
-| Every server has its own budget, and every quorum needs every honest server, so their waits add up | A wait ends when arrivals stop, and ignores what `f + 1` servers hold | None in the model. Real servers had waited 700 ms after the last honest vertex |
+| Every server has its own budget, and every quorum needs every honest server, so their waits add up | A wait ends when arrivals stop, and ignores what `f + 1` servers hold | None in the model. Real, with the previous row, the repair of lost packets and changes to admission: p99.9 5.3 to 4.5 s |
 | An avoided relay's batch can have `q` acknowledgements outside the history | Its forwards come back at once | p99.9 at peak: `future-vertices` 4.7 to 3.5 s, `equivocate,drop-forwards,reveal-late` 4.1 to 3.4, `withhold-in-turn` 3.9 to 3.6, `reveal-to-one` 3.2 to 2.9 |
+| A wide vertex added fewer vertices than an honest child of a held one, so it completed quorums first. In one real run of `equivocate-per-server,wide-vertices`, 124 honest servers had more parents than there are honest authors, and two rounds took 3.4 s | Wide vertices come after those children | Not measured. The cause is inferred from that trace, and a unit test shows it |
 
 The first rule for possible anchors was not monotonic: a late twin could revoke a decision, so a replay might not reproduce a signed commit. A longer search had shown the symptom, and we
 took it for harmless. [The review](redesign-review.md) found the consequence.
