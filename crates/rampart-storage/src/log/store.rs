@@ -16,12 +16,15 @@ use rampart_types::{
     AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EntryContent, Event, EventKind,
     Position, merkle::MerkleFrontier,
 };
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::ops::{Range, RangeInclusive};
+use std::{io, sync::Arc};
 
 /// The limit on snapshots that wait for maintenance. Beyond it, the writer flushes by itself.
 const MAX_PENDING_TIP_COUNT: usize = 3;
 /// The size at which encoded frames are written, so that the buffer stays in the CPU cache.
 const WRITE_BUFFER_BYTES: usize = 512 << 10;
+/// The largest unit of the page cache. An eviction keeps one that its range covers only in part.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
 /// The durable log of certified entries.
 pub struct LogStore {
@@ -252,6 +255,13 @@ impl LogStore {
     }
 }
 
+/// Returns what has left the last `cached_bytes` of a file while it grew by `added_bytes` to
+/// `length`. Earlier pages are cached only if a reader has loaded them, and those must stay.
+fn select_aged_range(length: u64, added_bytes: u64, cached_bytes: u64) -> Range<u64> {
+    let end = length.saturating_sub(cached_bytes);
+    end.saturating_sub(added_bytes) / MAX_FOLIO_BYTES * MAX_FOLIO_BYTES..end
+}
+
 impl LedgerStore for LogStore {
     fn get_head(&self) -> Option<CertifiedState> {
         self.tip.head.as_deref().cloned()
@@ -272,7 +282,8 @@ impl LedgerStore for LogStore {
         }
         self.freeze_tip();
         let cached_bytes = log.config.cached_tail_bytes;
-        let is_eviction_due = end_offset - self.evicted_offset >= cached_bytes / 4;
+        let added_bytes = end_offset - self.evicted_offset;
+        let is_eviction_due = added_bytes >= cached_bytes / 4;
         if is_eviction_due {
             self.evicted_offset = end_offset;
         }
@@ -281,7 +292,11 @@ impl LedgerStore for LogStore {
             log.guard_write(|| {
                 if is_eviction_due {
                     let (file, last_offset) = log.segments.locate(end_offset - 1)?;
-                    file.evict_cache(0..(last_offset + 1).saturating_sub(cached_bytes))?;
+                    file.evict_cache(select_aged_range(
+                        last_offset + 1,
+                        added_bytes,
+                        cached_bytes,
+                    ))?;
                 }
                 Ok(())
             })
@@ -363,5 +378,18 @@ impl LedgerStore for LogStore {
 
     fn repair_entries(&mut self, entries: &[Entry]) -> Result<bool, StoreError> {
         self.log.guard_write(|| self.rewrite_frame(entries))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_eviction_covers_whole_folios_of_the_aged_range_and_no_earlier_one() {
+        const MIB: u64 = 1 << 20;
+        assert_eq!(select_aged_range(100 * MIB, 3 * MIB, 8 * MIB), 88 * MIB..92 * MIB);
+        assert_eq!(select_aged_range(9 * MIB, 50 * MIB, 8 * MIB), 0..MIB);
+        assert!(select_aged_range(5 * MIB, 3 * MIB, 8 * MIB).is_empty());
     }
 }
