@@ -205,3 +205,22 @@ So the pauses stay. The cost of not requesting vertices is about 0.5 s for a dis
 would not join the DAG until commits pause; no run has shown that.
 
 With 100 servers (50 Mbit/s, 7,500 events/s, one seed), the last of 25 was `current` after 32.5 s just before `8909142`. At `0048ade`, where replies have a third of each uplink, it took 47.8 s.
+
+## Thirty million entries after the redesign
+
+At 2 million entries the redesign seemed 5% slower than `920c0be`. At the real size it was 18% slower, and had 180 to 280 timeouts in place of 4.
+The request limit is four for each reachable source, so a silent source always holds four requests. When they were hedged, the honest sources were often
+full. The tracker then examined them again only after half a timeout, and the window of 64 MiB filled long before. Now each poll offers them the free sources.
+In `a_silent_source_does_not_idle_a_fast_link` the download took 6.5 s before, where the link allows 1.9.
+
+Counting only reliable sources toward the limit was rejected on paper: one late reply would remove an honest source of a small committee for good.
+
+`benchmarks/catch_up.py --directory`, on a Zen 3 host, in alternating runs of 30 to 36 million entries. The sources' logs were on tmpfs. `920c0be` wrote the history, and
+the later commits read an upgraded copy, in which each chunk costs them a second certificate check (0.35 µs an entry).
+
+| Commit | Million entries/s | 300 proofs verified, s | Restart: first read; `current`, s |
+|---|---|---|---|
+| `920c0be` | 1.60, 1.58, 1.48 | 35, 31, 35 | 0.31 to 0.34; 2.4 to 3.4 |
+| `6512f06`, before the fix | 1.34, 1.29, 1.25 | 44, 42, 44 | 0.35 to 0.38; 4.0 to 4.7 |
+
+The ledger's thread takes 0.46 µs an entry on both, which limits the download to about 2.2 million/s. The workers take 1.1 µs without the second check.

@@ -142,3 +142,20 @@ connections closed, and with 3,000 flooders a new one was not answered in 30 s. 
 - 4,096 connections that send three bytes keep out further HTTP/2 clients until their timeout. `docs/api.md` now says so.
 - While no signer has a stored or replayed commit, an untrusted export selects the commit rules of a resume. The legacy ones order a batch on a
   majority, which need not include an honest verifier. This was found by reading, and concerns only a federation without a first commit.
+
+## Fourth review: the batch verifier, the resume's files, health and the clients
+
+A model that had written none of it read the changes after 920c0be to `rampart-types`, the data directory and its detached files, `rampart resume`, `health/` and both clients.
+It did not read the libraries' source again. This is not an outside audit.
+
+**One mismatch.** `Path::exists` reports every error as absence. An I/O error on `epoch.json` or `signed-plan.bin` therefore read as "no resume has happened". Both now stop. No test
+produces such an error.
+
+| Found correct | What was checked |
+|---|---|
+| The AVX-512 batch verifier, at `c245af9` | By hand: the bounds of limbs and of signed digits, the square root, the addition formulas, the widths of scalar products, `s < l`, the cofactor, and ZIP-215's encodings |
+| Epochs | A message of epoch 0 has the bytes of release 0.1.0 |
+| TypeScript | The sum of keys refuses infinity and is checked for its subgroup. Odd or invalid hex throws |
+| Files that people edit | Variants of `config.toml`, `genesis.json` and the account table, with other encodings, line ends, delimiters and number formats: none is misread, and each refusal names its cause |
+
+The same model wrote the HTTP/1 loop that replaced hyper's, so that code has had no independent review. `tests/api_cluster/http1.rs` covers its framing rules.

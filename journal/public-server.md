@@ -25,7 +25,7 @@ Four subscribers receive about 1.7 million entries in a run.
 | Two API threads on two cores | Reads' p50 4.1 to 6.9 s; 0, 0 and 1,689 events refused; 78 µs a request | 1.0 to 4.0 s; 3,392, 3,752 and 0 refused; 88 µs | No: it costs more, and refuses more writes |
 | 32 socket events in a poll, in place of 1,024; point reads at normal priority | | No difference beyond the noise | No |
 
-## Result
+## Result of the first pass
 
 | | Writes alone | With all readers |
 |---|---|---|
@@ -50,3 +50,30 @@ with thousands of waiting connections, each one's state has left the CPU cache w
 - **A low priority does not shed history.** Its thread ran on the idle part of the second core, and its replies then took the saturated API thread.
 - **The generator hid the load.** A burst of reads took all its descriptors. One failed submission then marked the server as down, and the probe that would clear the mark had no descriptor either.
   So in the series behind the first six rows and the last one, a large and varying part of the server's writes went elsewhere in the runs with readers. Those rows show directions only.
+
+## The second pass
+
+On a Zen 5 core the API thread took 33 µs a request: 14 in the kernel, and 19 spread over hyper, axum, tokio and the allocator. Nearly every hot
+instruction was the first touch of some connection's state. So the aim was fewer cache lines for each connection, not a faster parser.
+
+| Change | Measured | Kept |
+|---|---|---|
+| An own HTTP/1 loop and route table, with no buffer while a connection waits. Unlike the first attempt, it also removes the router and the header maps | Zen 3, over TCP, one run against three: API thread 0.36 core for writes alone, from 0.39 to 0.46; p50 of reads 0.56 s, from 2.7 to 5.0; 427 MiB, from 613 to 649 | Yes |
+| A Unix socket for the proxy | The same host, two runs: 0.32 core; p50 of reads 0.06 and 0.45 s | Yes, as `api_socket_path` |
+| A yield between building a reply and writing it, so that writes come together and wake nginx less often | Zen 5, busy host, two runs each: 28 and 32 µs, against 28 and 29 | No |
+| A lookup's JSON is built on its read thread; upper Merkle levels keep more nodes in memory | Not measured alone. The first only moves about 1 µs off the API thread | Yes |
+| The log evicts only the pages that have just aged, not its whole segment | Zen 5, busy host: 125 and 164 MB read from disk in a run, against 1,355; `log-sync` under 0.01 core, from 0.03 | Yes |
+
+Two of three runs of the last row had reads of 3.7 s with an API thread at only 0.63 core. Other jobs shared its cores then; that cause is not proved.
+
+What remains on the API thread is mostly the kernel. Waking nginx on another virtual CPU takes 5 to 9 µs a request. A receipt older than 100,000 entries
+costs its thread about 40 µs more, for a frame of 32 KiB and the hashes of a tile. With signature checks, streams and consensus, 30 µs for the whole server is out of reach over HTTP/1.1.
+
+### What went wrong
+
+- **Coalescing the parts of a stream** polled for a further part before each write. That could start the load of a shared chunk, and a blocked write then
+  suspended it for all subscribers. It was found by reading, and a part is now polled only after the previous write.
+- **The generator collapsed on a host with six cores.** Beyond about 14,000 connections to one port, `connect` searched the source ports, which took 27 to 32% of
+  seven cores. `multi_accept` in nginx changed nothing. The generator now spreads its connections over four ports.
+- **Refusals without readers** were not the API's. All four servers refused in the first seconds of a load, for a verification backlog that did not exist.
+- **In a new log, all history is live** for 5 s, so its readers are not shed. The benchmark runs the phase without readers first.
