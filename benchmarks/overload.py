@@ -11,7 +11,14 @@ import time
 import unittest.mock
 from collections.abc import Iterator
 
-from cluster import Cluster, JsonObject, print_figures, run_command, start_cluster, wait_for_report
+from cluster import (
+    Cluster,
+    JsonObject,
+    print_figures,
+    run_command,
+    start_cluster,
+    wait_for_report,
+)
 
 RESOURCES = ["cpu", "disk", "links"]
 STEP_SECONDS = 3

@@ -1,5 +1,7 @@
 # Admission, forwarding and replies, tuned together
 
+[A later change](admission-under-slow-rounds.md) replaced several of these rules.
+
 ## Problem
 
 The mempool, the uplink scheduler and the static author rate were written separately. Together they refused 16 to 25% of the load under `flood-within-rules` in the

@@ -98,7 +98,7 @@ pub enum Behaviour {
     /// Makes each peer measure a round trip between zero and an hour. A process instead waits for a
     /// round trip of 5 s, announces a vertex to that peer, sends it only to the others, and falls silent.
     FalseRoundTrips,
-    /// Relays single events, which may be probes, and discards other forwards. A third of the
+    /// Relays single events, which follow a timeout, and discards other forwards. A third of the
     /// Byzantine servers starts at the onset, and each further third when the retries arrive.
     DropRetries,
     /// Refuses each forward just before its origin's timeout.

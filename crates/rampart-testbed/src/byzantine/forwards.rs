@@ -16,10 +16,10 @@ const FLOOD_BODY_BYTES: [usize; 2] = [4000, 300];
 
 /// Returns whether a relay discards the forwarded `events` in `round`.
 pub(super) fn drops_forward(plan: &LiarPlan, round: Round, events: &[u8]) -> bool {
-    let may_be_probe = Event::get_encoded_length(events).ok() == Some(events.len());
+    let is_single_event = Event::get_encoded_length(events).ok() == Some(events.len());
     let group = u64::from(plan.context.own_index.0) % GROUP_COUNT;
     plan.is_withholding(Behaviour::DropForwards, round)
-        || !may_be_probe
+        || !is_single_event
             && plan.is_withholding(Behaviour::DropRetries, round - group * GROUP_INTERVAL_ROUNDS)
 }
 
