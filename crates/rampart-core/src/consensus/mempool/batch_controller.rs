@@ -145,6 +145,15 @@ impl BatchController {
         }
     }
 
+    /// Returns the size limit of a repeated proposal. It reaches that of any earlier batch, whereas
+    /// [`Self::get_balance`] falls with the duration of a round.
+    pub fn get_reproposal_bytes(&self, view: &View) -> usize {
+        match self.get_uplink_bytes(view, view.now) {
+            0 => 0,
+            _ => self.author_bucket.get_balance(self.author_rate.burst_bytes, view.now),
+        }
+    }
+
     /// Returns the bytes that the uplink takes at `time`. A batch may exceed them by one item.
     pub fn get_uplink_bytes(&self, view: &View, time: Timestamp) -> usize {
         let period = self.compute_batch_period(view);

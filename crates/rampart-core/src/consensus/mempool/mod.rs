@@ -277,9 +277,9 @@ impl Mempool {
         effects: &mut Effects,
         round: Round,
     ) -> Option<ProposedBatch> {
-        let max_bytes = self.controller.get_balance(view, view.now, 1.0);
         let is_new = !self.own_batches.needs_reproposal();
         let batch = if is_new {
+            let max_bytes = self.controller.get_balance(view, view.now, 1.0);
             let queued_relayed_bytes = self.relayed_bytes;
             let batch = self.build_batch(view, max_bytes)?;
             self.own_batches.add_batch(
@@ -289,6 +289,7 @@ impl Mempool {
             );
             batch
         } else {
+            let max_bytes = self.controller.get_reproposal_bytes(view);
             let batch = self.own_batches.repropose_batch(round, max_bytes)?;
             effects.counters.reproposed_batch_count += 1;
             batch

@@ -58,3 +58,24 @@ fn an_unstored_batch_is_congestion_only_while_commits_continue() {
         assert_eq!(mempool.is_congested(), has_commits);
     }
 }
+
+#[test]
+fn the_large_batch_after_a_pause_is_proposed_again_in_short_rounds() {
+    let fixture = Fixture::with_size(100);
+    let Consensus { view, effects, .. } = &mut fixture.start_server(Vec::new());
+    let config =
+        ConsensusConfig { upload_bytes_per_second: 1_000_000, ..view.timing.get_config().clone() };
+    let mut mempool = crate::consensus::mempool::Mempool::new(&config, &view.context.federation);
+    view.now = QUEUED_AT;
+    assert!(mempool.take_batch(view, effects, Round(1)).is_none());
+    mempool.submit_events(view, vec![fixture.sign_event(); 2000]);
+    view.now += Duration::from_secs(5);
+    let header = mempool.take_batch(view, effects, Round(2)).unwrap().batch.header;
+    assert!(header.size as usize > 2 * rampart_types::MAX_EVENT_BYTES, "{} bytes", header.size);
+    mempool.expire_batches(Round(2));
+    let repeated = (3..200).find_map(|round| {
+        view.now += Duration::from_millis(50);
+        mempool.take_batch(view, effects, Round(round))
+    });
+    assert_eq!(repeated.map(|it| it.batch.header), Some(header));
+}
