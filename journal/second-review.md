@@ -1,6 +1,6 @@
 # Second review of the redesign
 
-A model that had written none of the code reviewed the commits after `ff90539`, in one hour. It read each change against the promises and
+A model that had written none of the code reviewed the commits from `ff90539` to `7e359d8` in one hour, except the page cache and the benchmarks. It read each change against the promises and
 [the arguments](../docs/protocol.md#safety-argument), scripted its counterexamples, and disabled mechanisms one at a time. It ran no real federation.
 
 ## Findings
@@ -16,6 +16,8 @@ A model that had written none of the code reviewed the commits after `ff90539`, 
 | Flooders that ask for a pause get up to 60% more replies than the documented limit, in place of their batches | | Calculated | Documented |
 
 The first finding is no disagreement between servers, which is all that the searches check. They passed before the fix too.
+
+The review missed the cost of `wide-vertices,no-acks`, which [400 real servers showed](twins.md). Its one model run had wide vertices alone, at 160 servers, and the same p99 with and without V9.
 
 ## Attacks that failed
 
@@ -48,18 +50,23 @@ The first finding is no disagreement between servers, which is all that the sear
 | `burst_of_commits` | It no longer expects the deleted announcement of tips. Convergence is checked as before |
 | The pool of unverified vertices | Deleted with its mechanism |
 | Seeds | Two of five now run with low limits on twins, so three fifths as many use the real ones |
+| Old batches for two servers (`84cebd1`) | Weaker: 3.5 s on four seeds, instead of 3 s on one. Of 12 seeds eight exceed 3 s, the original one by 43 ms, and none 3.25 s. The old limit is not restored |
+| The shares of the limit on exposure; the rate of contended forwards | They follow the changed constants |
 | The mean round with late authors; the counts of a long download; two memory scenarios | Stricter |
 
 ## Disabled mechanisms
 
 41 changes to `rampart-core` each disabled one rule of the committer, admission, catch-up or V9, and ran against that component's unit tests and simulations.
-22 failed a test, and three more after tests that their author added meanwhile. New tests cover 14. Two rules still have no such test: the storage window's clock
-stops while commits pause, and a walk keeps at most `4n` IDs.
+22 failed a test, and three more after tests that their author added meanwhile. New tests cover 14. The storage window's clock has since got a test,
+which was not checked this way. No test shows that a walk keeps at most `4n` IDs.
 
-The scenarios with real processes did not run against these changes. The rules of the proposer, HTTP/1 and Ed25519 were not disabled.
+The scenarios with real processes did not run against these changes. The rules of the proposer, HTTP/1 and Ed25519 were not disabled, nor those that came after `3d67bcb`.
 
 ## What remains
 
+- Faulty authors can probably make honest vertices heavy, and so avoided. Small batches of many rounds that arrive together get late acknowledgements in as many edge groups:
+  up to 45 KB at 400 servers, against a threshold of 33 KB. This is calculated, and affects only speed.
+  `batch-for-quorum,delay-batches`, whose batches are large, showed no such effect in one model run of 160 servers. A server could leave the edges that make it heavy to its next vertex.
 - No script reaches the memory bounds of V9, and each restart during a stall renews the reserves while the old twins stay.
 - While an anchor is undecided, each poll computes the ballots of up to `n` slots again. That cost was not measured.
 - Any origin can claim the age that passes a congested relay's closed windows, and so competes with the slow origin that this rule protects.
