@@ -221,6 +221,13 @@ the later commits read an upgraded copy, in which each chunk costs them a second
 | Commit | Million entries/s | 300 proofs verified, s | Restart: first read; `current`, s |
 |---|---|---|---|
 | `920c0be` | 1.60, 1.58, 1.48 | 35, 31, 35 | 0.31 to 0.34; 2.4 to 3.4 |
-| `6512f06`, before the fix | 1.34, 1.29, 1.25 | 44, 42, 44 | 0.35 to 0.38; 4.0 to 4.7 |
+| `6512f06`, before that change | 1.34, 1.29, 1.25 | 44, 42, 44 | 0.35 to 0.38; 4.0 to 4.7 |
+| `920c0be`, on another host, one run first | 1.42 | 38 | |
+| `8924577`, after it, on that host | 1.09, 1.04, 1.11 | 42, 42, 41 | |
+
+**The change did not remove the regression, which is now 22 to 27%.** Timeouts rose to about 700, because the silent source gets its next four requests sooner. Other commits lie
+between the two series, so the change's own cost is not separated. The likely cause is that each of those requests blocks the appends until its hedge returns, so that the download and the
+appends alternate; the test's model has no CPU time and cannot show that. `920c0be` left such a source out for seconds. The next step is to give a source that has just been overtaken
+no request for a back-off period, while others deliver.
 
 The ledger's thread takes 0.46 µs an entry on both, which limits the download to about 2.2 million/s. The workers take 1.1 µs without the second check.

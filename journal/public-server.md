@@ -69,6 +69,19 @@ Two of three runs of the last row had reads of 3.7 s with an API thread at only 
 What remains on the API thread is mostly the kernel. Waking nginx on another virtual CPU takes 5 to 9 µs a request. A receipt older than 100,000 entries
 costs its thread about 40 µs more, for a frame of 32 KiB and the hashes of a tile. With signature checks, streams and consensus, 30 µs for the whole server is out of reach over HTTP/1.1.
 
+At `8924577`, three runs on a quiet Zen 3 host:
+
+| | Writes alone | With all readers |
+|---|---|---|
+| p50, ms | 975, 982, 974 | 1,071, 1,041, 1,027 |
+| p99, ms | 1,236, 1,236, 1,229 | 1,913, 1,405, 1,427 |
+| Refused events | 0, 0, 0 | 0, 0, 0 |
+| Failed point reads of about 212,000 | | 2,795, 0, 0 |
+| p50 of point reads, s | | 0.77, 0.45, 0.13 |
+| CPU time of the whole server for a request, µs | 130, 132, 125 | 79, 80, 80 |
+
+The two cores are 90% busy, and each burst queues the reads. Three runs of a slightly earlier commit on a slower host refused 1,581, 48 and 0 events, and had reads of 0.65 to 2.4 s.
+
 ### What went wrong
 
 - **Coalescing the parts of a stream** polled for a further part before each write. That could start the load of a shared chunk, and a blocked write then
