@@ -63,6 +63,16 @@ The votes start only if many honest servers reference their own wide twins. With
 No seed reaches the real limits, so two of five now run with `twin_limit_percent` 0 or 3. At 0, every round needs votes and every twin a walk.
 Three sets of 20,000 seeds passed, the last on `f285e7a`.
 
+## Lagging servers without allowances
+
+At `636d899`, six of 100,000 seeds stalled, all with `twin_limit_percent` 0. The log continued without one or two honest servers, so its quorums needed an equivocator, and those servers needed a twin in every round.
+Their walks ended whenever the quorum round increased, and descended again from the tip: 16 round trips or more for each round gained. Peers also refuse a walk from a lower floor, and the download that raises it waited for a timeout.
+Starting at the lowest pending vertex fixed only one seed. Pipelined walks with an immediate download fix all six. They need a lag of over three rounds and `f + 1` exhausted peers, so no other server behaves differently.
+They have run only with at most 31 servers.
+
+Seed 50719667 still stalls, with the real limits. The fetcher finds a twin only once the previous round is accepted, so it needs about 300 ms for a round that the federation completes in 85 ms.
+A walk would not help there: the peers' floors rise faster than a download and a request can follow. The log continues, but that server proposes nothing while the quorums contain twins.
+
 ## What remains
 
 - The worst case grew. Faulty sponsors add 550 MiB at 400 servers and 6 GiB at 1,000, because a twin's references to twins grow with `f`. Certified twins can add twice what a server holds otherwise.

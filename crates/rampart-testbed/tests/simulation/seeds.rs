@@ -24,6 +24,13 @@ fn first_seeds_keep_every_promise() {
     assert_scenarios_pass((0..290).into_par_iter().map(|seed| Scenario::draw(seed, None)));
 }
 
+/// In each seed, a lagging server without allowances needs a twin in every round.
+#[test]
+fn lagging_server_without_allowances_catches_up_with_a_pipelined_walk() {
+    let seeds = [50416113, 50425467, 50426673, 50435717, 50704646, 51095341];
+    assert_scenarios_pass(seeds.into_par_iter().map(|seed| Scenario::draw(seed, None)));
+}
+
 #[test]
 fn seeds_keep_every_promise_at_31_servers() {
     assert_scenarios_pass(

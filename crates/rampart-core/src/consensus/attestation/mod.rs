@@ -125,23 +125,32 @@ impl Attestations {
         !self.walks.is_empty() || self.certification.is_active(view)
     }
 
+    /// Returns whether a walk is pipelined. Peers answer it only while this server's floor is not below theirs.
+    pub fn has_pipelined_walk(&self) -> bool {
+        self.walks.values().any(Walk::is_pipelined)
+    }
+
     /// Sends the requests that are due. Call it once in each repair interval. `find_exhausted`
-    /// returns the peers from which the fetcher takes no more twins.
+    /// returns the peers from which the fetcher takes no more twins. `pipeline_starts` has the peers
+    /// whose walks request many rounds at a time, each with its pending vertices.
     pub fn send_requests(
         &mut self,
         view: &View,
         effects: &mut Effects,
         find_exhausted: impl FnOnce() -> ServerSet,
+        pipeline_starts: &BTreeMap<ServerIndex, Vec<VertexId>>,
     ) {
         self.certification.send_report(view, effects);
         let peers = match is_quorum_late(view) {
             _ if is_long_stall(view) => view.get_other_servers(),
             true => find_exhausted() - view.get_excluded(),
             false => ServerSet::EMPTY,
-        };
+        } | pipeline_starts.keys().copied().collect();
         self.walks.retain(|peer, _| peers.contains(*peer));
-        let twins: BTreeSet<_> =
-            peers.iter().flat_map(|peer| self.advance_walk(view, effects, peer)).collect();
+        let twins: BTreeSet<_> = peers
+            .iter()
+            .flat_map(|peer| self.advance_walk(view, effects, peer, pipeline_starts.get(&peer)))
+            .collect();
         let is_active = self.certification.is_active(view);
         if twins.is_empty() && !is_active {
             return;
@@ -214,17 +223,23 @@ impl Attestations {
         self.exposure.raise_floor(floor);
         self.ready.raise_floor(floor);
         self.votes.raise_floor(floor);
+        if self.has_pipelined_walk() {
+            // Peers have refused the requests that carried the previous floor.
+            self.walks.values_mut().for_each(Walk::reset_requests);
+            self.request_times.clear();
+        }
         let retained = self.twin_rounds.split_off(&(floor + 1));
         std::mem::replace(&mut self.twin_rounds, retained)
     }
 
     /// Requests the next vertices in the history of the latest vertex of `peer`. Returns those
-    /// that are twins, which need votes.
+    /// that are twins, which need votes. With `pipeline_starts`, the walk is pipelined.
     fn advance_walk(
         &mut self,
         view: &View,
         effects: &mut Effects,
         peer: ServerIndex,
+        pipeline_starts: Option<&Vec<VertexId>>,
     ) -> Vec<VertexId> {
         let tip = view.authors.get_latest_vertex(peer).map(|vertex| vertex.get_id());
         let is_reachable = view.peers.get_reachable().contains(peer);
@@ -233,12 +248,14 @@ impl Attestations {
             return Vec::new();
         };
         let walk = self.walks.entry(peer).or_insert_with(|| Walk::new(peer, view.now));
+        walk.update_pipeline(&view.dag, pipeline_starts);
         walk.update_missing(view, tip);
+        let may_request = walk.may_request(&view.dag);
         let (mut twins, mut requests) = (Vec::new(), Vec::new());
         for (id, is_requested) in walk.iter_window(&view.dag) {
             let is_twin = is_twin(view, &id);
             twins.extend(is_twin.then_some(id));
-            if !*is_requested && (!is_twin || self.votes.has_support(view, &id)) {
+            if may_request && !*is_requested && (!is_twin || self.votes.has_support(view, &id)) {
                 *is_requested = true;
                 requests
                     .push(ConsensusMessage::AncestryRequest { floor: view.dag.get_floor(), id });

@@ -2,6 +2,9 @@
 //!
 //! The walk descends to vertices whose parents are all accepted, and keeps only IDs. So it needs no
 //! pending vertex, and no other peer can block it.
+//!
+//! One round per round trip is slower than a federation that continues. So the walk of a lagging
+//! server is *pipelined*: it requests many rounds in ascending order, the order of their acceptance.
 
 use crate::Timestamp;
 use crate::consensus::common::View;
@@ -11,6 +14,8 @@ use std::collections::BTreeMap;
 
 /// The number of vertices of one round that a walk requests at a time.
 const WINDOW_SIZE: usize = 16;
+/// The number of vertices of any rounds that a pipelined walk requests at a time.
+const PIPELINE_SIZE: usize = 2 * WINDOW_SIZE;
 
 /// The missing vertices that one peer has accepted.
 pub struct Walk {
@@ -20,16 +25,44 @@ pub struct Walk {
     missing: BTreeMap<(Round, u8, VertexId), bool>,
     /// When the peer last replied, or the requests were last repeated.
     active_at: Timestamp,
+    is_pipelined: bool,
 }
 
 impl Walk {
     /// Starts without a missing vertex.
     pub fn new(peer: ServerIndex, now: Timestamp) -> Self {
-        Self { peer, missing: BTreeMap::new(), active_at: now }
+        Self { peer, missing: BTreeMap::new(), active_at: now, is_pipelined: false }
+    }
+
+    /// Returns whether the window spans several rounds.
+    pub fn is_pipelined(&self) -> bool {
+        self.is_pipelined
+    }
+
+    /// Pipelines the walk if there are `starts`, and adds them to the missing vertices. Their replies
+    /// name the parents in all their rounds within one round trip.
+    pub fn update_pipeline(&mut self, dag: &Dag, starts: Option<&Vec<VertexId>>) {
+        self.is_pipelined = starts.is_some();
+        let Some(starts) = starts else { return };
+        for id in starts {
+            self.missing.entry(self.build_key(*id)).or_insert(false);
+        }
+        self.missing.retain(|(.., id), _| is_missing(dag, id));
+    }
+
+    /// Returns whether requests may leave. A pipelined walk sends its whole window together, because
+    /// a reply that precedes the replies for its parents is discarded.
+    pub fn may_request(&mut self, dag: &Dag) -> bool {
+        !self.is_pipelined || self.iter_window(dag).all(|(_, is_requested)| !*is_requested)
+    }
+
+    /// Ends the outstanding requests. Their late replies still count.
+    pub fn reset_requests(&mut self) {
+        self.missing.values_mut().for_each(|is_requested| *is_requested = false);
     }
 
     /// Drops what is no longer missing, and starts again from `tip` if nothing remains. Ends the
-    /// outstanding requests after the stall timeout; their late replies still count.
+    /// outstanding requests after the stall timeout.
     pub fn update_missing(&mut self, view: &View, tip: VertexId) {
         while let Some(((.., id), _)) = self.missing.first_key_value()
             && !is_missing(&view.dag, id)
@@ -41,16 +74,22 @@ impl Walk {
         }
         if view.now >= self.active_at + view.timing.get_stall_timeout() {
             self.active_at = view.now;
-            self.missing.values_mut().for_each(|is_requested| *is_requested = false);
+            self.reset_requests();
         }
     }
 
     /// Iterates over the vertices that come next, each with whether its request is outstanding.
     pub fn iter_window(&mut self, dag: &Dag) -> impl Iterator<Item = (VertexId, &mut bool)> {
         let lowest_round = self.missing.keys().next().map(|key| key.0);
-        let entries = self.missing.iter_mut().take_while(move |it| Some(it.0.0) == lowest_round);
+        let is_pipelined = self.is_pipelined;
+        let entries = self.missing.iter_mut();
+        let entries = entries.take_while(move |it| is_pipelined || Some(it.0.0) == lowest_round);
         let entries = entries.map(|(key, is_requested)| (key.2, is_requested));
-        entries.filter(|(id, _)| is_missing(dag, id)).take(WINDOW_SIZE)
+        entries.filter(|(id, _)| is_missing(dag, id)).take(if is_pipelined {
+            PIPELINE_SIZE
+        } else {
+            WINDOW_SIZE
+        })
     }
 
     /// Returns whether a reply with `id` is of use.
@@ -66,7 +105,9 @@ impl Walk {
             self.missing.insert(self.build_key(*id), false);
         }
         // The dropped IDs are found again from the tip.
-        while self.missing.len() > MAX_EDGES_PER_SERVER * view.get_committee().get_size() {
+        let max_count = MAX_EDGES_PER_SERVER * view.get_committee().get_size()
+            + if self.is_pipelined { PIPELINE_SIZE * PIPELINE_SIZE } else { 0 };
+        while self.missing.len() > max_count {
             self.missing.pop_last();
         }
         missing.is_empty()

@@ -42,12 +42,14 @@ impl CatchUpController {
     }
 
     /// Starts or extends the download if that is due. `f + 1` authors have reached `network_round`.
+    /// With `needs_floor` it is due at once, because peers answer no walk from a lower floor (V9).
     pub fn update_target(
         &mut self,
         view: &View,
         effects: &mut Effects,
         certifier: &Certifier,
         network_round: Round,
+        needs_floor: bool,
     ) {
         let Some(highest) = certifier.get_highest() else { return };
         let (index, executed_index) =
@@ -74,7 +76,7 @@ impl CatchUpController {
             true => behind_since + timeout,
             false => behind_since.max(certifier.get_execution_time()) + timeout * 2,
         };
-        if (self.is_following || due_at <= view.now) && index > self.target_index {
+        if (self.is_following || needs_floor || due_at <= view.now) && index > self.target_index {
             self.target_index = index;
             effects
                 .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));

@@ -29,7 +29,14 @@ impl Consensus {
         }
         self.certifier.certify_checkpoints(&self.view, &mut self.effects);
         let Self { view, effects, .. } = self;
-        self.catch_up.update_target(view, effects, &self.certifier, self.network_round);
+        let needs_floor = self.attestations.has_pipelined_walk();
+        self.catch_up.update_target(
+            view,
+            effects,
+            &self.certifier,
+            self.network_round,
+            needs_floor,
+        );
         self.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
         self.forward_excess();

@@ -6,6 +6,7 @@ use crate::consensus::proposer::{ProposalWait, find_excluded_parents};
 use crate::consensus::synchronizer::{compute_window, gossip_proof, supply_proof, verify_proof};
 use crate::protocol::{ConsensusMessage, Payload, WalRecord};
 use rampart_types::{Round, ServerIndex, Vertex, VertexId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The number of rounds by which `f + 1` authors may be ahead for a proposal to be of any use.
@@ -129,8 +130,13 @@ impl Consensus {
                 self.network_round,
                 self.proposer.get_avoided(),
             );
-            self.attestations
-                .send_requests(view, effects, || self.synchronizer.find_exhausted(view));
+            let find_exhausted = || self.synchronizer.find_exhausted(view);
+            let is_lagging = self.network_round > view.get_base_round() + MAX_PROPOSAL_LAG_ROUNDS;
+            let pipeline_starts = match is_lagging {
+                true => self.synchronizer.list_pipeline_starts(view),
+                false => BTreeMap::new(),
+            };
+            self.attestations.send_requests(view, effects, find_exhausted, &pipeline_starts);
         }
         self.synchronizer.send_requests(view, effects);
         let (round, authors) = match self.proposal_wait {

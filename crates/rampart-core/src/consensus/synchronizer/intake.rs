@@ -200,6 +200,22 @@ impl Synchronizer {
         self.allowances.find_exhausted(view)
     }
 
+    /// Returns the exhausted peers, each with its pending vertices above the base round. The result is
+    /// empty below `f + 1` such peers, so faulty peers alone start no pipelined walk (V9).
+    pub fn list_pipeline_starts(&self, view: &View) -> BTreeMap<ServerIndex, Vec<VertexId>> {
+        let peers = self.find_exhausted(view) - view.get_excluded();
+        if peers.len() < view.get_committee().get_weak_quorum() {
+            return BTreeMap::new();
+        }
+        let rounds = view.get_base_round().0 + 1..=compute_window(view).end().0;
+        let list_pending = |peer| {
+            let pending =
+                rounds.clone().filter_map(|it| self.pending.find_version(Round(it), peer));
+            (peer, pending.map(|it| it.vertex.get_id()).collect())
+        };
+        peers.iter().map(list_pending).collect()
+    }
+
     /// Sends the requests that are due.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects) {
         self.unchecked.send_checks(view, effects);
