@@ -145,3 +145,11 @@ fn wide_area_latency_covers_a_wave_of_intercontinental_rounds() -> TestResult {
     assert!(median > Duration::from_millis(6 * 75) && maximum < Duration::MAX, "{report:?}");
     Ok(())
 }
+
+/// No peer has received the lost vertex when it answers, and the server gets it back just after it
+/// has signed that round again.
+#[test]
+fn a_server_on_an_old_copy_excludes_itself_before_it_sends_its_twin() -> TestResult {
+    run_scenario(Scenario::draw(50_411_372, None))?;
+    Ok(())
+}

@@ -256,8 +256,11 @@ impl Checker {
     pub(super) fn observe_bans(
         &self,
         server: ServerIndex,
-        peers: ServerSet,
+        mut peers: ServerSet,
     ) -> Result<(), Violation> {
+        if self.signing.may_repeat_lost_round(server) {
+            peers.remove(server);
+        }
         match (peers - self.liars - self.get_double_signers()).iter().next() {
             Some(peer) if !self.liars.contains(server) => {
                 Err(Violation::HonestPeerBanned { server, peer })

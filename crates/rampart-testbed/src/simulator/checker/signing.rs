@@ -84,6 +84,11 @@ impl SigningChecker {
         Ok(())
     }
 
+    /// Returns whether `server` may have signed a lost round again, and not sent that vertex yet.
+    pub fn may_repeat_lost_round(&self, server: ServerIndex) -> bool {
+        self.is_lost_round_hidden(server, self.get_sent_round(server))
+    }
+
     /// Returns whether a rollback lost `round`, and no responder has shown that rollback (R2).
     fn is_lost_round_hidden(&self, server: ServerIndex, round: Round) -> bool {
         self.rollbacks.get(&server).is_some_and(|rollback| {
