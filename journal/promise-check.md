@@ -354,3 +354,33 @@ The latencies are those of healthy servers outside the faults beyond `f`. The fl
 - Power loss and fsync: a kill keeps the page cache. Full disks, packet loss, changed clocks and twin processes.
 - A fork, and a resume that voids receipts.
 - Forgers are banned at their first batch, so a run tests only a few forged batches after each restart.
+
+# Second check of release 0.2.0
+
+A model that had written none of the code checked the changes after `ff90539`, on commits `29756d3`, `275886e` and `56c5e08`.
+
+## Method
+
+A new recorder and checker in Python, outside the repository, follow `docs/formats.md` and use libsodium and arkworks. They have their own HTTP/1 client, which sends half of the requests
+through the Unix socket and chunks or splits some. About 2% of the events have signatures that are valid only under ZIP-215, and 0.5% are invalid, among them pairs that cancel in a batch. The CPU has AVX-512.
+
+Runs have 4 to 31 processes, 100 to 3,000 events a second, and usually a proxy on each link. The faults are kills, pauses, wipes, old copies, cuts, splits, outages, resumes, upgrades from the data of `920c0be` and
+`ff90539`, and a *handover*: `f` servers return, and `f` others are killed at once. The checks are those of the previous section, without most of its disk damage. The checker caught all eight changes made to a record.
+
+No checked run broke P1, P2, P3 or P5, and no signature got a wrong verdict. The README's demo and cluster commands worked from a fresh clone of `29756d3`. Of 35 HTTP/1 cases on each socket, none contradicted `docs/api.md`.
+
+## Findings
+
+| Finding | Evidence | Change |
+|---|---|---|
+| **P6.** The first batch after a pause could be larger than any later limit. If it expired, it was never proposed again, and its author built no batch until a restart | In four runs on `29756d3`, up to 5,020 admitted events were never saved. Three of them had 4 servers, uplinks of 1 MB/s, `gc_depth` 12 and handovers | Fixed in `636d899`. Four such runs then passed |
+| **P4.** Rounds can stop for 15 s when liars start to equivocate. That is 16 stall timeouts, so V9's long stall probably ends it; the cause is not traced | On `56c5e08`, 3 of 19 starts with liar seed 83, and none of 8 with other seeds: 31 servers, 150 ms rounds, and 8 liars that alternate between `fork-bomb` and `wide-vertices,equivocate-per-server`. `275886e` and `ff90539` also had slow starts, but on an overloaded machine | **Open** |
+| A returned server only keeps pace with the log while clients offer four times the capacity and two of 10 servers flood. Its label stays true | Not `current` after 60 s in 4 of 4 runs, and in 3 of 3 on `ff90539`. Without the flood it took 11 to 30 s | `docs/policy.md` names the case |
+
+With the real limit on exposure, no sampled write-ahead log held an attestation record. So five runs used a build with `twin_limit_percent` 0, whose logs held hundreds. They passed the safety checks across restarts and
+resumes. Four missed P4: with equivocators, the pauses between commits grew from 3 s to 10 s. Three overload runs also missed P4, by up to 4.6 s, at a load average of about 200; similar runs on a quieter machine met it.
+
+## Not checked
+
+- More than 31 servers, P4 at full load, power loss, full or damaged disks, and forks.
+- A bound on memory. In six minutes beside `fork-bomb` and `flood`, the peak rose from 168 to 190 MiB while the log grew.
