@@ -1,10 +1,11 @@
 //! A federation whose resume has voided certified entries.
 
-use crate::federation::TestFederation;
-use rampart_core::ledger::{AccountRules, EpochStart, HaltReason};
+use crate::federation::{DAY_DURATION, DAY_ITERATIONS, TestFederation};
+use rampart_core::ledger::{AccountRules, DayRecordKey, EpochStart, HaltReason, LedgerStore};
 use rampart_core::protocol::{LedgerMessage, LogChunk, Payload};
-use rampart_storage::{StorageConfig, open_storage};
-use rampart_types::{Epoch, Federation, Position};
+use rampart_storage::{LogStore, StorageConfig, open_storage};
+use rampart_types::day_proof::{DayProver, compute_next_seed};
+use rampart_types::{Day, Epoch, Federation, Position};
 use std::{sync::Arc, time::Duration};
 
 /// Returns a voided history, and the same federation in epoch 1 with other entries. Only servers 0
@@ -26,6 +27,14 @@ fn create_histories_with_an_idle_branch() -> (TestFederation, TestFederation) {
     (voided, start_epoch(resumed))
 }
 
+fn open_log_store(federation: &TestFederation, index: usize) -> LogStore {
+    let (server, accounts) = (&federation.network.servers[index], &federation.network.accounts);
+    let (disk, config) = (Arc::new(server.disk.clone()), StorageConfig::small());
+    let storage =
+        open_storage(disk, &server.context.federation, accounts.clone(), &[1; 32], config);
+    storage.unwrap().log_store
+}
+
 fn start_epoch(mut resumed: TestFederation) -> TestFederation {
     (0..2).for_each(|index| resumed.network.stop(index));
     let federation = Federation::new(resumed.federation.genesis.clone()).unwrap();
@@ -34,11 +43,8 @@ fn start_epoch(mut resumed: TestFederation) -> TestFederation {
         server.context.federation = federation.clone();
     }
     for index in 0..2 {
-        let (server, accounts) =
-            (&resumed.network.servers[index], resumed.network.accounts.clone());
-        let disk = Arc::new(server.disk.clone());
-        let storage = open_storage(disk, &federation, accounts, &[1; 32], StorageConfig::small());
-        let (context, store) = (server.context.clone(), Box::new(storage.unwrap().log_store));
+        let context = resumed.network.servers[index].context.clone();
+        let store = Box::new(open_log_store(&resumed, index));
         let application = Box::new(AccountRules::new(federation.get_parameters()));
         let start = EpochStart::execute(context, store, application, vec![], Epoch(1), 0).unwrap();
         let certificate = resumed.sign_checkpoint(start.get_checkpoint());
@@ -113,5 +119,31 @@ fn a_voided_certificate_of_kept_entries_does_not_halt_a_joiner() {
             Some(Duration::from_millis(10))
         });
         expect_catch_up(&mut resumed);
+    }
+}
+
+#[test]
+fn a_restart_uses_no_proof_or_progress_of_a_voided_day() {
+    for key in [DayRecordKey::Proof(Day(1)), DayRecordKey::Progress] {
+        let [mut voided, mut kept] = [(); 2].map(|()| TestFederation::start(4, 4));
+        // The commit that ends day 0 has another coin, so day 1 has another seed.
+        kept.commit_votes(1, 1);
+        voided.finish_day();
+        kept.finish_day();
+        voided.network.run_for(DAY_DURATION - Duration::from_secs(1));
+        let record = open_log_store(&voided, 0).read_day_record(key).unwrap().unwrap();
+        for index in 0..4 {
+            kept.network.stop(index);
+            open_log_store(&kept, index).write_day_record(key, &record).unwrap();
+            kept.network.start(index);
+        }
+        assert!(kept.finish_day() >= DAY_DURATION, "{key:?}");
+        let store = open_log_store(&kept, 0);
+        let [first_end, second_end] = [0, 1].map(|day| store.read_day_end(Day(day)).unwrap());
+        let seed = compute_next_seed(&kept.federation.id, &first_end.unwrap());
+        let mut prover = DayProver::new(Day(1), seed, DAY_ITERATIONS);
+        prover.advance(DAY_ITERATIONS);
+        let expected_digest = prover.get_proof().unwrap().compute_digest();
+        assert_eq!(second_end.unwrap().certificate.proof_digest, expected_digest, "{key:?}");
     }
 }

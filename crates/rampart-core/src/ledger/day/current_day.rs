@@ -20,6 +20,8 @@ pub(in crate::ledger) struct CurrentDay {
     prover: Option<DayProver>,
     /// Jobs are sequential, across days too, so at most one is outstanding.
     is_job_outstanding: bool,
+    /// Whether the records of an earlier process wait for their comparison with the day's seed.
+    has_unchecked_records: bool,
     /// Set once the whole chain is computed and stored.
     proof_digest: Option<Digest>,
     /// What earlier processes counted toward `day_min_duration`.
@@ -36,6 +38,7 @@ impl CurrentDay {
             day,
             prover: None,
             is_job_outstanding: false,
+            has_unchecked_records: false,
             proof_digest: None,
             inherited_duration: Duration::ZERO,
             counting_since: now,
@@ -45,13 +48,7 @@ impl CurrentDay {
     /// Continues from the progress that an earlier process has stored for this day.
     pub fn resume(&mut self, prover: Option<DayProver>, counted_duration: Duration) {
         (self.prover, self.inherited_duration) = (prover, counted_duration);
-    }
-
-    /// Takes the chain from its stored proof, if an earlier process has completed it. A proof
-    /// from a peer is stored only after its day has ended.
-    pub fn load_proof(&mut self, store: &dyn LedgerStore) -> Result<(), StoreError> {
-        self.proof_digest = read_proof(store, self.day)?.map(|proof| proof.compute_digest());
-        Ok(())
+        self.has_unchecked_records = true;
     }
 
     /// Starts `day`, whose preceding `day_end` entry was delivered no later than `now`.
@@ -96,11 +93,30 @@ impl CurrentDay {
         store: &mut dyn LedgerStore,
         effects: &mut Effects,
     ) -> Result<Option<Digest>, StoreError> {
-        if self.proof_digest.is_none() && !self.is_job_outstanding {
+        if self.has_unchecked_records {
+            self.check_stored_records(store)?;
+        }
+        if !self.has_unchecked_records && self.proof_digest.is_none() && !self.is_job_outstanding {
             self.advance_chain(store, effects)?;
         }
         let remaining = self.get_min_duration().saturating_sub(self.inherited_duration);
         Ok(self.proof_digest.filter(|_| effects.check_deadline(self.counting_since + remaining)))
+    }
+
+    /// Keeps the stored progress and proof only if they have the seed that the log gives, because
+    /// a resume may have voided another day of this number. A proof from a peer is stored only
+    /// after its day has ended.
+    fn check_stored_records(&mut self, store: &dyn LedgerStore) -> Result<(), StoreError> {
+        let Some(seed) = read_seed(store, &self.federation.id, self.day)? else { return Ok(()) };
+        if self.prover.as_ref().is_none_or(|prover| prover.get_seed() != seed) {
+            let day_iterations = self.federation.get_parameters().day_iterations;
+            self.prover = Some(DayProver::new(self.day, seed, day_iterations));
+            self.inherited_duration = Duration::ZERO;
+        }
+        let proof = read_proof(store, self.day)?.filter(|proof| proof.seed == seed);
+        self.proof_digest = proof.map(|proof| proof.compute_digest());
+        self.has_unchecked_records = false;
+        Ok(())
     }
 
     fn advance_chain(

@@ -47,10 +47,9 @@ impl ProgressRecorder {
             Some(Ok((PROGRESS_VERSION, progress))) => progress,
             _ => Progress::default(),
         };
-        if progress.day == current_day.get_day() {
-            current_day.resume(progress.prover.clone(), Duration::from_millis(progress.counted_ms));
-        }
-        current_day.load_proof(store)?;
+        let prover = progress.prover.clone().filter(|_| progress.day == current_day.get_day());
+        let counted_ms = if prover.is_some() { progress.counted_ms } else { 0 };
+        current_day.resume(prover, Duration::from_millis(counted_ms));
         let divide_day = |divisor: u64, (min_ms, max_ms)| {
             Duration::from_millis((parameters.day_min_duration_ms / divisor).clamp(min_ms, max_ms))
         };
