@@ -47,19 +47,19 @@ pub(crate) struct Drivers {
 }
 
 impl Drivers {
-    pub fn new(handle: ServerHandle, network: Network) -> Arc<Self> {
+    pub fn new(handle: ServerHandle, network: Network) -> Result<Arc<Self>> {
         let thread_count = handle.get_config().get_worker_thread_count();
-        Arc::new(Self {
+        Ok(Arc::new(Self {
             handle,
             network,
             wal_writes: Mailbox::default(),
-            batch_verifiers: WorkerPool::new("batch-verifier", Priority::Low, thread_count),
-            prover: WorkerPool::new("prover", Priority::Normal, 1),
-            idle_prover: IdleProver::new(),
-            proof_verifiers: WorkerPool::new("proof-verifier", Priority::Lowest, thread_count),
-            log_syncer: WorkerPool::new("log-sync", Priority::Normal, 1),
+            batch_verifiers: WorkerPool::new("batch-verifier", Priority::Low, thread_count)?,
+            prover: WorkerPool::new("prover", Priority::Normal, 1)?,
+            idle_prover: IdleProver::new()?,
+            proof_verifiers: WorkerPool::new("proof-verifier", Priority::Lowest, thread_count)?,
+            log_syncer: WorkerPool::new("log-sync", Priority::Normal, 1)?,
             is_stopped: AtomicBool::new(false),
-        })
+        }))
     }
 
     /// Runs `body` on a new thread. Its failure halts the server.

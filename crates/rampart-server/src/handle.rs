@@ -72,19 +72,17 @@ impl ServerHandle {
         config: Config,
         log_reader: LogReader,
         health: Health,
-    ) -> Self {
+    ) -> std::io::Result<Self> {
+        let workers =
+            WorkerPool::new("worker", Priority::Normal, config.get_worker_thread_count())?;
         let certificate = log_reader.get_head().map(|state| Arc::new(state.certificate.clone()));
-        Self(Arc::new_cyclic(|shared| {
+        Ok(Self(Arc::new_cyclic(|shared| {
             let mut registry = Registry::with_prefix("rampart");
             SharedState {
                 peers: Arc::new(PeerTable::new(context.federation.committee)),
                 metrics: Metrics::register(&mut registry, shared.clone()),
                 inboxes: Inboxes::default(),
-                workers: WorkerPool::new(
-                    "worker",
-                    Priority::Normal,
-                    config.get_worker_thread_count(),
-                ),
+                workers,
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,
@@ -95,7 +93,7 @@ impl ServerHandle {
                 config,
                 log_reader,
             }
-        }))
+        })))
     }
 
     /// Returns this server's index, keys and federation.

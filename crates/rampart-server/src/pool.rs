@@ -1,4 +1,4 @@
-//! Thread pools that grow with demand and shrink when idle.
+//! Thread pools that grow with demand and shrink to one thread when idle.
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
@@ -23,14 +23,13 @@ pub(crate) enum Priority {
 impl Priority {
     #[cfg(target_os = "linux")]
     fn apply_to_thread(self) -> io::Result<()> {
-        const LOW_NICE_VALUE: i32 = 5;
-        const BACKGROUND_NICE_VALUE: i32 = 15;
+        // Relative to the process, whose own nice value may exceed both.
+        const LOW_NICE_INCREMENT: i32 = 5;
+        const BACKGROUND_NICE_INCREMENT: i32 = 15;
         match self {
             Self::Normal => Ok(()),
-            Self::Low => Ok(rustix::process::setpriority_process(None, LOW_NICE_VALUE)?),
-            Self::Background => {
-                Ok(rustix::process::setpriority_process(None, BACKGROUND_NICE_VALUE)?)
-            }
+            Self::Low => Ok(rustix::process::nice(LOW_NICE_INCREMENT).map(drop)?),
+            Self::Background => Ok(rustix::process::nice(BACKGROUND_NICE_INCREMENT).map(drop)?),
             Self::Lowest => {
                 // SAFETY: `sched_param` holds only integers, and outlives the call that reads it.
                 #[allow(unsafe_code)]
@@ -51,6 +50,8 @@ impl Priority {
 }
 
 /// Runs jobs in order on up to `max_thread_count` threads. Each caller bounds its own jobs.
+///
+/// The last thread never exits, so jobs run also while the system refuses to start threads.
 pub(crate) struct WorkerPool {
     name: &'static str,
     priority: Priority,
@@ -67,9 +68,23 @@ struct PoolState {
 }
 
 impl WorkerPool {
-    /// Returns a pool that has no threads yet.
-    pub fn new(name: &'static str, priority: Priority, max_thread_count: usize) -> Arc<Self> {
-        Arc::new(Self { name, priority, max_thread_count, state: Mutex::default() })
+    /// Returns a pool with its first thread.
+    pub fn new(
+        name: &'static str,
+        priority: Priority,
+        max_thread_count: usize,
+    ) -> io::Result<Arc<Self>> {
+        let state = Mutex::new(PoolState { thread_count: 1, ..PoolState::default() });
+        let pool = Arc::new(Self { name, priority, max_thread_count, state });
+        pool.start_thread().map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot start the {name} thread: {error}"))
+        })?;
+        Ok(pool)
+    }
+
+    fn start_thread(self: &Arc<Self>) -> io::Result<()> {
+        let pool = self.clone();
+        std::thread::Builder::new().name(self.name.into()).spawn(move || pool.run_jobs()).map(drop)
     }
 
     /// Queues `job`.
@@ -79,12 +94,10 @@ impl WorkerPool {
         if let Some(idle_thread) = state.idle_threads.pop() {
             idle_thread.notify_one();
         } else if state.thread_count < self.max_thread_count {
-            let pool = self.clone();
-            match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.run_jobs())
-            {
-                Ok(_) => state.thread_count += 1,
-                // The job stays queued for a running thread, or the next attempt to start one.
-                Err(error) => tracing::error!(pool = self.name, %error, "cannot start a thread"),
+            match self.start_thread() {
+                Ok(()) => state.thread_count += 1,
+                // The job stays queued for a running thread.
+                Err(error) => tracing::debug!(pool = self.name, %error, "cannot start a thread"),
             }
         }
     }
@@ -118,9 +131,12 @@ impl WorkerPool {
             wake_signal.wait_for(&mut state, IDLE_THREAD_TIMEOUT);
             let is_own = |signal: &Arc<Condvar>| Arc::ptr_eq(signal, &wake_signal);
             if let Some(index) = state.idle_threads.iter().position(is_own) {
-                state.idle_threads.remove(index);
-                state.thread_count -= 1;
-                return;
+                if state.thread_count > 1 {
+                    state.idle_threads.remove(index);
+                    state.thread_count -= 1;
+                    return;
+                }
+                wake_signal.wait(&mut state);
             }
         }
     }
@@ -136,14 +152,42 @@ mod tests {
     fn a_thread_of_the_lowest_priority_has_the_idle_scheduling_class() {
         let (sender, receiver) = mpsc::channel();
         let read_status = move || sender.send(std::fs::read_to_string("/proc/thread-self/stat"));
-        WorkerPool::new("test", Priority::Lowest, 1).spawn_job(move || read_status().unwrap());
+        let pool = WorkerPool::new("test", Priority::Lowest, 1).unwrap();
+        pool.spawn_job(move || read_status().unwrap());
         let status = receiver.recv().unwrap().unwrap();
         assert_eq!(status.split(' ').nth(40), Some(libc::SCHED_IDLE.to_string().as_str()));
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn a_low_priority_is_relative_to_the_nice_value_of_the_process() {
+        let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
+        let check_pool = move || {
+            let own_value = rustix::process::nice(10).unwrap();
+            let (sender, receiver) = mpsc::channel();
+            let pool = WorkerPool::new("test", Priority::Low, 1).unwrap();
+            pool.spawn_job(move || sender.send(get_nice_value()).unwrap());
+            assert_eq!(receiver.recv().unwrap(), (own_value + 5).min(19));
+        };
+        std::thread::spawn(check_pool).join().unwrap();
+    }
+
+    #[test]
+    fn a_job_after_an_idle_period_needs_no_new_thread() {
+        let pool = WorkerPool::new("test", Priority::Normal, 1).unwrap();
+        let get_thread_id = || {
+            let (sender, receiver) = mpsc::channel();
+            pool.spawn_job(move || sender.send(std::thread::current().id()).unwrap());
+            receiver.recv().unwrap()
+        };
+        let first_id = get_thread_id();
+        std::thread::sleep(IDLE_THREAD_TIMEOUT + Duration::from_millis(500));
+        assert_eq!(get_thread_id(), first_id);
+    }
+
+    #[test]
     fn a_pool_grows_to_its_limit_and_its_idle_threads_exit() {
-        let pool = WorkerPool::new("test", Priority::Normal, 3);
+        let pool = WorkerPool::new("test", Priority::Normal, 3).unwrap();
         let (barrier, (sender, receiver)) = (Arc::new(Barrier::new(3)), mpsc::channel());
         for index in 0..9 {
             let (barrier, sender) = (barrier.clone(), sender.clone());
@@ -154,7 +198,7 @@ mod tests {
             assert!(pool.state.lock().thread_count <= 3);
         }
         assert_eq!(receiver.iter().take(9).sum::<u32>(), 36);
-        while pool.state.lock().thread_count > 0 {
+        while pool.state.lock().thread_count > 1 {
             std::thread::sleep(Duration::from_millis(50));
         }
         pool.spawn_job(move || sender.send(9).unwrap());

@@ -60,8 +60,8 @@ impl ChainSpeed {
 pub(crate) struct IdleProver(Arc<WorkerPool>);
 
 impl IdleProver {
-    pub fn new() -> Self {
-        Self(WorkerPool::new("idle-prover", Priority::Lowest, 1))
+    pub fn new() -> std::io::Result<Self> {
+        WorkerPool::new("idle-prover", Priority::Lowest, 1).map(Self)
     }
 
     /// Returns the result of a chain job: the idle thread's, or else the calling thread's.

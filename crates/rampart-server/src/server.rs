@@ -112,7 +112,7 @@ async fn serve_until_signal(
     );
 
     let health = Health::new(log_output.stall_detector.clone());
-    let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health);
+    let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
     let (drivers, threads) = start_threads(&handle, &secrets, storage, peer_listener, extensions)?;
     let result = tokio::select! {
         result = crate::api::serve(api_listeners, handle.clone(), api_descriptor_count) => {
@@ -230,7 +230,7 @@ fn start_threads(
         inboxes: handle.0.inboxes.clone(),
     };
     let (network, run_network) = Network::start(setup, peer_listener)?;
-    let drivers = Drivers::new(handle.clone(), network);
+    let drivers = Drivers::new(handle.clone(), network)?;
 
     let Extensions { application, wrap_consensus, wrap_ledger, .. } = extensions;
     let (consensus_context, consensus_config) = (context.clone(), config.clone());

@@ -60,21 +60,23 @@ pub(super) struct ReadPools {
 }
 
 impl ReadPools {
-    pub fn new(worker_count: usize) -> Self {
-        let create_pool = |name, priority, thread_count| ReadPool {
-            threads: WorkerPool::new(name, priority, thread_count),
-            max_thread_count: thread_count,
-            state: Arc::default(),
-            runtime: Handle::current(),
-            is_history: matches!(priority, Priority::Background),
+    pub fn new(worker_count: usize) -> std::io::Result<Self> {
+        let create_pool = |name, priority, thread_count| {
+            std::io::Result::Ok(ReadPool {
+                threads: WorkerPool::new(name, priority, thread_count)?,
+                max_thread_count: thread_count,
+                state: Arc::default(),
+                runtime: Handle::current(),
+                is_history: matches!(priority, Priority::Background),
+            })
         };
         let history_thread_count = (worker_count / WORKERS_PER_HISTORY_THREAD).max(1);
-        Self {
-            proofs: create_pool("api-proof", Priority::Normal, THREAD_COUNT),
-            live: create_pool("api-live", Priority::Normal, THREAD_COUNT),
-            point_reads: create_pool("api-read", Priority::Low, THREAD_COUNT),
-            history: create_pool("api-history", Priority::Background, history_thread_count),
-        }
+        Ok(Self {
+            proofs: create_pool("api-proof", Priority::Normal, THREAD_COUNT)?,
+            live: create_pool("api-live", Priority::Normal, THREAD_COUNT)?,
+            point_reads: create_pool("api-read", Priority::Low, THREAD_COUNT)?,
+            history: create_pool("api-history", Priority::Background, history_thread_count)?,
+        })
     }
 
     pub fn get_pool(&self, class: RequestClass) -> &ReadPool {
@@ -179,7 +181,7 @@ mod tests {
 
     #[tokio::test]
     async fn history_waits_for_a_busy_api_thread_and_point_reads_do_not() {
-        let pools = ReadPools::new(1);
+        let pools = ReadPools::new(1).unwrap();
         for (class, expected_count) in [(RequestClass::PointRead, 3), (RequestClass::History, 1)] {
             let (sender, receiver) = mpsc::channel();
             let mut jobs = join_all((0..3).map(|index| {
