@@ -27,10 +27,8 @@ use tokio::{task::spawn_blocking, time::timeout};
 const LISTEN_BACKLOG: u32 = 4096;
 /// The descriptors that clients cannot take: 256 for files, and 384 for handshakes of peers.
 const RESERVED_DESCRIPTOR_COUNT: usize = 640;
-/// For a peer's link, and for a dial that may replace it.
+/// For a peer's link or a slow attempt to dial it, and for a new attempt.
 const DESCRIPTORS_PER_PEER: usize = 2;
-/// The limit on threads for DNS lookups and the API's disk reads.
-const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 /// Beside many busy workers, one thread gets too little CPU time to answer requests at once.
 const WORKERS_PER_API_THREAD: usize = 4;
 const MAX_API_THREAD_COUNT: usize = 4;
@@ -54,7 +52,6 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
         builder.worker_threads(api_thread_count);
     }
     let runtime = builder
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .thread_name("api")
         .enable_all()
         .build()

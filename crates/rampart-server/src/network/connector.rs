@@ -1,34 +1,33 @@
-//! Accepts and dials connections. Either end of a pair dials while the pair has no link.
+//! Accepts and dials connections. Either end of a pair dials while the pair has no live link.
 
+use super::dial::{DialTarget, dial_peer, resolve_address};
 use super::handshake::{Connection, HandshakeError, Identity};
+use super::unauthenticated::{Source, UnauthenticatedConnections};
 use super::{Command, LinkSettings, Network, NetworkCounters, NetworkSetup, PeerTable};
+use crate::pool::{Priority, WorkerPool};
 use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
 use rampart_types::ServerIndex;
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
-/// A further accepted connection evicts the oldest one, so idle ones cannot exclude members.
-/// Only the dialling end knows the peer, so only it limits the duration of a handshake.
-pub(super) const MAX_UNAUTHENTICATED_COUNT: usize = 384;
 /// Each of this many slots starts one dial in every [`DIAL_SPACING`]. Timers fire only when the
 /// thread is scheduled, so a starved process starts fewer handshakes and none times out.
 const DIAL_SLOT_COUNT: usize = 2;
 const DIAL_SPACING: Duration = Duration::from_millis(1);
 pub(super) const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(100);
-/// The head start of each address of a name before the next one (RFC 8305).
-const ADDRESS_SPACING: Duration = Duration::from_millis(250);
-/// The time between two further connection attempts while the first one is unanswered.
-const CONNECT_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// The pause after `accept` fails, which happens when descriptors run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each new link makes the machines resend data, so one peer gets only this many at once.
 const MAX_LINK_BURST: usize = 16;
 const LINKS_PER_SECOND: f64 = 2.0;
+/// The addresses of one peer's name that count as listed: enough for IPv4 and IPv6.
+const MAX_LISTED_SOURCE_COUNT: usize = 2;
 
 struct Connector {
     identity: Identity,
@@ -38,6 +37,19 @@ struct Connector {
     network: Network,
     dial_slots: Semaphore,
     link_budgets: Mutex<Vec<TokenBucket>>,
+    /// Has a thread for each peer, so that no lookup waits for that of another peer's name.
+    resolver: Arc<WorkerPool>,
+    /// The last resolved addresses of each peer.
+    listed_sources: Mutex<Vec<Vec<Source>>>,
+}
+
+/// The dialling end of one pair.
+struct Dialler {
+    connector: Arc<Connector>,
+    peer: ServerIndex,
+    address: PeerAddress,
+    /// Selects the first address of an attempt. It advances unless an attempt yields a link.
+    address_offset: AtomicUsize,
 }
 
 /// Spawns one task that accepts, and one that dials each peer.
@@ -46,7 +58,7 @@ pub(super) fn spawn_tasks(
     identity: Identity,
     listener: TcpListener,
     network: Network,
-) -> JoinSet<()> {
+) -> io::Result<JoinSet<()>> {
     let server_count = setup.addresses.len();
     let link_budget = TokenBucket::new(LINKS_PER_SECOND);
     let connector = Arc::new(Connector {
@@ -57,6 +69,8 @@ pub(super) fn spawn_tasks(
         network,
         dial_slots: Semaphore::new(DIAL_SLOT_COUNT),
         link_budgets: Mutex::new(vec![link_budget; server_count]),
+        resolver: WorkerPool::new("resolver", Priority::Normal, server_count)?,
+        listed_sources: Mutex::new(vec![Vec::new(); server_count]),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(connector.clone().accept_connections(listener));
@@ -64,19 +78,24 @@ pub(super) fn spawn_tasks(
     // of the ring after it while the other half dials it, and few pairs connect twice.
     for offset in 1..server_count {
         let index = (setup.own_index.as_usize() + offset) % server_count;
-        let address = setup.addresses[index].clone();
-        tasks.spawn(connector.clone().maintain_link(ServerIndex(index as u16), address));
+        let dialler = Dialler {
+            connector: connector.clone(),
+            peer: ServerIndex(index as u16),
+            address: setup.addresses[index].clone(),
+            address_offset: AtomicUsize::new(0),
+        };
+        tasks.spawn(dialler.maintain_link());
     }
-    tasks
+    Ok(tasks)
 }
 
 impl Connector {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
         let mut handshakes = JoinSet::new();
-        let mut unauthenticated = VecDeque::<AbortHandle>::new();
+        let mut unauthenticated = UnauthenticatedConnections::default();
         loop {
-            let socket = match listener.accept().await {
-                Ok((socket, _)) => socket,
+            let (socket, source) = match listener.accept().await {
+                Ok((socket, address)) => (socket, Source::from(address.ip())),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
@@ -84,83 +103,18 @@ impl Connector {
                 }
             };
             while handshakes.try_join_next().is_some() {}
-            unauthenticated.retain(|handshake| !handshake.is_finished());
-            if unauthenticated.len() >= MAX_UNAUTHENTICATED_COUNT
-                && let Some(oldest) = unauthenticated.pop_front()
-            {
-                oldest.abort();
-                self.counters.failed_handshakes.inc();
-            }
             let connector = self.clone();
-            unauthenticated.push_back(handshakes.spawn(async move {
+            let task = handshakes.spawn(async move {
                 // Anyone can cause these errors. A member's fault is logged when it is dialled.
                 if let Err(error) = Box::pin(connector.establish_link(socket, None)).await {
                     tracing::debug!(%error, "refused an incoming peer connection");
                 }
-            }));
-        }
-    }
-
-    async fn maintain_link(self: Arc<Self>, peer: ServerIndex, address: PeerAddress) {
-        let mut backoff = MIN_DIAL_BACKOFF;
-        let mut is_error_logged = false;
-        loop {
-            if !self.peers.is_banned(peer) && self.wait_for_dial_slot(peer).await {
-                let result = Box::pin(self.dial(peer, &address)).await;
-                let mismatch = result.as_ref().err().and_then(HandshakeError::get_mismatch);
-                self.peers.set_mismatch(peer, mismatch);
-                match result {
-                    Ok(()) => is_error_logged = false,
-                    Err(HandshakeError::Io(error)) => {
-                        tracing::debug!(%peer, %address, %error, "cannot connect to a peer");
-                    }
-                    Err(_) if is_error_logged => {}
-                    Err(error) => {
-                        tracing::warn!(%peer, %address, %error, "cannot authenticate a peer");
-                        is_error_logged = true;
-                    }
-                }
-            }
-            // The jitter keeps both ends, and all peers of a lost server, from dialling together.
-            let jitter = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
-            sleep(backoff.mul_f64(0.5 + jitter)).await;
-            backoff = (backoff * 2).min(self.settings.max_dial_backoff);
-            if self.peers.has_link(peer) {
-                let linked_at = read_clock();
-                self.peers.wait_until_unlinked(peer).await;
-                // Two processes with one key evict each other's links, and must keep backing off.
-                if read_clock() - linked_at > self.settings.max_dial_backoff * 2 {
-                    backoff = MIN_DIAL_BACKOFF;
-                }
-                sleep(MIN_DIAL_BACKOFF.mul_f64(0.5 + jitter)).await;
+            });
+            let is_listed = self.listed_sources.lock().iter().any(|list| list.contains(&source));
+            if unauthenticated.add_handshake(source, is_listed, task) {
+                self.counters.failed_handshakes.inc();
             }
         }
-    }
-
-    /// Returns whether `peer` is still without a link.
-    async fn wait_for_dial_slot(&self, peer: ServerIndex) -> bool {
-        let _slot = self.dial_slots.acquire().await;
-        if !self.peers.has_link(peer) {
-            sleep(DIAL_SPACING).await;
-        }
-        !self.peers.has_link(peer)
-    }
-
-    async fn dial(&self, peer: ServerIndex, address: &PeerAddress) -> Result<(), HandshakeError> {
-        let addresses: Vec<_> = tokio::net::lookup_host(address.as_str()).await?.collect();
-        let socket = connect_with_retries(&addresses).await?;
-        let handshake = self.establish_link(socket, Some(peer));
-        let handshake_timeout =
-            self.settings.get_link_timeout() * self.peers.get_timeout_factor(peer);
-        let is_handled = timeout(handshake_timeout, handshake).await.map_err(|elapsed| {
-            self.counters.failed_handshakes.inc();
-            self.peers.double_timeouts(peer);
-            HandshakeError::Io(elapsed.into())
-        })??;
-        // Otherwise a busy event loop would cause a second dial, whose link replaces the first and
-        // loses its messages. An error means that the loop has stopped.
-        let _ = is_handled.await;
-        Ok(())
     }
 
     /// The receiver completes once the event loop has added or refused the link.
@@ -191,33 +145,99 @@ impl Connector {
     }
 }
 
-/// The first attempt has no timeout but the kernel's, so that any round trip succeeds. The kernel
-/// repeats its SYN ever more rarely, so fresh attempts run beside it to notice a healed partition.
-async fn connect_with_retries(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
-    let retries = async {
-        sleep(CONNECT_RETRY_INTERVAL).await;
+impl Dialler {
+    async fn maintain_link(self) {
+        let (peer, address) = (self.peer, &self.address);
+        let Connector { peers, settings, .. } = &*self.connector;
+        let mut backoff = MIN_DIAL_BACKOFF;
+        let mut is_error_logged = false;
         loop {
-            if let Ok(result) = timeout(CONNECT_RETRY_INTERVAL, connect_to_any(addresses)).await {
-                return result;
+            if self.wait_for_dial_slot().await {
+                let result = Box::pin(self.dial()).await;
+                let mismatch = result.as_ref().err().and_then(HandshakeError::get_mismatch);
+                peers.set_mismatch(peer, mismatch);
+                match result {
+                    Ok(()) => is_error_logged = false,
+                    Err(HandshakeError::Io(error)) => {
+                        tracing::debug!(%peer, %address, %error, "cannot connect to a peer");
+                    }
+                    Err(_) if is_error_logged => {}
+                    Err(error) => {
+                        tracing::warn!(%peer, %address, %error, "cannot authenticate a peer");
+                        is_error_logged = true;
+                    }
+                }
+            }
+            // The jitter keeps both ends, and all peers of a lost server, from dialling together.
+            let jitter = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
+            sleep(backoff.mul_f64(0.5 + jitter)).await;
+            backoff = (backoff * 2).min(settings.max_dial_backoff);
+            if peers.has_live_link(peer) {
+                let linked_at = read_clock();
+                peers.wait_until_link_is_lost(peer).await;
+                // Two processes with one key evict each other's links, and must keep backing off.
+                if read_clock() - linked_at > settings.max_dial_backoff * 2 {
+                    backoff = MIN_DIAL_BACKOFF;
+                }
+                sleep(MIN_DIAL_BACKOFF.mul_f64(0.5 + jitter)).await;
             }
         }
-    };
-    tokio::select! {
-        result = connect_to_any(addresses) => result,
-        result = retries => result,
+    }
+
+    /// Returns whether the peer still needs a link.
+    async fn wait_for_dial_slot(&self) -> bool {
+        let _slot = self.connector.dial_slots.acquire().await;
+        if self.needs_link() {
+            sleep(DIAL_SPACING).await;
+        }
+        self.needs_link()
+    }
+
+    async fn dial(&self) -> Result<(), HandshakeError> {
+        let attempt_timeout = self.connector.settings.get_dial_timeout();
+        if let Some(is_handled) = dial_peer(self, attempt_timeout).await? {
+            // Otherwise a busy event loop would cause a second dial, whose link replaces the first
+            // and loses its messages. An error means that the loop has stopped.
+            let _ = is_handled.await;
+        }
+        Ok(())
     }
 }
 
-/// Returns the first connection to one of `addresses`, or the last error.
-async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
-    if addresses.is_empty() {
-        return Err(io::Error::other("the name has no address"));
+impl DialTarget for Dialler {
+    type Link = oneshot::Receiver<()>;
+
+    async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        let mut addresses = resolve_address(&self.connector.resolver, &self.address).await?;
+        let sources = addresses.iter().map(|address| address.ip().into());
+        self.connector.listed_sources.lock()[self.peer.as_usize()] =
+            sources.take(MAX_LISTED_SOURCE_COUNT).collect();
+        let offset = self.address_offset.fetch_add(1, Relaxed) % addresses.len().max(1);
+        addresses.rotate_left(offset);
+        Ok(addresses)
     }
-    let attempts = addresses.iter().zip(0..).map(|(address, index)| {
-        Box::pin(async move {
-            sleep(ADDRESS_SPACING * index).await;
-            TcpStream::connect(address).await
-        })
-    });
-    Ok(futures::future::select_ok(attempts).await?.0)
+
+    async fn attempt_link(&self, addresses: Vec<SocketAddr>) -> Result<Self::Link, HandshakeError> {
+        let socket = TcpStream::connect(&addresses[..]).await?;
+        let link = self.connector.establish_link(socket, Some(self.peer)).await?;
+        self.address_offset.fetch_sub(1, Relaxed);
+        Ok(link)
+    }
+
+    fn needs_link(&self) -> bool {
+        let peers = &self.connector.peers;
+        !peers.is_banned(self.peer) && !peers.has_live_link(self.peer)
+    }
+
+    /// A silent link that is still open takes the peer's second descriptor.
+    fn get_extension(&self) -> Option<Duration> {
+        let Connector { peers, settings, .. } = &*self.connector;
+        let extension = settings.get_link_timeout() * peers.get_timeout_factor(self.peer);
+        (!peers.has_link(self.peer)).then_some(extension)
+    }
+
+    fn record_timeout(&self) {
+        self.connector.counters.failed_handshakes.inc();
+        self.connector.peers.double_timeouts(self.peer);
+    }
 }

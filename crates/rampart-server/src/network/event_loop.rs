@@ -115,7 +115,7 @@ impl EventLoop {
             let mut is_unfinished = self.write_links();
             if is_read_due {
                 is_unfinished |= self.read_links();
-                self.check_timers();
+                self.check_timers(interval);
                 self.context.inbound.flush_inputs();
                 is_unfinished |= self.write_links();
             }
@@ -256,8 +256,8 @@ impl EventLoop {
         has_unread_data
     }
 
-    /// Sends keepalives and closes silent links.
-    fn check_timers(&mut self) {
+    /// Sends keepalives and replaces or closes silent links, while rounds take `interval`.
+    fn check_timers(&mut self, interval: Duration) {
         let LinkContext { now, settings, .. } = self.context;
         if now < self.timers_checked_at + TIMER_INTERVAL {
             return;
@@ -277,8 +277,12 @@ impl EventLoop {
                     context.peers.double_timeouts(peer);
                     return Err(LinkError::Timeout(timeout));
                 }
-                if link.silence > settings.get_unresponsive_timeout() {
+                if link.silence > settings.get_unresponsive_timeout(interval) {
                     context.peers.set_responsive(peer, false);
+                }
+                // The first check may directly follow the last data.
+                if link.silence > settings.get_redial_timeout(interval) + TIMER_INTERVAL {
+                    context.peers.mark_link_as_lost(peer);
                 }
                 Ok(())
             });

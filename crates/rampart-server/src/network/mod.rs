@@ -5,6 +5,7 @@
 //! so that it can choose the order of writes and read many sockets in one wake-up.
 
 mod connector;
+mod dial;
 mod event_loop;
 mod frame;
 mod handshake;
@@ -16,6 +17,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod unauthenticated;
 
 pub(crate) use inbound::{Inboxes, QueuedInput};
 pub(crate) use peer_table::PeerTable;
@@ -123,7 +125,7 @@ impl Network {
             connector_tasks: Arc::default(),
         };
         *network.connector_tasks.lock() =
-            connector::spawn_tasks(&setup, identity, listener, network.clone());
+            connector::spawn_tasks(&setup, identity, listener, network.clone())?;
         let event_loop = EventLoop::new(setup, poll, network.clone(), generate_seed()?);
         Ok((network, move || event_loop.run()))
     }

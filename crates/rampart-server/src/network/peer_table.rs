@@ -31,6 +31,8 @@ pub enum PeerMismatch {
 #[derive(Default)]
 struct PeerState {
     has_link: AtomicBool,
+    /// Whether a link exists and is not so silent that a new one should replace it.
+    has_live_link: AtomicBool,
     is_responsive: AtomicBool,
     is_banned: AtomicBool,
     /// 0 until the first sample.
@@ -38,7 +40,7 @@ struct PeerState {
     /// The number of timeouts since the last lasting link.
     timeout_count: AtomicU32,
     mismatch: parking_lot::Mutex<Option<PeerMismatch>>,
-    link_closed: Notify,
+    link_lost: Notify,
 }
 
 /// Written by the network thread and the connector only.
@@ -76,6 +78,10 @@ impl PeerTable {
         self.peers[peer.as_usize()].has_link.load(Relaxed)
     }
 
+    pub(super) fn has_live_link(&self, peer: ServerIndex) -> bool {
+        self.peers[peer.as_usize()].has_live_link.load(Relaxed)
+    }
+
     pub(super) fn is_banned(&self, peer: ServerIndex) -> bool {
         self.peers[peer.as_usize()].is_banned.load(Relaxed)
     }
@@ -99,11 +105,18 @@ impl PeerTable {
         self.peers[peer.as_usize()].timeout_count.store(0, Relaxed);
     }
 
-    /// Returns once `peer` has no link. At most one task waits for each peer.
-    pub(super) async fn wait_until_unlinked(&self, peer: ServerIndex) {
-        while self.has_link(peer) {
-            self.peers[peer.as_usize()].link_closed.notified().await;
+    /// Returns once `peer` has no live link. At most one task waits for each peer.
+    pub(super) async fn wait_until_link_is_lost(&self, peer: ServerIndex) {
+        while self.has_live_link(peer) {
+            self.peers[peer.as_usize()].link_lost.notified().await;
         }
+    }
+
+    /// Makes the connector dial `peer`, until a link delivers data.
+    pub(super) fn mark_link_as_lost(&self, peer: ServerIndex) {
+        let state = &self.peers[peer.as_usize()];
+        state.has_live_link.store(false, Relaxed);
+        state.link_lost.notify_one();
     }
 
     pub(super) fn set_linked(&self, peer: ServerIndex, has_link: bool) {
@@ -113,7 +126,7 @@ impl PeerTable {
         self.set_mismatch(peer, None);
         if !has_link {
             state.round_trip_us.store(0, Relaxed);
-            state.link_closed.notify_one();
+            self.mark_link_as_lost(peer);
         }
     }
 
@@ -122,6 +135,7 @@ impl PeerTable {
     }
 
     pub(super) fn set_responsive(&self, peer: ServerIndex, is_responsive: bool) {
+        self.peers[peer.as_usize()].has_live_link.fetch_or(is_responsive, Relaxed);
         if self.peers[peer.as_usize()].is_responsive.swap(is_responsive, Relaxed) != is_responsive {
             match is_responsive {
                 true => self.responsive_count.fetch_add(1, Relaxed),

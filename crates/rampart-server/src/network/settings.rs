@@ -25,9 +25,11 @@ pub(crate) struct LinkSettings {
     pub max_message_bytes: usize,
     /// The pacing interval of consensus.
     pub round_interval: Duration,
+    /// The limit to which a shortage of CPU time lengthens a round.
+    pub max_round_interval: Duration,
     /// The shortest time between two passes that write paced data.
     pub coalescing_delay: Duration,
-    /// The longest time without a write. All liveness timeouts are multiples of it.
+    /// The longest time without a write.
     pub keepalive_interval: Duration,
     /// The time between two round-trip samples.
     pub ping_interval: Duration,
@@ -56,9 +58,8 @@ impl LinkSettings {
                 ..MIN_COALESCING_SERVER_COUNT => Duration::ZERO,
                 _ => round_interval / WRITE_PASSES_PER_ROUND,
             },
-            keepalive_interval: (round_interval * 6)
-                .max(consensus.max_round_interval)
-                .max(Duration::from_secs(1)),
+            max_round_interval: consensus.max_round_interval,
+            keepalive_interval: (round_interval * 6).max(Duration::from_secs(1)),
             ping_interval: (round_interval * 30).max(Duration::from_secs(2)),
             max_dial_backoff: (round_interval * 20).max(Duration::from_secs(1)),
             shortest_round,
@@ -78,14 +79,25 @@ impl LinkSettings {
             + interval.saturating_sub(self.round_interval) / READ_PASSES_PER_EXTENSION
     }
 
-    /// Returns the silence after which a peer does not count toward a reachable quorum.
-    pub fn get_unresponsive_timeout(&self) -> Duration {
-        self.keepalive_interval * 3
+    /// Returns the silence after which a peer does not count toward a reachable quorum, while
+    /// rounds take `interval`.
+    pub fn get_unresponsive_timeout(&self, interval: Duration) -> Duration {
+        self.keepalive_interval.max(interval) * 3
     }
 
-    /// Returns the silence after which a link is closed, and the time limit of a handshake. Both
-    /// double for a peer whenever one of them expires.
+    /// Returns the silence after which a peer is dialled again, while rounds take `interval`.
+    pub fn get_redial_timeout(&self, interval: Duration) -> Duration {
+        self.keepalive_interval.max(interval) * 8
+    }
+
+    /// Returns the time between two attempts of a dial. An attempt takes three round trips.
+    pub fn get_dial_timeout(&self) -> Duration {
+        self.keepalive_interval * 4
+    }
+
+    /// Returns the silence after which a link is closed, and the extension of a slow attempt of a
+    /// dial. Both double for a peer whenever one of them expires.
     pub fn get_link_timeout(&self) -> Duration {
-        self.keepalive_interval * 8
+        self.get_redial_timeout(self.max_round_interval)
     }
 }

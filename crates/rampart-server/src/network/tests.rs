@@ -356,6 +356,47 @@ async fn the_link_timeout_grows_until_it_covers_the_silences_of_a_peer() {
 }
 
 #[tokio::test]
+async fn a_silent_link_is_replaced_however_long_its_timeout_has_become() {
+    let fixture = Fixture::new(2);
+    let mut setup = fixture.build_setup(0);
+    setup.settings.keepalive_interval = Duration::from_millis(250);
+    (0..20).for_each(|_| setup.peers.double_timeouts(ServerIndex(1)));
+    let server = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
+    let listener = fixture.listeners[1].try_clone().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let listener = TcpListener::from_std(listener).unwrap();
+    let identity = Identity::new(&fixture.build_setup(1)).unwrap();
+    // The first connection never completes its handshake, and the others stay silent after it.
+    let _hung_connection = listener.accept().await.unwrap();
+    let mut silent_links = Vec::new();
+    let accept_links = async {
+        loop {
+            let (socket, _) = listener.accept().await.unwrap();
+            silent_links.push(identity.authenticate(socket, None).await);
+        }
+    };
+    tokio::select! {
+        () = accept_links => {}
+        () = wait_until(|| server.counters.connections.get() >= 2) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_unreachable_whatever_the_longest_round_is() {
+    let fixture = Fixture::new(2);
+    let mut setup = fixture.build_setup(0);
+    let mut config = ConsensusConfig::for_committee(fixture.federation.committee);
+    config.max_round_interval = 3 * TEST_TIMEOUT;
+    setup.settings = LinkSettings::new(&fixture.federation, &config);
+    let server = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
+    let _silent_peer = fixture.dial(&fixture.build_setup(1)).await.unwrap();
+    wait_until(|| {
+        server.peers.has_link(ServerIndex(1)) && server.peers.get_responsive_count() == 0
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_round_trip_longer_than_the_ping_interval_is_measured() {
     let fixture = Fixture::new(2);
     let mut setup = fixture.build_setup(0);
@@ -576,7 +617,7 @@ async fn idle_unauthenticated_connections_are_evicted() {
     setup.settings.keepalive_interval = TEST_TIMEOUT;
     let server = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
     let mut non_members = Vec::new();
-    for _ in 0..connector::MAX_UNAUTHENTICATED_COUNT + 10 {
+    for _ in 0..unauthenticated::MAX_UNAUTHENTICATED_COUNT + 10 {
         non_members.push(TcpStream::connect(fixture.get_address(0)).await.unwrap());
     }
     wait_until(|| server.counters.failed_handshakes.get() >= 10).await;

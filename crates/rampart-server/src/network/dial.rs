@@ -1,0 +1,144 @@
+//! Repeats the attempts to reach one peer, so that neither a long delay nor a past outage stops it.
+
+use super::handshake::HandshakeError;
+use crate::{PeerAddress, pool::WorkerPool};
+use futures::future::{Fuse, FusedFuture, FutureExt};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::{io, pin::pin, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// The peer that [`dial_peer`] tries to reach.
+pub(super) trait DialTarget {
+    type Link;
+
+    /// Returns the addresses for the next attempt, in the order in which to try them.
+    async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>>;
+    /// Connects and authenticates, with at most one open socket.
+    async fn attempt_link(&self, addresses: Vec<SocketAddr>) -> Result<Self::Link, HandshakeError>;
+    /// Returns whether further attempts are needed.
+    fn needs_link(&self) -> bool;
+    /// Returns how much longer an attempt that has timed out may continue, if it may.
+    fn get_extension(&self) -> Option<Duration>;
+    /// Records that an attempt has used up its extension.
+    fn record_timeout(&self);
+}
+
+/// Starts a new attempt after each `attempt_timeout`, until one ends or no link is needed.
+///
+/// One earlier attempt continues beside the new ones for its extension, which grows until it covers
+/// any round trip. The new ones notice a healed path, however long that extension has become.
+pub(super) async fn dial_peer<T: DialTarget>(
+    target: &T,
+    attempt_timeout: Duration,
+) -> Result<Option<T::Link>, HandshakeError> {
+    let mut extended_attempt = pin!(Fuse::terminated());
+    while target.needs_link() {
+        let mut attempt = Box::pin(target.attempt_link(target.resolve_addresses().await?));
+        let mut deadline = pin!(tokio::time::sleep(attempt_timeout));
+        loop {
+            futures::select_biased! {
+                result = &mut extended_attempt => match result {
+                    Ok(Ok(link)) => return Ok(Some(link)),
+                    Ok(Err(HandshakeError::Io(_))) | Err(_) => target.record_timeout(),
+                    Ok(Err(error)) => return Err(error),
+                },
+                result = attempt.as_mut().fuse() => return result.map(Some),
+                () = deadline.as_mut().fuse() => break,
+            }
+        }
+        if extended_attempt.is_terminated()
+            && let Some(extension) = target.get_extension()
+        {
+            extended_attempt.set(timeout(extension, attempt).fuse());
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the socket addresses of `address`. A name takes one thread of `resolver` meanwhile.
+pub(super) async fn resolve_address(
+    resolver: &Arc<WorkerPool>,
+    address: &PeerAddress,
+) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = address.as_str().parse() {
+        return Ok(vec![address]);
+    }
+    let name = address.as_str().to_owned();
+    resolver.run_job(move || Ok(name.to_socket_addrs()?.collect())).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+    use tokio::time::{Instant, sleep};
+
+    const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+
+    /// A path on which an attempt takes `duration`, or never ends if it starts before `healed_at`.
+    struct ModelPath {
+        healed_at: Instant,
+        duration: Duration,
+        extension: Cell<Duration>,
+        /// Each open attempt holds a clone.
+        socket: Arc<()>,
+        lookup_count: Cell<u32>,
+    }
+
+    impl ModelPath {
+        fn new(outage: Duration, duration: Duration) -> Self {
+            let (extension, healed_at) = (Cell::new(2 * ATTEMPT_TIMEOUT), Instant::now() + outage);
+            Self { healed_at, duration, extension, socket: Arc::new(()), lookup_count: 0.into() }
+        }
+    }
+
+    impl DialTarget for ModelPath {
+        type Link = ();
+
+        async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
+            self.lookup_count.update(|count| count + 1);
+            Ok(Vec::new())
+        }
+
+        async fn attempt_link(&self, _: Vec<SocketAddr>) -> Result<(), HandshakeError> {
+            let _socket = self.socket.clone();
+            assert!(Arc::strong_count(&self.socket) <= 3, "more than two attempts are open");
+            if Instant::now() < self.healed_at {
+                std::future::pending().await
+            }
+            sleep(self.duration).await;
+            Ok(())
+        }
+
+        fn needs_link(&self) -> bool {
+            true
+        }
+
+        fn get_extension(&self) -> Option<Duration> {
+            Some(self.extension.get())
+        }
+
+        fn record_timeout(&self) {
+            self.extension.update(|extension| extension * 2);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_to_a_link_does_not_depend_on_the_length_of_the_outage() {
+        for outage in [1, 62, 260, 3601].map(Duration::from_secs) {
+            let path = ModelPath::new(outage, Duration::from_secs(3));
+            assert!(dial_peer(&path, ATTEMPT_TIMEOUT).await.unwrap().is_some());
+            assert!(path.healed_at.elapsed() <= ATTEMPT_TIMEOUT + path.duration, "{outage:?}");
+            assert!(ATTEMPT_TIMEOUT * path.lookup_count.get() > outage, "each attempt resolves");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_handshake_of_any_duration_completes() {
+        for duration in [5, 30, 1000].map(Duration::from_secs) {
+            let path = ModelPath::new(Duration::ZERO, duration);
+            let result = timeout(4 * duration, dial_peer(&path, ATTEMPT_TIMEOUT)).await;
+            assert!(result.unwrap().unwrap().is_some());
+        }
+    }
+}
