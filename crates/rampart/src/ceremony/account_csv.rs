@@ -101,7 +101,7 @@ impl Layout {
     /// Returns `None` for an empty row, a title or a copy of the header.
     fn parse_row(&self, index: usize, record: &ByteRecord) -> Result<Option<(AccountKey, u32)>> {
         ensure!(
-            !record.iter().any(contains_later_rows),
+            !record.iter().any(spans_rows_with_key),
             "a quoted field continues over rows with account keys; close its quote"
         );
         let get_field = |column| String::from_utf8_lossy(record.get(column).unwrap_or_default());
@@ -111,8 +111,12 @@ impl Layout {
         if is_title || *record == self.header || record.as_slice().is_empty() {
             return Ok(None);
         }
+        // An unquoted delimiter shifts the later fields, even if that leaves the surplus ones empty.
+        let surplus_count = record.len().saturating_sub(self.header.len());
+        let may_be_shifted =
+            (1..=surplus_count).any(|shift| parse_age(&get_field(self.age_column + shift)).is_ok());
         ensure!(
-            record.iter().skip(self.header.len()).all(<[u8]>::is_empty),
+            !may_be_shifted && record.iter().skip(self.header.len()).all(<[u8]>::is_empty),
             "the row has {} fields, but the header has {}; quote values that contain {:?}",
             record.len(),
             self.header.len(),
@@ -122,12 +126,12 @@ impl Layout {
     }
 }
 
-/// An unclosed quote would otherwise drop the following accounts without an error.
-fn contains_later_rows(field: &[u8]) -> bool {
-    let mut later_lines = field.split(|byte| b"\r\n".contains(byte)).skip(1);
-    later_lines.any(|line| {
-        line.split(|byte| !byte.is_ascii_hexdigit()).any(|digits| digits.len() == KEY_DIGIT_COUNT)
-    })
+/// An unclosed quote would otherwise drop accounts without an error: those of the following rows,
+/// or that of its own row if it precedes the key.
+fn spans_rows_with_key(field: &[u8]) -> bool {
+    let mut words = field.split(|byte| !byte.is_ascii_hexdigit());
+    field.iter().any(|byte| b"\r\n".contains(byte))
+        && words.any(|digits| digits.len() == KEY_DIGIT_COUNT)
 }
 
 /// Removes padding, and the `'` or `="..."` that makes a spreadsheet treat a cell as text.

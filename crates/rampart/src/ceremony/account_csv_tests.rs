@@ -60,6 +60,9 @@ fn ambiguous_and_invalid_tables_are_rejected_with_the_cause() {
         ("key,age\n1.2E+63,5", "account_key is \"1.2E+63\""),
         ("key,age\n$1,1\n$0,1\n$U,1", "rows 2 and 4 have the same account_key"),
         ("key,age,note\n$0,1,\"open\n$1,2,x", "row 2: a quoted field"),
+        ("name|key|age\n\"Bob|$0|1200\n\"Cat|$1|2", "row 2: a quoted field"),
+        ("key,age,note\n$0,1,200,", "row 2: the row has 4 fields"),
+        ("key,name,score,age,note\n$0,Doe, Jo,5,120,", "row 2: the row has 6 fields"),
         (&small_order, "has small order"),
     ] {
         let error = read_accounts(expand_keys(template).as_bytes()).unwrap_err();
