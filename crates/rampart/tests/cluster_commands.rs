@@ -161,7 +161,7 @@ fn down_spares_a_process_that_has_a_recorded_pid_but_was_not_started_by_up() {
 fn failed_start_names_the_cause_and_leaves_no_process() {
     let (workspace, ports) = (Workspace::new(), find_free_ports(8).unwrap());
     let up = format!("cluster up --servers 4 --dir dev --base-port {} --detach", ports.base_port);
-    let address = format!("127.0.0.1:{}", ports.base_port + 5);
+    let address = format!("127.0.0.1:{}", ports.base_port + 4);
     let _listener = TcpListener::bind(&address).unwrap();
     workspace.run_command(&up).expect_failure(1, &format!("cannot listen on {address}"));
     assert_directory_empty(&workspace.0.path().join("dev"));
@@ -172,6 +172,17 @@ fn failed_start_names_the_cause_and_leaves_no_process() {
     result.expect_failure(1, "server 2 exited");
     result.expect_failure(1, &address);
     assert_eq!(count_running_servers(&cluster), 0);
+}
+
+#[test]
+fn up_fails_while_another_cluster_answers_on_its_ports() {
+    let (workspaces, ports) = ([Workspace::new(), Workspace::new()], find_free_ports(2).unwrap());
+    let up = format!("cluster up --servers 1 --dir dev --base-port {} --detach", ports.base_port);
+    workspaces[0].run_command(&up).expect_success();
+    workspaces[0].run_command("cluster down --dir dev").expect_success();
+    workspaces[1].run_command(&up).expect_success();
+    let expected = format!("server 0 cannot listen on 127.0.0.1:{}", ports.base_port + 1);
+    workspaces[0].run_command(&up).expect_failure(1, &expected);
 }
 
 #[test]

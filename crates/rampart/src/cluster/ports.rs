@@ -3,9 +3,11 @@
 use anyhow::{Context, Result};
 use std::{
     hash::{BuildHasher, RandomState},
-    net::{Ipv4Addr, TcpListener, UdpSocket},
+    io,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
 };
+use tokio::net::TcpSocket;
 
 /// Ports below the ephemeral range, so that no outgoing connection takes one.
 const SEARCH_RANGE: Range<usize> = 22_016..32_768;
@@ -42,5 +44,30 @@ fn reserve_ports(mut ports: Range<u16>) -> Option<PortRange> {
     let _reservations =
         ports.clone().step_by(BLOCK_SIZE).map(reserve_block).collect::<Option<_>>()?;
     let range = PortRange { base_port: ports.start, _reservations };
-    ports.all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()).then_some(range)
+    ports.all(|port| probe_port((Ipv4Addr::LOCALHOST, port).into()).is_ok()).then_some(range)
+}
+
+/// Fails if a server could not listen on `address`.
+///
+/// The returned socket does not listen. A child process of another thread holds a copy of it until
+/// its `exec`, and a listening copy would keep the server from binding the port.
+pub fn probe_port(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_detects_a_listener_and_its_open_copy_blocks_none() {
+        let ports = find_free_ports(1).unwrap();
+        let address = (Ipv4Addr::LOCALHOST, ports.base_port).into();
+        let _inherited_probe = probe_port(address).unwrap();
+        let _listener = std::net::TcpListener::bind(address).unwrap();
+        assert_eq!(probe_port(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+    }
 }

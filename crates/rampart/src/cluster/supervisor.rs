@@ -1,10 +1,11 @@
 //! Owns the server processes of a cluster on this machine.
 
-use super::{Cluster, ServerProcess, ServerRecord, stop_servers};
+use super::{Cluster, ServerProcess, ServerRecord, probe_port, stop_servers};
 use crate::output::create_progress_bar;
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream};
 use rampart_client::{ClientError, ServerClient};
+use rampart_server::Home;
 use rampart_types::{
     ServerIndex,
     api::{Labelled, ServerState, Status},
@@ -70,25 +71,42 @@ impl Supervisor {
     /// as one of the started processes exits.
     pub async fn start_cluster(&mut self, timeout: Duration) -> Result<()> {
         let servers = self.cluster.servers.clone();
+        // Another cluster's server on such a port would answer for the one that cannot start.
+        for ServerRecord { index, home, .. } in &servers {
+            if ServerProcess::find(home)?.is_none() {
+                let address = Home::new(home).read_config()?.api_listen_address;
+                probe_port(address)
+                    .with_context(|| format!("server {index} cannot listen on {address}"))?;
+            }
+        }
         self.start_servers(servers.iter().map(|server| server.index))?;
         tokio::select! {
-            result = wait_until_current(&servers, timeout) => result,
+            result = wait_until_current(&servers, timeout) => result?,
             description = self.wait_for_exit() => bail!(description?),
         }
+        self.take_exit()?.map_or(Ok(()), |description| bail!(description))
     }
 
     /// Waits until a started process exits, and describes the exit.
     pub async fn wait_for_exit(&mut self) -> Result<String> {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            for (&index, process) in &mut self.processes {
-                if !process.is_running()? {
-                    let description = format!("server {index} exited: {}", process.describe_exit());
-                    self.processes.remove(&index);
-                    return Ok(description);
-                }
+            if let Some(description) = self.take_exit()? {
+                return Ok(description);
             }
         }
+    }
+
+    /// Removes one started process that has exited, if any, and describes the exit.
+    fn take_exit(&mut self) -> Result<Option<String>> {
+        for (&index, process) in &mut self.processes {
+            if !process.is_running()? {
+                let description = format!("server {index} exited: {}", process.describe_exit());
+                self.processes.remove(&index);
+                return Ok(Some(description));
+            }
+        }
+        Ok(None)
     }
 
     /// Leaves the started processes running, and returns the cluster.

@@ -3,7 +3,7 @@
 use crate::{
     cluster::{
         Cluster, FederationSpec, MANIFEST_FILE_NAME, MAX_TEST_ACCOUNT_COUNT, PortRange, Supervisor,
-        create_federation, find_free_ports, upgrade_cluster,
+        create_federation, find_free_ports, probe_port, upgrade_cluster,
     },
     output::Output,
     signal::ShutdownSignals,
@@ -15,7 +15,6 @@ use rampart_types::{Federation, MAX_SERVER_COUNT};
 use std::{
     fmt::Write,
     fs::{self, File},
-    net::TcpListener,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -160,7 +159,7 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     let mut spec = FederationSpec::for_loopback(server_count, base_port, day_duration)?;
     // Checked before the directory records them, so that a retry can name other ports.
     for address in spec.addresses.iter().flat_map(|addresses| [&addresses.peer, &addresses.api]) {
-        TcpListener::bind(address)
+        probe_port(address.parse()?)
             .with_context(|| format!("cannot listen on {address}; choose another --base-port"))?;
     }
     spec.test_account_count = arguments.account_count.unwrap_or(0);
