@@ -10,7 +10,7 @@ use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
 use anyhow::{Context as _, Result, anyhow};
 use prometheus_client::metrics::histogram::Histogram;
 use rampart_core::consensus::{ConsensusInput, ConsensusOutput, VerificationJob};
-use rampart_core::ledger::{JobKind, LedgerInput, LedgerJob, LedgerOutput};
+use rampart_core::ledger::{HaltReason, JobKind, LedgerInput, LedgerJob, LedgerOutput};
 use rampart_core::protocol::{PendingWrite, WalRecord};
 use rampart_core::{Machine, Timestamp};
 use rampart_storage::{LogMaintenance, Wal};
@@ -44,6 +44,8 @@ pub(crate) struct Drivers {
     proof_verifiers: Arc<WorkerPool>,
     log_syncer: Arc<WorkerPool>,
     is_stopped: AtomicBool,
+    /// Whether consensus has stopped for a fork, while the ledger and the links continue.
+    is_forked: AtomicBool,
 }
 
 impl Drivers {
@@ -59,6 +61,7 @@ impl Drivers {
             proof_verifiers: WorkerPool::new("proof-verifier", Priority::Lowest, thread_count)?,
             log_syncer: WorkerPool::new("log-sync", Priority::Normal, 1)?,
             is_stopped: AtomicBool::new(false),
+            is_forked: AtomicBool::new(false),
         }))
     }
 
@@ -92,6 +95,18 @@ impl Drivers {
         self.handle.0.health.record_halt(error);
     }
 
+    /// Halts the server. With the proof of a fork it keeps its links, over which the ledger halts
+    /// the peers and transfers the log for a resume.
+    pub fn handle_ledger_halt(&self, reason: HaltReason) {
+        if reason.get_fork_proof().is_none() {
+            return self.halt(&reason.into());
+        }
+        self.is_forked.store(true, Relaxed);
+        self.wal_writes.close();
+        self.network.set_banned(ServerSet::EMPTY);
+        self.handle.0.health.record_halt(&reason.into());
+    }
+
     /// Drives consensus until the server stops.
     pub fn run_consensus(&self, mut machine: ConsensusMachine) {
         let shared = &self.handle.0;
@@ -101,6 +116,12 @@ impl Drivers {
         let (mut deadline, mut banned_peers) = (Timestamp::ZERO, ServerSet::EMPTY);
         let (mut meter, mut cpu_wait) = (CpuWaitMeter::new(), Duration::ZERO);
         while let Some((mut inputs, due_at)) = inbox.take_all_with_due_time(deadline) {
+            if self.is_forked.load(Relaxed) {
+                // A turn that never ends would block the peer's requests to the ledger.
+                self.network.send_with_answers([], collect_answered_peers(&inputs));
+                deadline = Timestamp::MAX;
+                continue;
+            }
             inputs.push(ConsensusInput::CpuWait(cpu_wait).into());
             let (outputs, answered_peers) = run_step(&mut *machine, inputs, poll_seconds, detector);
             let (mut envelopes, mut requests) = (Vec::new(), Vec::new());
@@ -184,7 +205,7 @@ impl Drivers {
     }
 
     /// Drives the ledger until it halts or the server stops.
-    pub fn run_ledger(&self, mut machine: LedgerMachine) -> Result<()> {
+    pub fn run_ledger(&self, mut machine: LedgerMachine) {
         let shared = &self.handle.0;
         let (inbox, poll_seconds) = (&shared.inboxes.ledger, &shared.metrics.ledger_poll_seconds);
         let detector = &shared.health.ledger_step;
@@ -201,14 +222,13 @@ impl Drivers {
                     LedgerOutput::Job(job) => self.spawn_ledger_job(job),
                     LedgerOutput::Served(block) => self.handle.publish_block(block),
                     LedgerOutput::Status(status) => *shared.ledger_status.lock() = status.into(),
-                    LedgerOutput::Halted(reason) => return Err(reason.into()),
+                    LedgerOutput::Halted(reason) => self.handle_ledger_halt(reason),
                 }
             }
             shared.inboxes.consensus.extend(reports);
             self.network.send_with_answers(envelopes, answered_peers);
             deadline = machine.get_deadline();
         }
-        Ok(())
     }
 
     fn spawn_ledger_job(&self, job: LedgerJob) {
@@ -245,6 +265,10 @@ impl Drivers {
     }
 }
 
+fn collect_answered_peers<T>(inputs: &[QueuedInput<T>]) -> ServerSet {
+    inputs.iter().filter_map(|input| input.answered_peer).collect()
+}
+
 /// Gives `inputs` to `machine` and polls it. Returns its outputs and the peers whose requests it
 /// has answered.
 fn run_step<M: Machine + ?Sized>(
@@ -254,7 +278,7 @@ fn run_step<M: Machine + ?Sized>(
     detector: &StallDetector,
 ) -> (Vec<M::Output>, ServerSet) {
     let started_at = read_clock();
-    let answered_peers = inputs.iter().filter_map(|input| input.answered_peer).collect();
+    let answered_peers = collect_answered_peers(&inputs);
     let outputs = detector.watch_operation(|| {
         for input in inputs {
             machine.handle_input(started_at, input.into_input());

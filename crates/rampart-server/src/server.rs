@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result, anyhow};
 use futures::future::join3;
 use rampart_core::Context;
 use rampart_core::consensus::{Consensus, ConsensusConfig};
-use rampart_core::ledger::{AccountRules, Ledger, LedgerConfig, LedgerStore};
+use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
 use rampart_storage::Storage;
 use rampart_types::Federation;
 use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner};
@@ -228,6 +228,10 @@ fn start_threads(
     };
     let (network, run_network) = Network::start(setup, peer_listener)?;
     let drivers = Drivers::new(handle.clone(), network)?;
+    // Consensus must not take a step before the ledger reports an earlier halt.
+    if let Some(reason) = HaltReason::read_record(&log_store, context.federation.epoch)? {
+        drivers.handle_ledger_halt(reason);
+    }
 
     let Extensions { application, wrap_consensus, wrap_ledger, .. } = extensions;
     let (consensus_context, consensus_config) = (context.clone(), config.clone());
@@ -261,7 +265,8 @@ fn start_threads(
         if let Some(wrap) = wrap_ledger {
             machine = wrap(machine, &context, &config);
         }
-        drivers.run_ledger(machine)
+        drivers.run_ledger(machine);
+        Ok(())
     };
 
     // Maintenance is not joined: a step may be long, and the log tolerates its interruption.

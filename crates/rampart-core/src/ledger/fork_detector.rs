@@ -1,90 +1,157 @@
-//! Compares the stored log with each peer's on every new link, and halts on a fork (R2).
+//! Compares the stored log with each peer's, and passes the proof of a fork to all peers (R2).
 
 use super::effects::Effects;
-use super::log::{Log, ignore_corruption};
+use super::log::{Log, ignore_read_error};
 use super::{HaltReason, LedgerStore, StoreError};
-use crate::protocol::{LedgerMessage, LogPrefix, PrefixProof};
-use crate::{Context, Timestamp};
-use rampart_types::{Position, ServerIndex, ServerSet};
-use std::time::Duration;
+use crate::protocol::{ForkProof, LedgerMessage, LogPrefix, PrefixProof};
+use crate::{Context, LinkEvent, Timestamp};
+use rampart_types::{CommitCertificate, Position, ServerIndex, ServerSet};
+use std::{collections::BTreeMap, time::Duration};
 
-/// The time between the proof of a fork and the halt, in which the peer's proof leaves the process.
-const HALT_DELAY: Duration = Duration::from_millis(500);
+/// After a fork, the next peer in turn gets the proof and the head at this interval, because a link
+/// may drop them and the head may advance.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Each message costs reads or signature checks, so a link gets this many at once.
+const MAX_MESSAGE_BURST: u32 = 8;
+/// The time in which a link gains one further message.
+const MESSAGE_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(super) struct ForkDetector {
-    /// The peers whose root has not arrived on the current link. Each link gets one comparison.
-    awaited_roots: ServerSet,
-    /// The peers whose proof has not arrived on the current link.
-    awaited_proofs: ServerSet,
-    pending_halt: Option<(HaltReason, Timestamp)>,
+    context: Context,
+    connected_peers: ServerSet,
+    /// When each link has its whole burst again.
+    refilled_at: BTreeMap<ServerIndex, Timestamp>,
+    proof: Option<ForkProof>,
+    last_recipient: ServerIndex,
+    next_repeat_at: Timestamp,
 }
 
 impl ForkDetector {
-    /// Sends the root of the stored log to a newly connected `peer`.
-    pub fn handle_connection(&mut self, log: &Log, peer: ServerIndex, effects: &mut Effects) {
-        self.awaited_roots.insert(peer);
-        self.awaited_proofs.insert(peer);
-        if let Some(head) = log.store.get_head() {
-            effects.send(peer, LedgerMessage::LogRoot(head.certificate.checkpoint.into()));
+    pub fn new(context: Context) -> Self {
+        Self {
+            connected_peers: ServerSet::EMPTY,
+            refilled_at: BTreeMap::new(),
+            proof: None,
+            last_recipient: context.own_index,
+            next_repeat_at: Timestamp::ZERO,
+            context,
         }
     }
 
-    /// Answers with a proof of this log's root at the shorter of the two sizes, unless the peer's
-    /// log is a prefix of this one.
-    pub fn handle_root(
+    pub fn is_fork_proven(&self) -> bool {
+        self.proof.is_some()
+    }
+
+    pub fn handle_link(
         &mut self,
         log: &Log,
         peer: ServerIndex,
-        peer_log: LogPrefix,
+        event: LinkEvent,
         effects: &mut Effects,
-    ) -> Result<(), StoreError> {
-        if self.awaited_roots.contains(peer) {
-            self.awaited_roots.remove(peer);
-            let size = peer_log.size.min(log.get_head().log_size);
-            let proof = ignore_corruption(prove_prefix(&*log.store, size))?.flatten();
-            if let Some(proof) = proof.filter(|proof| proof.prefix != peer_log) {
-                effects.send(peer, LedgerMessage::PrefixProof(Box::new(proof)));
+    ) {
+        match event {
+            LinkEvent::Connected => {
+                self.connected_peers.insert(peer);
+                self.refilled_at.remove(&peer);
+                self.send_state(log, ServerSet::from_iter([peer]), effects);
             }
+            LinkEvent::Disconnected => self.connected_peers.remove(peer),
+            LinkEvent::RoundTrip(_) => {}
+        }
+    }
+
+    /// Sends the proof of a fork, if there is one, and then the certificate of the stored log.
+    pub fn send_state(&self, log: &Log, peers: ServerSet, effects: &mut Effects) {
+        if peers.is_empty() {
+            return;
+        }
+        if let Some(proof) = &self.proof {
+            effects.multicast(peers, LedgerMessage::ForkProof(Box::new(proof.clone())));
+        }
+        if let Some(head) = log.store.get_head() {
+            effects.multicast(peers, LedgerMessage::LogRoot(Box::new(head.certificate)));
+        }
+    }
+
+    /// Sends `proof` to every present and future peer.
+    pub fn spread_proof(&mut self, log: &Log, proof: ForkProof, effects: &mut Effects) {
+        self.proof = Some(proof);
+        self.send_state(log, self.connected_peers, effects);
+    }
+
+    /// Sends the proof of a fork to the next peer, if that is due.
+    pub fn repeat_proof(&mut self, log: &Log, effects: &mut Effects) {
+        if effects.check_deadline(self.next_repeat_at) {
+            self.next_repeat_at = effects.now + REPEAT_INTERVAL;
+            let peers = self.connected_peers;
+            if let Some(peer) = peers.iter().min_by_key(|it| (*it <= self.last_recipient, *it)) {
+                self.last_recipient = peer;
+                self.send_state(log, ServerSet::from_iter([peer]), effects);
+            }
+        }
+    }
+
+    /// Counts a root or a proof of `peer`, and returns whether it is within the rate limit.
+    pub fn admit_message(&mut self, peer: ServerIndex, now: Timestamp) -> bool {
+        let refilled_at = self.refilled_at.entry(peer).or_default();
+        let is_admitted = *refilled_at < now + MESSAGE_INTERVAL * MAX_MESSAGE_BURST;
+        if is_admitted {
+            *refilled_at = now.max(*refilled_at) + MESSAGE_INTERVAL;
+        }
+        is_admitted
+    }
+
+    /// Fails if `certificate` and the head are out of order. Otherwise answers with a proof of this
+    /// log's root at the shorter of the two sizes, unless the peer's log is a prefix of this one.
+    pub fn handle_root(
+        &self,
+        log: &Log,
+        peer: ServerIndex,
+        certificate: CommitCertificate,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        let Some(head) = log.store.get_head() else { return Ok(()) };
+        let peer_log = LogPrefix::from(certificate.checkpoint);
+        self.check_fork_proof(ForkProof::Order([head.certificate, certificate]))?;
+        let size = peer_log.size.min(log.get_head().log_size);
+        let proof = ignore_read_error(prove_prefix(&*log.store, size)).flatten();
+        if let Some(proof) = proof.filter(|proof| proof.prefix != peer_log) {
+            effects.send(peer, LedgerMessage::PrefixProof(Box::new(proof)));
         }
         Ok(())
     }
 
-    /// Schedules the halt if `proof` shows a certificate of this epoch that contradicts the log.
-    pub fn handle_proof(
-        &mut self,
-        context: &Context,
+    /// Fails if `proof` shows a certificate of this epoch that contradicts the log.
+    pub fn handle_prefix_proof(
+        &self,
         log: &Log,
         peer: ServerIndex,
-        proof: &PrefixProof,
-        now: Timestamp,
-    ) -> Result<(), StoreError> {
+        proof: PrefixProof,
+    ) -> Result<(), HaltReason> {
         let LogPrefix { size: position, root } = proof.prefix;
-        let is_stored = (Position(1)..=log.get_head().log_size).contains(&position);
-        if !self.awaited_proofs.contains(peer) || !is_stored {
+        if position > log.get_head().log_size {
             return Ok(());
         }
-        self.awaited_proofs.remove(peer);
-        let stored_root = ignore_corruption(log.store.read_root(position))?;
-        if stored_root.is_some_and(|stored| stored != root) && proof.is_valid(&*context.verifier) {
-            let commit_index = proof.certificate.checkpoint.commit_index;
-            if commit_index.get_epoch() >= context.federation.epoch {
-                let reason = HaltReason::Fork { commit_index, position };
-                self.pending_halt.get_or_insert((reason, now + HALT_DELAY));
-            } else {
-                tracing::warn!(%peer, %commit_index, "a peer has a certificate that a resume has voided");
-            }
+        let own_proof = ignore_read_error(prove_prefix(&*log.store, position)).flatten();
+        let Some(own_proof) = own_proof.filter(|it| it.prefix.root != root) else { return Ok(()) };
+        if !proof.is_valid(&*self.context.verifier) {
+            return Ok(());
         }
-        Ok(())
+        let (commit_index, epoch) = (proof.certificate.checkpoint.commit_index, log.get_epoch());
+        if commit_index.get_epoch() < epoch {
+            tracing::warn!(%peer, %commit_index, "a peer has a certificate that a resume has voided");
+            return Ok(());
+        }
+        let reason = HaltReason::from_fork_proof(ForkProof::Root([own_proof, proof]), epoch);
+        Err(reason.unwrap_or(HaltReason::Fork { commit_index, position, proof: None }))
     }
 
-    /// Returns whether a fork is proven, so that nothing may be executed or stored. Fails once the
-    /// halt is due.
-    pub fn check_fork(&self, effects: &mut Effects) -> Result<bool, HaltReason> {
-        match &self.pending_halt {
-            Some((reason, deadline)) if effects.check_deadline(*deadline) => Err(reason.clone()),
-            pending_halt => Ok(pending_halt.is_some()),
-        }
+    /// Fails if `proof` shows a fork of this epoch.
+    pub fn check_fork_proof(&self, proof: ForkProof) -> Result<(), HaltReason> {
+        let is_authentic = |proof: &ForkProof| proof.is_authentic(&*self.context.verifier);
+        HaltReason::from_fork_proof(proof, self.context.federation.epoch)
+            .filter(|reason| reason.get_fork_proof().is_some_and(is_authentic))
+            .map_or(Ok(()), Err)
     }
 }
 

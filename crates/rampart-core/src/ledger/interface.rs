@@ -1,9 +1,9 @@
 //! The configuration, inputs and outputs of the ledger machine.
 
-use super::{CertifiedBlock, LedgerJob, LedgerJobResult, StoreError};
+use super::{CertifiedBlock, HaltReason, LedgerJob, LedgerJobResult};
 use crate::protocol::{Envelope, LedgerMessage, LedgerReport, LedgerRequest};
 use crate::{LinkEvent, Timestamp};
-use rampart_types::{CommitIndex, Day, Position, ServerIndex};
+use rampart_types::{Day, Position, ServerIndex};
 use std::{sync::Arc, time::Duration};
 
 /// Local settings. They affect speed and never agreement.
@@ -69,7 +69,8 @@ pub enum LedgerOutput {
     /// The state for the API and metrics: in the first poll, when the day or `verified_day`
     /// changes, and otherwise about once a second.
     Status(Box<LedgerStatus>),
-    /// The last output. The machine ignores all further inputs.
+    /// Consensus must stop. This is the last output, unless the reason has a fork proof: the machine
+    /// then still sends that proof to peers, and transfers the stored log for a resume.
     Halted(HaltReason),
 }
 
@@ -80,25 +81,6 @@ pub struct ServedBlock {
     /// When this process created its latest vertex in the block's history (R5). `None` for a
     /// downloaded block.
     pub own_vertex_created_at: Option<Timestamp>,
-}
-
-/// Why the ledger has stopped.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum HaltReason {
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error("this server's checkpoint at commit index {0} differs from the certified checkpoint")]
-    CheckpointMismatch(CommitIndex),
-    #[error("this server's entry at position {0} differs from the certified entry")]
-    EntryMismatch(Position),
-    #[error(
-        "the log has forked: the valid certificate of commit {commit_index} \
-         contradicts this server's entries at or before position {position}; more than f servers \
-         have lost disks or are Byzantine, see docs/resume.md"
-    )]
-    Fork { commit_index: CommitIndex, position: Position },
-    #[error("the certified proof of day {0} differs from the hash chain of that day's seed")]
-    InvalidDayProof(Day),
 }
 
 /// The progress of the current day (D3).

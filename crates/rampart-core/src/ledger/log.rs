@@ -7,7 +7,7 @@ use super::{
     Application, CertifiedBlock, EventOutcome, Executor, HaltReason, LedgerOutput, LedgerStore,
     ServedBlock, StoreError,
 };
-use crate::protocol::{Commit, LedgerReport, MAX_CHUNK_BYTES, PositionRange};
+use crate::protocol::{Commit, ForkProof, LedgerReport, MAX_CHUNK_BYTES, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
@@ -52,6 +52,8 @@ pub(super) struct Log {
     /// The day of the last synced block.
     served_day: Day,
     executor: Executor,
+    /// `false` after a fork, when only downloads extend the log.
+    is_executing: bool,
     /// The Merkle frontier after the last executed commit.
     frontier: MerkleFrontier,
     /// Commits that wait for execution. Consensus bounds their number.
@@ -86,6 +88,7 @@ impl Log {
             head,
             served_day: head.day,
             executor,
+            is_executing: true,
             queued_commits: VecDeque::new(),
             executed_commits: VecDeque::new(),
             unsynced_blocks: Vec::new(),
@@ -227,7 +230,7 @@ impl Log {
     pub fn certify(&mut self, certificate: &CommitCertificate) -> Result<(), HaltReason> {
         let Checkpoint { commit_index, log_size, .. } = certificate.checkpoint;
         if commit_index > self.head.commit_index && log_size < self.head.log_size {
-            return Err(HaltReason::Fork { commit_index, position: log_size + 1 });
+            return Err(self.build_fork_halt(certificate));
         }
         if commit_index <= self.head.commit_index || commit_index > self.get_executed_index() {
             return Ok(());
@@ -253,6 +256,25 @@ impl Log {
         Ok(self.append_block(block, own_vertex_created_at)?)
     }
 
+    /// Returns the halt for a verified `certificate` whose commit index and log size are on
+    /// different sides of the head.
+    pub fn build_fork_halt(&self, certificate: &CommitCertificate) -> HaltReason {
+        let Checkpoint { commit_index, log_size, .. } = certificate.checkpoint;
+        let position = log_size.min(self.head.log_size) + 1;
+        (self.store.get_head())
+            .map(|head| ForkProof::Order([head.certificate, certificate.clone()]))
+            .and_then(|proof| HaltReason::from_fork_proof(proof, self.get_epoch()))
+            .unwrap_or(HaltReason::Fork { commit_index, position, proof: None })
+    }
+
+    /// Drops the commits without a certificate. No commit may be enqueued afterwards.
+    pub fn stop_execution(&mut self) {
+        self.is_executing = false;
+        self.queued_commits.clear();
+        self.executed_commits.clear();
+        self.unread_range.last = Position(0);
+    }
+
     /// Appends a verified block of catch-up, which may start below the stored head.
     pub fn append_downloaded(&mut self, mut block: CertifiedBlock) -> Result<(), HaltReason> {
         let new_head = LogHead::from(&block.state);
@@ -262,6 +284,9 @@ impl Log {
         let stored_count = block.entries.partition_point(|e| e.position <= self.head.log_size);
         block.entries.drain(..stored_count);
         block.leaf_hashes.drain(..stored_count);
+        if !self.is_executing {
+            return Ok(self.append_block(block, None)?);
+        }
         let executed_hashes = self.executed_commits.iter().flat_map(|commit| &commit.leaf_hashes);
         for (index, leaf_hash) in executed_hashes.enumerate() {
             if block.leaf_hashes.get(index) != Some(leaf_hash) {
@@ -332,6 +357,11 @@ pub(super) fn ignore_corruption<T>(result: Result<T, StoreError>) -> Result<Opti
         Err(StoreError::Corrupt(_)) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Turns any error into `None`. A read for a peer must not halt this server.
+pub(super) fn ignore_read_error<T>(result: Result<T, StoreError>) -> Option<T> {
+    result.inspect_err(|error| tracing::debug!(%error, "a read for a peer has failed")).ok()
 }
 
 fn count_events(commit: &Commit) -> usize {

@@ -66,7 +66,8 @@ impl Ledger {
         let verified_day = progress_recorder.get_stored_verified_day().min(day);
         let day_iterations = federation.get_parameters().day_iterations;
         let max_job_count = config.max_verification_job_count;
-        Ok(Self {
+        let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
+        let mut ledger = Self {
             log,
             current_day,
             day_shares: DayShares::new(context.clone(), config.request_timeout, day),
@@ -75,7 +76,7 @@ impl Ledger {
             progress_recorder,
             sources: Sources::new(federation.committee, &config, source_seed),
             repair: Repair::default(),
-            fork_detector: ForkDetector::default(),
+            fork_detector: ForkDetector::new(context.clone()),
             serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
             effects: Effects { now, deadline: now, ..Effects::default() },
@@ -83,20 +84,25 @@ impl Ledger {
             next_status_at: now,
             reported_state: Default::default(),
             context,
-        })
+        };
+        if let Some(reason) = stored_halt {
+            ledger.enter_halt(reason);
+        }
+        Ok(ledger)
     }
 
     fn route_input(&mut self, input: LedgerInput) -> Result<(), HaltReason> {
-        let effects = &mut self.effects;
+        let (effects, is_forked) = (&mut self.effects, self.fork_detector.is_fork_proven());
         match input {
             LedgerInput::Message { sender, message } => self.route_message(sender, message)?,
             LedgerInput::Link { peer, event } => {
                 self.sources.handle_link(peer, event);
-                if event == LinkEvent::Connected {
+                if event == LinkEvent::Connected && !is_forked {
                     self.day_shares.handle_connection(peer, effects);
-                    self.fork_detector.handle_connection(&self.log, peer, effects);
                 }
+                self.fork_detector.handle_link(&self.log, peer, event, effects);
             }
+            LedgerInput::Request(_) if is_forked => {}
             LedgerInput::Request(LedgerRequest::Execute(commit)) => self.log.enqueue_commit(commit),
             LedgerInput::Request(LedgerRequest::Certify(certificate)) => {
                 self.log.certify(&certificate)?;
@@ -133,12 +139,21 @@ impl Ledger {
         {
             return Ok(());
         }
+        let is_forked = self.fork_detector.is_fork_proven();
         match message {
+            LedgerMessage::DayShare { .. }
+            | LedgerMessage::PrefixProof(_)
+            | LedgerMessage::ForkProof(_)
+                if is_forked => {}
+            LedgerMessage::LogRoot(_)
+            | LedgerMessage::PrefixProof(_)
+            | LedgerMessage::ForkProof(_)
+                if !self.fork_detector.admit_message(sender, effects.now) => {}
             LedgerMessage::DayShare { day, share, is_reply_requested } => {
                 self.day_shares.handle_share(sender, day, share, is_reply_requested, effects);
             }
             LedgerMessage::Request(request) => {
-                self.serving.answer_request(&self.log, sender, request, effects)?
+                self.serving.answer_request(&self.log, sender, request, effects)
             }
             LedgerMessage::Head(state) => {
                 self.catch_up.handle_head(sender, *state, sources, effects);
@@ -154,13 +169,16 @@ impl Ledger {
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
-            LedgerMessage::LogRoot(peer_log) => {
-                self.fork_detector.handle_root(&self.log, sender, peer_log, effects)?;
+            LedgerMessage::LogRoot(certificate) if is_forked => {
+                self.catch_up.follow_peer(&self.log, certificate, sources);
+            }
+            LedgerMessage::LogRoot(certificate) => {
+                self.fork_detector.handle_root(&self.log, sender, *certificate, effects)?;
             }
             LedgerMessage::PrefixProof(proof) => {
-                let (context, now) = (&self.context, effects.now);
-                self.fork_detector.handle_proof(context, &self.log, sender, &proof, now)?;
+                self.fork_detector.handle_prefix_proof(&self.log, sender, *proof)?;
             }
+            LedgerMessage::ForkProof(proof) => self.fork_detector.check_fork_proof(*proof)?,
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 sources.handle_refusal(request, sender, effects.now)
             }
@@ -169,9 +187,6 @@ impl Ledger {
     }
 
     fn poll_components(&mut self) -> Result<(), HaltReason> {
-        if self.fork_detector.check_fork(&mut self.effects)? {
-            return Ok(());
-        }
         let Self { log, sources, effects, .. } = self;
         // A day's clock starts only once its first position is durable.
         if log.get_served_day() > self.current_day.get_day() {
@@ -189,7 +204,11 @@ impl Ledger {
         log.execute_commits(effects)?;
         self.missing_proofs.poll(log, sources, effects)?;
         self.past_days.poll(&*log.store, &self.missing_proofs, effects)?;
-        if log.get_served_day() == self.current_day.get_day() {
+        // A reply that contradicts this log may be valid on another branch.
+        self.fork_detector.send_state(log, sources.take_excluded_peers(), effects);
+        if self.fork_detector.is_fork_proven() {
+            self.fork_detector.repeat_proof(log, effects);
+        } else if log.get_served_day() == self.current_day.get_day() {
             self.poll_current_day()?;
         } else {
             effects.schedule_poll(effects.now);
@@ -238,10 +257,35 @@ impl Ledger {
         self.effects.schedule_poll(self.next_status_at);
     }
 
-    /// Drops the pending outputs too, so that no checkpoint or share leaves a faulty server.
     fn halt(&mut self, reason: HaltReason) {
-        self.is_halted = true;
-        self.effects.outputs = vec![LedgerOutput::Halted(reason)];
+        if self.fork_detector.is_fork_proven() {
+            // The stored proof stays, and a peer of the other branch must not end the transfers.
+            if !matches!(reason, HaltReason::Store(_)) {
+                return self.catch_up.cancel_download();
+            }
+        } else if let Err(error) =
+            reason.write_record(&mut *self.log.store, self.context.federation.epoch)
+        {
+            tracing::error!(%error, "cannot store the halt; do not restart this server");
+        }
+        self.enter_halt(reason);
+    }
+
+    /// Drops the pending messages and reports, so that no checkpoint or share leaves the server.
+    fn enter_halt(&mut self, reason: HaltReason) {
+        let proof = reason.get_fork_proof().cloned();
+        let outputs = &mut self.effects.outputs;
+        outputs.retain(|output| {
+            proof.is_some() && matches!(output, LedgerOutput::Job(_) | LedgerOutput::Served(_))
+        });
+        outputs.insert(0, LedgerOutput::Halted(reason));
+        let Some(proof) = proof else {
+            self.is_halted = true;
+            return;
+        };
+        self.log.stop_execution();
+        self.catch_up.cancel_download();
+        self.fork_detector.spread_proof(&self.log, proof, &mut self.effects);
     }
 }
 

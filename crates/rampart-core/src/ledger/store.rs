@@ -25,13 +25,15 @@ pub struct CertifiedBlock {
     pub state: CertifiedState,
 }
 
-/// Small values that the day logic stores beside the log, in its own encoding.
+/// Small values that the ledger stores beside the log, in its own encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DayRecordKey {
     /// The progress of the current day's chain and clock, and of proof verification.
     Progress,
     /// The proof of a day.
     Proof(Day),
+    /// The reason of a halt that outlasts the process.
+    Halt,
 }
 
 /// An fsync of the log that has not run yet.

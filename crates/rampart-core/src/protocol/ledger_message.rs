@@ -1,9 +1,9 @@
 //! The messages between ledger machines.
 
 use super::consensus_message::Payload;
-use super::{LogPrefix, PrefixProof};
+use super::{ForkProof, PrefixProof};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{CertifiedState, Day, Digest, Position, SignatureShare};
+use rampart_types::{CertifiedState, CommitCertificate, Day, Digest, Position, SignatureShare};
 
 /// A [`LogChunk`] ends with the entry that reaches this size.
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
@@ -62,10 +62,12 @@ pub enum LedgerMessage {
     Unavailable(DataRequest),
     /// The sender has not queued the request, because its queue is full.
     Refusal(DataRequest),
-    /// The sender's whole stored log, once on each link.
-    LogRoot(LogPrefix),
+    /// The certificate of the sender's whole stored log: on each new link, and after an invalid reply.
+    LogRoot(Box<CommitCertificate>),
     /// Answers a `LogRoot` that is not a prefix of the sender's log.
     PrefixProof(Box<PrefixProof>),
+    /// Halts the recipient, which passes it on.
+    ForkProof(Box<ForkProof>),
 }
 
 impl LedgerMessage {

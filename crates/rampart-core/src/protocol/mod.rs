@@ -1,6 +1,7 @@
 //! Stateless definitions: peer messages, log records, and the messages between the two machines.
 
 mod consensus_message;
+mod fork_proof;
 mod handoff;
 mod ledger_message;
 mod message;
@@ -8,6 +9,7 @@ mod prefix_proof;
 mod wal_record;
 
 pub use consensus_message::*;
+pub use fork_proof::*;
 pub use handoff::*;
 pub use ledger_message::*;
 pub use message::*;

@@ -103,7 +103,7 @@ impl ServerHandle {
     }
 
     /// Returns whether a supervisor should restart the process. After a halt on contradicting
-    /// results it should not: a restart would hide the cause and let the server sign again.
+    /// results it should not: the halt is stored, and only an operator can end it.
     pub fn needs_restart(&self) -> bool {
         match self.0.health.halt.get() {
             Some((code, _)) => matches!(code, CauseCode::StorageError | CauseCode::InternalError),

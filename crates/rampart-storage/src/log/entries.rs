@@ -222,6 +222,7 @@ impl Log {
 pub(super) fn format_day_record_name(key: DayRecordKey) -> String {
     match key {
         DayRecordKey::Progress => "day-progress".to_owned(),
+        DayRecordKey::Halt => "halt".to_owned(),
         DayRecordKey::Proof(day) => format!("day-proof-{day}"),
     }
 }

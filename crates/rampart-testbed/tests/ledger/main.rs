@@ -8,5 +8,6 @@ mod days;
 mod epochs;
 mod execution;
 mod federation;
+mod halting;
 mod network;
 mod serving;

@@ -245,7 +245,16 @@ impl Network {
     fn handle_output(&mut self, index: usize, output: LedgerOutput) {
         let server = &mut self.servers[index];
         let process = server.process.as_mut().unwrap();
-        assert!(process.halt_reason.is_none(), "output after the halt: {output:?}");
+        if let Some(reason) = &process.halt_reason {
+            let is_signature = match &output {
+                LedgerOutput::Report(report) => !matches!(report, LedgerReport::Certified(_)),
+                LedgerOutput::Send(envelope) => (envelope.messages.iter())
+                    .any(|it| matches!(it, Message::Ledger(LedgerMessage::DayShare { .. }))),
+                _ => false,
+            };
+            let is_allowed = reason.get_fork_proof().is_some() && !is_signature;
+            assert!(is_allowed, "output after the halt: {output:?}");
+        }
         match output {
             LedgerOutput::Send(envelope) => {
                 for recipient in envelope.recipients.iter() {

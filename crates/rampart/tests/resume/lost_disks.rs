@@ -59,12 +59,12 @@ fn a_fork_halts_both_sides_until_operators_resume_one() {
     assert_eq!(conflicting_receipt["entry"]["position"], receipt["entry"]["position"]);
     (1..3).for_each(|index| cluster.expect_entry(index, &conflicting_receipt));
     cluster.resume(3);
-    cluster.wait_for_cause(3, "forked_log");
-    wait_until("the other side halts", || {
-        (0..3).any(|index| cluster.has_cause(index, "forked_log"))
-    });
+    (0..4).for_each(|index| cluster.wait_for_cause(index, "forked_log"));
 
     (0..4).for_each(|index| cluster.kill(index));
+    cluster.restart(0);
+    cluster.wait_for_cause(0, "forked_log");
+    cluster.kill(0);
     (1..3).for_each(|index| cluster.wipe(index));
     (1..4).for_each(|index| cluster.restart(index));
     (1..4).for_each(|index| cluster.expect_entry(index, &receipt));

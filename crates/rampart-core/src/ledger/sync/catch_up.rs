@@ -54,6 +54,29 @@ impl CatchUp {
         }
     }
 
+    /// Makes a peer's unverified `certificate` the target. After a fork, consensus supplies none.
+    pub fn follow_peer(
+        &mut self,
+        log: &Log,
+        certificate: Box<CommitCertificate>,
+        sources: &mut Sources,
+    ) {
+        let (head, checkpoint) = (log.get_head(), certificate.checkpoint);
+        let (verifier, statement) = (&self.context.verifier, certificate.to_statement());
+        if checkpoint.commit_index > head.commit_index
+            && checkpoint.commit_index.get_epoch() == log.get_epoch()
+            && checkpoint.log_size >= head.log_size
+            && verifier.verify_quorum(&statement, &certificate.quorum).is_ok()
+        {
+            self.raise_target(certificate, sources);
+        }
+    }
+
+    /// Forgets the target and the download.
+    pub fn cancel_download(&mut self) {
+        *self = Self::new(self.context.clone(), self.config.clone());
+    }
+
     pub fn handle_chunk(
         &mut self,
         sender: ServerIndex,
@@ -146,7 +169,7 @@ impl CatchUp {
                 && LogHead::from(entry.get()).log_size <= download.get_verified_size()
             {
                 let state = entry.remove();
-                if can_end_block(log, LogHead::from(&state))? {
+                if can_end_block(log, &state)? {
                     log.append_downloaded(download.take_block(state))?;
                 }
             }
@@ -211,14 +234,14 @@ impl CatchUp {
 ///
 /// Otherwise one of the two certificates is from another branch. In an earlier epoch that is
 /// harmless, because a voided branch can certify kept entries under other indexes (R6).
-fn can_end_block(log: &Log, state: LogHead) -> Result<bool, HaltReason> {
-    let (head, LogHead { commit_index, log_size, .. }) = (log.get_head(), state);
+fn can_end_block(log: &Log, state: &CertifiedState) -> Result<bool, HaltReason> {
+    let (head, LogHead { commit_index, log_size, .. }) = (log.get_head(), state.into());
     let is_ordered = match commit_index > head.commit_index {
         true => log_size >= head.log_size,
         false => log_size <= head.log_size,
     };
     if !is_ordered && commit_index.get_epoch() == log.get_epoch() {
-        return Err(HaltReason::Fork { commit_index, position: log_size.min(head.log_size) + 1 });
+        return Err(log.build_fork_halt(&state.certificate));
     }
     Ok(is_ordered)
 }

@@ -2,7 +2,7 @@
 
 use crate::ledger::effects::Effects;
 use crate::ledger::fork_detector::prove_prefix;
-use crate::ledger::log::{Log, ignore_corruption};
+use crate::ledger::log::{Log, ignore_read_error};
 use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
 use crate::protocol::{
     DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange,
@@ -28,8 +28,8 @@ impl Serving {
         peer: ServerIndex,
         request: DataRequest,
         effects: &mut Effects,
-    ) -> Result<(), StoreError> {
-        let reply = ignore_corruption(read_reply(log, request, self.max_chunk_bytes))?.flatten();
+    ) {
+        let reply = ignore_read_error(read_reply(log, request, self.max_chunk_bytes)).flatten();
         let byte_count = match &reply {
             Some(LedgerMessage::Entries { chunk, .. }) => chunk.entries.0.len(),
             Some(LedgerMessage::DayProof { proof, .. }) => proof.0.len(),
@@ -37,7 +37,6 @@ impl Serving {
         };
         effects.counters.served_bytes += byte_count as u64;
         effects.send_reply(peer, reply.unwrap_or(LedgerMessage::Unavailable(request)));
-        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use crate::ledger::effects::Effects;
 use crate::link::{PeerTable, RequestPolicy, RequestTracker};
 use crate::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES};
 use crate::{LinkEvent, Timestamp};
-use rampart_types::{Committee, ServerIndex};
+use rampart_types::{Committee, ServerIndex, ServerSet};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub(in crate::ledger) struct Sources {
     needed: BTreeSet<DataRequest>,
     /// The arrival times and sizes of the replies in the window.
     recent_replies: VecDeque<(Timestamp, usize)>,
+    newly_excluded_peers: ServerSet,
 }
 
 impl Sources {
@@ -47,6 +48,7 @@ impl Sources {
             tracker: RequestTracker::new(committee, seed),
             needed: BTreeSet::new(),
             recent_replies: VecDeque::new(),
+            newly_excluded_peers: ServerSet::EMPTY,
         }
     }
 
@@ -121,6 +123,12 @@ impl Sources {
     ) {
         effects.counters.invalid_reply_count += 1;
         self.peers.ban(peer, cause, effects.now);
+        self.newly_excluded_peers.insert(peer);
+    }
+
+    /// Returns the peers that have been excluded since the last call.
+    pub fn take_excluded_peers(&mut self) -> ServerSet {
+        std::mem::take(&mut self.newly_excluded_peers)
     }
 
     /// Ends the poll: forgets the requests that it has not repeated, and sends those that are due.

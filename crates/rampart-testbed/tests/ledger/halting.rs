@@ -1,0 +1,133 @@
+//! Forks and mismatches halt every server that learns of them, also after a restart.
+
+use crate::federation::{IMPORTED_ACCOUNT, TestFederation, get_stored_index};
+use rampart_core::ledger::HaltReason;
+use rampart_core::protocol::{LedgerMessage, LedgerRequest};
+use rampart_testbed::memory_disk::MemoryDisk;
+use rampart_types::{EventKind, Position};
+use std::time::Duration;
+
+const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
+
+/// Returns a federation whose servers 1 to 3 are running, and a stopped one with the same keys and
+/// first commit. Server 0 of the first is stopped, and has the log of the second. Each branch
+/// continues with the given number of commits and of votes in each.
+fn create_branches(branches: [(usize, usize); 2]) -> (TestFederation, TestFederation) {
+    let [mut federation, mut other] = [(); 2].map(|()| TestFederation::start(4, 4));
+    [&mut federation, &mut other].into_iter().for_each(|branch| branch.commit_votes(1, 3));
+    // The next events of the two branches have different nonces.
+    other.create_votes(1);
+    federation.commit_votes(branches[0].0, branches[0].1);
+    other.commit_votes(branches[1].0, branches[1].1);
+    [&mut federation, &mut other].into_iter().for_each(|branch| branch.network.stop(0));
+    federation.network.servers[0].disk = other.network.servers[0].disk.copy();
+    (federation, other)
+}
+
+#[track_caller]
+fn expect_fork_halt(federation: &mut TestFederation, servers: impl IntoIterator<Item = usize>) {
+    federation.network.run_for(Duration::from_secs(5));
+    for server in servers {
+        let halt_reason = &federation.network.get_process(server).halt_reason;
+        assert!(matches!(halt_reason, Some(HaltReason::Fork { .. })), "{server}: {halt_reason:?}");
+    }
+}
+
+#[test]
+fn a_branch_of_empty_commits_halts_with_the_other_one() {
+    for branches in [[(9, 0), (2, 4)], [(2, 4), (9, 0)], [(2, 0), (2, 4)]] {
+        let (mut federation, _) = create_branches(branches);
+        federation.network.start(0);
+        expect_fork_halt(&mut federation, 0..4);
+    }
+}
+
+#[test]
+fn the_proof_of_a_fork_reaches_servers_without_a_link_to_the_other_branch() {
+    let (mut federation, _) = create_branches([(2, 4), (3, 4)]);
+    federation.network.stop(3);
+    federation.network.servers[3].disk = MemoryDisk::new();
+    federation.network.link_model =
+        Box::new(|sender, recipient, _| LINK_DELAY.filter(|_| sender.abs_diff(recipient) == 1));
+    federation.network.start(0);
+    expect_fork_halt(&mut federation, 0..3);
+    federation.network.start(3);
+    expect_fork_halt(&mut federation, [3]);
+}
+
+#[test]
+fn a_lost_proof_of_a_fork_is_sent_again() {
+    let (mut federation, _) = create_branches([(2, 4), (3, 4)]);
+    federation.network.link_model =
+        Box::new(|sender, recipient, _| LINK_DELAY.filter(|_| sender != 3 && recipient != 3));
+    federation.network.start(0);
+    expect_fork_halt(&mut federation, 0..3);
+    federation.network.link_model = Box::new(|_, _, _| LINK_DELAY);
+    expect_fork_halt(&mut federation, [3]);
+}
+
+#[test]
+fn a_fork_that_arises_after_the_comparison_on_a_link_halts_all_servers() {
+    for (commit_count, vote_count) in [(9, 0), (9, 4)] {
+        let (mut federation, _) = create_branches([(0, 0), (2, 4)]);
+        federation.network.start(0);
+        federation.network.run_for(Duration::from_secs(1));
+        // Server 0 keeps its links, and executes none of these commits.
+        let process = federation.network.servers[0].process.take();
+        federation.commit_votes(commit_count, vote_count);
+        federation.network.servers[0].process = process;
+        federation.set_target(0);
+        expect_fork_halt(&mut federation, 0..4);
+    }
+}
+
+#[test]
+fn a_fork_halt_survives_a_power_loss_and_the_kept_log_still_spreads() {
+    let (mut federation, other) = create_branches([(2, 4), (3, 4)]);
+    federation.network.start(0);
+    expect_fork_halt(&mut federation, 0..4);
+    (0..4).for_each(|server| federation.network.stop(server));
+    for server in 0..4 {
+        federation.network.start(server);
+        assert!(federation.network.get_process(server).halt_reason.is_some());
+        federation.send_commit(server, federation.get_stored_index(server) + 1, &[], &[]);
+        federation.network.run_for(Duration::from_secs(60));
+        let process = federation.network.get_process(server);
+        assert!(process.checkpoints.is_empty() && !process.status.day_progress.is_signed);
+        federation.network.stop(server);
+    }
+    (1..4).for_each(|server| federation.network.servers[server].disk = MemoryDisk::new());
+    (0..4).for_each(|server| federation.network.start(server));
+    federation.network.run_until(|network| (1..4).all(|it| get_stored_index(network, it) == 4));
+    assert_eq!(federation.read_log(3), other.read_log(1));
+    expect_fork_halt(&mut federation, 0..4);
+}
+
+#[test]
+fn forged_certificates_prove_no_fork() {
+    let mut federation = TestFederation::start(4, 4);
+    federation.commit_votes(3, 4);
+    federation.network.link_model = Box::new(|sender, _, message| {
+        if let (0, LedgerMessage::LogRoot(certificate)) = (sender, message) {
+            certificate.checkpoint.log_size = Position(5);
+        }
+        LINK_DELAY
+    });
+    federation.network.restart(0);
+    federation.network.run_for(Duration::from_secs(5));
+    assert!((0..4).all(|server| federation.network.get_process(server).halt_reason.is_none()));
+}
+
+#[test]
+fn a_checkpoint_mismatch_survives_a_power_loss() {
+    let mut federation = TestFederation::start(4, 3);
+    federation.commit_votes(1, 2);
+    federation.network.start(3);
+    let event = federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, Position(1), b"");
+    federation.send_commit(3, 1, &[event], &[]);
+    let certificate = Box::new(federation.certificates[0].clone());
+    federation.send_request(3, LedgerRequest::Certify(certificate));
+    federation.network.restart(3);
+    let halt_reason = &federation.network.get_process(3).halt_reason;
+    assert!(matches!(halt_reason, Some(HaltReason::CheckpointMismatch(_))), "{halt_reason:?}");
+}
