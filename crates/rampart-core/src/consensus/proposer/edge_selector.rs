@@ -102,21 +102,15 @@ impl EdgeSelector {
         self.get_eligible(view, round)
     }
 
-    /// Returns the number of twins and vertices of `counted_authors`, up to `max_count`, that
-    /// [`Self::select_strong_parents`] would add to the own history for the sake of avoided authors,
-    /// and that few servers have announced. Every peer may have to fetch those from this server.
-    pub fn count_rare_additions(
-        &self,
-        view: &View,
-        round: Round,
-        counted_authors: ServerSet,
-        max_count: usize,
-    ) -> usize {
-        let (authors, mut count) = (self.find_completion(view, round) & self.avoided, 0);
+    /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the
+    /// own history for the sake of avoided authors, and that few servers have announced. Every peer may
+    /// have to fetch those from this server.
+    pub fn count_rare_additions(&self, view: &View, round: Round) -> usize {
+        let authors = self.find_completion(view, round) & self.avoided;
+        let (mut count, max_count) = (0, view.get_committee().get_max_faulty());
         for (round, nodes) in self.history.iter_additions(&view.dag, round, authors) {
             let is_rare = |it: &_| !self.announcements.is_common(view, (round, *it), self.avoided);
-            let first_versions = nodes.first_versions & counted_authors;
-            count += nodes.twins.len() + first_versions.iter().filter(is_rare).count();
+            count += nodes.twins.len() + nodes.first_versions.iter().filter(is_rare).count();
             if count >= max_count {
                 return max_count;
             }

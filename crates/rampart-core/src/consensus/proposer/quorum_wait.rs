@@ -12,17 +12,13 @@ use std::time::Duration;
 /// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
 /// out of their quorums. Those may be honest, and faulty authors then control the wait.
 const MAX_WAITING_SHARE: f64 = 0.125;
-/// The rounds of `f` authors' vertices that stay rare only if those authors hide them. Honest
-/// vertices are announced within two rounds.
-const HIDDEN_ROUND_COUNT: usize = 4;
 
 /// The wait of the next proposal, and the budget that all waits share.
 pub struct QuorumWait {
     /// Since when only held vertices complete the quorum.
     blocked_since: Option<Timestamp>,
-    /// From half an interval later on, the result of [`EdgeSelector::count_rare_additions`], and
-    /// whether those vertices are a hidden chain.
-    rare_additions: Option<(usize, bool)>,
+    /// The result of [`EdgeSelector::count_rare_additions`], from half an interval later on.
+    rare_count: Option<usize>,
     /// When the DAG last accepted a vertex that the quorum can use.
     arrived_at: Timestamp,
     /// The microseconds of [`MAX_WAITING_SHARE`].
@@ -34,7 +30,7 @@ impl QuorumWait {
     pub fn new() -> Self {
         Self {
             blocked_since: None,
-            rare_additions: None,
+            rare_count: None,
             arrived_at: Timestamp::ZERO,
             budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
         }
@@ -82,12 +78,12 @@ impl QuorumWait {
             let balance = self.get_balance(view, blocked_since);
             let duration = view.now.saturating_sub(short_wait_end).min(balance);
             self.budget.spend(duration.as_micros() as usize, view.now);
-            self.rare_additions = None;
+            self.rare_count = None;
         }
     }
 
     /// The wait is long only if it can keep avoided authors out of the quorum, and while vertices
-    /// still arrive. Before a hidden chain it needs no budget, because the honest vertices end it.
+    /// still arrive.
     fn compute_deadline(
         &mut self,
         view: &View,
@@ -102,19 +98,8 @@ impl QuorumWait {
         if view.now < short_wait_end || !(1..=expected.len()).contains(&missing_count) {
             return short_wait_end;
         }
-        let (count, is_hidden) = *self.rare_additions.get_or_insert_with(|| {
-            let (members, max_faulty) =
-                (view.context.federation.members, committee.get_max_faulty());
-            let count = |authors, limit| selector.count_rare_additions(view, round, authors, limit);
-            let hidden_count = HIDDEN_ROUND_COUNT * max_faulty.max(1);
-            (
-                count(members, max_faulty),
-                count(selector.get_avoided(), hidden_count) == hidden_count,
-            )
-        });
-        if is_hidden {
-            return blocked_since + view.timing.get_long_stall_timeout();
-        }
+        let count =
+            *self.rare_count.get_or_insert_with(|| selector.count_rare_additions(view, round));
         let duration =
             compute_fetch_duration(view, count).min(self.get_balance(view, blocked_since));
         (self.arrived_at + interval).min(short_wait_end + duration)

@@ -376,31 +376,6 @@ fn the_wait_for_a_quorum_grows_with_the_rare_vertices_that_it_keeps_out() {
 }
 
 #[test]
-fn a_hidden_chain_of_four_rounds_completes_no_quorum_while_honest_vertices_are_expected() {
-    for (hidden_round_count, is_exposed) in [(2, true), (4, false)] {
-        let mut proposer = TestProposer::with_size(31);
-        let avoided: ServerSet = (21..31).map(ServerIndex).collect();
-        let mut vertices = proposer.sign_reports(&[], 20, avoided);
-        for _ in 0..hidden_round_count {
-            let own_vertex = proposer.propose_after(&vertices).unwrap();
-            assert_eq!(own_vertex.get_strong_parents().len(), 21);
-            let dag = proposer.server.get_dag();
-            let own_parent = dag.get_first_version(own_vertex.round - 1, ServerIndex(0)).unwrap();
-            let [trusted, hidden] = [20, 30].map(|count| {
-                let parents = [std::slice::from_ref(own_parent), &vertices[..count]].concat();
-                proposer.sign_reports(&parents, 20, avoided)
-            });
-            vertices = [&trusted[..20], &hidden[20..]].concat();
-        }
-        let late_vertex = vertices.remove(0);
-        assert!(proposer.propose_after(&vertices).is_none());
-        let proposal = (0..20).find_map(|_| proposer.propose_with_delay(ROUND_DURATION, &[]));
-        assert_eq!(proposal.is_some(), is_exposed, "{hidden_round_count} hidden rounds");
-        assert!(is_exposed || proposer.propose_after(&[late_vertex]).is_some());
-    }
-}
-
-#[test]
 fn the_wait_for_a_quorum_ends_an_interval_after_the_last_arrival() {
     assert_eq!(count_wait_steps(10, 0, false), 2);
 }
