@@ -159,8 +159,9 @@ fn forks_that_fill_one_servers_budget_reach_the_others_after_everyone_restarts()
     Ok(())
 }
 
-#[test]
-fn excluded_liar_still_completes_a_round_that_a_joiner_skipped() -> TestResult {
+/// An honest server returns while the quorum of the returned round needs an excluded liar, which
+/// then stops. `has_proof` selects whether the joiner knows of the exclusion when it first proposes.
+fn join_beside_excluded_liar(has_proof: bool) -> TestResult<(Simulation, Round)> {
     let mut simulation = start_simulation(create_liar_scenario(4, &[]))?;
     let (liar, all) = (ServerIndex(3), build_set(0..4));
     simulation.crash_server(ServerIndex(2), CrashKind::PowerLoss);
@@ -173,13 +174,23 @@ fn excluded_liar_still_completes_a_round_that_a_joiner_skipped() -> TestResult {
     simulation
         .run_until("the next round starts", |it| have_proposed(it, build_set(0..2), round + 1))?;
 
-    // The joiner signs nothing until it has the proof too.
+    // The joiner signs nothing until it has the DAG.
     let rule =
         LinkRule::new(all, build_set([2]), LinkEffect::Hold).with_selector(is_recovery_reply);
     let rule = simulation.add_rule(rule);
+    let is_proof = |message: &Message| {
+        matches!(message, Message::Consensus(ConsensusMessage::Equivocation(_)))
+    };
+    let proof_rule = LinkRule::new(all, build_set([2]), LinkEffect::Hold).with_selector(is_proof);
+    let proof_rule = simulation.add_rule(proof_rule);
     simulation.start_server(ServerIndex(2))?;
     simulation
         .run_until("the joiner has the DAG", |it| get_view(it, 2).consensus.round == round)?;
+    if !has_proof {
+        simulation.remove_rule(rule);
+        simulation.run_until("the joiner proposes", |it| get_view(it, 2).proposed_round > round)?;
+    }
+    simulation.remove_rule(proof_rule);
     // The joiner has fetched whichever version reached its peers first.
     for version in find_vertices(&simulation, build_set([3]), round).iter().chain([&twin]) {
         liars.send_vertex(&mut simulation, version, build_set([2]))?;
@@ -190,13 +201,27 @@ fn excluded_liar_still_completes_a_round_that_a_joiner_skipped() -> TestResult {
     liars.stop_liars(&mut simulation);
     simulation.remove_rule(rule);
     simulation.converge()?;
+    Ok((simulation, round))
+}
 
+#[test]
+fn excluded_liar_still_completes_a_round_that_a_joiner_skipped() -> TestResult {
+    let (simulation, round) = join_beside_excluded_liar(false)?;
     assert!(find_vertices(&simulation, build_set([2]), round).is_empty());
     let children = find_vertices(&simulation, build_set(0..3), round + 1);
     assert!(
         children.len() == 3
-            && children.iter().all(|child| child.get_strong_parents().contains(liar))
+            && children.iter().all(|child| child.get_strong_parents().contains(ServerIndex(3)))
     );
+    Ok(())
+}
+
+#[test]
+fn joiner_fills_a_round_whose_quorum_would_need_an_excluded_liar() -> TestResult {
+    let (simulation, round) = join_beside_excluded_liar(true)?;
+    assert_eq!(find_vertices(&simulation, build_set([2]), round).len(), 1);
+    let children = find_vertices(&simulation, build_set([2]), round + 1);
+    assert_eq!(children[0].get_strong_parents(), build_set(0..3));
     Ok(())
 }
 

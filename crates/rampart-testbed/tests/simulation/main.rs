@@ -5,6 +5,8 @@ mod bandwidth;
 mod certificates;
 mod days;
 mod delays;
+mod distance;
+mod exclusions;
 mod forks;
 mod heavy_histories;
 mod lies;

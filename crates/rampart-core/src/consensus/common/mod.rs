@@ -11,6 +11,6 @@ pub use interface::{
     Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
     ConsensusStatus, ForwardHeader, PayloadPurpose, ResumeCause, RoundSummary,
 };
-pub use timing::Timing;
+pub use timing::{LONG_STALL_TIMEOUT_COUNT, Timing};
 pub use verification_job::{VerificationJob, VerificationResult};
 pub use view::View;

@@ -2,21 +2,29 @@
 
 use super::interface::ConsensusConfig;
 use crate::Timestamp;
+use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use rampart_types::Round;
 use std::time::Duration;
 
+/// The rounds in a stall timeout.
+const STALL_ROUND_COUNT: u32 = 5;
 /// The smallest stall timeout, which keeps scheduling noise from causing broadcasts.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// The stall timeouts in [`Timing::get_long_stall_timeout`].
-const LONG_STALL_TIMEOUT_COUNT: u32 = 16;
+pub const LONG_STALL_TIMEOUT_COUNT: u32 = 16;
 /// The smallest repair interval.
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(10);
 /// The limit of the round estimate, in idle intervals, so that timeouts recover after an outage.
 const MAX_ROUND_IN_IDLE_INTERVALS: u32 = 10;
 /// The `gc_depth` rounds last at least this many round trips to the farthest peer.
 const MIN_ROUND_TRIPS_IN_GC_DEPTH: u32 = 6;
-/// The longest round trip that pacing allows for, which bounds the gain from a false one.
-const MAX_PACED_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// The [`PENDING_WINDOW_ROUNDS`] last at least this many of them: those that the fetch of a twin takes.
+const MIN_ROUND_TRIPS_IN_WINDOW: u32 = 3;
+/// The limit up to which a peer can lengthen the pacing interval: the default of 400 servers. With
+/// the default `gc_depth` it covers a round trip of 1 s.
+const MAX_DISTANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The longest round trip in [`Timing::get_configured_round_duration`], which bounds the gain from a false one.
+const MAX_CONFIGURED_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// A round lasts at least this many times as long as the consensus thread waits for a core in it.
 const CPU_WAIT_FACTOR: u32 = 4;
 
@@ -116,8 +124,9 @@ impl Timing {
     /// within a few of its round trips, that peer could neither join nor get a vertex committed.
     pub fn set_longest_round_trip(&mut self, round_trip: Duration, gc_depth: u64) {
         self.longest_round_trip = round_trip;
-        self.distance_interval =
-            round_trip.min(MAX_PACED_ROUND_TRIP) * MIN_ROUND_TRIPS_IN_GC_DEPTH / gc_depth as u32;
+        self.distance_interval = (round_trip / gc_depth as u32 * MIN_ROUND_TRIPS_IN_GC_DEPTH)
+            .max(round_trip / PENDING_WINDOW_ROUNDS as u32 * MIN_ROUND_TRIPS_IN_WINDOW)
+            .min(MAX_DISTANCE_INTERVAL);
     }
 
     /// Returns when the quorum round last increased.
@@ -143,7 +152,7 @@ impl Timing {
 
     /// Returns the duration of a round that only `round_interval` and the distances between servers limit.
     pub fn get_configured_round_duration(&self) -> Duration {
-        self.config.round_interval.max(self.longest_round_trip.min(MAX_PACED_ROUND_TRIP) / 2)
+        self.config.round_interval.max(self.longest_round_trip.min(MAX_CONFIGURED_ROUND_TRIP) / 2)
     }
 
     /// Returns the duration of a round that CPU time also limits, with half of the wait for stragglers.
@@ -170,7 +179,13 @@ impl Timing {
 
     /// Returns the time without progress after which this server repeats its requests to all peers.
     pub fn get_stall_timeout(&self) -> Duration {
-        (self.get_round_duration() * 5).max(MIN_STALL_TIMEOUT)
+        (self.get_round_duration() * STALL_ROUND_COUNT).max(MIN_STALL_TIMEOUT)
+    }
+
+    /// Returns the stall timeout of rounds that only pacing limits. A wait that delays a round uses
+    /// this value, because it would otherwise lengthen the next wait.
+    pub fn get_paced_stall_timeout(&self) -> Duration {
+        (self.get_pacing_interval() * STALL_ROUND_COUNT).max(MIN_STALL_TIMEOUT)
     }
 
     /// Returns a time that covers the fetch of `f` twins from every peer.

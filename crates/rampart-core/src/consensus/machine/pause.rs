@@ -5,6 +5,7 @@ use super::Consensus;
 use crate::consensus::committer::{CoinExchange, Committer};
 use crate::consensus::common::ConsensusCounters;
 use crate::consensus::dag::Closure;
+use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use rampart_types::{CommitIndex, ResumeState, Round, ServerSet};
 
 /// The latest checkpoint that the ledger has stored.
@@ -27,10 +28,10 @@ impl Consensus {
         self.get_uncertified_depth() >= 2 && !(self.is_pause_lifted() && self.may_propose())
     }
 
-    /// Returns whether `f + 1` authors are more than `max_lag_rounds` ahead, so that a proposal is
-    /// useless. During a lifted pause it never is, because the DAG would be full without it.
-    pub(super) fn is_too_late_to_propose(&self, max_lag_rounds: u64) -> bool {
-        self.network_round > self.view.dag.get_quorum_round() + max_lag_rounds
+    /// Returns whether `f + 1` authors are more than [`PENDING_WINDOW_ROUNDS`] ahead, so that a
+    /// proposal is useless. During a lifted pause it never is, because the DAG would be full without it.
+    pub(super) fn is_too_late_to_propose(&self) -> bool {
+        self.network_round > self.view.dag.get_quorum_round() + PENDING_WINDOW_ROUNDS
             && !self.is_pause_lifted()
     }
 

@@ -3,7 +3,6 @@
 use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::proposer::ProposalWait;
-use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use rampart_types::Round;
 use std::time::Duration;
 
@@ -57,7 +56,7 @@ impl Consensus {
             && has_joined
             && dag.get_quorum_round() >= self.recovery.get_signing_floor()
             && !self.is_paused()
-            && !self.is_too_late_to_propose(PENDING_WINDOW_ROUNDS)
+            && !self.is_too_late_to_propose()
             && !self.catch_up.is_following()
     }
 

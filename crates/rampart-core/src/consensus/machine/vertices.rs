@@ -3,14 +3,13 @@
 use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::proposer::{ProposalWait, find_excluded_parents};
-use crate::consensus::synchronizer::{compute_window, gossip_proof, supply_proof, verify_proof};
+use crate::consensus::synchronizer::{
+    ROUND_FETCH_LAG, compute_window, gossip_proof, supply_proof, verify_proof,
+};
 use crate::protocol::{ConsensusMessage, Payload, WalRecord};
 use rampart_types::{Round, ServerIndex, Vertex, VertexId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// The number of rounds by which `f + 1` authors may be ahead for a proposal to be of any use.
-const MAX_PROPOSAL_LAG_ROUNDS: u64 = 3;
 
 impl Consensus {
     /// Verifies the received vertices, and adds those whose parents are accepted to the DAG.
@@ -71,19 +70,21 @@ impl Consensus {
 
     /// Signs the next vertex if it is due, and returns what the one after it waits for.
     pub(super) fn propose_vertex(&mut self) -> ProposalWait {
-        if !self.may_propose()
-            || self.is_too_late_to_propose(MAX_PROPOSAL_LAG_ROUNDS)
-            || self.effects.is_writing()
-        {
+        if !self.may_propose() || self.effects.is_writing() {
             return ProposalWait::Input;
         }
         let backlog_deadline = self.batches.get_backlog_deadline();
         let signing_floor = self.recovery.get_signing_floor();
-        let parents =
-            match self.proposer.select_parents(&self.view, backlog_deadline, signing_floor) {
-                Ok(parents) => parents,
-                Err(wait) => return wait,
-            };
+        let paused_peers = self.batch_pauses.get_paused_peers();
+        let parents = match self.proposer.select_parents(
+            &self.view,
+            backlog_deadline,
+            signing_floor,
+            paused_peers,
+        ) {
+            Ok(parents) => parents,
+            Err(wait) => return wait,
+        };
         let is_expected = || !self.proposer.find_expected(&self.view, parents.0 - 1).is_empty();
         let mut plan =
             match self.attestations.plan_edges(&self.view, parents, signing_floor, is_expected) {
@@ -131,7 +132,7 @@ impl Consensus {
                 self.proposer.get_avoided(),
             );
             let find_exhausted = || self.synchronizer.find_exhausted(view);
-            let is_lagging = self.network_round > view.get_base_round() + MAX_PROPOSAL_LAG_ROUNDS;
+            let is_lagging = self.network_round > view.get_base_round() + ROUND_FETCH_LAG;
             let pipeline_starts = match is_lagging {
                 true => self.synchronizer.list_pipeline_starts(view),
                 false => BTreeMap::new(),

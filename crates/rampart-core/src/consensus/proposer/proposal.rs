@@ -168,6 +168,7 @@ impl Proposer {
 
     /// Returns the round and the strong parents of the next vertex if it is due, and the caller must
     /// then call [`Self::sign_vertex`]. The quorum round must have reached `signing_floor` (R2).
+    /// No quorum waits for `paused_peers`.
     ///
     /// A server that is behind skips to the highest round with a quorum of eligible vertices. It
     /// skips no round because of held ones, since that round would then lack a quorum without them.
@@ -176,6 +177,7 @@ impl Proposer {
         view: &View,
         backlog_deadline: Timestamp,
         signing_floor: Round,
+        paused_peers: ServerSet,
     ) -> Result<(Round, ServerSet), ProposalWait> {
         let due_at = self.get_due_time(view);
         let (quorum_round, own_round) = (view.dag.get_quorum_round(), view.get_own_round());
@@ -191,8 +193,7 @@ impl Proposer {
         }
         self.suspicion.count_missing_edges(view);
         self.selector.classify_vertices(view, self.suspicion.find_avoided(view));
-        let filled_count = if self.creation_times.is_empty() { 0 } else { MAX_FILLED_ROUND_COUNT };
-        let lowest_round = (quorum_round - filled_count)
+        let lowest_round = (quorum_round - MAX_FILLED_ROUND_COUNT)
             .max(own_round.max(signing_floor).max(view.dag.get_floor() + 1))
             .min(quorum_round);
         let has_quorum = |round: &Round| {
@@ -202,7 +203,8 @@ impl Proposer {
         let round = eligible_round.unwrap_or(lowest_round);
         if eligible_round.is_none() {
             let expected = (round, self.find_expected(view, round));
-            let timeout_at = self.quorum_wait.poll_deadline(view, &self.selector, expected);
+            let timeout_at =
+                self.quorum_wait.poll_deadline(view, &self.selector, expected, paused_peers);
             if timeout_at.is_some() {
                 return Err(ProposalWait::Quorum { round, timeout_at });
             }

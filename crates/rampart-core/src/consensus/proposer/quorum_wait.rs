@@ -4,7 +4,8 @@
 
 use super::edge_selector::EdgeSelector;
 use crate::Timestamp;
-use crate::consensus::common::View;
+use crate::consensus::common::{LONG_STALL_TIMEOUT_COUNT, View};
+use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::link::TokenBucket;
 use rampart_types::{Round, ServerIndex, ServerSet};
 use std::time::Duration;
@@ -21,6 +22,9 @@ pub struct QuorumWait {
     rare_count: Option<usize>,
     /// When the DAG last accepted a vertex that the quorum can use.
     arrived_at: Timestamp,
+    /// The latest round in which a wait for connected peers has timed out. No wait starts again for
+    /// a peer that has not reached it.
+    timed_out_round: Round,
     /// The microseconds of [`MAX_WAITING_SHARE`].
     budget: TokenBucket,
 }
@@ -32,6 +36,7 @@ impl QuorumWait {
             blocked_since: None,
             rare_count: None,
             arrived_at: Timestamp::ZERO,
+            timed_out_round: Round(0),
             budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
         }
     }
@@ -42,11 +47,13 @@ impl QuorumWait {
     }
 
     /// Returns the end of the wait for the `expected` vertices of `round`, unless it has ended.
+    /// `paused_peers` download the log, and propose nothing.
     pub fn poll_deadline(
         &mut self,
         view: &View,
         selector: &EdgeSelector,
         (round, expected): (Round, ServerSet),
+        paused_peers: ServerSet,
     ) -> Option<Timestamp> {
         let blocked_since = *self.blocked_since.get_or_insert(view.now);
         let (avoided, excluded) = (selector.get_avoided(), view.get_excluded());
@@ -56,13 +63,23 @@ impl QuorumWait {
             vertex.is_some_and(|it| !(it.get_strong_parents() & excluded).is_empty())
         };
         let carriers: ServerSet = avoided.iter().filter(has_excluded_parent).collect();
+        let lowest_round = self.timed_out_round.max(round - PENDING_WINDOW_ROUNDS);
+        let is_proposing =
+            |peer: &ServerIndex| view.authors.get_latest_round(*peer) >= lowest_round;
+        let peers =
+            (view.peers.get_reachable() - paused_peers).iter().filter(is_proposing).collect();
+        let timeout = view.timing.get_paced_stall_timeout();
         // The honest vertices end the first two waits, so those need no budget.
         let deadline = if next_count >= view.get_committee().get_weak_quorum() {
             return None;
-        } else if can_replace_authors(view, round, excluded) {
-            blocked_since + view.timing.get_long_stall_timeout()
-        } else if can_replace_authors(view, round, excluded | carriers) {
-            blocked_since + view.timing.get_stall_timeout()
+        } else if can_replace_authors(view, round, excluded, peers) {
+            let deadline = blocked_since + timeout * LONG_STALL_TIMEOUT_COUNT;
+            if view.now >= deadline {
+                self.timed_out_round = round;
+            }
+            deadline
+        } else if can_replace_authors(view, round, excluded | carriers, peers) {
+            blocked_since + timeout
         } else if expected.is_empty() {
             return None;
         } else {
@@ -120,11 +137,11 @@ fn compute_fetch_duration(view: &View, vertex_count: usize) -> Duration {
         + interval * 4 * vertex_count as u32 / view.get_committee().get_max_faulty().max(1) as u32
 }
 
-/// Returns whether the quorum of `round` needs `authors` only because connected peers lag.
+/// Returns whether the quorum of `round` needs `authors` only because some of `peers` lag.
 /// The twins behind `authors` cost those peers three round trips a round, so they catch up only if the others wait.
-fn can_replace_authors(view: &View, round: Round, authors: ServerSet) -> bool {
+fn can_replace_authors(view: &View, round: Round, authors: ServerSet, peers: ServerSet) -> bool {
     let accepted = view.dag.get_authors(round);
-    let possible = accepted | (view.peers.get_reachable() - view.dag.get_authors(round + 1));
+    let possible = accepted | (peers - view.dag.get_authors(round + 1));
     let has_quorum = |set: ServerSet| (set - authors).len() >= view.get_committee().get_quorum();
     round > Round(0) && !has_quorum(accepted) && has_quorum(possible)
 }

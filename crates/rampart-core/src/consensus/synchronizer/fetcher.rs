@@ -15,8 +15,8 @@ use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// The number of rounds behind `f + 1` authors at which whole rounds are fetched.
-const ROUND_FETCH_LAG: u64 = 3;
+/// The number of rounds behind `f + 1` authors from which requests cover many rounds at a time.
+pub const ROUND_FETCH_LAG: u64 = 3;
 /// The number of rounds below the base round in which a pending vertex does not suspend its author.
 const RECENT_ROUND_COUNT: u64 = 2;
 /// The limit on the peers that are asked for one parent at a time.

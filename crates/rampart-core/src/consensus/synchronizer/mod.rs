@@ -9,6 +9,7 @@ mod proofs;
 mod replies;
 mod version_check;
 
+pub use fetcher::ROUND_FETCH_LAG;
 pub use intake::{PENDING_WINDOW_ROUNDS, Synchronizer, compute_window};
 pub use proofs::{gossip_proof, resend_proofs, supply_proof, verify_proof};
 pub use replies::answer_vertex_request;

@@ -1,0 +1,169 @@
+//! Distant and slow honest servers beside other faults, under lasting load and with the default `gc_depth`.
+
+use crate::support::*;
+use rampart_core::consensus::{Admission, ConsensusConfig};
+use rampart_core::ledger::LedgerConfig;
+use rampart_testbed::byzantine::Behaviour;
+use rampart_testbed::simulator::{
+    CrashKind, LinkEffect, LinkRule, NetworkModel, Scenario, Simulation,
+};
+use rampart_types::{Parameters, ServerIndex};
+use std::time::Duration;
+
+const DISTANT_SERVER: ServerIndex = ServerIndex(0);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// The default of `freshness_bound_ms`, and the promised latency.
+const MAX_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns servers with default settings in one data centre, of which the last `liar_count` lie.
+pub fn create_nearby_scenario(
+    server_count: usize,
+    liar_count: usize,
+    behaviours: &[Behaviour],
+) -> Scenario {
+    let mut scenario = create_scenario(server_count);
+    let liars = scenario.committee.iter().skip(server_count - liar_count);
+    scenario.liars = liars.map(|liar| (liar, behaviours.to_vec())).collect();
+    scenario.parameters = Parameters { day_iterations: 64, ..Parameters::default() };
+    scenario.consensus_config = ConsensusConfig::for_committee(scenario.committee);
+    scenario.ledger_config = LedgerConfig::default();
+    scenario.network = NetworkModel::Random {
+        max_link_delay: Duration::from_millis(10),
+        mean_jitter: Duration::from_micros(200),
+    };
+    for hardware in &mut scenario.hardware {
+        hardware.max_poll_delay = Duration::from_micros(500);
+        hardware.mean_operation_duration = Duration::from_micros(500);
+    }
+    scenario.load.events_per_second = 200.0;
+    scenario.load.busiest_server_share = 0.0;
+    scenario
+}
+
+/// Starts `scenario` with a round trip of `round_trip_ms` to [`DISTANT_SERVER`], and runs it for 4 s.
+fn start_with_distance(scenario: Scenario, round_trip_ms: u64) -> TestResult<Simulation> {
+    let mut simulation = Simulation::new(scenario)?;
+    let round_trip = Duration::from_millis(round_trip_ms);
+    let distant = build_set([DISTANT_SERVER.0]);
+    let others = simulation.get_scenario().committee.to_set() - distant;
+    for (senders, recipients) in [(distant, others), (others, distant)] {
+        simulation.add_rule(LinkRule::new(senders, recipients, LinkEffect::Delay(round_trip / 2)));
+    }
+    for peer in others.iter() {
+        simulation.report_round_trip(DISTANT_SERVER, peer, round_trip);
+        simulation.report_round_trip(peer, DISTANT_SERVER, round_trip);
+    }
+    simulation.run_for(Duration::from_secs(4))?;
+    Ok(simulation)
+}
+
+/// Runs for `seconds`, and returns the longest time in which `server` served no new commit.
+pub fn measure_longest_pause(
+    simulation: &mut Simulation,
+    server: u16,
+    seconds: u64,
+) -> TestResult<Duration> {
+    let (mut longest_pause, mut pause) = (Duration::ZERO, Duration::ZERO);
+    let end_time = simulation.get_time() + Duration::from_secs(seconds);
+    while simulation.get_time() < end_time {
+        let index = get_view(simulation, server).get_served_index();
+        simulation.run_for(SAMPLE_INTERVAL)?;
+        let has_advanced = get_view(simulation, server).get_served_index() > index;
+        pause = if has_advanced { Duration::ZERO } else { pause + SAMPLE_INTERVAL };
+        longest_pause = longest_pause.max(pause);
+    }
+    Ok(longest_pause)
+}
+
+/// Runs for 10 s, and then checks for 10 s that [`DISTANT_SERVER`] is `current`, admits events and
+/// downloads nothing, and that one of its events is saved in time.
+fn assert_participation(simulation: &mut Simulation, case: &str) -> TestResult {
+    simulation.run_for(Duration::from_secs(10))?;
+    let catch_up_index = get_view(simulation, DISTANT_SERVER.0).catch_up_index;
+    let (started_at, event) = (simulation.get_time(), simulation.submit_event(DISTANT_SERVER));
+    while simulation.get_time() < started_at + 2 * MAX_DELAY {
+        simulation.run_for(SAMPLE_INTERVAL)?;
+        let (now, view) = (simulation.get_time(), get_view(simulation, DISTANT_SERVER.0));
+        let age = view.fresh_at.map(|fresh_at| now - fresh_at);
+        assert!(age.is_some_and(|age| age < MAX_DELAY), "{case}: not current, age {age:?}");
+        assert_eq!(view.consensus.admission, Admission::Open, "{case}: at {now:?}");
+        assert_eq!(view.catch_up_index, catch_up_index, "{case}: a download at {now:?}");
+        let position =
+            event.as_ref().map(|it| simulation.get_checker().find_position(&it.get_id()));
+        assert!(now < started_at + MAX_DELAY || position.flatten().is_some(), "{case}: unsaved");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_beside_a_distant_server_pauses_no_commit() -> TestResult {
+    for round_trip_ms in [300, 400, 1000] {
+        let mut simulation = start_with_distance(create_nearby_scenario(4, 0, &[]), round_trip_ms)?;
+        simulation.run_for(Duration::from_secs(4))?;
+        simulation.stop_server(ServerIndex(1));
+        let pause = measure_longest_pause(&mut simulation, 3, 12)?;
+        assert!(pause < Duration::from_secs(3), "{round_trip_ms} ms: {pause:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_beside_a_briefly_held_uplink_pauses_no_commit() -> TestResult {
+    let mut scenario = create_nearby_scenario(4, 0, &[]);
+    scenario.consensus_config.round_interval = Duration::from_millis(200);
+    let mut simulation = start_with_distance(scenario, 0)?;
+    let rule =
+        simulation.add_rule(LinkRule::new(build_set([0]), build_set(1..4), LinkEffect::Hold));
+    simulation.run_for(Duration::from_millis(1700))?;
+    simulation.crash_server(ServerIndex(1), CrashKind::Kill);
+    simulation.run_for(Duration::from_millis(300))?;
+    simulation.remove_rule(rule);
+    let pause = measure_longest_pause(&mut simulation, 3, 20)?;
+    assert!(pause < Duration::from_secs(2), "{pause:?}");
+    Ok(())
+}
+
+#[test]
+fn a_distant_server_participates_with_f_cut_links() -> TestResult {
+    for (server_count, round_trip_ms) in [(7, 150), (4, 400), (7, 1000)] {
+        let scenario = create_nearby_scenario(server_count, 0, &[]);
+        let peers = build_set(1..=scenario.committee.get_max_faulty() as u16);
+        let mut simulation = start_with_distance(scenario, round_trip_ms)?;
+        simulation.add_rule(LinkRule::new(build_set([0]), peers, LinkEffect::Disconnect));
+        assert_participation(&mut simulation, &format!("{round_trip_ms} ms"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_distant_server_participates_beside_f_liars() -> TestResult {
+    for behaviour in [Behaviour::Censor, Behaviour::RevealToOne] {
+        for round_trip_ms in [300, 1000] {
+            let scenario = create_nearby_scenario(4, 1, &[behaviour]);
+            let mut simulation = start_with_distance(scenario, round_trip_ms)?;
+            assert_participation(&mut simulation, &format!("{behaviour:?}, {round_trip_ms} ms"))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_distant_server_leaves_the_download_after_a_pause() -> TestResult {
+    for (round_trip_ms, pause_seconds) in [(200, 2), (300, 2), (600, 6), (1000, 10)] {
+        let mut scenario = create_nearby_scenario(7, 0, &[]);
+        scenario.load.events_per_second = 400.0;
+        let mut simulation = start_with_distance(scenario, round_trip_ms)?;
+        simulation.pause_server(DISTANT_SERVER);
+        simulation.run_for(Duration::from_secs(pause_seconds))?;
+        simulation.resume_server(DISTANT_SERVER);
+        simulation.run_for(Duration::from_millis(round_trip_ms * 5))?;
+        assert_participation(&mut simulation, &format!("{round_trip_ms} ms"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_server_with_a_round_trip_of_a_second_participates() -> TestResult {
+    let mut simulation = start_with_distance(create_nearby_scenario(4, 0, &[]), 1000)?;
+    assert_participation(&mut simulation, "1000 ms")
+}

@@ -1,0 +1,58 @@
+//! Late honest servers beside an excluded author (V7, V8).
+
+use crate::distance::{create_nearby_scenario, measure_longest_pause};
+use crate::support::*;
+use rampart_core::protocol::Message;
+use rampart_testbed::byzantine::Behaviour;
+use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
+use rampart_types::ServerIndex;
+use std::time::Duration;
+
+/// Runs `server_count` servers with rounds of `round_interval_ms` until the last one is excluded.
+fn start_with_exclusion(server_count: usize, round_interval_ms: u64) -> TestResult<Simulation> {
+    let mut scenario = create_nearby_scenario(server_count, 1, &[Behaviour::Equivocate]);
+    scenario.consensus_config.round_interval = Duration::from_millis(round_interval_ms);
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    assert_eq!(get_view(&simulation, 2).consensus.equivocations.len(), 1);
+    Ok(simulation)
+}
+
+#[test]
+fn two_servers_that_restart_together_pause_no_commit() -> TestResult {
+    let mut simulation = start_with_exclusion(7, 150)?;
+    let restarted = build_set(0..2);
+    restarted.iter().for_each(|server| simulation.crash_server(server, CrashKind::Kill));
+    simulation.run_for(Duration::from_secs(2))?;
+    // They have the DAG before they may sign.
+    let effect = LinkEffect::Delay(Duration::from_secs(1));
+    let rule = LinkRule::new(build_set(0..7), restarted, effect);
+    simulation.add_rule(rule.with_selector(is_recovery_reply));
+    restarted.iter().try_for_each(|server| simulation.start_server(server))?;
+    let pause = measure_longest_pause(&mut simulation, 3, 15)?;
+    assert!(pause < Duration::from_secs(2), "{pause:?}");
+    Ok(())
+}
+
+#[test]
+fn no_round_waits_for_a_server_that_downloads_the_log() -> TestResult {
+    let mut simulation = start_with_exclusion(4, 50)?;
+    simulation.crash_server(ServerIndex(0), CrashKind::Kill);
+    simulation.run_for(Duration::from_secs(10))?;
+    let rule = LinkRule::new(build_set(1..4), build_set([0]), LinkEffect::Hold);
+    simulation.add_rule(rule.with_selector(|message| matches!(message, Message::Ledger(_))));
+    simulation.start_server(ServerIndex(0))?;
+    let pause = measure_longest_pause(&mut simulation, 1, 15)?;
+    assert!(pause < Duration::from_secs(1), "{pause:?}");
+    Ok(())
+}
+
+#[test]
+fn rounds_wait_only_once_for_a_frozen_server() -> TestResult {
+    let mut simulation = start_with_exclusion(4, 50)?;
+    simulation.pause_server(ServerIndex(0));
+    simulation.run_for(Duration::from_secs(6))?;
+    let pause = measure_longest_pause(&mut simulation, 1, 10)?;
+    assert!(pause < Duration::from_secs(1), "{pause:?}");
+    Ok(())
+}
