@@ -202,6 +202,38 @@ fn cheater_and_absentee_are_named_and_the_others_continue() {
 }
 
 #[test]
+fn retry_refuses_to_exclude_more_absent_participants_than_may_be_faulty() {
+    let operators = Operators::new();
+    operators.run_step("deal", "first", &NAMES[..2]);
+    let retry = "genesis retry --dir first --output-dir second";
+    operators.assert_failure(retry, "2 participants are absent, but at most 1");
+    assert_eq!(operators.run(&format!("{retry} --exclude-all-absent"))["participant_count"], 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue K20")]
+fn a_participant_whose_dealing_a_relay_withholds_keeps_its_seat() {
+    let operators = Operators::new();
+    operators.run_step("deal", "first", &NAMES);
+    fs::remove_file(operators.get_path("first/dealings/3.json")).unwrap();
+    let (is_success, result) = operators.execute("genesis retry --dir first --output-dir second");
+    assert!(!is_success || result["participant_count"] == 4, "known issue K20: {result}");
+}
+
+#[test]
+fn finish_restores_a_home_from_the_operator_keys() {
+    let operators = Operators::new();
+    for step in ["deal", "review", "finish"] {
+        operators.run_step(step, "first", &NAMES);
+    }
+    for path in ["ada/accounts.bin", "bo/config.toml", "bo/keys/server.json", "cy/config.toml"] {
+        fs::remove_file(operators.get_path(path)).unwrap();
+    }
+    fs::remove_file(operators.get_path("cy/genesis.json")).unwrap();
+    operators.finish_federation("first", &NAMES);
+}
+
+#[test]
 fn missing_truncated_and_replaced_files_are_reported() {
     let operators = Operators::new();
     operators.assert_failure("genesis retry --dir first --output-dir second", "would remain");

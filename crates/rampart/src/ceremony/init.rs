@@ -67,7 +67,7 @@ fn get_secrets_path(home: &Home) -> PathBuf {
 
 /// A public address often belongs to a router, so only a loopback address is bound as given.
 /// A name may resolve to either protocol, and `[::]` accepts both.
-fn select_listen_address(address: &PeerAddress) -> SocketAddr {
+pub(super) fn select_listen_address(address: &PeerAddress) -> SocketAddr {
     match address.as_str().parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address,
         Ok(SocketAddr::V4(address)) => (Ipv4Addr::UNSPECIFIED, address.port()).into(),

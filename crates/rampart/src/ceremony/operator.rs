@@ -2,7 +2,7 @@
 
 use super::{
     directory::{CeremonyDirectory, DEALINGS, REVIEWS},
-    init::read_operator_secrets,
+    init::{read_operator_secrets, select_listen_address},
     report::{describe_plan, explain_error},
 };
 use crate::{cluster::calibrate_day_iterations, output::Output};
@@ -129,7 +129,8 @@ impl Participant {
         Ok(())
     }
 
-    /// Writes the genesis file last, so that an interrupted installation can be repeated.
+    /// Writes the genesis file last, so that an interrupted installation can be repeated. A
+    /// later call restores the files that are lost.
     fn install_federation(&self, federation: &Federation, secrets: &ServerSecrets) -> Result<()> {
         let (home, directory) = (&self.home, &self.directory);
         let is_installed = home.get_genesis_path().exists();
@@ -140,13 +141,19 @@ impl Participant {
                 "{} already belongs to federation {installed_id}",
                 home.get_directory().display()
             );
-        } else {
-            if let Some(bytes) = directory.read_accounts()? {
-                let path = home.get_accounts_path();
-                replace_file(&path, &bytes[..])
-                    .with_context(|| format!("cannot write {}", path.display()))?;
-            }
-            let peers = directory.parse_peer_addresses()?;
+        }
+        let accounts_path = home.get_accounts_path();
+        if (!is_installed || home.open_accounts(federation).is_err())
+            && let Some(bytes) = directory.read_accounts()?
+        {
+            replace_file(&accounts_path, &bytes[..])
+                .with_context(|| format!("cannot write {}", accounts_path.display()))?;
+        }
+        let peers = directory.parse_peer_addresses()?;
+        if !home.get_config_path().exists() {
+            let peer_listen_address = select_listen_address(&peers[self.index.as_usize()]);
+            home.write_config(&Config { peers, peer_listen_address, ..Config::default() })?;
+        } else if !is_installed {
             home.write_config(&Config { peers, ..home.read_config()? })?;
         }
         if !home.get_secrets_path().exists() {

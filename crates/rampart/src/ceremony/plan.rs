@@ -67,6 +67,10 @@ pub struct RetryArguments {
     /// Exclude only the participants that cheated
     #[arg(long)]
     keep_absent: bool,
+    /// Exclude the absent participants even if they are a third or more. First confirm with each
+    /// that no relay has withheld its files
+    #[arg(long, conflicts_with = "keep_absent")]
+    exclude_all_absent: bool,
 }
 
 impl DayArguments {
@@ -113,6 +117,15 @@ pub(super) fn run_retry(arguments: RetryArguments, output: Output) -> Result<()>
     ensure!(
         faults.len() < ceremony.get_committee().get_size(),
         "no participant would remain:\n{}",
+        describe_faults(ceremony, &faults)
+    );
+    let absent_count = faults.values().filter(|fault| fault.is_absence()).count();
+    let max_faulty = ceremony.get_committee().get_max_faulty();
+    ensure!(
+        absent_count <= max_faulty || arguments.exclude_all_absent,
+        "{absent_count} participants are absent, but at most {max_faulty} may be faulty, so honest \
+         ones would lose their seats:\n{}\nGet their files from them directly. If they confirm \
+         that they withdraw, add --exclude-all-absent",
         describe_faults(ceremony, &faults)
     );
     let next = Ceremony::new(ceremony.build_next_plan(&faults.keys().copied().collect()))?;
