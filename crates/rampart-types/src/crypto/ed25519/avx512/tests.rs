@@ -5,13 +5,12 @@ use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY};
 use rand::SeedableRng;
 
-/// Runs `test` if the CPU has the target features of this module.
+/// Runs `test`, and fails if the CPU lacks the target features of this module.
 #[allow(unsafe_code)]
-fn run_if_supported(test: unsafe fn(&mut ChaCha20Rng)) {
-    if Avx512Verifier::detect().is_some() {
-        // SAFETY: `test` is unsafe only because of its target features.
-        unsafe { test(&mut ChaCha20Rng::seed_from_u64(1)) }
-    }
+fn run_vector_test(test: unsafe fn(&mut ChaCha20Rng)) {
+    assert!(Avx512Verifier::detect().is_some(), "the CPU lacks AVX-512 IFMA");
+    // SAFETY: `test` is unsafe only because of its target features.
+    unsafe { test(&mut ChaCha20Rng::seed_from_u64(1)) }
 }
 
 fn draw_scalar(rng: &mut ChaCha20Rng) -> Scalar {
@@ -19,6 +18,7 @@ fn draw_scalar(rng: &mut ChaCha20Rng) -> Scalar {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs a CPU with AVX-512 IFMA")]
 fn the_largest_limbs_do_not_overflow() {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn test(rng: &mut ChaCha20Rng) {
@@ -43,10 +43,11 @@ fn the_largest_limbs_do_not_overflow() {
             );
         }
     }
-    run_if_supported(test);
+    run_vector_test(test);
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs a CPU with AVX-512 IFMA")]
 fn zero_and_parity_are_those_of_the_value_below_the_modulus() {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn test(_: &mut ChaCha20Rng) {
@@ -64,10 +65,11 @@ fn zero_and_parity_are_those_of_the_value_below_the_modulus() {
             Element::from_constant([FULL_LIMB - 19, FULL_LIMB, FULL_LIMB, FULL_LIMB, FULL_LIMB]);
         assert_eq!([largest.find_zero_lanes(), largest.find_odd_lanes()], [0, 0]);
     }
-    run_if_supported(test);
+    run_vector_test(test);
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs a CPU with AVX-512 IFMA")]
 fn exactly_the_points_of_the_curve_decode_in_every_lane() {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn test(rng: &mut ChaCha20Rng) {
@@ -82,11 +84,12 @@ fn exactly_the_points_of_the_curve_decode_in_every_lane() {
             assert_eq!(AffinePoints::decode_groups(&groups).is_some(), expected, "{encoding:x?}");
         }
     }
-    run_if_supported(test);
+    run_vector_test(test);
 }
 
 /// The points have small-order components, and the sum is not multiplied by the cofactor.
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs a CPU with AVX-512 IFMA")]
 fn every_window_width_gives_the_exact_sum() {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn test(rng: &mut ChaCha20Rng) {
@@ -123,7 +126,7 @@ fn every_window_width_gives_the_exact_sum() {
             }
         }
     }
-    run_if_supported(test);
+    run_vector_test(test);
 }
 
 #[test]
