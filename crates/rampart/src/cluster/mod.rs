@@ -2,6 +2,7 @@
 
 mod create;
 mod manifest;
+mod memory;
 mod ports;
 mod process;
 mod spec;
@@ -10,6 +11,7 @@ mod upgrade;
 
 pub use create::*;
 pub use manifest::*;
+pub use memory::check_cluster_memory;
 pub use ports::*;
 pub use process::*;
 pub use spec::*;

@@ -3,7 +3,7 @@
 use crate::{
     cluster::{
         Cluster, FederationSpec, MANIFEST_FILE_NAME, MAX_TEST_ACCOUNT_COUNT, PortRange, Supervisor,
-        create_federation, find_free_ports, probe_port, upgrade_cluster,
+        check_cluster_memory, create_federation, find_free_ports, probe_port, upgrade_cluster,
     },
     output::Output,
     signal::ShutdownSignals,
@@ -168,6 +168,8 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     parameters.gc_depth = tuning.gc_depth.unwrap_or(parameters.gc_depth);
     parameters.leader_slot_count = tuning.leader_slot_count.unwrap_or(parameters.leader_slot_count);
     parameters.day_iterations = tuning.day_iterations.unwrap_or(parameters.day_iterations);
+    parameters.validate()?;
+    check_cluster_memory(server_count, parameters.gc_depth)?;
     if let Some(round_interval_ms) = tuning.round_interval_ms {
         spec.set_round_interval_ms(round_interval_ms);
     }
@@ -213,7 +215,7 @@ fn check_restart_arguments(arguments: &UpArguments, cluster: &Cluster) -> Result
         arguments.directory.display(),
         conflicts.join(" and ")
     );
-    Ok(())
+    check_cluster_memory(server_count, parameters.gc_depth)
 }
 
 fn find_conflict<T>(option_name: &str, given: Option<T>, existing: T) -> Option<String>
