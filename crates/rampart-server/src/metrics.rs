@@ -18,9 +18,6 @@ use rampart_types::{Entry, EntryContent};
 use std::fmt;
 use std::sync::{Weak, atomic::AtomicU64};
 
-/// The disk space of an entry beside its event: framing, Merkle nodes and index records.
-const STORED_ENTRY_OVERHEAD_BYTES: u64 = 28;
-
 /// The metrics that threads update as they work. The others are computed at each scrape.
 pub(crate) struct Metrics {
     pub network: NetworkCounters,
@@ -66,11 +63,6 @@ impl Metrics {
             served_events: add_counter("served_events", "Events appended to the served log"),
             served_event_bytes: add_counter("served_event_bytes", "Encoded size of those events"),
         }
-    }
-
-    /// Returns about how much disk space the events that this process has served take.
-    pub fn estimate_stored_bytes(&self) -> u64 {
-        self.served_event_bytes.get() + self.served_events.get() * STORED_ENTRY_OVERHEAD_BYTES
     }
 
     /// Counts the events among `entries`.

@@ -20,20 +20,28 @@ pub(super) fn is_low(disk: &DiskSpace) -> bool {
     disk.free_bytes < reserve_bytes.max(disk.growth_bytes_per_day * WARNING_DAY_COUNT)
 }
 
-/// Recent values of the number of bytes that this process has added to the log.
+/// The log's growth in recent intervals during which the server was `current`. In others it may
+/// catch up, which stores entries much faster than the federation adds them.
 #[derive(Default)]
-struct GrowthWindow(VecDeque<(Timestamp, u64)>);
+struct GrowthWindow {
+    /// The last sample, if the server was `current` then.
+    last_sample: Option<(Timestamp, u64)>,
+    /// The end, the duration and the added bytes of each interval.
+    intervals: VecDeque<(Timestamp, Duration, u64)>,
+}
 
 impl GrowthWindow {
-    /// Returns the growth in bytes a day, or 0 before [`MIN_GROWTH_WINDOW`] has passed.
-    fn add_sample(&mut self, now: Timestamp, stored_bytes: u64) -> u64 {
-        self.0.retain(|(sampled_at, _)| now - *sampled_at <= GROWTH_WINDOW);
-        self.0.push_back((now, stored_bytes));
-        let (started_at, initial_bytes) = self.0[0];
-        if now - started_at < MIN_GROWTH_WINDOW {
-            return 0;
+    /// Returns the growth in bytes a day, or 0 while the intervals cover less than
+    /// [`MIN_GROWTH_WINDOW`]. `stored_bytes` is `None` unless the server is `current`.
+    fn add_sample(&mut self, now: Timestamp, stored_bytes: Option<u64>) -> u64 {
+        if let Some(((sampled_at, old_bytes), new_bytes)) = self.last_sample.zip(stored_bytes) {
+            self.intervals.push_back((now, now - sampled_at, new_bytes.saturating_sub(old_bytes)));
         }
-        (stored_bytes - initial_bytes) * 86_400 / (now - started_at).as_secs()
+        self.last_sample = stored_bytes.map(|bytes| (now, bytes));
+        self.intervals.retain(|(ended_at, ..)| now - *ended_at < GROWTH_WINDOW);
+        let duration: Duration = self.intervals.iter().map(|interval| interval.1).sum();
+        let added_bytes: u64 = self.intervals.iter().map(|interval| interval.2).sum();
+        if duration < MIN_GROWTH_WINDOW { 0 } else { added_bytes * 86_400 / duration.as_secs() }
     }
 }
 
@@ -41,11 +49,8 @@ impl GrowthWindow {
 pub(crate) async fn monitor_disk_space(handle: ServerHandle, data_directory: PathBuf) {
     let mut window = GrowthWindow::default();
     loop {
-        // Catch-up stores entries much faster than the federation adds them.
-        if handle.get_label().state != ServerState::Current {
-            window = GrowthWindow::default();
-        }
-        let stored_bytes = handle.0.metrics.estimate_stored_bytes();
+        let is_current = handle.get_label().state == ServerState::Current;
+        let stored_bytes = is_current.then(|| handle.get_log_reader().estimate_stored_bytes());
         let growth_bytes_per_day = window.add_sample(read_clock(), stored_bytes);
         let path = data_directory.clone();
         let result = tokio::task::spawn_blocking(move || rustix::fs::statvfs(path).ok()).await;
@@ -79,7 +84,17 @@ mod tests {
     fn growth_is_the_mean_of_the_last_hour() {
         let mut window = GrowthWindow::default();
         let rates = [(0, 0), (30, 3000), (60, 6000), (3660, 6000)]
-            .map(|(seconds, bytes)| window.add_sample(Duration::from_secs(seconds), bytes));
+            .map(|(seconds, bytes)| window.add_sample(Duration::from_secs(seconds), Some(bytes)));
         assert_eq!(rates, [0, 0, 100 * 86_400, 0]);
+    }
+
+    #[test]
+    fn growth_excludes_a_catch_up_and_keeps_the_samples_before_it() {
+        let mut window = GrowthWindow::default();
+        let samples =
+            [(0, Some(0)), (40, Some(4000)), (45, None), (50, Some(GB)), (70, Some(GB + 2000))];
+        let rates =
+            samples.map(|(seconds, bytes)| window.add_sample(Duration::from_secs(seconds), bytes));
+        assert_eq!(rates, [0, 0, 0, 0, 100 * 86_400]);
     }
 }

@@ -29,6 +29,16 @@ impl LogReader {
         self.0.served_tip.read().get_log_size()
     }
 
+    /// Returns about how much disk space the synced log takes, with its certificates and indexes.
+    pub fn estimate_stored_bytes(&self) -> u64 {
+        /// An entry's index record, and its shares of a bucket and of the Merkle nodes.
+        const DERIVED_BYTES_PER_ENTRY: u64 = 18;
+        let tip = self.0.get_served_tip();
+        let derived_bytes = tip.frame_count * super::frame::HEADER_BYTES as u64
+            + tip.get_log_size().0 * DERIVED_BYTES_PER_ENTRY;
+        tip.end_offset + tip.payload_length + derived_bytes
+    }
+
     /// Returns the encoded entries of `positions` and their count. Stops early at the end of the
     /// log, or after the entry that reaches `max_bytes`.
     pub fn read_encoded_entries(

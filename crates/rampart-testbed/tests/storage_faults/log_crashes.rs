@@ -238,3 +238,14 @@ fn real_directory_serves_readers_during_writes_and_maintenance() {
     assert_eq!(reader.get_registration_day(&AccountKey([1; 32])).unwrap(), Some(-90));
     model.check_intact(&reader, 3);
 }
+
+#[test]
+fn the_estimated_size_is_close_to_that_of_the_files() {
+    let disk = create_disk();
+    let mut storage = open_disk(&disk).unwrap();
+    LogModel::new(200).append_blocks(&mut storage);
+    while storage.maintenance.run_step().unwrap() {}
+    let file_bytes: u64 = crate::fixtures::list_files(&disk, "").iter().map(|file| file.1).sum();
+    let ratio = storage.log_reader.estimate_stored_bytes() as f64 / file_bytes as f64;
+    assert!((0.85..1.15).contains(&ratio), "{ratio}");
+}
