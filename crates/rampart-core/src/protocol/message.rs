@@ -16,7 +16,7 @@ pub enum Message {
     Refusal(ConsensusMessage),
 }
 
-/// Selects the share of the uplink that a message uses. One peer's requests are answered in this order.
+/// Selects the share of the uplink that a message uses. The most urgent class is first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TrafficClass {
     /// Own vertices, shares, requests and forwards. They never wait, so peers must not be able to

@@ -238,8 +238,10 @@ fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResu
     run_rounds(&mut simulation, 400)?;
     let (initial_counts, returned_at) =
         (count_sent_data(&simulation, joiner), simulation.get_time());
+    let last_round = get_view(&simulation, 3).proposed_round;
     simulation.remove_rule(rule);
-    simulation.run_until("the server proposes", |it| get_view(it, 3).proposed_round.0 > 200)?;
+    simulation
+        .run_until("the server proposes", |it| get_view(it, 3).proposed_round > last_round)?;
 
     let duration = simulation.get_time() - returned_at;
     assert!(duration > ROUND_INTERVAL * 80, "the download took only {duration:?}");

@@ -127,3 +127,31 @@ fn shares_of_a_server_with_a_slow_disk_use_the_group_commit_of_its_vertex() -> T
     assert!(percents[0] < 20 && percents[1] > 90, "{percents:?}");
     Ok(())
 }
+
+#[test]
+fn a_request_gets_few_shares_however_many_commits_are_uncertified() -> TestResult {
+    let mut scenario = create_scenario(4);
+    scenario.parameters.gc_depth = 40;
+    let mut simulation = start_simulation(scenario)?;
+    let rule = LinkRule::new(build_set(0..4), build_set(0..4), LinkEffect::Drop(1.0));
+    let rule_id = simulation.add_rule(rule.with_selector(
+        |message| matches!(message, Message::Consensus(message) if is_share(message)),
+    ));
+    run_rounds(&mut simulation, 100)?;
+    let (started_at, view) = (simulation.get_time(), get_view(&simulation, 0));
+    let executed_index = view.executed.unwrap().commit_index;
+    assert!(executed_index >= view.get_served_index() + 32);
+    run_rounds(&mut simulation, 100)?;
+    let messages = iter_messages(&simulation, build_set(1..4));
+    let request_count = messages
+        .filter(|(sent, message)| sent.time > started_at && is_request(message))
+        .filter(|(sent, _)| sent.recipients.contains(ServerIndex(0)))
+        .count();
+    let share_count = count_messages(&simulation, started_at, is_share);
+    assert!(share_count <= 7 * request_count, "{share_count} shares, {request_count} requests");
+
+    simulation.remove_rule(rule_id);
+    run_rounds(&mut simulation, 40)?;
+    assert!(get_view(&simulation, 0).get_served_index() >= executed_index);
+    Ok(())
+}

@@ -103,17 +103,18 @@ impl Certifier {
         ConsensusMessage::CertificateRequest { certified_index: self.certified_index }
     }
 
-    /// Returns the certificate and the durable own shares above a peer's `certified_index`.
+    /// Returns the certificate above a peer's `certified_index`, and the durable own shares that are
+    /// a power of two above it. A certificate covers all earlier commits, so the replies of a quorum
+    /// certify at least half of what it has executed, and cost little while it cannot.
     pub fn build_reply(&self, certified_index: CommitIndex) -> Vec<ConsensusMessage> {
         let certificate =
             self.highest.iter().filter(|highest| highest.checkpoint.commit_index > certified_index);
-        let shares = self.executed.range(certified_index + 1..).filter_map(|(index, commit)| {
-            match commit.own_share {
-                OwnShare::Durable(share) => {
-                    Some(ConsensusMessage::CheckpointShare { commit_index: *index, share })
-                }
-                _ => None,
+        let commits = self.executed.range(certified_index + 1..).zip(1u64..);
+        let shares = commits.filter_map(|((index, commit), distance)| match commit.own_share {
+            OwnShare::Durable(share) if distance.is_power_of_two() => {
+                Some(ConsensusMessage::CheckpointShare { commit_index: *index, share })
             }
+            _ => None,
         });
         certificate
             .map(|certificate| ConsensusMessage::Certificate(Box::new(certificate.clone())))

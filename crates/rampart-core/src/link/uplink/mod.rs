@@ -8,11 +8,13 @@
 mod lane;
 mod pacer;
 mod reply_limiter;
+mod request_queue;
 #[cfg(test)]
 mod tests;
 
 pub use lane::{Lane, MAX_CONTROL_MESSAGE_BYTES, OutgoingMessage, Segment};
 pub use pacer::{compute_wire_bytes, count_packets};
+pub use request_queue::{MAX_BATCH_REQUEST_COUNT, MAX_QUEUED_REQUEST_COUNT};
 
 use super::TokenBucket;
 use crate::protocol::{Message, TrafficClass};
@@ -21,6 +23,7 @@ use lane::LaneQueue;
 use pacer::{MIN_BURST_DURATION, Pacer};
 use rampart_types::{Committee, ServerIndex, ServerSet};
 use reply_limiter::ReplyLimiter;
+use request_queue::RequestQueue;
 use std::collections::{BTreeSet, VecDeque};
 use std::{cmp::Reverse, ops::RangeInclusive, time::Duration};
 
@@ -30,10 +33,6 @@ const WRITE_BYTES: RangeInclusive<usize> = 4 << 10..=128 << 10;
 /// The uplink time that the same lane of all peers may hold, within [`LANE_BYTES`] for each.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(8);
 const LANE_BYTES: RangeInclusive<usize> = 1 << 20..=32 << 20;
-/// The limit on one peer's queued requests.
-pub const MAX_QUEUED_REQUEST_COUNT: usize = 64;
-/// The limit on an honest peer's outstanding batch requests of one class. It has abandoned any older one.
-pub const MAX_BATCH_REQUEST_COUNT: usize = 3;
 /// A larger request is dropped.
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// The limit on the repair requests of one turn, and on the history requests that are being answered.
@@ -61,8 +60,7 @@ pub enum Turn<'a, P> {
 struct Peer<P> {
     /// Indexed by [`Lane`].
     lanes: [LaneQueue<P>; 3],
-    /// By the class of the reply, and then by arrival.
-    requests: VecDeque<(TrafficClass, Message)>,
+    requests: RequestQueue,
     round_trip: Duration,
     /// The virtual time up to which the peer has used its share of the replies.
     reply_usage: u64,
@@ -77,7 +75,7 @@ impl<P: Clone> Peer<P> {
         let lanes = std::array::from_fn(|_| LaneQueue::new());
         Self {
             lanes,
-            requests: VecDeque::new(),
+            requests: RequestQueue::default(),
             round_trip: Duration::ZERO,
             reply_usage,
             has_refusal: false,
@@ -243,7 +241,7 @@ impl<P: Clone> UplinkScheduler<P> {
     }
 
     /// Queues a `request` of `peer` whose encoding has `byte_count` bytes and whose reply has
-    /// `class`. If the queue overflows, returns the refusal of its least urgent request, which the
+    /// `class`. If the queue overflows, returns the refusal of the dropped request, which the
     /// driver pushes as [`TrafficClass::Repair`]. Until the next answer, further overflows are
     /// silent, or refusals could take the peer's whole share.
     pub fn push_request(
@@ -256,16 +254,7 @@ impl<P: Clone> UplinkScheduler<P> {
         if byte_count > MAX_REQUEST_BYTES {
             return None;
         }
-        let requests = &mut self.peers[peer.as_usize()].requests;
-        requests.insert(requests.partition_point(|(other, _)| *other <= class), (class, request));
-        let first_index = requests.partition_point(|(other, _)| *other < class);
-        if matches!(class, TrafficClass::OrderedBatch | TrafficClass::Spare)
-            && requests.get(first_index + MAX_BATCH_REQUEST_COUNT).is_some_and(|it| it.0 == class)
-        {
-            requests.remove(first_index);
-        }
-        if requests.len() > MAX_QUEUED_REQUEST_COUNT {
-            let (_, request) = requests.pop_back()?;
+        if let Some(request) = self.peers[peer.as_usize()].requests.push_request(class, request) {
             let is_first = !std::mem::replace(&mut self.peers[peer.as_usize()].has_refusal, true);
             return request.into_refusal().filter(|_| is_first);
         }
@@ -295,8 +284,10 @@ impl<P: Clone> UplinkScheduler<P> {
                 self.fill_segments(now, peer, lane);
                 return Some(Turn::Write { peer, segments: &self.segments });
             }
-            if lane == Lane::Reply {
-                return Some(Turn::Answer { peer, requests: self.pop_requests(peer) });
+            if lane == Lane::Reply
+                && let Some(class) = self.select_request_class(peer)
+            {
+                return Some(Turn::Answer { peer, requests: self.pop_requests(peer, class) });
             }
         }
     }
@@ -391,31 +382,35 @@ impl<P: Clone> UplinkScheduler<P> {
         Some((peer, Lane::OwnBatch))
     }
 
-    /// Returns the first entry of `reply_order` that waits neither for the ledger nor, with a spare
-    /// request, for own batches. The requested batch is often among those.
+    /// Returns the first entry of `reply_order` that has a reply to send or a request to answer.
     fn find_reply_peer(&self) -> Option<(u64, ServerIndex)> {
         self.reply_order.iter().copied().find(|(_, peer)| {
-            let state = &self.peers[peer.as_usize()];
-            match state.requests.front().filter(|_| !state.has_messages(Lane::Reply)) {
-                Some((TrafficClass::History, _)) => {
-                    self.history_peers.len() < MAX_ANSWERED_REQUEST_COUNT
-                }
-                Some((TrafficClass::Spare, _)) => !state.has_messages(Lane::OwnBatch),
-                _ => true,
-            }
+            self.peers[peer.as_usize()].has_messages(Lane::Reply)
+                || self.select_request_class(*peer).is_some()
+        })
+    }
+
+    /// Returns the class that the next turn of `peer` answers. History waits for the ledger, and a
+    /// spare request for own batches, among which the requested batch often is.
+    fn select_request_class(&self, peer: ServerIndex) -> Option<TrafficClass> {
+        let state = &self.peers[peer.as_usize()];
+        state.requests.select_class(|class| match class {
+            TrafficClass::History => self.history_peers.len() < MAX_ANSWERED_REQUEST_COUNT,
+            TrafficClass::Spare => !state.has_messages(Lane::OwnBatch),
+            _ => true,
         })
     }
 
     /// Takes the requests of one turn. The turns of all requesters name about `n` vertices together,
     /// so that the onset of a flood cannot occupy consensus with replies that would only be queued.
-    fn pop_requests(&mut self, peer: ServerIndex) -> Vec<Message> {
+    fn pop_requests(&mut self, peer: ServerIndex, class: TrafficClass) -> Vec<Message> {
         self.answered_peers.insert(peer);
         let requester_count = self.reply_order.len() + self.answered_peers.len();
         let mut vertex_count =
             (self.peers.len() / requester_count).max(4 * MAX_ANSWERED_REQUEST_COUNT);
         let Peer { requests, has_refusal, .. } = &mut self.peers[peer.as_usize()];
         *has_refusal = false;
-        let class = requests[0].0;
+        let requests = requests.start_turn(class);
         if class == TrafficClass::History {
             self.history_peers.insert(peer);
         }
@@ -423,10 +418,10 @@ impl<P: Clone> UplinkScheduler<P> {
         let mut turn = Vec::new();
         while turn.len() < max_count
             && vertex_count > 0
-            && let Some((_, mut request)) = requests.pop_front_if(|(other, _)| *other == class)
+            && let Some(mut request) = requests.pop_front()
         {
             if let Some(remainder) = request.split_request(&mut vertex_count) {
-                requests.push_front((class, remainder));
+                requests.push_front(remainder);
             }
             turn.push(request);
         }
@@ -461,6 +456,7 @@ impl<P: Clone> UplinkScheduler<P> {
                 self.min_history_reply_bytes,
             );
             state.reply_usage += cost as u64;
+            state.requests.charge_reply(cost);
             self.reply_limiter.charge_reply(cost);
             self.schedule_reply(peer);
             self.batch_deficit += (cost * self.batch_weight / self.compute_reply_weight()) as i64;

@@ -375,3 +375,55 @@ fn paused_peers_get_the_bytes_of_their_batches_as_replies() {
     let extra_percent = paused_percent - unpaused_percent;
     assert!((8.0..=11.0).contains(&extra_percent), "{unpaused_percent}%, {paused_percent}%");
 }
+
+/// Keeps the queue of peer 1 full of repair requests for 20 s, beside requests of `classes`.
+fn run_beside_repair_flood(classes: &[TrafficClass], reply_bytes: usize) -> Driver {
+    let mut driver = Driver::with_rate(1_000_000);
+    for _ in 0..200 {
+        driver.start_flood(1..=1, TrafficClass::Repair, 8000);
+        classes.iter().for_each(|class| _ = driver.push_request(1, *class, reply_bytes));
+        driver.run_for(ROUND_INTERVAL / 2);
+    }
+    driver
+}
+
+#[test]
+fn every_class_gets_turns_beside_endless_repair_requests_and_at_most_a_quarter_of_the_share() {
+    let classes = [TrafficClass::OrderedBatch, TrafficClass::History, TrafficClass::Spare];
+    for reply_bytes in [200, 100_000] {
+        let driver = run_beside_repair_flood(&classes, reply_bytes);
+        let iter_segments = || driver.writes.iter().flat_map(|write| &write.segments);
+        let total_bytes: usize = iter_segments().map(|segment| segment.range.len()).sum();
+        for class in classes {
+            let replies = iter_segments().filter(|it| it.is_last() && it.message.class == class);
+            let reply_count = replies.count();
+            assert!(reply_count >= 10, "{class:?}: {reply_count} replies of {reply_bytes} bytes");
+            assert!(reply_count * reply_bytes <= total_bytes / 4, "{class:?}: {reply_count}");
+        }
+    }
+}
+
+#[test]
+fn a_short_backlog_is_answered_in_the_order_of_urgency() {
+    use TrafficClass::{History, OrderedBatch, Repair, Spare};
+    let mut driver = Driver::new();
+    let classes = [Repair, Repair, OrderedBatch, OrderedBatch, History, Spare];
+    classes.iter().rev().for_each(|class| _ = driver.push_request(1, *class, 4000));
+    driver.run_for(ROUND_INTERVAL);
+    let segments = driver.writes.iter().flat_map(|write| &write.segments);
+    assert!(segments.map(|segment| segment.message.class).eq(classes));
+}
+
+#[test]
+fn only_the_newest_certificate_request_of_a_peer_is_answered() {
+    let mut scheduler = Driver::new().scheduler;
+    for certified_index in (1..=100).map(rampart_types::CommitIndex) {
+        let request = Message::Consensus(ConsensusMessage::CertificateRequest { certified_index });
+        assert!(scheduler.push_request(ServerIndex(1), TrafficClass::Repair, request, 9).is_none());
+    }
+    let Some(Turn::Answer { requests, .. }) = scheduler.poll_turn(Timestamp::ZERO) else {
+        panic!("no request is answered");
+    };
+    assert!(matches!(requests[..],
+        [Message::Consensus(ConsensusMessage::CertificateRequest { certified_index })] if certified_index.0 == 100));
+}
