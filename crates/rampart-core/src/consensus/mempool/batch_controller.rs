@@ -145,9 +145,9 @@ impl BatchController {
         }
     }
 
-    /// Returns the size limit of a repeated proposal. It reaches that of any earlier batch, whereas
-    /// [`Self::get_balance`] falls with the duration of a round.
-    pub fn get_reproposal_bytes(&self, view: &View) -> usize {
+    /// Returns the size limit of a repeated proposal or an accepted forward. It reaches any earlier
+    /// value of [`Self::get_balance`], which falls with the duration of a round.
+    pub fn get_max_item_bytes(&self, view: &View) -> usize {
         match self.get_uplink_bytes(view, view.now) {
             0 => 0,
             _ => self.author_bucket.get_balance(self.author_rate.burst_bytes, view.now),

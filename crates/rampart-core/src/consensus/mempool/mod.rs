@@ -289,7 +289,7 @@ impl Mempool {
             );
             batch
         } else {
-            let max_bytes = self.controller.get_reproposal_bytes(view);
+            let max_bytes = self.controller.get_max_item_bytes(view);
             let batch = self.own_batches.repropose_batch(round, max_bytes)?;
             effects.counters.reproposed_batch_count += 1;
             batch
@@ -298,12 +298,16 @@ impl Mempool {
         Some(ProposedBatch { batch, is_new })
     }
 
-    /// Accepted forwards go first, because they fitted behind the own events of that time.
+    /// Accepted forwards go first, because they fitted behind the own events of that time. The first
+    /// may exceed `max_bytes`, which can have fallen since then with the duration of a round.
     fn build_batch(&mut self, view: &View, max_bytes: usize) -> Option<Arc<Batch>> {
         let mut bytes = Vec::with_capacity(self.get_queued_bytes().min(max_bytes));
-        while let Some(events) = self.relayed.pop_front_if(|it| bytes.len() + it.len() <= max_bytes)
+        let mut limit_bytes = self.controller.get_max_item_bytes(view);
+        while let Some(events) =
+            self.relayed.pop_front_if(|it| bytes.len() + it.len() <= limit_bytes)
         {
             bytes.extend_from_slice(&events);
+            limit_bytes = max_bytes;
         }
         self.relayed_bytes -= bytes.len();
         let relayed_bytes = bytes.len();

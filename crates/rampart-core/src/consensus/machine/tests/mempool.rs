@@ -79,3 +79,31 @@ fn the_large_batch_after_a_pause_is_proposed_again_in_short_rounds() {
     });
     assert_eq!(repeated.map(|it| it.batch.header), Some(header));
 }
+
+#[test]
+fn a_forward_that_was_accepted_after_a_pause_is_proposed_in_short_rounds() {
+    let fixture = Fixture::new();
+    let Consensus { view, effects, .. } = &mut fixture.start_server(Vec::new());
+    let config =
+        ConsensusConfig { upload_bytes_per_second: 625_000, ..view.timing.get_config().clone() };
+    let mut mempool = crate::consensus::mempool::Mempool::new(&config, &view.context.federation);
+    view.now = QUEUED_AT;
+    assert!(mempool.take_batch(view, effects, Round(1)).is_none());
+    view.now += Duration::from_millis(1300);
+    let event = fixture.sign_event();
+    let events = event.as_bytes().repeat(160_000 / event.as_bytes().len());
+    let size = events.len();
+    let header = ForwardHeader { origin: ServerIndex(1), forward_id: 0, age_ms: 0, size };
+    assert!(mempool.try_reserve_relayed(view, header, true));
+    // This proposal precedes the verification, and ends the pause.
+    assert!(mempool.take_batch(view, effects, Round(2)).is_none());
+    mempool.complete_relayed(size, Some(events.into()));
+    mempool.submit_events(view, vec![event.clone()]);
+    let sizes: Vec<_> = (3..40)
+        .filter_map(|round| {
+            view.now += Duration::from_millis(100);
+            Some(mempool.take_batch(view, effects, Round(round))?.batch.bytes.len())
+        })
+        .collect();
+    assert_eq!(sizes, [size, event.as_bytes().len()]);
+}
