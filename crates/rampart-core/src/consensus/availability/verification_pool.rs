@@ -59,6 +59,8 @@ pub struct VerificationPool {
     proposed_at: Timestamp,
     /// The queued payloads and the running jobs that are left from before `proposed_at`.
     backlog: Backlog,
+    /// Whether the backlog had payloads from before the previous proposal too, at `proposed_at`.
+    is_backlog_old: bool,
     max_round_interval: Duration,
 }
 
@@ -79,6 +81,7 @@ impl VerificationPool {
             deferred_batches: Vec::new(),
             proposed_at: Timestamp::ZERO,
             backlog: Backlog::default(),
+            is_backlog_old: false,
             max_round_interval: config.max_round_interval,
         }
     }
@@ -140,6 +143,7 @@ impl VerificationPool {
     pub fn observe_proposal(&mut self, now: Timestamp) {
         self.proposed_at = now;
         self.job_durations = [self.job_durations[1], Duration::ZERO];
+        self.is_backlog_old = self.backlog.payload_count > 0;
         self.backlog =
             Backlog { payload_count: self.payloads.len(), job_count: self.job_start_times.len() };
     }
@@ -169,6 +173,10 @@ impl VerificationPool {
     /// Returns when a job that is not full starts. It never runs beside another job.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         match self.payloads.front().filter(|_| self.job_start_times.is_empty())?.purpose {
+            // Peers that overtake this server make it propose before `held_until` in every round.
+            PayloadPurpose::Batch(_) if self.is_backlog_old && self.backlog.payload_count > 0 => {
+                self.due_at
+            }
             PayloadPurpose::Batch(_) => self.due_at.max(Some(self.held_until)),
             // Forwarded events that miss the proposal lose a whole round.
             PayloadPurpose::Forward { .. } => self.due_at,

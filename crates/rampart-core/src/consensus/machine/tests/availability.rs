@@ -557,3 +557,16 @@ fn a_proposal_waits_only_for_payloads_from_before_the_previous_one() {
     assert_eq!(harness.run_jobs(), 1);
     assert_eq!(harness.server.batches.get_backlog_deadline(), Timestamp::ZERO);
 }
+
+#[test]
+fn a_batch_is_verified_although_every_proposal_comes_before_its_due_time() {
+    let mut harness = Harness::new(|_| {});
+    let round = harness.propose_batch(0, 0);
+    let Consensus { view, effects, batches, .. } = &mut harness.server;
+    for _ in 0..2 {
+        batches.add_own_batch(view, effects, round, None);
+        view.now += view.timing.get_pacing_interval() / 3;
+        batches.start_jobs(view, effects, Some(view.now + view.timing.get_pacing_interval()));
+    }
+    assert_eq!(batches.get_unverified_bytes(), 0);
+}
