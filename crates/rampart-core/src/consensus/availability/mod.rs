@@ -67,6 +67,8 @@ pub struct Availability {
     /// Those whose proposals all wait for the pool, and need no review until the next pruning.
     verifying_authors: ServerSet,
     pool: VerificationPool,
+    /// The authors of the batches in running jobs, which the store may prune meanwhile.
+    job_authors: BTreeMap<BatchHeader, ServerSet>,
     store: BatchStore,
     fetcher: BatchFetcher,
     pins: BatchPins,
@@ -89,6 +91,7 @@ impl Availability {
             pending_authors: ServerSet::EMPTY,
             verifying_authors: ServerSet::EMPTY,
             pool: VerificationPool::new(config),
+            job_authors: BTreeMap::new(),
             store: BatchStore::new(config.retained_batch_bytes, draw_seed()),
             fetcher: BatchFetcher::new(federation.committee, rate, [draw_seed(), draw_seed()]),
             pins: BatchPins::default(),
@@ -272,6 +275,7 @@ impl Availability {
         deferred_batches: Vec<Arc<Batch>>,
     ) {
         let has_deferred = !deferred_batches.is_empty();
+        deferred_batches.iter().for_each(|batch| _ = self.job_authors.remove(&batch.header));
         self.pool.complete_job(view, deferred_batches);
         if has_deferred {
             self.store_deferred(view, effects);
@@ -287,10 +291,11 @@ impl Availability {
         header: BatchHeader,
         batch: Option<Arc<Batch>>,
     ) {
+        let job_authors = self.job_authors.remove(&header).unwrap_or_default();
         if batch.is_some() {
             self.store.set_signature_check(header, SignatureCheck::Passed);
         } else {
-            for author in self.store.get_authors(header).iter() {
+            for author in (job_authors | self.store.get_authors(header)).iter() {
                 effects.report_misbehaviour(author, "batch with an invalid event");
             }
         }
@@ -378,7 +383,10 @@ impl Availability {
         proposal_due_at: Option<Timestamp>,
     ) {
         self.pool.set_proposal_time(view, proposal_due_at);
-        self.pool.start_jobs(view, effects, |header| self.store.may_skip_signatures(view, header));
+        let may_skip_signatures = |header| self.store.may_skip_signatures(view, header);
+        for header in self.pool.start_jobs(view, effects, may_skip_signatures) {
+            self.job_authors.insert(header, self.store.get_authors(header));
+        }
     }
 
     /// Deletes what the log, which is stored up to the commit `stored_index`, makes obsolete (C6).

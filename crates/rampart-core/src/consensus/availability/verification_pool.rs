@@ -190,12 +190,14 @@ impl VerificationPool {
 
     /// Starts the jobs that are due. Those batches for which `may_skip_signatures` holds are only
     /// decoded. A server that is short of CPU gets to more of them that late, and so keeps up.
+    /// Returns the batches in the jobs.
     pub fn start_jobs(
         &mut self,
         view: &View,
         effects: &mut Effects,
         may_skip_signatures: impl Fn(BatchHeader) -> bool,
-    ) {
+    ) -> Vec<BatchHeader> {
+        let mut headers = Vec::new();
         while (self.byte_count >= 2 * JOB_BYTES && self.job_start_times.len() < self.max_job_count)
             || self.get_deadline().is_some_and(|due_at| due_at <= view.now)
         {
@@ -208,6 +210,9 @@ impl VerificationPool {
                 let QueuedPayload { purpose, bytes, is_overdue } = payload;
                 self.byte_count -= bytes.len();
                 self.backlog.payload_count = self.backlog.payload_count.saturating_sub(1);
+                if let PayloadPurpose::Batch(header) = purpose {
+                    headers.push(header);
+                }
                 match purpose {
                     PayloadPurpose::Batch(header)
                         if may_skip_signatures(header)
@@ -225,6 +230,7 @@ impl VerificationPool {
             self.job_start_times.push_back(view.now);
             effects.push(ConsensusOutput::Verify(job));
         }
+        headers
     }
 
     /// Queues the overdue deferred batches for verification, and returns those for which

@@ -4,7 +4,11 @@ use super::interface::PayloadPurpose;
 use crate::Context;
 use bytes::Bytes;
 use rampart_types::{Batch, BatchHeader};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
+
+/// The events whose signatures are verified at once. The search for invalid ones costs about 18 times
+/// as much as valid ones do, so it skips a payload that an earlier chunk has shown to be invalid.
+const CHUNK_EVENT_COUNT: usize = 2048;
 
 /// Payloads of many authors, whose events are hashed and verified together.
 pub struct VerificationJob {
@@ -43,17 +47,32 @@ impl VerificationJob {
         let decoded = decoded.into_iter().map(|batch| batch.ok().map(Arc::new));
         let mut batches: Vec<_> = purposes.into_iter().zip(decoded).collect();
 
-        let (mut events, mut batch_indexes) = (Vec::new(), Vec::new());
-        for (index, (_, batch)) in batches[..verified_count].iter().enumerate() {
-            events.extend(batch.iter().flat_map(|batch| &batch.events));
-            batch_indexes.resize(events.len(), index);
-        }
-        for event_index in context.verifier.find_invalid_events(&events) {
-            batches[batch_indexes[event_index]].1 = None;
+        for index in find_invalid_batches(context, &batches[..verified_count]) {
+            batches[index].1 = None;
         }
         let deferred_batches = batches.extract_if(verified_count.., |(_, batch)| batch.is_some());
         let deferred_batches = deferred_batches.filter_map(|(_, batch)| batch).collect();
         VerificationResult { batches, deferred_batches }
+    }
+}
+
+/// Returns the indexes of the `batches` that have an invalid signature.
+fn find_invalid_batches(
+    context: &Context,
+    batches: &[(PayloadPurpose, Option<Arc<Batch>>)],
+) -> BTreeSet<usize> {
+    let mut events = batches.iter().enumerate().flat_map(|(index, (_, batch))| {
+        batch.iter().flat_map(|batch| &batch.events).map(move |event| (index, event))
+    });
+    let mut invalid_indexes = BTreeSet::new();
+    loop {
+        let undecided = events.by_ref().filter(|(index, _)| !invalid_indexes.contains(index));
+        let (indexes, chunk): (Vec<_>, Vec<_>) = undecided.take(CHUNK_EVENT_COUNT).unzip();
+        if chunk.is_empty() {
+            return invalid_indexes;
+        }
+        let invalid_events = context.verifier.find_invalid_events(&chunk);
+        invalid_indexes.extend(invalid_events.into_iter().map(|event_index| indexes[event_index]));
     }
 }
 

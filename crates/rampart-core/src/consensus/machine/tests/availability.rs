@@ -570,3 +570,40 @@ fn a_batch_is_verified_although_every_proposal_comes_before_its_due_time() {
     }
     assert_eq!(batches.get_unverified_bytes(), 0);
 }
+
+#[test]
+fn an_invalid_batch_earns_a_ban_although_its_round_is_pruned_during_the_job() {
+    let mut harness = Harness::new(|_| {});
+    let batch = Bytes::from_static(b"no event");
+    harness.send_batch(&batch);
+    let round = harness.add_round(Some(&batch), 0);
+    harness.advance_time(1);
+    assert_eq!(harness.jobs.len(), 1);
+    let Consensus { view, batches, .. } = &mut harness.server;
+
+    batches.prune(view, CommitIndex(0), round);
+    harness.run_jobs();
+
+    assert!(harness.server.view.peers.is_banned(AUTHOR));
+}
+
+#[test]
+fn a_job_of_several_chunks_rejects_exactly_the_payloads_with_an_invalid_event() {
+    let fixture = Fixture::new();
+    let valid = fixture.sign_event().as_bytes().to_vec();
+    let mut invalid = valid.clone();
+    *invalid.last_mut().unwrap() ^= 1;
+    let payloads = [
+        [invalid.clone(), valid.repeat(3000)].concat(),
+        valid.repeat(2000),
+        [valid.repeat(100), invalid].concat(),
+        valid,
+    ];
+    let add_purpose = |bytes: Vec<u8>| {
+        (crate::consensus::PayloadPurpose::Batch(BatchHeader::compute(&bytes)), bytes.into())
+    };
+    let job =
+        VerificationJob { payloads: payloads.map(add_purpose).into(), deferred_payloads: vec![] };
+    let batches = job.run(&fixture.contexts[0]).batches;
+    assert!(batches.iter().map(|(_, batch)| batch.is_some()).eq([false, true, false, true]));
+}
