@@ -5,30 +5,18 @@
 //! | `config.toml` | [`Config`] |
 //! | `genesis.json` | the federation's keys and parameters |
 //! | `accounts.bin` | the imported accounts, if the genesis file names any |
-//! | `epoch.json` | the epoch in which the server signs, after a resume |
+//! | `epoch.json` | [`EpochState`], after a resume |
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
-use crate::{Config, files};
+use crate::{Config, EpochState, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_storage::atomic_file::{create_directory, replace_file};
 use rampart_storage::{
     ACCOUNT_FILE_NAME, AccountFile, FileDisk, Storage, initialize_data_directory, open_storage,
 };
-use rampart_types::{Digest, Epoch, Federation, FederationId, Genesis, crypto::ServerSecrets};
+use rampart_types::{Digest, Federation, FederationId, Genesis, crypto::ServerSecrets};
 use std::path::{Path, PathBuf};
-
-/// The format version of `epoch.json`.
-const EPOCH_FILE_VERSION: u32 = 1;
-
-/// The contents of `epoch.json`. It is outside `data/`, so that it outlasts a lost disk.
-#[derive(serde::Serialize, serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-struct EpochFile {
-    version: u32,
-    federation_id: FederationId,
-    epoch: Epoch,
-}
 
 /// The paths of one server's files.
 #[derive(Clone, Debug)]
@@ -110,19 +98,23 @@ impl Home {
 
     /// Reads and validates `genesis.json`, and `epoch.json` if it exists.
     pub fn read_federation(&self) -> Result<Federation> {
-        let mut federation =
+        let federation =
             parse_file(&self.get_genesis_path(), |text| Ok(Federation::from_json(text)?))?;
+        Ok(self.read_epoch_state(federation.id)?.apply_to(federation))
+    }
+
+    /// Reads and validates `epoch.json`, or returns the default if it does not exist.
+    pub fn read_epoch_state(&self, federation_id: FederationId) -> Result<EpochState> {
         let path = self.get_epoch_path();
-        if path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
-            federation.epoch = parse_file(&path, |text| parse_epoch(text, federation.id))?;
+        if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+            return Ok(EpochState::default());
         }
-        Ok(federation)
+        parse_file(&path, |text| EpochState::parse_json(text, federation_id))
     }
 
     /// Replaces `epoch.json`.
-    pub fn write_epoch(&self, federation_id: FederationId, epoch: Epoch) -> Result<()> {
-        let file = EpochFile { version: EPOCH_FILE_VERSION, federation_id, epoch };
-        write_file(&self.get_epoch_path(), serde_json::to_string_pretty(&file)? + "\n")
+    pub fn write_epoch_state(&self, federation_id: FederationId, state: EpochState) -> Result<()> {
+        write_file(&self.get_epoch_path(), state.format_json(federation_id)?)
     }
 
     /// Locks and recovers `data/`.
@@ -136,8 +128,32 @@ impl Home {
         let context = || format!("cannot open the data directory {}", path.display());
         let disk = std::sync::Arc::new(FileDisk::open(&path).with_context(context)?);
         let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
-        open_storage(disk, federation, accounts, &secret.0, config.build_storage_config())
+        // The write-ahead log stays in the epoch of signing while the server follows another one.
+        let epoch = self.read_epoch_state(federation.id)?.epoch;
+        let federation = Federation { epoch, genesis: federation.genesis.clone(), ..*federation };
+        open_storage(disk, &federation, accounts, &secret.0, config.build_storage_config())
             .with_context(context)
+    }
+
+    /// Like [`Self::open_storage`], for a server that runs in the epoch of `federation`.
+    pub fn open_server_storage(
+        &self,
+        federation: &Federation,
+        secrets: &ServerSecrets,
+        config: &Config,
+    ) -> Result<Storage> {
+        let mut storage = self.open_storage(federation, secrets, config)?;
+        if self.read_epoch_state(federation.id)?.followed_epoch.is_some() {
+            // The signatures in the records are invalid in the followed epoch.
+            storage.wal_contents = Default::default();
+        }
+        ensure!(
+            storage.get_epoch() <= federation.epoch,
+            "data/ is of epoch {}, but {} is missing or older; repeat the last `rampart resume` step",
+            storage.get_epoch(),
+            self.get_epoch_path().display()
+        );
+        Ok(storage)
     }
 
     /// Replaces `genesis.json`.
@@ -164,17 +180,6 @@ impl Home {
             None => Ok(AccountFile::default()),
         }
     }
-}
-
-fn parse_epoch(text: &str, expected_id: FederationId) -> Result<Epoch> {
-    let EpochFile { version, federation_id, epoch } = serde_json::from_str(text)?;
-    ensure!(version == EPOCH_FILE_VERSION, "version is {version}; expected {EPOCH_FILE_VERSION}");
-    ensure!(
-        federation_id == expected_id,
-        "federation_id is {federation_id}; expected {expected_id}"
-    );
-    ensure!(epoch <= Epoch::MAX, "epoch is {epoch}; expected at most {}", Epoch::MAX);
-    Ok(epoch)
 }
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {

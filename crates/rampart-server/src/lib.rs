@@ -7,6 +7,7 @@ pub mod api;
 mod clock;
 mod config;
 mod drivers;
+mod epoch_state;
 mod extensions;
 pub mod files;
 mod handle;
@@ -24,6 +25,7 @@ mod version;
 
 pub use clock::read_clock;
 pub use config::*;
+pub use epoch_state::{EpochState, PlanSummary};
 pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};
 pub use home::Home;

@@ -144,13 +144,7 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     let api_descriptor_count = raise_descriptor_limit(&federation)?;
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
-    let storage = home.open_storage(&federation, &secrets, config)?;
-    anyhow::ensure!(
-        storage.get_epoch() == federation.epoch,
-        "data/ is of epoch {}, but {} is missing or older; repeat the last `rampart resume` step",
-        storage.get_epoch(),
-        home.get_epoch_path().display()
-    );
+    let storage = home.open_server_storage(&federation, &secrets, config)?;
     Ok(OpenedHome { context, secrets, storage, api_descriptor_count })
 }
 

@@ -3,7 +3,10 @@
 //! Vertex and coin signatures cover the epoch number. A checkpoint carries it in its commit index,
 //! so that clients verify the certificates of all epochs alike.
 
-use crate::{CertifiedState, CommitIndex, CommitRules, Epoch, MAX_JSON_INTEGER};
+use crate::{
+    CertifiedState, Checkpoint, CommitIndex, CommitRules, Epoch, Federation, MAX_JSON_INTEGER,
+    Position,
+};
 
 /// The range of commit indexes of one epoch. It lasts 158 years with rounds of 5 ms.
 const COMMITS_PER_EPOCH: u64 = 1_000_000_000_000;
@@ -25,10 +28,21 @@ impl CommitIndex {
     }
 }
 
+impl Checkpoint {
+    /// Returns whether a certificate of this checkpoint shows that a later epoch's plan of
+    /// `planned_size` entries never gets a quorum: `f + 1` honest servers have signed more.
+    pub fn supersedes_plan(&self, planned_size: Position) -> bool {
+        self.log_size > planned_size
+            && self.commit_index > self.commit_index.get_epoch().get_start_index()
+    }
+}
+
 impl CertifiedState {
-    /// Returns whether consensus in `epoch` can continue from this state.
-    pub fn is_live_in(&self, epoch: Epoch) -> bool {
-        self.certificate.checkpoint.commit_index.get_epoch() == epoch
+    /// Returns whether a server of `federation` can continue consensus from this state.
+    pub fn is_live_in(&self, federation: &Federation) -> bool {
+        let checkpoint = &self.certificate.checkpoint;
+        checkpoint.commit_index.get_epoch() == federation.epoch
             && self.resume_state.rules == CommitRules::Current
+            && federation.suspended_until.is_none_or(|size| checkpoint.supersedes_plan(size))
     }
 }

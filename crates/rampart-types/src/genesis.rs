@@ -126,6 +126,9 @@ pub struct Federation {
     pub members: ServerSet,
     /// The epoch of vertex and coin signatures. It is 0 unless a server's home names another.
     pub epoch: Epoch,
+    /// If set, this server signs no vertex or checkpoint until a commit of `epoch` has extended its
+    /// log beyond this size (R6).
+    pub suspended_until: Option<crate::Position>,
 }
 
 impl Federation {
@@ -151,6 +154,7 @@ impl Federation {
             committee,
             members: committee.to_set(),
             epoch: Epoch(0),
+            suspended_until: None,
         })
     }
 

@@ -6,11 +6,25 @@ use crate::Context;
 use crate::protocol::{Commit, Payload, WalContents, WalRecord};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{
-    Batch, BatchHeader, CertifiedState, CommitIndex, CommitRules, Epoch, ResumeState, Round,
-    Vertex, VertexId,
+    Batch, BatchHeader, CertifiedState, CommitIndex, CommitRules, Epoch, MAX_SERVER_COUNT,
+    ResumeState, Round, ServerIndex, Vertex, VertexId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+/// The limit on the versions of one (round, author) in another server's excerpt. A replay takes
+/// quadratic time in their number. It is four times the size of the largest committee.
+const MAX_VERSION_COUNT: usize = 4 * MAX_SERVER_COUNT;
+
+/// An excerpt that is too expensive to replay.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "server {author} has more than {MAX_VERSION_COUNT} versions of its vertex of round {round}"
+)]
+pub struct TooManyVersions {
+    author: ServerIndex,
+    round: Round,
+}
 
 /// Vertices and batches of one server. A replay verifies all that it uses of them.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -21,6 +35,21 @@ pub struct DagExcerpt {
     /// Each vertex with its twin parents, in the order of acceptance.
     vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,
     batches: Vec<Payload>,
+}
+
+impl DagExcerpt {
+    /// Fails if an excerpt from an untrusted source must not be applied.
+    pub fn check_limits(&self) -> Result<(), TooManyVersions> {
+        let mut version_counts = BTreeMap::<_, usize>::new();
+        for (vertex, _) in &self.vertices {
+            let count = version_counts.entry((vertex.round, vertex.author)).or_default();
+            *count += 1;
+            if *count > MAX_VERSION_COUNT {
+                return Err(TooManyVersions { author: vertex.author, round: vertex.round });
+            }
+        }
+        Ok(())
+    }
 }
 
 impl From<&WalContents> for DagExcerpt {
@@ -45,6 +74,8 @@ pub struct CommitReplay {
     context: Context,
     /// The index, GC round and resume state of the last stored or replayed commit.
     tip: Option<(CommitIndex, Round, ResumeState)>,
+    /// Whether a certificate fixes the commit rules. Otherwise an excerpt selects them.
+    has_certified_rules: bool,
     pub commits: Vec<Commit>,
     /// The parts of the applied excerpts that produce `commits` again.
     pub excerpts: Vec<DagExcerpt>,
@@ -56,7 +87,13 @@ impl CommitReplay {
         let tip = head.map(|CertifiedState { certificate, resume_state }| {
             (certificate.checkpoint.commit_index, certificate.checkpoint.gc_round, resume_state)
         });
-        Self { context, tip, commits: Vec::new(), excerpts: Vec::new() }
+        Self {
+            context,
+            has_certified_rules: tip.is_some(),
+            tip,
+            commits: Vec::new(),
+            excerpts: Vec::new(),
+        }
     }
 
     /// Returns the index of the last stored or replayed commit.
@@ -65,10 +102,16 @@ impl CommitReplay {
     }
 
     /// Adds the further commits that `excerpt` decides and has all batches of.
-    pub fn apply_excerpt(&mut self, excerpt: &DagExcerpt) {
+    ///
+    /// Returns the round of this server's last vertex in `excerpt` if a gap separates it from the
+    /// log. The server may then have signed commits that the replay lacks.
+    pub fn apply_excerpt(&mut self, excerpt: &DagExcerpt) -> Option<Round> {
         let federation = self.context.federation.clone();
+        let own_vertex = (excerpt.vertices.iter().map(|(vertex, _)| vertex))
+            .filter(|vertex| vertex.author == self.context.own_index)
+            .max_by_key(|vertex| vertex.round);
         if excerpt.epoch != federation.epoch {
-            return;
+            return own_vertex.filter(|_| excerpt.epoch > federation.epoch).map(|it| it.round);
         }
         let (index, gc_round, resume_state) = self.tip.clone().unwrap_or_else(|| {
             let rules = if excerpt.is_legacy { CommitRules::Legacy } else { CommitRules::Current };
@@ -83,8 +126,13 @@ impl CommitReplay {
             .iter()
             .map(|payload| (BatchHeader::compute(&payload.0), payload))
             .collect();
+        // On a DAG of the current rules, the legacy ones can order a batch that nobody has verified.
+        let is_unverified = resume_state.rules == CommitRules::Legacy && !self.has_certified_rules;
+        let verifier = self.context.verifier.clone();
         let decode_batch = |header| {
-            Batch::decode(&federation.id, payloads.get(&header)?.0.clone()).ok().map(Arc::new)
+            let batch = Batch::decode(&federation.id, payloads.get(&header)?.0.clone()).ok()?;
+            let events: Vec<_> = batch.events.iter().filter(|_| is_unverified).collect();
+            verifier.find_invalid_events(&events).is_empty().then(|| Arc::new(batch))
         };
         let (mut committer, mut coins) = (Committer::new(), CoinExchange::default());
         committer.resume_at(index, gc_round, &resume_state);
@@ -101,10 +149,12 @@ impl CommitReplay {
         if self.get_index() > index {
             self.excerpts.push(used);
         }
+        let is_detached = |id: &VertexId| id.round > gc_round && dag.find_node(id).is_none();
+        own_vertex.map(|vertex| vertex.get_id()).filter(is_detached).map(|id| id.round)
     }
 }
 
-/// Inserts and returns those of `vertices` that are valid and whose parents precede them.
+/// Inserts and returns those of `vertices` that are valid and whose parents are among them.
 fn insert_valid_vertices(
     context: &Context,
     dag: &mut Dag,
@@ -120,6 +170,8 @@ fn insert_valid_vertices(
     if !context.verifier.find_invalid_vertices(&signed).is_empty() {
         return Vec::new();
     }
+    // A vertex that a recovery has fetched again follows its children in the write-ahead log.
+    vertices.sort_by_key(|(vertex, _)| vertex.round);
     vertices.retain(|(vertex, twin_parents)| dag.try_restore(vertex, twin_parents));
     vertices
 }

@@ -57,6 +57,25 @@ impl EpochStart {
         self.checkpoint
     }
 
+    /// Drops the replayed commits after the log of `planned`. Returns whether the checkpoint is
+    /// `planned` afterwards, and otherwise changes nothing.
+    pub fn shorten_to(&mut self, planned: Checkpoint) -> bool {
+        let is_planned = |it: Checkpoint| {
+            let Checkpoint { log_size, log_root, day, .. } = it;
+            planned == Checkpoint { log_size, log_root, day, ..self.checkpoint }
+        };
+        let last_index = self.log.executed_commits.iter().position(|it| is_planned(it.checkpoint));
+        let has_planned_head =
+            self.log.store.get_head().is_some_and(|head| is_planned(head.certificate.checkpoint));
+        let Some(commit_count) = last_index.map(|it| it + 1).or(has_planned_head.then_some(0))
+        else {
+            return false;
+        };
+        self.log.executed_commits.truncate(commit_count);
+        self.checkpoint = planned;
+        true
+    }
+
     /// Returns whether this log starts with that of `checkpoint`.
     pub fn extends_checkpoint(&self, checkpoint: Checkpoint) -> Result<bool, StoreError> {
         let prefix = LogPrefix::from(checkpoint);

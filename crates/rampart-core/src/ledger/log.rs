@@ -67,6 +67,8 @@ pub(super) struct Log {
     unread_range: PositionRange,
     /// The log size at which the running download ends, or 0.
     pub download_end: Position,
+    /// Whether the last poll has left detached blocks for the next one.
+    pub is_reattaching: bool,
 }
 
 impl Log {
@@ -95,6 +97,7 @@ impl Log {
             syncing_blocks: Vec::new(),
             unread_range: PositionRange { first: Position(1), last: head.log_size },
             download_end: Position(0),
+            is_reattaching: false,
         })
     }
 
@@ -104,6 +107,11 @@ impl Log {
 
     pub fn get_epoch(&self) -> Epoch {
         self.context.federation.epoch
+    }
+
+    /// Returns whether the stored log includes the start of this server's epoch.
+    pub fn has_reached_epoch(&self) -> bool {
+        self.head.commit_index >= self.get_epoch().get_start_index()
     }
 
     pub fn get_served_day(&self) -> Day {
@@ -312,6 +320,7 @@ impl Log {
         {
             self.append_downloaded(block)?;
         }
+        self.is_reattaching = self.unsynced_blocks.len() >= MAX_CHUNKS_PER_SYNC;
         Ok(())
     }
 

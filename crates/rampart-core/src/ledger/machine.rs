@@ -10,7 +10,7 @@ use super::{
     Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
     LedgerStore, StoreError,
 };
-use crate::protocol::{LedgerMessage, LedgerRequest};
+use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::{Day, ServerIndex};
 use std::time::Duration;
@@ -134,6 +134,13 @@ impl Ledger {
         message: LedgerMessage,
     ) -> Result<(), HaltReason> {
         let (sources, effects) = (&mut self.sources, &mut self.effects);
+        if let LedgerMessage::Entries { range, chunk } = &message
+            && self.catch_up.lacks_epoch_proof(chunk)
+            && !self.repair.has_requested(*range)
+        {
+            sources.handle_refusal(DataRequest::Entries(*range), sender, effects.now);
+            return Ok(());
+        }
         if let Some((request, byte_count)) = message.get_answered_request()
             && !sources.accept_reply(request, sender, byte_count, effects.now)
         {

@@ -115,6 +115,9 @@ pub trait LedgerStore: Send {
     /// behind a block that was damaged since. Its root is verified.
     fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError>;
 
+    /// Returns the first intact state that an earlier process has stored behind a damaged block.
+    fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError>;
+
     /// Returns the ranges that any reader has found corrupt and that are not repaired yet.
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>>;
 

@@ -132,6 +132,14 @@ impl Diagnosis<'_> {
                 CauseCode::EpochNotStarted,
                 format!("this server's log has not reached the start of epoch {}", federation.epoch),
             ),
+            Some(ResumeCause::ResumeUnfinished) => (
+                CauseCode::EpochNotStarted,
+                format!(
+                    "after `rampart resume sign` or `follow`, this server only serves and downloads \
+                     the log of epoch {}; it needs `rampart resume finish`",
+                    federation.epoch
+                ),
+            ),
         };
         self.add_cause(code, format!("{message}; see `rampart resume --help` and docs/resume.md"));
     }

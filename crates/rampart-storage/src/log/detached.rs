@@ -72,6 +72,19 @@ impl DetachedFiles {
         Ok(None)
     }
 
+    /// Iterates over the files, each with the offset of its first frame that the log may lack.
+    pub fn iter_scanners(
+        &self,
+        log: &Log,
+    ) -> impl Iterator<Item = io::Result<(FrameScanner, u64)>> {
+        self.0.iter().map(|file| Ok((file.open_scanner(log)?, file.next_offset)))
+    }
+
+    /// Forgets all files, and returns their names.
+    pub fn take_names(&mut self) -> Vec<String> {
+        self.0.drain(..).map(|file| file.format_name()).collect()
+    }
+
     /// Registers a new file, and returns its name.
     fn add_file(&mut self, start_offset: u64) -> String {
         let number = self.0.iter().map(|file| file.number + 1).max().unwrap_or(0);
@@ -97,11 +110,15 @@ impl DetachedFile {
         format!("{FILE_PREFIX}{:020}-{}", self.start_offset, self.number)
     }
 
+    fn open_scanner(&self, log: &Log) -> io::Result<FrameScanner> {
+        let file = log.disk.open_file(&self.format_name())?;
+        Ok(FrameScanner { file, start_offset: self.start_offset, salt: log.salt })
+    }
+
     /// Returns the entries from `tip` to the next intact state. Otherwise sets `required_size`
     /// above the size of `tip`, unless the file has no later entry.
     fn read_block(&mut self, log: &Log, tip: &LogTip) -> io::Result<Option<CertifiedBlock>> {
-        let file = log.disk.open_file(&self.format_name())?;
-        let scanner = FrameScanner { file, start_offset: self.start_offset, salt: log.salt };
+        let scanner = self.open_scanner(log)?;
         let get_index = |state: &CertifiedState| state.certificate.checkpoint.commit_index;
         let (log_size, mut offset) = (tip.get_log_size(), self.next_offset);
         let mut entries = Vec::new();

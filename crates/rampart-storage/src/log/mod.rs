@@ -5,6 +5,7 @@
 //! damaged.
 
 mod detached;
+mod detached_states;
 mod entries;
 mod frame;
 mod frame_scanner;

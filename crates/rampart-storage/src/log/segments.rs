@@ -62,6 +62,11 @@ impl Segments {
         self.state.lock().start_offsets.last().copied()
     }
 
+    /// Returns the first offsets of the segments that start after `offset`.
+    pub fn list_starts_after(&self, offset: u64) -> Vec<u64> {
+        self.state.lock().start_offsets.iter().copied().filter(|start| *start > offset).collect()
+    }
+
     /// Creates a durable, empty segment at the end of the log.
     pub fn create_segment(&self, start_offset: u64) -> io::Result<()> {
         self.disk.create_file(&format_file_name(self.file_prefix, start_offset))?;

@@ -28,7 +28,7 @@ const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
 /// The durable log of certified entries.
 pub struct LogStore {
-    log: Arc<Log>,
+    pub(super) log: Arc<Log>,
     /// The end of the last appended block.
     pub(super) tip: Arc<LogTip>,
     synced_offset: u64,
@@ -41,7 +41,7 @@ pub struct LogStore {
     buffer: Vec<u8>,
     /// Whether torn or damaged bytes follow `tip`. They stay in place until the first append.
     pub(super) has_unused_tail: bool,
-    detached_files: DetachedFiles,
+    pub(super) detached_files: DetachedFiles,
 }
 
 /// The tree's growth by a block whose root is verified.
@@ -370,6 +370,10 @@ impl LedgerStore for LogStore {
     fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError> {
         let (log, is_tip_durable) = (&*self.log, self.synced_offset == self.tip.end_offset);
         log.guard_write(|| Ok(self.detached_files.read_block(log, &self.tip, is_tip_durable)?))
+    }
+
+    fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError> {
+        self.find_first_detached_state()
     }
 
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>> {

@@ -219,6 +219,10 @@ impl LedgerStore for LogPrefix {
         Ok(None)
     }
 
+    fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError> {
+        Ok(None)
+    }
+
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>> {
         Vec::new()
     }

@@ -74,7 +74,7 @@ define_cause_codes! {
     PeerEpochMismatch = "peer_epoch_mismatch", Warning;
     /// The reachable peers and this server are fewer than a quorum.
     TooFewPeers = "too_few_peers", Warning;
-    /// The stored log lacks the certificate that starts this server's epoch.
+    /// The stored log lacks the certificate that starts this server's epoch, or a resume is unfinished.
     EpochNotStarted = "epoch_not_started", Info;
     /// The server rebuilds a lost or stale data directory, and signs nothing meanwhile.
     RecoveringDisk = "recovering_disk", Info;

@@ -5,17 +5,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::consensus::DagExcerpt;
 use rampart_storage::atomic_file::replace_file;
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, Digest, Federation, FederationId, ServerIndex,
-    encode,
+    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, FederationId,
+    ServerIndex, SignatureShare, encode,
 };
 use std::{
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 
 const MAGIC: [u8; 8] = *b"RMPTRSUM";
-/// The format version of all files of a resume.
-const RESUME_VERSION: u32 = 1;
+/// The format version of all files of a resume. Version 1 lacks the fields that
+/// [`read_appended_field`] reads.
+const RESUME_VERSION: u32 = 2;
 /// The size limit of a file. 80 uncertified rounds of the default budget take a quarter of it.
 const MAX_FILE_BYTES: u64 = 2 << 30;
 
@@ -26,6 +27,27 @@ pub(super) struct Export {
     /// The last commit that the server has stored or that `excerpts` produce.
     pub last_index: CommitIndex,
     pub excerpts: Vec<DagExcerpt>,
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub history: ServerHistory,
+}
+
+/// What a server's home shows beside its log.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct ServerHistory {
+    /// The last certificate behind a damaged block.
+    pub detached_certificate: Option<CommitCertificate>,
+    /// Whether the server may have signed commits that it cannot compute again.
+    pub has_lost_disk: bool,
+    /// The highest epoch that the server has signed, entered or stored.
+    pub used_epoch: Epoch,
+}
+
+/// One server's signature of a plan.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct PlanSignature {
+    pub share: SignatureShare,
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub has_lost_disk: bool,
 }
 
 /// The first checkpoint of the new epoch, and the excerpts that lead to its log.
@@ -33,6 +55,13 @@ pub(super) struct Export {
 pub(super) struct Plan {
     pub checkpoint: Checkpoint,
     pub excerpts: Vec<DagExcerpt>,
+}
+
+/// Reads the last field of a file, or returns its default if the file ends before it.
+fn read_appended_field<T: BorshDeserialize + Default>(reader: &mut impl io::Read) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    if bytes.is_empty() { Ok(T::default()) } else { borsh::from_slice(&bytes) }
 }
 
 /// Creates or replaces a file, atomically and durably.
@@ -43,6 +72,12 @@ pub(super) fn write_file(
 ) -> Result<()> {
     let mut bytes = encode(&(MAGIC, RESUME_VERSION, federation.id, value));
     bytes.extend(Digest::compute_blake3(&bytes).0);
+    ensure!(
+        bytes.len() as u64 <= MAX_FILE_BYTES,
+        "{} would have {} bytes; the limit is {MAX_FILE_BYTES}",
+        path.display(),
+        bytes.len()
+    );
     replace_file(path, &bytes[..]).with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -59,15 +94,35 @@ pub(super) fn read_file<T: BorshDeserialize>(path: &Path, federation: &Federatio
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Reads an export whose replay takes bounded time.
+pub(super) fn read_export(path: &Path, federation: &Federation) -> Result<Export> {
+    let export: Export = read_file(path, federation)?;
+    check_excerpts(path, &export.excerpts)?;
+    Ok(export)
+}
+
+/// Reads a plan whose replay takes bounded time.
+pub(super) fn read_plan(path: &Path, federation: &Federation) -> Result<Plan> {
+    let plan: Plan = read_file(path, federation)?;
+    check_excerpts(path, &plan.excerpts)?;
+    Ok(plan)
+}
+
+fn check_excerpts(path: &Path, excerpts: &[DagExcerpt]) -> Result<()> {
+    (excerpts.iter().try_for_each(DagExcerpt::check_limits))
+        .with_context(|| format!("cannot use {}", path.display()))
+}
+
 /// Iterates over the servers' files. An unreadable one gets a warning and counts as absent, so
 /// that no server can block a step.
-pub(super) fn read_server_files<T: BorshDeserialize>(
+pub(super) fn read_server_files<T>(
     federation: &Federation,
     get_path: impl Fn(ServerIndex) -> PathBuf,
+    read: fn(&Path, &Federation) -> Result<T>,
 ) -> impl Iterator<Item = (ServerIndex, T)> {
     federation.committee.iter().filter_map(move |server| {
         let path = Some(get_path(server)).filter(|path| path.exists())?;
-        let result = read_file(&path, federation);
+        let result = read(&path, federation);
         Some((server, result.inspect_err(|error| eprintln!("warning: {error:#}")).ok()?))
     })
 }
@@ -79,7 +134,10 @@ fn decode_file<T: BorshDeserialize>(bytes: &[u8], expected_id: FederationId) -> 
         _ => bail!("the checksum is incorrect; copy the file again, as binary data"),
     };
     let (_, version, id) = <([u8; 8], u32, FederationId)>::deserialize(&mut contents)?;
-    ensure!(version == RESUME_VERSION, "version is {version}; expected {RESUME_VERSION}");
+    ensure!(
+        (1..=RESUME_VERSION).contains(&version),
+        "version is {version}; expected 1 to {RESUME_VERSION}"
+    );
     ensure!(id == expected_id, "the file belongs to federation {id}; expected {expected_id}");
     borsh::from_slice(contents).context("the contents do not match the file name")
 }

@@ -1,15 +1,18 @@
 //! `rampart resume`: continues a federation's log in a new epoch (R6).
 
+mod exports;
 mod files;
+mod objections;
 mod participant;
 mod steps;
 
-pub use steps::{Resume, StepReport};
+pub use steps::{Resume, StepReport, follow_epoch};
 
 use crate::output::Output;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use rampart_server::Home;
+use rampart_types::{Epoch, Position};
 use std::path::PathBuf;
 
 /// The steps of a resume. Each needs the server of its home to be stopped.
@@ -18,14 +21,29 @@ pub enum ResumeCommand {
     /// Step 1, every operator: publish the commits that this server may have signed
     Export(ResumeArguments),
     /// Step 2, one operator: publish the longest log that the exports give
-    Plan(ResumeArguments),
-    /// Step 3, every operator: check the plan, leave the old epoch permanently, and publish a signature
-    Sign(ResumeArguments),
+    Plan(PlanArguments),
+    /// Step 3, every operator: check the plan, stop signing in the old epoch, and publish a signature
+    Sign {
+        #[command(flatten)]
+        arguments: PlanArguments,
+        /// Sign a plan of this epoch although it skips more than 16 epochs
+        #[arg(long)]
+        epoch: Option<u64>,
+    },
     /// Step 4, every operator, also one that was absent: install the new epoch once a quorum has signed
-    Finish(ResumeArguments),
+    Finish(PlanArguments),
+    /// Before step 1, if servers are in different epochs: only serve and download the log of one epoch
+    Follow {
+        /// The home of this operator's server, which must be stopped
+        #[arg(long)]
+        home: PathBuf,
+        /// The epoch in which the longest stored log ends
+        #[arg(long)]
+        epoch: u64,
+    },
 }
 
-/// The arguments of every step.
+/// The arguments of every numbered step.
 #[derive(Args)]
 pub struct ResumeArguments {
     /// The home of this operator's server, which must be stopped
@@ -36,14 +54,41 @@ pub struct ResumeArguments {
     directory: PathBuf,
 }
 
+/// The arguments of the steps that refuse a plan which voids entries.
+#[derive(Args)]
+pub struct PlanArguments {
+    #[command(flatten)]
+    common: ResumeArguments,
+    /// Accept that the entries which a refusal has named become void. POSITION is the end of the planned log
+    #[arg(long, value_name = "POSITION")]
+    discard_after: Option<u64>,
+}
+
+impl PlanArguments {
+    fn run_step(
+        self,
+        confirmed_epoch: Option<Epoch>,
+        step: fn(&Resume, &Home) -> Result<StepReport>,
+    ) -> Result<StepReport> {
+        let mut resume = Resume::new(self.common.directory);
+        resume.discard_after = self.discard_after.map(Position);
+        resume.confirmed_epoch = confirmed_epoch;
+        step(&resume, &Home::new(self.common.home))
+    }
+}
+
 /// Runs one subcommand of `rampart resume`.
 pub fn run_resume(command: ResumeCommand, output: Output) -> Result<()> {
-    let (arguments, run_step): (_, fn(&Resume, &Home) -> _) = match command {
-        ResumeCommand::Export(arguments) => (arguments, Resume::export_commits),
-        ResumeCommand::Plan(arguments) => (arguments, Resume::create_plan),
-        ResumeCommand::Sign(arguments) => (arguments, Resume::sign_plan),
-        ResumeCommand::Finish(arguments) => (arguments, Resume::install_epoch),
-    };
-    let report = run_step(&Resume::new(arguments.directory), &Home::new(arguments.home))?;
+    let report = match command {
+        ResumeCommand::Export(ResumeArguments { home, directory }) => {
+            Resume::new(directory).export_commits(&Home::new(home))
+        }
+        ResumeCommand::Plan(arguments) => arguments.run_step(None, Resume::create_plan),
+        ResumeCommand::Sign { arguments, epoch } => {
+            arguments.run_step(epoch.map(Epoch), Resume::sign_plan)
+        }
+        ResumeCommand::Finish(arguments) => arguments.run_step(None, Resume::install_epoch),
+        ResumeCommand::Follow { home, epoch } => follow_epoch(&Home::new(home), Epoch(epoch)),
+    }?;
     output.print_result(&report, &report.message)
 }

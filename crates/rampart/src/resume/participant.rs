@@ -1,14 +1,17 @@
 //! The stopped server of one operator in a resume.
 
 use super::files::{Plan, read_file, write_file};
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use rampart_core::Context;
 use rampart_core::consensus::{CommitReplay, DagExcerpt};
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::WalContents;
-use rampart_server::Home;
+use rampart_server::{EpochState, Home, PlanSummary};
 use rampart_storage::{LogStore, Wal};
-use rampart_types::{CertifiedState, Checkpoint, Epoch, Federation, Position};
+use rampart_types::{
+    CertifiedState, Checkpoint, CommitCertificate, Epoch, Federation, Position, Round,
+};
+use std::os::unix::fs::MetadataExt;
 use std::{path::PathBuf, sync::Arc};
 
 /// A server's keys and its locked data directory.
@@ -16,51 +19,102 @@ pub(super) struct Participant {
     home: Home,
     /// Verifies the vertices of the epoch in which the stored log ends.
     pub context: Context,
-    /// The only epoch in which this server may sign.
-    pub epoch: Epoch,
+    pub epochs: EpochState,
     pub head: Option<CertifiedState>,
+    /// The last certificate behind a damaged block.
+    pub detached_certificate: Option<CommitCertificate>,
     /// The last plan that this server has signed, with all that it needs to compute that log again.
     signed_plan: Option<Plan>,
+    /// The highest epoch for which `epoch.json` or the write-ahead log ends signing in earlier ones.
+    recorded_epoch: Epoch,
     wal: Wal,
     wal_contents: WalContents,
+}
+
+/// The commits that follow a server's stored log.
+pub(super) struct OwnReplay {
+    pub replay: CommitReplay,
+    /// The round of the server's last vertex, if its log has lost the blocks that lead to it.
+    pub detached_round: Option<Round>,
 }
 
 impl Participant {
     /// Locks and recovers the data directory of `home`.
     pub fn open(home: &Home) -> Result<(Self, LogStore)> {
         let (federation, secrets) = (home.read_federation()?, home.read_secrets()?);
+        check_owner(home, rustix::process::geteuid().as_raw())?;
         let storage = home
             .open_storage(&federation, &secrets, &home.read_config()?)
             .context("a resume needs the data directory of a stopped server")?;
-        let (epoch, head) =
-            (federation.epoch.max(storage.get_epoch()), storage.log_store.get_head());
+        let mut epochs = home.read_epoch_state(federation.id)?;
+        epochs.epoch = epochs.epoch.max(storage.wal_contents.get_epoch().unwrap_or_default());
         let plan_path = get_signed_plan_path(home);
         // An error must not count as absence, or this server could sign a shorter log than before.
         let has_signed_plan = (plan_path.try_exists())
             .with_context(|| format!("cannot read {}", plan_path.display()))?;
-        let signed_plan =
+        let signed_plan: Option<Plan> =
             has_signed_plan.then(|| read_file(&plan_path, &federation)).transpose()?;
+        let recorded_epoch =
+            epochs.signed_plan.map_or(epochs.epoch, |it| it.epoch.max(epochs.epoch));
+        // `epoch.json` lacks the plan after a crash between the two writes.
+        epochs.signed_plan = (signed_plan.as_ref().map(summarize_plan).into_iter())
+            .chain(epochs.signed_plan)
+            .filter(|plan| plan.epoch > epochs.epoch)
+            .max_by_key(|plan| plan.epoch);
+        let head = storage.log_store.get_head();
         let head_index = head.as_ref().map(|head| head.certificate.checkpoint.commit_index);
         let federation =
             Federation { epoch: head_index.unwrap_or_default().get_epoch(), ..federation };
+        let detached_state = storage.log_store.find_last_detached_state()?;
         let participant = Self {
             home: home.clone(),
             context: rampart_server::build_context(Arc::new(federation), &secrets)?,
-            epoch,
+            epochs,
             head,
+            detached_certificate: detached_state.map(|state| state.certificate),
             signed_plan,
+            recorded_epoch,
             wal: storage.wal,
             wal_contents: storage.wal_contents,
         };
         Ok((participant, storage.log_store))
     }
 
+    pub fn get_head(&self) -> Option<Checkpoint> {
+        self.head.as_ref().map(|head| head.certificate.checkpoint)
+    }
+
     pub fn get_log_size(&self) -> Position {
-        self.head.as_ref().map_or(Position(0), |head| head.certificate.checkpoint.log_size)
+        self.get_head().map_or(Position(0), |head| head.log_size)
+    }
+
+    /// Returns the epoch in which the stored log ends.
+    pub fn get_log_epoch(&self) -> Epoch {
+        self.context.federation.epoch
+    }
+
+    /// Returns the highest epoch that this server has signed, entered or stored.
+    pub fn get_used_epoch(&self) -> Epoch {
+        let signed_epoch = self.epochs.signed_plan.map(|plan| plan.epoch).unwrap_or_default();
+        signed_epoch.max(self.epochs.epoch).max(self.get_log_epoch())
     }
 
     pub fn has_signed(&self, checkpoint: Checkpoint) -> bool {
         self.signed_plan.as_ref().is_some_and(|plan| plan.checkpoint == checkpoint)
+    }
+
+    /// Returns whether the server has been unable to sign more since it signed `checkpoint`.
+    pub fn is_bound_to(&self, checkpoint: Checkpoint) -> bool {
+        self.has_signed(checkpoint) && self.recorded_epoch >= checkpoint.commit_index.get_epoch()
+    }
+
+    /// Returns the last signed checkpoint, unless the stored log has reached or superseded it.
+    pub fn get_binding_plan(&self) -> Option<Checkpoint> {
+        let planned = self.signed_plan.as_ref()?.checkpoint;
+        let is_obsolete = |head: Checkpoint| {
+            head.commit_index >= planned.commit_index || head.supersedes_plan(planned.log_size)
+        };
+        (!self.get_head().is_some_and(is_obsolete)).then_some(planned)
     }
 
     /// Returns whether the disk may lack vertices that this server has signed.
@@ -68,32 +122,93 @@ impl Participant {
         self.wal_contents.get_signing_state().1
     }
 
-    /// Replays this server's own records and then `excerpts`, so that the result extends every
+    /// Replays this server's own records and then calls `extend`, so that the result extends every
     /// checkpoint that this server has signed.
-    pub fn replay_commits(&self, excerpts: &[DagExcerpt]) -> CommitReplay {
+    pub fn replay_commits(
+        &self,
+        extend: impl FnOnce(&mut CommitReplay) -> Result<()>,
+    ) -> Result<OwnReplay> {
         let own_excerpt = DagExcerpt::from(&self.wal_contents);
-        let signed_excerpts = self.signed_plan.iter().flat_map(|plan| &plan.excerpts);
-        let own_excerpts = signed_excerpts.chain([&own_excerpt]);
         let mut replay = CommitReplay::new(self.context.clone(), self.head.clone());
-        own_excerpts.chain(excerpts).for_each(|excerpt| replay.apply_excerpt(excerpt));
-        replay
+        replay.apply_excerpt(&own_excerpt);
+        apply_excerpts(&mut replay, self.signed_plan.iter().flat_map(|plan| &plan.excerpts));
+        extend(&mut replay)?;
+        // Other servers' commits may have filled a gap before the own records.
+        let detached_round = replay.apply_excerpt(&own_excerpt).filter(|_| !self.is_recovering());
+        Ok(OwnReplay { replay, detached_round })
     }
 
-    pub fn store_signed_plan(&self, plan: &Plan) -> Result<()> {
-        write_file(&get_signed_plan_path(&self.home), &self.context.federation, plan)
+    /// Durably stores what reproduces `plan`, and ends all signing in earlier epochs.
+    pub fn store_signed_plan(&mut self, plan: &Plan) -> Result<()> {
+        write_file(&get_signed_plan_path(&self.home), &self.context.federation, plan)?;
+        self.epochs.signed_plan = Some(summarize_plan(plan));
+        self.write_epochs()
     }
 
-    /// Durably ends all signing before `epoch`. After a crash between the two writes, the server
-    /// refuses to start until the step is repeated.
-    pub fn enter_epoch(&mut self, epoch: Epoch, is_recovering: bool) -> Result<()> {
-        if self.epoch < epoch {
-            self.wal_contents = self.wal.start_epoch(epoch, is_recovering)?;
-            self.epoch = epoch;
+    /// Durably discards the records of earlier epochs. After a crash between the two writes, the
+    /// server refuses to start until the step is repeated.
+    pub fn enter_epoch(&mut self, epoch: Epoch) -> Result<()> {
+        if self.epochs.epoch < epoch {
+            // A signer that enters only now has signed no vertex in `epoch`, whatever it has lost.
+            let has_signed = self.epochs.signed_plan.is_some_and(|plan| plan.epoch >= epoch);
+            self.wal_contents = self.wal.start_epoch(epoch, self.is_recovering() && !has_signed)?;
         }
-        self.home.write_epoch(self.context.federation.id, self.epoch)
+        let signed_plan = self.epochs.signed_plan.filter(|plan| plan.epoch > epoch);
+        self.epochs = EpochState { epoch, signed_plan, followed_epoch: None };
+        self.write_epochs()
     }
+
+    pub fn write_epochs(&self) -> Result<()> {
+        self.home.write_epoch_state(self.context.federation.id, self.epochs)
+    }
+}
+
+pub(super) fn apply_excerpts<'a>(
+    replay: &mut CommitReplay,
+    excerpts: impl IntoIterator<Item = &'a DagExcerpt>,
+) {
+    for excerpt in excerpts {
+        replay.apply_excerpt(excerpt);
+    }
+}
+
+fn summarize_plan(plan: &Plan) -> PlanSummary {
+    let Checkpoint { commit_index, log_size, .. } = plan.checkpoint;
+    PlanSummary { epoch: commit_index.get_epoch(), log_size }
 }
 
 fn get_signed_plan_path(home: &Home) -> PathBuf {
     home.get_directory().join("signed-plan.bin")
+}
+
+/// Fails if the server could not open the files that `user_id` creates in its home.
+fn check_owner(home: &Home, user_id: u32) -> Result<()> {
+    let paths = [home.get_data_directory(), home.get_secrets_path()];
+    let Some((path, metadata)) = paths.iter().find_map(|it| Some((it, it.metadata().ok()?))) else {
+        return Ok(());
+    };
+    let owner_id = metadata.uid();
+    ensure!(
+        owner_id == user_id,
+        "{} belongs to user {owner_id}, but this command runs as user {user_id}; repeat it with \
+         `sudo -u '#{owner_id}'`",
+        path.display()
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_owner_of_the_data_directory_may_run_a_step() {
+        let directory = tempfile::tempdir().unwrap();
+        let home = Home::new(directory.path());
+        std::fs::create_dir(home.get_data_directory()).unwrap();
+        let user_id = rustix::process::geteuid().as_raw();
+        check_owner(&home, user_id).unwrap();
+        let message = check_owner(&home, user_id + 1).unwrap_err().to_string();
+        assert!(message.contains(&format!("sudo -u '#{user_id}'")), "{message}");
+    }
 }

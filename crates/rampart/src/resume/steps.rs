@@ -1,7 +1,11 @@
-//! The four steps of a resume. `docs/protocol.md` has the safety argument.
+//! The steps of a resume. `docs/protocol.md` has the safety argument.
 
-use super::files::{Export, Plan, read_file, read_server_files, write_file};
-use super::participant::Participant;
+use super::exports::{ExportSummary, Exports, get_export_path};
+use super::files::{
+    Export, Plan, PlanSignature, ServerHistory, read_file, read_plan, read_server_files, write_file,
+};
+use super::objections::Objections;
+use super::participant::{OwnReplay, Participant, apply_excerpts};
 use anyhow::{Context as _, Result, bail, ensure};
 use rampart_core::ledger::{AccountRules, Application, EpochStart};
 use rampart_core::protocol::Commit;
@@ -12,10 +16,10 @@ use rampart_types::{
     Checkpoint, CommitIndex, Epoch, Parameters, Position, QuorumSignature, ServerIndex, ServerSet,
     Statement,
 };
-use std::{cmp::Ordering, path::PathBuf};
+use std::{cmp::Ordering, mem::take, path::PathBuf};
 
-/// The number of abandoned attempts that a signer may have missed. It keeps one plan from using up
-/// all epochs.
+/// The number of epochs that a plan may skip without a confirmation. It keeps one plan from using
+/// up all epochs.
 const MAX_EPOCH_INCREMENT: u64 = 16;
 
 /// One attempt to resume a federation.
@@ -23,6 +27,10 @@ pub struct Resume {
     directory: PathBuf,
     /// Creates the application that the federation's servers run.
     pub create_application: fn(&Parameters) -> Box<dyn Application>,
+    /// The size of a planned log that the operator accepts although it may void receipts.
+    pub discard_after: Option<Position>,
+    /// An epoch that the operator signs although it exceeds [`MAX_EPOCH_INCREMENT`].
+    pub confirmed_epoch: Option<Epoch>,
 }
 
 /// The result of a step.
@@ -35,38 +43,70 @@ pub struct StepReport {
     pub message: String,
 }
 
+/// The signatures of a plan that has a quorum.
+struct PlanQuorum {
+    signature: QuorumSignature,
+    signers: ServerSet,
+    intact_signers: ServerSet,
+}
+
 impl Resume {
     /// Returns the resume whose files are in `directory`, for the account rules.
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory, create_application: |parameters| Box::new(AccountRules::new(parameters)) }
+        Self {
+            directory,
+            create_application: |parameters| Box::new(AccountRules::new(parameters)),
+            discard_after: None,
+            confirmed_epoch: None,
+        }
     }
 
     /// Step 1: publishes the head of the log, and the records of the commits that follow it.
     pub fn export_commits(&self, home: &Home) -> Result<StepReport> {
         let (participant, _) = Participant::open(home)?;
-        let replay = participant.replay_commits(&[]);
-        let path = self.get_export_path(participant.context.own_index);
-        let message = format!(
-            "Wrote {}: the log ends at position {}, and {} commits follow it.",
-            path.display(),
-            participant.get_log_size(),
-            replay.commits.len()
-        );
+        let OwnReplay { replay, detached_round } = participant.replay_commits(|_| Ok(()))?;
+        let path = get_export_path(&self.directory, participant.context.own_index);
+        let (log_size, commit_count) = (participant.get_log_size(), replay.commits.len());
+        let detached_size = (participant.detached_certificate.as_ref())
+            .map(|certificate| certificate.checkpoint.log_size)
+            .filter(|size| *size > log_size);
+        if let Some(size) = detached_size {
+            eprintln!(
+                "warning: the block after position {log_size} is damaged, and certified entries up \
+                 to position {size} follow it; restore that block from a backup or a peer"
+            );
+        } else if let Some(round) = detached_round {
+            eprintln!(
+                "warning: this server has signed vertices up to round {round}, but its log has lost \
+                 the blocks after position {log_size}; restore them from a backup or a peer"
+            );
+        }
         let export = Export {
-            head: participant.head.map(|head| head.certificate),
+            head: participant.head.as_ref().map(|head| head.certificate.clone()),
             last_index: replay.get_index(),
             excerpts: replay.excerpts,
+            history: ServerHistory {
+                detached_certificate: participant.detached_certificate.clone(),
+                has_lost_disk: participant.is_recovering() || detached_round.is_some(),
+                used_epoch: participant.get_used_epoch(),
+            },
         };
         create_directory(&self.directory, 0o777)
             .with_context(|| format!("cannot create {}", self.directory.display()))?;
         write_file(&path, &participant.context.federation, &export)?;
+        let message = format!(
+            "Wrote {}: the log ends at position {log_size} in epoch {}, and {commit_count} commits \
+             follow it.",
+            path.display(),
+            participant.get_log_epoch()
+        );
         Ok(StepReport { checkpoint: None, published_file: Some(path), message })
     }
 
-    /// Step 2: publishes the longest log, if a quorum can sign it and it voids no exported head.
+    /// Step 2: publishes the longest log, if a quorum can sign it and it voids no receipt.
     pub fn create_plan(&self, home: &Home) -> Result<StepReport> {
         let (participant, store) = Participant::open(home)?;
-        let Context { federation, verifier, .. } = &participant.context;
+        let federation = &participant.context.federation;
         if let Some(signer) =
             federation.committee.iter().find(|it| self.get_share_path(*it).exists())
         {
@@ -75,68 +115,77 @@ impl Resume {
                 self.directory.display()
             );
         }
-        let mut replay = participant.replay_commits(&[]);
-        let head_index = replay.get_index() - replay.commits.len() as u64;
-        let (mut ready, mut lagging, mut heads) = (ServerSet::EMPTY, ServerSet::EMPTY, Vec::new());
-        for (server, export) in
-            read_server_files::<Export>(federation, |it| self.get_export_path(it))
-        {
-            if export.last_index >= head_index { &mut ready } else { &mut lagging }.insert(server);
-            let head = export
-                .head
-                .filter(|it| verifier.verify_quorum(&it.to_statement(), &it.quorum).is_ok());
-            heads.push((server, head.map(|head| head.checkpoint), export.last_index));
-        }
-        // An export applies only at or above its head. Only one is in memory at a time.
-        heads.sort_by_key(|(_, head, _)| head.map(|head| head.commit_index));
-        for &(server, _, last_index) in &heads {
-            if last_index > replay.get_index() {
-                let export: Export = read_file(&self.get_export_path(server), federation)?;
-                export.excerpts.iter().for_each(|excerpt| replay.apply_excerpt(excerpt));
-            }
-        }
-        let replayed_index = replay.get_index();
+        let exports = Exports::read(&self.directory, &participant.context);
+        let mut own = participant
+            .replay_commits(|replay| exports.extend_replay(replay, federation).map(drop))?;
+        let head_index = participant.get_head().map(|it| it.commit_index).unwrap_or_default();
+        let (own_epoch, log_epoch) = (participant.get_used_epoch(), participant.get_log_epoch());
+        let used_epochs = exports.summaries.iter().map(|export| export.used_epoch);
+        let max_epoch = Epoch::MAX.min(own_epoch + MAX_EPOCH_INCREMENT);
+        let epoch = used_epochs.filter(|it| *it < max_epoch).fold(own_epoch, Ord::max) + 1;
         let start =
-            self.execute_commits(&participant, store, replay.commits, participant.epoch + 1)?;
-        for (server, head, last_index) in heads {
-            if let Some(head) = head {
-                check_export(&start, replayed_index, (server, head, last_index))?;
-            }
+            self.execute_commits(&participant, store, take(&mut own.replay.commits), epoch)?;
+        let checkpoint = start.get_checkpoint();
+        for export in &exports.summaries {
+            check_export(export, log_epoch, own.replay.get_index())?;
         }
+        let ready =
+            exports.select_servers(|it| it.last_index >= head_index && it.used_epoch < epoch);
+        let lagging = exports.select_servers(|it| it.last_index < head_index);
+        let present = exports.select_servers(|_| true);
         let mut summary = format!("servers {ready:?} have exported and can sign");
         if !lagging.is_empty() {
             summary += &format!(
-                "; servers {lagging:?} must run until they have downloaded the log, and export again"
+                "; servers {lagging:?} must run until they have downloaded the log, and export \
+                 again (if they do not, run `rampart resume follow --epoch {log_epoch}` on all servers)"
             );
         }
+        if let later = present - ready - lagging
+            && !later.is_empty()
+        {
+            summary += &format!("; servers {later:?} sign only a plan that one of them creates");
+        }
+        let mut objections = Objections::new(checkpoint, Some(&start));
+        objections.check_certificates(&participant, &exports)?;
+        objections.check_own_signatures(&participant, &own)?;
         let quorum = federation.committee.get_quorum();
+        if ready.len() >= quorum {
+            let intact = exports.select_servers(|export| !export.has_lost_disk);
+            objections.check_absences(federation, present, intact);
+        }
+        objections.resolve(self.discard_after)?;
         ensure!(ready.len() >= quorum, "a quorum is {quorum} servers, but only {summary}");
-        let (checkpoint, path) = (start.get_checkpoint(), self.get_plan_path());
-        write_file(&path, federation, &Plan { checkpoint, excerpts: replay.excerpts })?;
+        let path = self.get_plan_path();
+        write_file(&path, federation, &Plan { checkpoint, excerpts: own.replay.excerpts })?;
         Ok(build_report(checkpoint, Some(path), &summary))
     }
 
-    /// Step 3: leaves the old epoch and publishes this server's signature of the plan.
+    /// Step 3: ends signing in the old epoch, and publishes this server's signature of the plan.
     pub fn sign_plan(&self, home: &Home) -> Result<StepReport> {
         let (mut participant, store) = Participant::open(home)?;
         let context = participant.context.clone();
-        let Plan { checkpoint, excerpts } = read_file(&self.get_plan_path(), &context.federation)?;
-        let (epoch, own_epoch) = (checkpoint.commit_index.get_epoch(), participant.epoch);
-        if !(epoch == own_epoch && participant.has_signed(checkpoint)) {
-            ensure!(
-                (own_epoch + 1..=Epoch::MAX.min(own_epoch + MAX_EPOCH_INCREMENT)).contains(&epoch),
-                "the plan starts epoch {epoch}, but this server has entered epoch {own_epoch} with \
-                 another plan; to start over, use a new --dir and create the plan on this server"
-            );
-            let replay = participant.replay_commits(&excerpts);
-            let start = self.execute_commits(&participant, store, replay.commits, epoch)?;
-            compare_with_plan(start.get_checkpoint(), checkpoint)?;
-            participant.store_signed_plan(&Plan { checkpoint, excerpts: replay.excerpts })?;
-        }
-        participant.enter_epoch(epoch, false)?;
+        let plan = read_plan(&self.get_plan_path(), &context.federation)?;
+        let checkpoint = plan.checkpoint;
+        let has_lost_disk = if participant.is_bound_to(checkpoint) {
+            participant.write_epochs()?;
+            participant.is_recovering()
+                || participant.replay_commits(|_| Ok(()))?.detached_round.is_some()
+        } else {
+            let own = self.check_plan(&participant, store, &plan).map_err(|error| {
+                match self.aggregate_shares(&context, checkpoint) {
+                    Ok(_) => anyhow::anyhow!(
+                        "{error:#}\nA quorum has signed this plan already, so run `rampart resume \
+                         finish` first: it refuses if a receipt is at risk"
+                    ),
+                    Err(_) => error,
+                }
+            })?;
+            participant.store_signed_plan(&Plan { checkpoint, excerpts: own.replay.excerpts })?;
+            participant.is_recovering() || own.detached_round.is_some()
+        };
         let path = self.get_share_path(context.own_index);
         let share = context.signer.sign_statement(&Statement::Checkpoint(checkpoint));
-        write_file(&path, &context.federation, &share)?;
+        write_file(&path, &context.federation, &PlanSignature { share, has_lost_disk })?;
         let quorum = context.federation.committee.get_quorum();
         let advice = format!("run `rampart resume finish` once {quorum} servers have signed");
         Ok(build_report(checkpoint, Some(path), &advice))
@@ -145,34 +194,71 @@ impl Resume {
     /// Step 4: enters the epoch that a quorum has signed, and stores its first block if this server
     /// can compute it. Otherwise the server downloads it.
     pub fn install_epoch(&self, home: &Home) -> Result<StepReport> {
-        let (mut participant, store) = Participant::open(home)?;
+        let (mut participant, mut store) = Participant::open(home)?;
         let context = participant.context.clone();
-        let Plan { checkpoint, excerpts } = read_file(&self.get_plan_path(), &context.federation)?;
+        let plan = read_plan(&self.get_plan_path(), &context.federation)?;
+        let (checkpoint, epoch) = (plan.checkpoint, plan.checkpoint.commit_index.get_epoch());
         let quorum = self.aggregate_shares(&context, checkpoint)?;
-        let (epoch, own_epoch) = (checkpoint.commit_index.get_epoch(), participant.epoch);
+        let own_epoch = participant.epochs.epoch.max(participant.get_log_epoch());
         ensure!(
             epoch >= own_epoch,
             "the plan starts epoch {epoch}, but this server has entered epoch {own_epoch}"
         );
+        let mut advice = "start the server, and add epoch.json to its backup".to_owned();
         let mut start = None;
-        if context.federation.epoch < epoch {
+        if participant.get_log_epoch() < epoch {
             // A shorter log of another branch halts the server when it connects.
-            let head = participant.head.as_ref().map(|head| head.certificate.checkpoint);
             ensure!(
-                head.is_none_or(
-                    |it| it.log_size < checkpoint.log_size || it.log_root == checkpoint.log_root
-                ),
-                "the resume has voided entries of this server; move {} away and repeat this command",
+                participant
+                    .get_head()
+                    .is_none_or(|it| it.log_size < checkpoint.log_size
+                        || it.log_root == checkpoint.log_root),
+                "the resume has voided entries of this server, whose log ends at position {}; move \
+                 {} away and repeat this command",
+                participant.get_log_size(),
                 home.get_data_directory().display()
             );
-            let commits = participant.replay_commits(&excerpts).commits;
-            start = Some(self.execute_commits(&participant, store, commits, epoch)?);
+            if own_epoch < epoch {
+                self.check_quorum(participant, store, &plan, &quorum)?;
+                (participant, store) = Participant::open(home)?;
+                let detached = participant.detached_certificate.as_ref();
+                if detached.is_none_or(|it| it.checkpoint.commit_index < checkpoint.commit_index)
+                    && store.archive_detached_files(epoch)? > 0
+                {
+                    advice += &format!(
+                        ". The files data/archived-{epoch}-* followed position {}, and are not read \
+                         again",
+                        participant.get_log_size()
+                    );
+                }
+            }
+            let own = participant.replay_commits(|replay| {
+                apply_excerpts(replay, &plan.excerpts);
+                Ok(())
+            })?;
+            start = (self.execute_commits(&participant, store, own.replay.commits, epoch))
+                .inspect_err(|error| {
+                    eprintln!(
+                        "warning: {}; the server repairs it after its start",
+                        error.root_cause()
+                    )
+                })
+                .ok();
         }
-        participant.enter_epoch(epoch, participant.is_recovering())?;
-        if let Some(start) = start.filter(|start| start.get_checkpoint() == checkpoint) {
-            start.store_block(quorum)?;
+        participant.enter_epoch(epoch)?;
+        if let Some(mut start) = start
+            && start.shorten_to(checkpoint)
+        {
+            start.store_block(quorum.signature)?;
         }
-        Ok(build_report(checkpoint, None, "start the server, and add epoch.json to its backup"))
+        if let Some(later_plan) = participant.epochs.signed_plan {
+            advice += &format!(
+                ". It has signed the plan of epoch {}, so it takes part only once the log has passed \
+                 position {}",
+                later_plan.epoch, later_plan.log_size
+            );
+        }
+        Ok(build_report(checkpoint, None, &advice))
     }
 
     /// Returns the path of the plan.
@@ -180,12 +266,81 @@ impl Resume {
         self.directory.join("plan.bin")
     }
 
-    fn get_export_path(&self, server: ServerIndex) -> PathBuf {
-        self.directory.join(format!("export-{server}.bin"))
-    }
-
     fn get_share_path(&self, server: ServerIndex) -> PathBuf {
         self.directory.join(format!("signature-{server}.bin"))
+    }
+
+    /// Fails unless `participant` may sign `plan`. Returns the replay that gives the planned log.
+    fn check_plan(
+        &self,
+        participant: &Participant,
+        store: LogStore,
+        plan: &Plan,
+    ) -> Result<OwnReplay> {
+        let (epoch, own_epoch) =
+            (plan.checkpoint.commit_index.get_epoch(), participant.get_used_epoch());
+        ensure!(
+            epoch > own_epoch || participant.has_signed(plan.checkpoint),
+            "the plan starts epoch {epoch}, but this server has used epoch {own_epoch} for another \
+             plan; to start over, use a new --dir and create the plan with this server's export"
+        );
+        ensure!(
+            epoch <= Epoch::MAX,
+            "the plan starts epoch {epoch}; the last one is {}",
+            Epoch::MAX
+        );
+        ensure!(
+            epoch <= own_epoch + MAX_EPOCH_INCREMENT || self.confirmed_epoch == Some(epoch),
+            "the plan skips from epoch {own_epoch} to {epoch}; if other servers have used the \
+             epochs between, repeat the command with --epoch {epoch}"
+        );
+        let exports = Exports::read(&self.directory, &participant.context);
+        let (mut own, exporters) = replay_plan(participant, plan, &exports)?;
+        let start =
+            self.execute_commits(participant, store, take(&mut own.replay.commits), epoch)?;
+        compare_with_plan(start.get_checkpoint(), plan.checkpoint, exporters)?;
+        let mut objections = Objections::new(plan.checkpoint, Some(&start));
+        objections.check_certificates(participant, &exports)?;
+        objections.check_own_signatures(participant, &own)?;
+        objections.resolve(self.discard_after)?;
+        Ok(own)
+    }
+
+    /// Fails if the plan may void a receipt although `quorum` has signed it.
+    fn check_quorum(
+        &self,
+        participant: Participant,
+        store: LogStore,
+        plan: &Plan,
+        quorum: &PlanQuorum,
+    ) -> Result<()> {
+        let Context { federation, own_index, .. } = &participant.context;
+        let exports = Exports::read(&self.directory, &participant.context);
+        let mut objections = Objections::new(plan.checkpoint, None);
+        objections.check_certificates(&participant, &exports)?;
+        // A quorum of intact signers includes an honest signer of every certificate.
+        if quorum.intact_signers.len() < federation.committee.get_quorum() {
+            let (own, exporters) = replay_plan(&participant, plan, &exports)?;
+            objections.check_own_signatures(&participant, &own)?;
+            let mut present = quorum.signers | exports.select_servers(|_| true);
+            let mut intact = quorum.intact_signers | exports.select_servers(|it| !it.has_lost_disk);
+            present.insert(*own_index);
+            if !participant.is_recovering() && own.detached_round.is_none() {
+                intact.insert(*own_index);
+            }
+            objections.check_absences(federation, present, intact);
+            // A server that cannot read its log must still be able to join and repair it.
+            let start = self.execute_commits(&participant, store, own.replay.commits, Epoch(0));
+            let log_size = start.map_or(Position(0), |start| start.get_checkpoint().log_size);
+            if log_size > plan.checkpoint.log_size {
+                objections.add(format!(
+                    "{} up to position {log_size}, and signers have lost their disks, so a client \
+                     may hold a receipt of them; export, and plan again in a new --dir",
+                    describe_further_entries(exporters)
+                ));
+            }
+        }
+        objections.resolve(self.discard_after)
     }
 
     fn execute_commits(
@@ -202,39 +357,78 @@ impl Resume {
             .context("cannot read the stored log; run the server until it has repaired it")
     }
 
-    fn aggregate_shares(
-        &self,
-        context: &Context,
-        checkpoint: Checkpoint,
-    ) -> Result<QuorumSignature> {
-        let (mut shares, mut invalid_signers) = (ShareCollector::default(), ServerSet::EMPTY);
-        for (server, share) in read_server_files(&context.federation, |it| self.get_share_path(it))
+    fn aggregate_shares(&self, context: &Context, checkpoint: Checkpoint) -> Result<PlanQuorum> {
+        let (mut shares, mut intact_signers) = (ShareCollector::default(), ServerSet::EMPTY);
+        let get_path = |server| self.get_share_path(server);
+        for (server, PlanSignature { share, has_lost_disk }) in
+            read_server_files(&context.federation, get_path, read_file)
         {
             shares.insert(server, share);
+            if !has_lost_disk {
+                intact_signers.insert(server);
+            }
         }
-        let statement = Statement::Checkpoint(checkpoint);
-        shares.try_aggregate(context, &statement, &mut invalid_signers).with_context(|| {
+        let (statement, mut invalid_signers) =
+            (Statement::Checkpoint(checkpoint), ServerSet::EMPTY);
+        let signature = shares.try_aggregate(context, &statement, &mut invalid_signers);
+        let signers = shares.get_senders() - invalid_signers;
+        let signature = signature.with_context(|| {
+            let quorum = context.federation.committee.get_quorum();
             format!(
-                "a quorum is {} servers, but only servers {:?} have signed the plan",
-                context.federation.committee.get_quorum(),
-                shares.get_senders() - invalid_signers
+                "a quorum is {quorum} servers, but only servers {signers:?} have signed the plan"
             )
-        })
+        })?;
+        Ok(PlanQuorum { signature, signers, intact_signers: intact_signers - invalid_signers })
     }
 }
 
-/// Fails if the log of `start`, which ends with the commit `replayed_index`, may lack an entry of
-/// the export of `server`: one up to its `head`, or in the commits from there to `last_index`.
-fn check_export(
-    start: &EpochStart,
-    replayed_index: CommitIndex,
-    (server, head, last_index): (ServerIndex, Checkpoint, CommitIndex),
-) -> Result<()> {
+/// Lets the server of `home` link in `epoch`, and only serve and download the log, until the next
+/// `finish`. The epoch in which the server signs ends that state.
+pub fn follow_epoch(home: &Home, epoch: Epoch) -> Result<StepReport> {
+    let (mut participant, _store) = Participant::open(home)?;
+    let log_epoch = participant.get_log_epoch();
     ensure!(
-        start.extends_checkpoint(head)?,
-        "server {server} has certified entries up to position {} that this plan would void; \
-         create the plan on that server, or see \"After a fork\" in docs/resume.md",
-        head.log_size
+        (log_epoch..=Epoch::MAX).contains(&epoch),
+        "--epoch is {epoch}; expected {log_epoch}, in which this server's log ends, to {}",
+        Epoch::MAX
+    );
+    participant.epochs.followed_epoch = Some(epoch).filter(|it| *it != participant.epochs.epoch);
+    participant.write_epochs()?;
+    let message = match participant.epochs.followed_epoch {
+        Some(_) => format!("The server only follows epoch {epoch} until `rampart resume finish`."),
+        None => format!("The server is in epoch {epoch}."),
+    };
+    Ok(StepReport { checkpoint: None, published_file: None, message })
+}
+
+/// Replays the own records, `plan` and `exports`. Also returns the servers whose exports add commits.
+fn replay_plan(
+    participant: &Participant,
+    plan: &Plan,
+    exports: &Exports,
+) -> Result<(OwnReplay, ServerSet)> {
+    let mut exporters = ServerSet::EMPTY;
+    let own = participant.replay_commits(|replay| {
+        apply_excerpts(replay, &plan.excerpts);
+        exporters = exports.extend_replay(replay, &participant.context.federation)?;
+        Ok(())
+    })?;
+    Ok((own, exporters))
+}
+
+/// Fails if the planner, whose log is of `log_epoch` and whose replay ends with the commit
+/// `replayed_index`, cannot see all commits of `export`.
+fn check_export(
+    export: &ExportSummary,
+    log_epoch: Epoch,
+    replayed_index: CommitIndex,
+) -> Result<()> {
+    let ExportSummary { server, head: Some(head), last_index, .. } = *export else { return Ok(()) };
+    let epoch = head.commit_index.get_epoch();
+    ensure!(
+        epoch <= log_epoch,
+        "the log of server {server} is in epoch {epoch}, so a quorum has signed that epoch's plan; \
+         run `rampart resume finish` with it, or create the plan on that server"
     );
     ensure!(
         head.commit_index <= replayed_index || last_index <= head.commit_index,
@@ -245,14 +439,28 @@ fn check_export(
     Ok(())
 }
 
+fn describe_further_entries(exporters: ServerSet) -> String {
+    match exporters.is_empty() {
+        true => "this server has executed entries".to_owned(),
+        false => format!("the exports of servers {exporters:?} give entries"),
+    }
+}
+
 /// Fails unless the checkpoint that this server has `computed` is the `planned` one.
-fn compare_with_plan(computed: Checkpoint, planned: Checkpoint) -> Result<()> {
+fn compare_with_plan(
+    computed: Checkpoint,
+    planned: Checkpoint,
+    exporters: ServerSet,
+) -> Result<()> {
     let (Position(computed_size), Position(planned_size)) = (computed.log_size, planned.log_size);
     let advice = match computed_size.cmp(&planned_size) {
         Ordering::Equal if computed == planned => return Ok(()),
         Ordering::Equal => "the entries differ; see \"After a fork\" in docs/resume.md",
         Ordering::Less => "run this server until it has downloaded the log, or skip to `finish`",
-        Ordering::Greater => "a client may hold a receipt of the rest; export, and plan again",
+        Ordering::Greater => &format!(
+            "{} after the plan, and a client may hold a receipt of them; export, and plan again",
+            describe_further_entries(exporters)
+        ),
     };
     bail!(
         "the plan ends at position {planned_size}, and this server's replay at {computed_size}: {advice}"

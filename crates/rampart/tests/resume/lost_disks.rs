@@ -35,11 +35,30 @@ fn expect_stop(cluster: &TestCluster, receipt: &Value) {
 
 /// Resumes with servers 1 to 3, and returns a receipt of the new epoch.
 fn resume_without_server_0(cluster: &mut TestCluster) -> Value {
+    resume_with_options(cluster, |_| String::new())
+}
+
+/// Like [`resume_without_server_0`], if servers 1 and 2 have lost their disks. Server 0 may then hold
+/// later receipts.
+fn resume_from_server_3(cluster: &mut TestCluster) -> Value {
+    resume_with_options(cluster, |cluster| {
+        let refusal = cluster.run_step("plan", 3);
+        refusal.expect_failure(1, "make a quorum with the absent servers {0}");
+        let (_, log_size) = refusal.stderr.trim_end().rsplit_once(' ').unwrap();
+        format!(" --discard-after {log_size}")
+    })
+}
+
+fn resume_with_options(
+    cluster: &mut TestCluster,
+    get_options: fn(&TestCluster) -> String,
+) -> Value {
     (1..4).for_each(|index| cluster.kill(index));
     cluster.run_steps("export", 1..4);
-    cluster.run_steps("plan", [3]);
+    let options = get_options(cluster);
+    cluster.run_steps(&format!("plan{options}"), [3]);
     cluster.run_steps("sign", 1..4);
-    cluster.run_steps("finish", 1..4);
+    cluster.run_steps(&format!("finish{options}"), 1..4);
     (1..4).for_each(|index| cluster.restart(index));
     cluster.wait_until_current(&[1, 2, 3]);
     cluster.save_vote(1)
@@ -69,7 +88,7 @@ fn a_fork_halts_both_sides_until_operators_resume_one() {
     (1..4).for_each(|index| cluster.restart(index));
     (1..4).for_each(|index| cluster.expect_entry(index, &receipt));
     cluster.wait_for_equal_heads(1..4);
-    let new_receipt = resume_without_server_0(&mut cluster);
+    let new_receipt = resume_from_server_3(&mut cluster);
     cluster.run_step("finish", 0).expect_failure(1, "the resume has voided");
     cluster.wipe(0);
     cluster.run_steps("finish", [0]);
@@ -117,7 +136,7 @@ fn a_resume_keeps_a_receipt_whose_certificate_only_the_client_holds() {
     let (home, segment) = (cluster.get_home(3), format!("log-{:020}", 0));
     fs::write(home.join("data").join(segment), []).unwrap();
     (0..3).for_each(|index| cluster.wipe(index));
-    resume_without_server_0(&mut cluster);
+    resume_from_server_3(&mut cluster);
     (1..4).for_each(|index| cluster.expect_entry(index, &receipt));
 }
 

@@ -1,6 +1,10 @@
-//! More than `f` lost disks, forks and upgrades, on clusters of real processes.
+//! More than `f` lost disks, forks and upgrades, on real processes and on a simulated clock.
 
+mod local_federation;
 mod lost_disks;
+mod random_orders;
+mod refusals;
+mod split_attempts;
 #[path = "../support/mod.rs"]
 mod support;
 mod upgrade;

@@ -59,8 +59,10 @@ fn operators_upgrade_long_waves_and_an_absent_server_joins() {
     cluster.run_steps("sign", [4]);
     (1..5).for_each(|index| cluster.restart(index));
     cluster.wait_for_cause(1, "epoch_not_started");
-    cluster.run_steps("finish", [0]);
-    cluster.restart(0);
+    cluster.expect_entry(1, &receipts[0]);
+    (1..5).for_each(|index| cluster.kill(index));
+    cluster.run_steps("finish", 0..5);
+    (0..5).for_each(|index| cluster.restart(index));
     cluster.wait_until_current(&[0, 1, 2, 3, 4]);
 
     cluster.wait_for_cause(5, "peer_epoch_mismatch");

@@ -152,6 +152,8 @@ pub enum ResumeCause {
     LostDisks(ServerSet),
     /// The stored log lacks the certificate that starts this server's epoch.
     EpochNotStarted,
+    /// This server has signed the plan of a later epoch, or only follows the log for a resume.
+    ResumeUnfinished,
 }
 
 /// One round of the DAG, for display.

@@ -27,7 +27,12 @@ impl Consensus {
         let mut random = ChaCha8Rng::from_seed(seed);
         let effects = Effects::new(random.next_u64());
         let mut consensus = Self {
-            recovery: Recovery::new(context.federation.epoch, &wal, own_vertex, random.next_u64()),
+            recovery: Recovery::new(
+                context.federation.clone(),
+                &wal,
+                own_vertex,
+                random.next_u64(),
+            ),
             synchronizer: Synchronizer::new(committee, random.next_u64()),
             attestations: Attestations::new(committee, &wal.records),
             batches: Availability::new(&config, &context.federation, || random.next_u64()),

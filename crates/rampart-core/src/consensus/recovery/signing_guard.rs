@@ -3,8 +3,8 @@
 use crate::Timestamp;
 use crate::consensus::common::{Effects, ResumeCause, View};
 use crate::protocol::{ConsensusMessage, RecoveryReply, TrafficClass, WalContents, WalRecord};
-use rampart_types::{CertifiedState, Epoch, Round, ServerIndex, ServerSet, VertexId};
-use std::{collections::BTreeMap, time::Duration};
+use rampart_types::{CertifiedState, Epoch, Federation, Round, ServerIndex, ServerSet, VertexId};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// How long servers that start together wait for further replies after the first `q - 1`. A link
 /// and a reply take five round trips, so this covers a round trip of 400 ms.
@@ -23,8 +23,9 @@ enum Phase {
 
 /// The start-up handshake and the signing floor.
 pub struct Recovery {
-    epoch: Epoch,
-    /// Whether the stored log ends before this epoch's DAG, or under the legacy rules (R6).
+    federation: Arc<Federation>,
+    /// Whether the stored log ends before this epoch's DAG or under the legacy rules, or a resume
+    /// forbids signing (R6).
     is_suspended: bool,
     phase: Phase,
     /// No vertex is signed at or below this round.
@@ -43,7 +44,7 @@ pub struct Recovery {
 impl Recovery {
     /// Starts the handshake from the stored state.
     pub fn new(
-        epoch: Epoch,
+        federation: Arc<Federation>,
         wal: &WalContents,
         stored_vertex: Option<VertexId>,
         nonce: u64,
@@ -51,8 +52,10 @@ impl Recovery {
         let (signing_floor, is_recovering) = wal.get_signing_state();
         let probing = Phase::Probing { grace_deadline: None };
         Self {
-            epoch,
-            is_suspended: epoch > Epoch(0) || wal.is_legacy(),
+            is_suspended: federation.epoch > Epoch(0)
+                || federation.suspended_until.is_some()
+                || wal.is_legacy(),
+            federation,
             phase: if is_recovering { Phase::Recovering } else { probing },
             signing_floor,
             stored_vertex,
@@ -65,7 +68,7 @@ impl Recovery {
 
     /// Takes the state at which the stored log ends.
     pub fn observe_head(&mut self, head: &CertifiedState) {
-        self.is_suspended = !head.is_live_in(self.epoch);
+        self.is_suspended = !head.is_live_in(&self.federation);
     }
 
     /// Returns whether this server has no DAG to extend, and only exchanges certificates.
@@ -99,7 +102,9 @@ impl Recovery {
     /// Returns why commits cannot continue without a resume, if that is so.
     pub fn find_resume_cause(&self, view: &View) -> Option<ResumeCause> {
         let (servers, round) = self.lost_disks;
-        if self.is_suspended && self.epoch == Epoch(0) {
+        if self.is_suspended && self.federation.suspended_until.is_some() {
+            Some(ResumeCause::ResumeUnfinished)
+        } else if self.is_suspended && self.federation.epoch == Epoch(0) {
             Some(ResumeCause::LegacyData)
         } else if servers.len() > view.get_committee().get_max_faulty()
             && round == view.dag.get_quorum_round()
@@ -114,7 +119,7 @@ impl Recovery {
     /// Returns the records that restore this state.
     pub fn to_records(&self) -> [WalRecord; 2] {
         let (floor, is_recovering) = (self.signing_floor, self.is_recovering());
-        [WalRecord::Epoch(self.epoch), WalRecord::SigningState { floor, is_recovering }]
+        [WalRecord::Epoch(self.federation.epoch), WalRecord::SigningState { floor, is_recovering }]
     }
 
     /// Stores the recovering marker, ahead of any own vertex that peers supply.

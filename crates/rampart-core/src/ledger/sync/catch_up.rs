@@ -5,7 +5,7 @@ use super::download::Download;
 use super::{ChunkResult, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, MAX_CHUNKS_PER_SYNC};
-use crate::ledger::{HaltReason, LedgerConfig};
+use crate::ledger::{HaltReason, LedgerConfig, StoreError};
 use crate::protocol::{DataRequest, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::{CertifiedState, CommitCertificate, CommitIndex, Position, ServerIndex};
@@ -19,6 +19,11 @@ pub(in crate::ledger) struct CatchUp {
     config: LedgerConfig,
     /// The highest certificate from consensus, until the stored log reaches it.
     target: Option<Box<CommitCertificate>>,
+    /// The first state behind a damaged block of an earlier epoch. Every server may have such damage,
+    /// and then none can prove what this epoch has kept. The download ends at this state instead.
+    anchor: Option<CertifiedState>,
+    /// The head at the last search for an anchor.
+    searched_index: Option<CommitIndex>,
     download: Option<Download>,
     /// Verified states above the stored log. A stored block must end at one of them.
     states: BTreeMap<CommitIndex, CertifiedState>,
@@ -33,6 +38,8 @@ impl CatchUp {
             context,
             config,
             target: None,
+            anchor: None,
+            searched_index: None,
             download: None,
             states: BTreeMap::new(),
             unsynced_chunk_count: 0,
@@ -77,6 +84,14 @@ impl CatchUp {
         *self = Self::new(self.context.clone(), self.config.clone());
     }
 
+    /// Returns whether `chunk` is from a peer that cannot prove that this epoch has kept it.
+    pub fn lacks_epoch_proof(&self, chunk: &LogChunk) -> bool {
+        let epoch = chunk.state.certificate.checkpoint.commit_index.get_epoch();
+        self.anchor.is_none()
+            && chunk.epoch_proof.is_none()
+            && epoch < self.context.federation.epoch
+    }
+
     pub fn handle_chunk(
         &mut self,
         sender: ServerIndex,
@@ -85,7 +100,7 @@ impl CatchUp {
         effects: &mut Effects,
     ) {
         if let Some(download) = &mut self.download {
-            download.handle_chunk(sender, range, chunk, effects);
+            download.handle_chunk(sender, range, chunk, self.anchor.is_some(), effects);
         }
     }
 
@@ -188,11 +203,14 @@ impl CatchUp {
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
+        self.update_anchor(log)?;
         if self.target.is_none() && self.states.is_empty() {
             return Ok(());
         }
         let mut end = self.get_target_size().unwrap_or_default();
-        if let Some(target) = &self.target {
+        if let Some(anchor) = &self.anchor {
+            end = LogHead::from(anchor).log_size;
+        } else if let Some(target) = &self.target {
             let last_state = self.states.values().next_back().map(LogHead::from);
             end = end.max(target.checkpoint.log_size).max(last_state.unwrap_or_default().log_size);
         }
@@ -218,11 +236,38 @@ impl CatchUp {
         Ok(())
     }
 
+    /// Replaces the download when the log reaches its anchor or needs one.
+    fn update_anchor(&mut self, log: &Log) -> Result<(), StoreError> {
+        let head_index = log.get_head().commit_index;
+        let is_reached = self.anchor.take_if(|it| LogHead::from(&*it).commit_index <= head_index);
+        let is_search_due = self.anchor.is_none()
+            && !log.has_reached_epoch()
+            && !log.is_reattaching
+            && self.searched_index.replace(head_index) != Some(head_index);
+        if is_search_due {
+            self.anchor = log.store.find_detached_state()?;
+        }
+        if is_reached.is_some() || (is_search_due && self.anchor.is_some()) {
+            self.download = None;
+            self.states.clear();
+        }
+        if let Some(anchor) = self.anchor.clone() {
+            self.insert_state(anchor);
+        }
+        Ok(())
+    }
+
     fn get_target_index(&self) -> Option<CommitIndex> {
         self.target.as_ref().map(|target| target.checkpoint.commit_index)
     }
 
     fn insert_state(&mut self, state: CertifiedState) {
+        let LogHead { commit_index, log_size, .. } = LogHead::from(&state);
+        // A resume may have voided a state beyond the anchor.
+        let anchor = self.anchor.as_ref().map(LogHead::from);
+        if anchor.is_some_and(|it| commit_index > it.commit_index || log_size > it.log_size) {
+            return;
+        }
         self.states.insert(state.certificate.checkpoint.commit_index, state);
         if self.states.len() > MAX_STATE_COUNT {
             self.states.pop_last();

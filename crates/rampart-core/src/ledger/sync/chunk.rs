@@ -34,6 +34,8 @@ pub(in crate::ledger) struct ChunkJob {
     pub sender: ServerIndex,
     pub range: PositionRange,
     pub chunk: Box<LogChunk>,
+    /// Whether the range ends at a state of this server's own log, and so needs no epoch proof.
+    pub is_anchored: bool,
 }
 
 #[derive(Debug)]
@@ -57,9 +59,12 @@ pub(in crate::ledger) struct DecodedChunk {
 
 impl ChunkJob {
     pub fn run(self, context: &Context) -> ChunkResult {
-        let Self { sender, range, chunk } = self;
+        let Self { sender, range, chunk, is_anchored } = self;
         let result = decode_entries(&context.federation.id, range, &chunk).and_then(|entries| {
-            verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?;
+            match is_anchored {
+                true => verify_certificate(context, &chunk.state)?,
+                false => verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?,
+            }
             let leaf_hashes = Entry::compute_leaf_hashes(&entries);
             Ok(Box::new(DecodedChunk {
                 subtrees: compute_subtrees(range.first.0 - 1, &leaf_hashes),
@@ -144,6 +149,11 @@ pub(super) fn verify_state(
     if !is_current(certificate) && !epoch_proof.is_some_and(is_kept) {
         return Err(ReplyError::OtherEpoch(certificate.checkpoint.commit_index));
     }
+    verify_certificate(context, state)
+}
+
+fn verify_certificate(context: &Context, state: &CertifiedState) -> Result<(), ReplyError> {
+    let certificate = &state.certificate;
     if state.resume_state.compute_digest() != certificate.checkpoint.resume_digest {
         return Err(ReplyError::ResumeState);
     }

@@ -146,6 +146,7 @@ impl Download {
         sender: ServerIndex,
         range: PositionRange,
         chunk: Box<LogChunk>,
+        is_anchored: bool,
         effects: &mut Effects,
     ) {
         if let Some(slot) = self.slots.get_mut(&range.first)
@@ -153,7 +154,7 @@ impl Download {
             && matches!(slot.stage, Stage::Requested)
         {
             slot.stage = Stage::Decoding;
-            effects.start_job(Work::Chunk(ChunkJob { sender, range, chunk }));
+            effects.start_job(Work::Chunk(ChunkJob { sender, range, chunk, is_anchored }));
         }
     }
 

@@ -22,6 +22,11 @@ pub(in crate::ledger) struct Repair {
 }
 
 impl Repair {
+    /// Returns whether the repair waits for `range`.
+    pub fn has_requested(&self, range: PositionRange) -> bool {
+        self.current.as_ref().is_some_and(|repair| repair.missing_range == range)
+    }
+
     /// Keeps `chunk` if it answers the repair's request, and otherwise returns it.
     pub fn handle_chunk(
         &mut self,

@@ -46,8 +46,8 @@ fn read_reply(
     chunk_bytes: usize,
 ) -> Result<Option<LedgerMessage>, StoreError> {
     Ok(match request {
-        // Only a certificate of this epoch shows that a resume has kept the entries.
-        _ if log.get_head().commit_index < log.get_epoch().get_start_index() => None,
+        // A resume may have voided these. The requester checks entries against its own log.
+        DataRequest::Head | DataRequest::DayProof(_) if !log.has_reached_epoch() => None,
         DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
         DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
@@ -72,6 +72,7 @@ fn read_chunk(
     let state_size = state.certificate.checkpoint.log_size;
     let consistency_proof = log.store.prove_consistency(chunk_end, state_size)?;
     let is_earlier_epoch = state.certificate.checkpoint.commit_index.get_epoch() < log.get_epoch();
-    let epoch_proof = if is_earlier_epoch { prove_prefix(&*log.store, state_size)? } else { None };
+    let has_proof = is_earlier_epoch && log.has_reached_epoch();
+    let epoch_proof = if has_proof { prove_prefix(&*log.store, state_size)? } else { None };
     Ok(Some(LogChunk { entries: Payload(entries), state, consistency_proof, epoch_proof }))
 }

@@ -1,0 +1,78 @@
+//! The exports in the directory of a resume. Only one is in memory at a time.
+
+use super::files::{Export, read_export, read_server_files};
+use super::participant::apply_excerpts;
+use anyhow::Result;
+use rampart_core::Context;
+use rampart_core::consensus::CommitReplay;
+use rampart_types::{
+    Checkpoint, CommitCertificate, CommitIndex, Epoch, Federation, ServerIndex, ServerSet,
+};
+use std::path::{Path, PathBuf};
+
+/// An export without its excerpts. Only the checkpoints are verified.
+pub(super) struct ExportSummary {
+    pub server: ServerIndex,
+    pub head: Option<Checkpoint>,
+    pub detached_checkpoint: Option<Checkpoint>,
+    pub last_index: CommitIndex,
+    pub has_lost_disk: bool,
+    pub used_epoch: Epoch,
+}
+
+pub(super) struct Exports {
+    directory: PathBuf,
+    /// In the order of their heads, because an export applies only at or above its head.
+    pub summaries: Vec<ExportSummary>,
+}
+
+impl Exports {
+    pub fn read(directory: &Path, context: &Context) -> Self {
+        let verify = |certificate: Option<CommitCertificate>| {
+            certificate
+                .filter(|it| context.verifier.verify_quorum(&it.to_statement(), &it.quorum).is_ok())
+                .map(|certificate| certificate.checkpoint)
+        };
+        let get_path = |server| get_export_path(directory, server);
+        let mut summaries: Vec<_> = read_server_files(&context.federation, get_path, read_export)
+            .map(|(server, Export { head, last_index, history, .. })| ExportSummary {
+                server,
+                head: verify(head),
+                detached_checkpoint: verify(history.detached_certificate),
+                last_index,
+                has_lost_disk: history.has_lost_disk,
+                used_epoch: history.used_epoch,
+            })
+            .collect();
+        summaries.sort_by_key(|summary| summary.head.map(|head| head.commit_index));
+        Self { directory: directory.to_owned(), summaries }
+    }
+
+    /// Adds the further commits of all exports, and returns the servers that had some.
+    pub fn extend_replay(
+        &self,
+        replay: &mut CommitReplay,
+        federation: &Federation,
+    ) -> Result<ServerSet> {
+        let mut servers = ServerSet::EMPTY;
+        for &ExportSummary { server, last_index, .. } in &self.summaries {
+            let index = replay.get_index();
+            if last_index > index {
+                let export = read_export(&get_export_path(&self.directory, server), federation)?;
+                apply_excerpts(replay, &export.excerpts);
+            }
+            if replay.get_index() > index {
+                servers.insert(server);
+            }
+        }
+        Ok(servers)
+    }
+
+    pub fn select_servers(&self, predicate: impl Fn(&ExportSummary) -> bool) -> ServerSet {
+        self.summaries.iter().filter(|it| predicate(it)).map(|summary| summary.server).collect()
+    }
+}
+
+pub(super) fn get_export_path(directory: &Path, server: ServerIndex) -> PathBuf {
+    directory.join(format!("export-{server}.bin"))
+}

@@ -1,0 +1,215 @@
+//! Plans that would void receipts, and files that no step may trust.
+
+use crate::local_federation::*;
+use rampart::resume::Resume;
+use rampart_core::consensus::DagExcerpt;
+use rampart_core::protocol::{WalContents, WalRecord};
+use rampart_types::*;
+use std::fs;
+
+/// Returns a federation in which servers 0, 2 and 3 have stored `event_count` entries after the
+/// first, and servers 2 and 3 have then lost their disks.
+fn lose_two_disks(event_count: usize) -> LocalFederation {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.save_events(&[0, 2, 3], event_count);
+    federation.wipe(2);
+    federation.wipe(3);
+    federation
+}
+
+/// Resumes with `--discard-after`, and forgets the receipts after that position.
+fn resume_discarding(federation: &mut LocalFederation, indexes: &[usize], log_size: Position) {
+    federation.discard_after = Some(log_size);
+    federation.resume(0, indexes);
+    federation.discard_after = None;
+    federation.receipts.retain(|position, _| *position <= log_size);
+}
+
+#[test]
+fn every_step_names_the_entries_behind_a_damaged_block() {
+    let mut federation = lose_two_disks(60);
+    let segment = fs::read(federation.get_segment_path(0)).unwrap();
+    assert!(federation.corrupt_entry(0, Position(2)));
+    federation.download_log(&ALL_SERVERS);
+    federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+    let objection = "server 0 has certified entries up to position 61 that this plan would void";
+    federation.expect_refusal(PLAN, 0, 1, objection);
+    federation.discard_after = Some(Position(2));
+    federation.expect_refusal(PLAN, 0, 1, "--discard-after 1");
+    federation.discard_after = Some(Position(1));
+    federation.run_steps(PLAN, 0, &[1]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.discard_after = None;
+    federation.expect_refusal(FINISH, 0, 1, objection);
+    fs::remove_file(federation.get_attempt_directory(0).join("export-0.bin")).unwrap();
+    federation.expect_refusal(SIGN, 0, 0, objection);
+    federation.expect_refusal(FINISH, 0, 0, objection);
+
+    fs::write(federation.get_segment_path(0), segment).unwrap();
+    federation.download_log(&ALL_SERVERS);
+    federation.resume(1, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_server_whose_log_has_lost_its_end_signs_no_shorter_plan() {
+    let mut federation = lose_two_disks(60);
+    fs::write(federation.get_segment_path(0), []).unwrap();
+    federation.download_log(&ALL_SERVERS);
+    federation.create_plan(0, &[1, 0, 2, 3]);
+    federation.expect_refusal(SIGN, 0, 0, "its log has lost the blocks after position 1");
+}
+
+#[test]
+fn lost_disks_resume_without_a_possible_last_signer_only_on_demand() {
+    let mut federation = lose_two_disks(40);
+    federation.download_log(&[1, 2, 3]);
+    federation.run_steps(EXPORT, 0, &[1, 2, 3]);
+    let objection =
+        "servers {2, 3} have lost their disks and make a quorum with the absent servers {0}";
+    federation.expect_refusal(PLAN, 0, 1, objection);
+    federation.discard_after = Some(Position(1));
+    federation.run_steps(PLAN, 0, &[1]);
+    federation.discard_after = None;
+    federation.run_steps(SIGN, 0, &[1, 2]);
+    federation.run_steps(EXPORT, 0, &[0]);
+    federation.expect_refusal(SIGN, 0, 3, "server 0 has certified entries up to position 41");
+    fs::remove_file(federation.get_attempt_directory(0).join("export-0.bin")).unwrap();
+    federation.run_steps(SIGN, 0, &[3]);
+    federation.expect_refusal(FINISH, 0, 1, objection);
+}
+
+/// The three servers are in the state of a run in which server 0 has crashed after position 1 and
+/// never returns. They must be able to resume in that run.
+#[test]
+#[should_panic(expected = "known issue K2")]
+fn old_copies_that_resume_without_the_newest_server_keep_its_receipts() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    let homes = federation.homes.clone();
+    let get_paths = |index: usize| {
+        (homes[index].get_data_directory(), homes[index].get_directory().join("backup"))
+    };
+    [2, 3].map(get_paths).iter().for_each(|(data, backup)| crate::copy_directory(data, backup));
+    federation.save_events(&[0, 2, 3], 1);
+    for index in [2, 3] {
+        federation.wipe(index);
+        let (data, backup) = get_paths(index);
+        fs::rename(backup, data).unwrap();
+    }
+    federation.run_steps(EXPORT, 0, &[1, 2, 3]);
+    let planned = federation.try_step(PLAN, 0, 1).map(|report| report.checkpoint.unwrap());
+    assert!(
+        !planned.is_ok_and(|checkpoint| checkpoint.log_size < Position(2)),
+        "known issue K2: the plan voids a receipt of the absent server without a refusal"
+    );
+}
+
+#[test]
+fn an_absent_server_reattaches_no_voided_block() {
+    let mut federation = lose_two_disks(40);
+    federation.download_log(&[1, 2, 3]);
+    assert!(federation.corrupt_entry(0, Position(1)));
+    resume_discarding(&mut federation, &[1, 2, 3], Position(1));
+    federation.save_events(&[1, 2, 3], 2);
+    federation.expect_refusal(FINISH, 0, 0, "server 0 has certified entries up to position 41");
+    federation.discard_after = Some(Position(1));
+    let report = federation.try_step(FINISH, 0, 0).unwrap();
+    assert!(report.message.contains("data/archived-1-*"), "{}", report.message);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_return_to_a_voided_log_takes_a_new_epoch() {
+    let mut federation = lose_two_disks(40);
+    let receipts = federation.receipts.clone();
+    federation.download_log(&[1, 2, 3]);
+    resume_discarding(&mut federation, &[1, 2, 3], Position(1));
+    federation.save_events(&[1, 2, 3], 2);
+
+    federation.receipts = receipts;
+    for index in 1..4 {
+        federation.wipe(index);
+        federation.follow_epoch(index, Epoch(0)).unwrap();
+    }
+    federation.download_log(&ALL_SERVERS);
+    federation.resume(1, &ALL_SERVERS);
+    assert_eq!(federation.read_head(0).unwrap().commit_index, Epoch(2).get_start_index());
+    federation.expect_complete_logs();
+}
+
+/// Replaces the contents of a file of the resume, which precede its checksum.
+fn rewrite_file(path: &std::path::Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes.truncate(bytes.len() - 32);
+    edit(&mut bytes);
+    bytes.extend(Digest::compute_blake3(&bytes).0);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn files_of_version_1_complete_a_resume() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.create_plan(0, &[0, 1, 2]);
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    let appended_lengths = [("export", encode(&(false, false, Epoch(0))).len()), ("signature", 1)];
+    for (name, length) in appended_lengths {
+        for index in 0..3 {
+            let path = federation.get_attempt_directory(0).join(format!("{name}-{index}.bin"));
+            rewrite_file(&path, |bytes| {
+                bytes[8] = 1;
+                bytes.truncate(bytes.len() - length);
+            });
+        }
+    }
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn an_export_with_thousands_of_twins_counts_as_absent() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+    let build_record = |version: u16| {
+        let mut body = VertexBody {
+            round: Round(1),
+            author: ServerIndex(3),
+            edges: Vec::new(),
+            suspected: ServerSet::EMPTY,
+            batch: None,
+            coin_share: SignatureShare::default(),
+            day_certificate: None,
+        };
+        body.coin_share.0[..2].copy_from_slice(&version.to_le_bytes());
+        let vertex = Vertex::new(body, |_| Default::default()).into();
+        WalRecord::Vertex { vertex, twin_parents: Vec::new() }
+    };
+    let records = (0..5_000).map(build_record).collect();
+    let excerpts = vec![DagExcerpt::from(&WalContents { records, ..WalContents::default() })];
+    rewrite_file(&federation.get_attempt_directory(0).join("export-3.bin"), |bytes| {
+        // The magic number, the version and the federation ID precede the export.
+        bytes.truncate(8 + 4 + 32);
+        bytes.extend(encode(&(None::<()>, u64::MAX, excerpts)));
+    });
+    let report = federation.try_step(PLAN, 0, 0).unwrap();
+    assert!(report.message.contains("servers {0, 1, 2} have exported"), "{}", report.message);
+}
+
+#[test]
+fn a_plan_skips_many_epochs_only_on_demand() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    for attempt in 0..17 {
+        federation.create_plan(attempt, &[0, 1, 2]);
+        federation.run_steps(SIGN, attempt, &[0]);
+    }
+    federation.expect_refusal(SIGN, 16, 1, "--epoch 17");
+    let mut resume = Resume::new(federation.get_attempt_directory(16));
+    resume.confirmed_epoch = Some(Epoch(17));
+    federation.homes[1..3].iter().for_each(|home| drop(resume.sign_plan(home).unwrap()));
+    federation.run_steps(FINISH, 16, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}

@@ -1,0 +1,104 @@
+//! Attempts that only some servers have signed or finished, and damage after a resume.
+
+use crate::local_federation::*;
+use rampart_types::{Epoch, Position};
+
+fn create_federation(event_count: usize) -> LocalFederation {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, event_count);
+    federation
+}
+
+#[test]
+fn signers_of_an_unfinished_plan_serve_the_log_and_sign_nothing() {
+    let mut federation = create_federation(1);
+    federation.save_events(&[0, 1, 2], 40);
+    federation.create_plan(0, &[0, 1, 2]);
+    federation.run_steps(SIGN, 0, &[0, 1]);
+    federation.wipe(2);
+    federation.expect_refusal(SIGN, 0, 2, "run this server until it has downloaded the log");
+    assert!(!federation.try_save_events(&ALL_SERVERS, 1));
+    federation.run_steps(SIGN, 0, &[2, 3]);
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_signer_completes_no_quorum_of_the_old_epoch_until_the_log_has_passed_its_plan() {
+    let mut federation = create_federation(2);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &[0]);
+    assert!(!federation.try_save_events(&[0, 1, 2], 1));
+    federation.save_events(&[1, 2, 3], 1);
+    federation.expect_refusal(SIGN, 0, 1, "a client may hold a receipt");
+    federation.download_log(&ALL_SERVERS);
+    federation.save_events(&[0, 1, 2], 3);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_signer_of_a_later_attempt_joins_the_epoch_of_an_earlier_one() {
+    let mut federation = create_federation(2);
+    for (attempt, signers) in [&[0, 1][..], &[0]].into_iter().enumerate() {
+        federation.create_plan(attempt, &ALL_SERVERS);
+        federation.run_steps(SIGN, attempt, signers);
+    }
+    federation.run_steps(SIGN, 0, &[2]);
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    // Its signature could still complete the second attempt.
+    assert!(!federation.try_save_events(&[0, 1, 2], 1));
+    federation.save_events(&[1, 2, 3], 1);
+    federation.expect_complete_logs();
+    federation.save_events(&[0, 1, 2], 3);
+}
+
+#[test]
+fn no_plan_starts_from_an_epoch_that_another_server_has_left() {
+    let mut federation = create_federation(2);
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.run_steps(FINISH, 0, &[2, 3]);
+    federation.run_steps(EXPORT, 1, &ALL_SERVERS);
+    federation.expect_refusal(PLAN, 1, 1, "run `rampart resume finish` with it");
+    federation.expect_refusal(PLAN, 1, 2, "servers {0, 1} must run until");
+    federation.run_steps(FINISH, 0, &[0, 1]);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn servers_without_the_files_of_an_epoch_follow_it_and_sign_the_next_plan() {
+    let mut federation = create_federation(2);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    federation.run_steps(FINISH, 0, &[0, 1]);
+    federation.follow_epoch(0, Epoch(0)).map(drop).unwrap_err();
+    for index in ALL_SERVERS {
+        federation.follow_epoch(index, Epoch(1)).unwrap();
+    }
+    assert!(!federation.try_save_events(&ALL_SERVERS, 1));
+    federation.resume(1, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn damage_in_another_block_of_the_old_epoch_on_each_server_is_repaired() {
+    let mut federation = create_federation(8);
+    federation.resume(0, &ALL_SERVERS);
+    federation.save_events(&ALL_SERVERS, 2);
+    for index in ALL_SERVERS {
+        assert!(federation.corrupt_entry(index, Position(2 * index as u64 + 1)));
+    }
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn an_absent_server_with_a_corrupt_entry_before_its_snapshot_joins() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 4);
+    federation.write_snapshot(3);
+    federation.resume(0, &[0, 1, 2]);
+    assert!(federation.corrupt_entry(3, Position(2)));
+    assert!(federation.read_head(3).unwrap().log_size >= Position(4));
+    federation.run_steps(FINISH, 0, &[3]);
+    federation.expect_complete_logs();
+}
