@@ -21,6 +21,8 @@ use std::iter::Peekable;
 const CHUNK_BYTES: usize = 256 << 10;
 /// The chunks for each thread in one batch. At most two batches are in memory.
 const BATCH_CHUNKS_PER_THREAD: usize = 4;
+/// The limit on matched states that wait for the verification of their signatures.
+const MAX_UNVERIFIED_STATE_COUNT: usize = 4096;
 
 /// The first defect that an audit has found.
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +47,13 @@ pub enum AuditError {
     Checkpoint { commit_index: CommitIndex, field: &'static str },
     #[error("no stored certificate covers the entries after position {0}")]
     UncertifiedEntries(Position),
+    #[error(
+        "the block after position {0} is corrupt, or was torn by a power loss; \
+         a start of the server replaces it"
+    )]
+    CorruptTail(Position),
+    #[error("stored proof of day {0} is corrupt")]
+    CorruptDayProof(Day),
     #[error("certificate of day {0} is invalid: {1}")]
     DayCertificate(Day, QuorumError),
     #[error("proof of day {0} does not have the certified digest and the seed that the log gives")]
@@ -96,6 +105,7 @@ struct Replay<I: Iterator> {
     last_state: (CommitIndex, Position),
     /// States that match the log, and whose signatures are not verified yet.
     matched_states: Vec<CertifiedState>,
+    state_count: u64,
     day_ends: Vec<DayEnd>,
 }
 
@@ -111,9 +121,9 @@ impl Audit<'_> {
             states: self.log.iter_states().peekable(),
             last_state: Default::default(),
             matched_states: Vec::new(),
+            state_count: 0,
             day_ends: Vec::new(),
         };
-        let mut report = AuditReport::default();
         let mut next_position = Position(1);
         let mut batch = Vec::new();
         loop {
@@ -129,7 +139,6 @@ impl Audit<'_> {
                 },
             );
             states_result.and(replay_result)?;
-            report.certificate_count += states.len() as u64;
             batch = next_batch?;
             if batch.is_empty() && replay.matched_states.is_empty() {
                 break;
@@ -142,12 +151,15 @@ impl Audit<'_> {
         if replay.last_state.1 != replay.executor.get_log_size() {
             return Err(AuditError::UncertifiedEntries(replay.last_state.1));
         }
+        if self.log.has_corrupt_tail() {
+            return Err(AuditError::CorruptTail(replay.last_state.1));
+        }
         Ok(AuditReport {
+            certificate_count: replay.state_count,
             entry_count: replay.frontier.get_size(),
             day_count: replay.day_ends.len() as u64,
             recomputed_day_count: self.verify_days(&replay.day_ends)?,
             log_root: replay.frontier.compute_root(),
-            ..report
         })
     }
 
@@ -186,7 +198,7 @@ impl Audit<'_> {
         replay: &mut Replay<impl Iterator<Item = Result<CertifiedState, StoreError>>>,
         batch: Vec<VerifiedChunk>,
     ) -> Result<(), AuditError> {
-        replay.match_states()?;
+        self.match_all_states(replay)?;
         for (entries, leaf_hashes) in batch {
             for (index, (entry, leaf_hash)) in entries.iter().zip(leaf_hashes).enumerate() {
                 if index % PREFETCHED_EVENT_COUNT == 0 {
@@ -198,10 +210,21 @@ impl Audit<'_> {
                 }
                 replay.execute_entry(entry, self.accounts)?;
                 replay.leaf_hashes.push(leaf_hash);
-                replay.match_states()?;
+                self.match_all_states(replay)?;
             }
             replay.extend_frontier();
             (self.report_progress)(AuditProgress::Entries(entries.len() as u64));
+        }
+        Ok(())
+    }
+
+    /// A quiet log has any number of states between two entries.
+    fn match_all_states(
+        &self,
+        replay: &mut Replay<impl Iterator<Item = Result<CertifiedState, StoreError>>>,
+    ) -> Result<(), AuditError> {
+        while !replay.match_states()? {
+            self.verify_states(&std::mem::take(&mut replay.matched_states))?;
         }
         Ok(())
     }
@@ -240,7 +263,12 @@ impl Audit<'_> {
         };
         let group_count = get_segment_count(iterations).div_ceil(SEGMENT_GROUP_SIZE);
         let group_iterations = iterations.div_ceil(group_count as u64);
+        // A running server can add a proof at any time, and removes none.
+        let has_file = self.log.has_day_record_file(DayRecordKey::Proof(day))?;
         let Some(record) = self.log.read_day_record(DayRecordKey::Proof(day))? else {
+            if has_file {
+                return Err(AuditError::CorruptDayProof(day));
+            }
             let mut prover = DayProver::new(day, seed, iterations);
             while prover.get_proof().is_none() {
                 prover.advance(group_iterations);
@@ -297,8 +325,9 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
         }
     }
 
-    /// Compares the stored states that end at the current position with the replay.
-    fn match_states(&mut self) -> Result<(), AuditError> {
+    /// Compares the stored states that end at the current position with the replay. Returns
+    /// `false` if it has stopped at [`MAX_UNVERIFIED_STATE_COUNT`].
+    fn match_states(&mut self) -> Result<bool, AuditError> {
         let log_size = self.executor.get_log_size();
         let is_due = |state: &Result<CertifiedState, _>| {
             !state.as_ref().is_ok_and(|state| state.certificate.checkpoint.log_size > log_size)
@@ -321,8 +350,12 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
                 });
             }
             self.last_state = (checkpoint.commit_index, log_size);
+            self.state_count += 1;
             self.matched_states.push(state);
+            if self.matched_states.len() >= MAX_UNVERIFIED_STATE_COUNT {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -53,7 +53,7 @@ pub(crate) fn compute_file_seed(name: &str) -> u64 {
 
 /// Returns a file's contents. A missing file reads as empty.
 pub(crate) fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
-    match disk.open_file(name) {
+    match disk.open_file_read_only(name) {
         Ok(file) => file.read_at(0, file.get_length()? as usize),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         Err(error) => Err(error),

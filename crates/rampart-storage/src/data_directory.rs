@@ -5,6 +5,7 @@ use crate::{
     checksum::{append_checksum, compute_file_seed, read_file, strip_checksum, write_file},
     log::{LogOptions, recover_log},
     payload_store::PayloadStore,
+    unreadable_pages::ZeroFillDisk,
 };
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::WalContents;
@@ -80,6 +81,9 @@ pub fn open_storage(
     secret: &[u8; 32],
     config: StorageConfig,
 ) -> Result<Storage, OpenError> {
+    // The write-ahead log must distinguish an unreadable page from one that was never written.
+    let wal_disk = disk.clone();
+    let disk: Arc<dyn Disk> = Arc::new(ZeroFillDisk(disk));
     if read_format_version(&*disk, federation)? != Some(FORMAT_VERSION) {
         let mut bytes = encode(&(FORMAT_VERSION, federation.id));
         append_checksum(&mut bytes, 0, compute_file_seed(FORMAT_FILE_NAME));
@@ -98,7 +102,7 @@ pub fn open_storage(
     let payloads = Arc::new(PayloadStore::open(disk.clone(), &files, config));
     payloads.sync_tail()?;
     let (mut wal, mut wal_contents) =
-        Wal::open(disk.clone(), payloads.clone(), &files, wal_salt, is_new)?;
+        Wal::open(wal_disk, payloads.clone(), &files, wal_salt, is_new)?;
     if wal_contents.get_epoch().unwrap_or_default() < federation.epoch {
         // The directory is empty or an old copy, so the server may have signed in its epoch.
         wal_contents = wal.start_epoch(federation.epoch, true)?;
@@ -130,6 +134,7 @@ pub fn open_log_read_only(
     federation: &Federation,
     accounts: AccountFile,
 ) -> Result<LogReader, OpenError> {
+    let disk = Arc::new(ZeroFillDisk(disk));
     read_format_version(&*disk, federation)?;
     let options = LogOptions {
         federation,

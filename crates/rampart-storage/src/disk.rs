@@ -9,6 +9,11 @@ pub trait Disk: Send + Sync {
     /// Opens an existing file, or fails with [`io::ErrorKind::NotFound`].
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
 
+    /// Like [`Disk::open_file`] for a caller that only reads. It works on a read-only file system.
+    fn open_file_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name)
+    }
+
     /// Creates an empty file, or truncates an existing one.
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
 
@@ -30,10 +35,12 @@ pub trait DiskFile: Send + Sync {
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
 
-    /// Returns `length` bytes from `offset`, or fewer if the file ends first.
+    /// Returns `length` bytes from `offset`, or fewer if the file ends first. Fails with
+    /// [`io::ErrorKind::InvalidData`] if a page is unreadable, as after a media or checksum error.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// Writes all of `bytes` at `offset`. A failed call may have written a part.
+    /// Writes all of `bytes` at `offset`. A failed call may have written a part. A write of a part of
+    /// an unreadable page fails like a read, and one of the whole page makes it readable.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Like [`DiskFile::write_at`] for the concatenation of `parts`, which the caller syncs next and

@@ -7,6 +7,7 @@ use crate::{
     atomic_file::{create_directory, create_no_follow_options},
 };
 use bytes::Bytes;
+use rustix::io::Errno;
 use std::{
     collections::BTreeMap,
     fs::{self, File, OpenOptions, TryLockError},
@@ -16,6 +17,19 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+/// The largest unit of the page cache. An eviction keeps one that its range covers only in part.
+pub(crate) const MAX_FOLIO_BYTES: u64 = 2 << 20;
+/// The errors with which devices and file systems report unreadable or corrupt data.
+const DATA_ERRORS: &[Errno] = &[
+    Errno::IO,
+    Errno::BADMSG,
+    Errno::ILSEQ,
+    #[cfg(target_os = "linux")]
+    Errno::NODATA,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+];
 
 /// A data directory. Its errors name the operation and the path.
 pub struct FileDisk {
@@ -43,6 +57,13 @@ impl FileDisk {
         Ok(Self { directory: OpenFile::open_read_only(path)?, is_writable: false })
     }
 
+    fn open_existing_file(&self, name: &str, is_written: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.directory.path.join(name);
+        let mut options =
+            if self.is_writable { create_no_follow_options() } else { File::options() };
+        Ok(Arc::new(OpenFile::open(&path, options.read(true).write(is_written))?))
+    }
+
     fn get_writable_path(&self, name: &str) -> io::Result<PathBuf> {
         let path = self.directory.path.join(name);
         if !self.is_writable {
@@ -54,10 +75,11 @@ impl FileDisk {
 
 impl Disk for FileDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let path = self.directory.path.join(name);
-        let mut options =
-            if self.is_writable { create_no_follow_options() } else { File::options() };
-        Ok(Arc::new(OpenFile::open(&path, options.read(true).write(self.is_writable))?))
+        self.open_existing_file(name, self.is_writable)
+    }
+
+    fn open_file_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_existing_file(name, false)
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -86,12 +108,14 @@ impl Disk for FileDisk {
 
 fn list_regular_files(path: &Path) -> io::Result<BTreeMap<String, u64>> {
     let mut files = BTreeMap::new();
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
+    // All names are read before any length, so a segment that has a successor has its final length.
+    for entry in fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()? {
         match fs::metadata(entry.path()) {
             Ok(metadata) if metadata.is_file() => {
                 files.insert(entry.file_name().to_string_lossy().into_owned(), metadata.len());
             }
+            // The target of a link is not the server's concern.
+            Err(_) if entry.path().is_symlink() => {}
             // A running server can remove a file while an audit lists the directory.
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
@@ -130,17 +154,7 @@ impl OpenFile {
         })
     }
 
-    fn sync_all(&self) -> io::Result<()> {
-        self.file.sync_all().map_err(add_context("fsync", &self.path))
-    }
-}
-
-impl DiskFile for OpenFile {
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata().map_err(add_context("stat", &self.path))?.len())
-    }
-
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];
         let mut read_length = 0;
         while read_length < length {
@@ -153,6 +167,30 @@ impl DiskFile for OpenFile {
         }
         bytes.truncate(read_length);
         Ok(bytes)
+    }
+
+    fn sync_all(&self) -> io::Result<()> {
+        self.file.sync_all().map_err(add_context("fsync", &self.path))
+    }
+}
+
+impl DiskFile for OpenFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(add_context("stat", &self.path))?.len())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        match self.read_range(offset, length) {
+            // One bad sector fails its whole folio. Without readahead, a folio is a single page.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                #[cfg(target_os = "linux")]
+                rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)?;
+                let end_offset = (offset + length as u64).next_multiple_of(MAX_FOLIO_BYTES);
+                self.evict_cache(offset - offset % MAX_FOLIO_BYTES..end_offset)?;
+                self.read_range(offset, length)
+            }
+            result => result,
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -206,6 +244,9 @@ impl DiskFile for OpenFile {
 
 fn add_context(operation: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| {
-        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+        let is_data_error =
+            Errno::from_io_error(&error).is_some_and(|errno| DATA_ERRORS.contains(&errno));
+        let kind = if is_data_error { io::ErrorKind::InvalidData } else { error.kind() };
+        io::Error::new(kind, format!("cannot {operation} {}: {error}", path.display()))
     }
 }

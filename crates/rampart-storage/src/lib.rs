@@ -15,6 +15,7 @@ mod disk;
 mod file_disk;
 mod log;
 mod payload_store;
+mod unreadable_pages;
 mod wal;
 
 pub use account_file::*;

@@ -94,3 +94,15 @@ fn uncached_writes_of_any_alignment_replace_cached_pages() {
     let read_only_file = FileDisk::open_read_only(directory.path()).unwrap().open_file("file");
     assert!(read_only_file.unwrap().write_uncached(0, &[&[0; 1 << 20]]).is_err());
 }
+
+#[test]
+fn listing_ignores_links_that_cannot_be_followed() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    disk.create_file("file").unwrap();
+    for (name, target) in [("notes", "file/child"), ("loop", "loop"), ("link", "file")] {
+        std::os::unix::fs::symlink(target, directory.path().join(name)).unwrap();
+    }
+    assert!(disk.list_files().unwrap().keys().eq(["file", "link"]));
+    assert!(disk.open_file("link").is_err() && disk.open_file_read_only("link").is_err());
+}

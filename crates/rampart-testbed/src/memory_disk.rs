@@ -5,10 +5,13 @@ use parking_lot::Mutex;
 use rampart_storage::{Disk, DiskFile};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, ops::Range, sync::Arc};
 
 /// The unit in which a power loss drops or keeps parts of a write.
 const SECTOR_BYTES: usize = 512;
+/// The unit in which a file becomes unreadable.
+const PAGE_BYTES: u64 = 4096;
 
 type Inode = Arc<Mutex<FileContents>>;
 
@@ -24,6 +27,7 @@ struct DiskState {
     operation_count: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
+    is_read_only: bool,
 }
 
 /// One atomic directory operation: a creation, a removal, or both for a rename.
@@ -36,6 +40,7 @@ struct DirectoryChange {
 struct FileContents {
     bytes: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
+    unreadable_pages: BTreeSet<u64>,
 }
 
 /// An unsynced modification, with what is needed to undo it.
@@ -70,8 +75,8 @@ impl MemoryDisk {
         }
         // New inodes detach the handles that were open before the power loss.
         for inode in state.synced_files.values_mut() {
-            let bytes = inode.lock().cut_power(&mut random);
-            *inode = create_inode(bytes);
+            let (bytes, unreadable_pages) = inode.lock().cut_power(&mut random);
+            *inode = create_inode(bytes, unreadable_pages);
         }
         state.files = state.synced_files.clone();
         state.first_failing_operation = None;
@@ -112,6 +117,19 @@ impl MemoryDisk {
         self.0.lock().files[name].lock().bytes[(bit_index / 8) as usize] ^= 1 << (bit_index % 8);
     }
 
+    /// Makes reads and partial writes of the page at `offset` fail, until it is written whole.
+    ///
+    /// # Panics
+    /// If the file does not exist.
+    pub fn make_unreadable(&self, name: &str, offset: u64) {
+        self.0.lock().files[name].lock().unreadable_pages.insert(offset / PAGE_BYTES);
+    }
+
+    /// Makes every modification fail, and every open for writing, as after `errors=remount-ro`.
+    pub fn make_read_only(&self) {
+        self.0.lock().is_read_only = true;
+    }
+
     /// Inverts a random bit of a random non-empty file, and returns the file's name.
     pub fn flip_random_bit(&self, seed: u64) -> Option<String> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -125,7 +143,8 @@ impl MemoryDisk {
     /// Returns an independent, fully synced backup of the current contents.
     pub fn copy(&self) -> Self {
         let copy_file = |(name, inode): (&String, &Inode)| {
-            (name.clone(), create_inode(inode.lock().bytes.clone()))
+            let contents = inode.lock();
+            (name.clone(), create_inode(contents.bytes.clone(), contents.unreadable_pages.clone()))
         };
         let files: BTreeMap<_, _> = self.0.lock().files.iter().map(copy_file).collect();
         let state = DiskState { synced_files: files.clone(), files, ..DiskState::default() };
@@ -136,12 +155,17 @@ impl MemoryDisk {
 impl DiskState {
     fn begin_operation(&mut self) -> io::Result<()> {
         self.operation_count += 1;
+        self.check_writable()?;
         match self.first_failing_operation {
             Some(index) if self.operation_count > index => {
                 Err(io::Error::other(format!("injected failure from operation {index}")))
             }
             _ => Ok(()),
         }
+    }
+
+    fn check_writable(&self) -> io::Result<()> {
+        if self.is_read_only { Err(io::ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
     }
 
     fn get_inode(&self, name: &str) -> io::Result<Inode> {
@@ -173,12 +197,29 @@ impl DirectoryChange {
 }
 
 impl FileContents {
-    fn write(&mut self, offset: usize, bytes: &[u8]) {
+    fn check_readable(&self, range: Range<u64>) -> io::Result<()> {
+        let is_read = |page: &&u64| {
+            (*page * PAGE_BYTES).max(range.start)
+                < ((*page + 1) * PAGE_BYTES).min(range.end).min(self.bytes.len() as u64)
+        };
+        self.unreadable_pages.iter().find(is_read).map_or(Ok(()), |page| {
+            Err(io::Error::new(io::ErrorKind::InvalidData, format!("page {page} is unreadable")))
+        })
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let (start, end) = (offset as u64, (offset + bytes.len()) as u64);
+        let pages = start / PAGE_BYTES..end.div_ceil(PAGE_BYTES);
+        self.check_readable(pages.start * PAGE_BYTES..start)?;
+        self.check_readable(end..pages.end * PAGE_BYTES)?;
+        self.unreadable_pages.retain(|page| !pages.contains(page));
         self.record_change(offset, Some(bytes.len()));
         write_extending(&mut self.bytes, offset, bytes);
+        Ok(())
     }
 
     fn resize(&mut self, length: usize) {
+        self.unreadable_pages.retain(|page| page * PAGE_BYTES < length as u64);
         self.record_change(length, None);
         self.bytes.resize(length, 0);
     }
@@ -190,8 +231,8 @@ impl FileContents {
     }
 
     /// Undoes all unsynced changes, redoes parts of them, and moves the result out.
-    fn cut_power(&mut self, random: &mut ChaCha8Rng) -> Vec<u8> {
-        let Self { mut bytes, unsynced_changes } = std::mem::take(self);
+    fn cut_power(&mut self, random: &mut ChaCha8Rng) -> (Vec<u8>, BTreeSet<u64>) {
+        let Self { mut bytes, unsynced_changes, unreadable_pages } = std::mem::take(self);
         let mut redo_log = Vec::new();
         for change in unsynced_changes.into_iter().rev() {
             let new_bytes =
@@ -207,7 +248,7 @@ impl FileContents {
                 None => {}
             }
         }
-        bytes
+        (bytes, unreadable_pages)
     }
 }
 
@@ -236,8 +277,8 @@ fn redo_write_partially(
     write_extending(bytes, offset, &new_bytes);
 }
 
-fn create_inode(bytes: Vec<u8>) -> Inode {
-    Arc::new(Mutex::new(FileContents { bytes, unsynced_changes: Vec::new() }))
+fn create_inode(bytes: Vec<u8>, unreadable_pages: BTreeSet<u64>) -> Inode {
+    Arc::new(Mutex::new(FileContents { bytes, unsynced_changes: Vec::new(), unreadable_pages }))
 }
 
 fn read_clamped(bytes: &[u8], offset: usize, length: usize) -> Vec<u8> {
@@ -253,6 +294,11 @@ fn write_extending(bytes: &mut Vec<u8>, offset: usize, new_bytes: &[u8]) {
 
 impl Disk for MemoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.lock().check_writable()?;
+        self.open_file_read_only(name)
+    }
+
+    fn open_file_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(MemoryFile { disk: self.clone(), inode: self.0.lock().get_inode(name)? }))
     }
 
@@ -303,7 +349,9 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        Ok(read_clamped(&self.inode.lock().bytes, offset as usize, length))
+        let contents = self.inode.lock();
+        contents.check_readable(offset..offset.saturating_add(length as u64))?;
+        Ok(read_clamped(&contents.bytes, offset as usize, length))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -315,7 +363,7 @@ impl DiskFile for MemoryFile {
         let max_length = self.get_length()?.saturating_add(free_bytes).saturating_sub(offset);
         let length = max_length.min(bytes.len() as u64) as usize;
         if length > 0 {
-            self.inode.lock().write(offset as usize, &bytes[..length]);
+            self.inode.lock().write(offset as usize, &bytes[..length])?;
         }
         if length < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }

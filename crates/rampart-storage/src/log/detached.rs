@@ -85,6 +85,33 @@ impl DetachedFiles {
         self.0.drain(..).map(|file| file.format_name()).collect()
     }
 
+    /// Sets the offset in the payload store of each event of `entries` to which a detached frame
+    /// refers, so that the log does not store it a second time.
+    pub fn find_event_offsets(
+        &self,
+        log: &Log,
+        entries: &[Entry],
+        event_offsets: &mut [Option<u64>],
+    ) -> io::Result<()> {
+        let Some(last_entry) = entries.last().filter(|_| log.payloads.get_length() > 0) else {
+            return Ok(());
+        };
+        for file in self.0.iter().filter(|file| file.required_size <= last_entry.position) {
+            let (scanner, mut offset) = (file.open_scanner(log)?, file.next_offset);
+            while let Some(header) = scanner.find_header(offset)?
+                && *header.get_positions().start() <= last_entry.position
+            {
+                offset = header.get_end_offset();
+                if header.last_position >= entries[0].position
+                    && let Some(frame) = scanner.read_frame(header)?
+                {
+                    log.copy_event_offsets(&frame, entries, event_offsets)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Registers a new file, and returns its name.
     fn add_file(&mut self, start_offset: u64) -> String {
         let number = self.0.iter().map(|file| file.number + 1).max().unwrap_or(0);
@@ -111,7 +138,7 @@ impl DetachedFile {
     }
 
     fn open_scanner(&self, log: &Log) -> io::Result<FrameScanner> {
-        let file = log.disk.open_file(&self.format_name())?;
+        let file = log.disk.open_file_read_only(&self.format_name())?;
         Ok(FrameScanner { file, start_offset: self.start_offset, salt: log.salt })
     }
 

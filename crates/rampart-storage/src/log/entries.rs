@@ -1,93 +1,15 @@
 //! Reads entries and states. Each function sees the log only up to its `tip`.
 
-use super::{
-    Log, LogResult, LogTip,
-    frame::{Frame, FrameHeader},
-    key_index::decode_registration,
-};
+use super::{Log, LogResult, LogTip, frame::FrameHeader, key_index::decode_registration};
 use crate::checksum::read_sealed_file;
 use bytes::Bytes;
-use rampart_core::ledger::{DayRecordKey, StoreError};
+use rampart_core::ledger::DayRecordKey;
 use rampart_types::{
     AccountKey, CertifiedState, Day, DayEnd, Entry, EntryContent, EventId, Position,
 };
 use std::{io, ops::RangeInclusive};
 
-/// The limit on remembered corrupt frames. Others are found again when they are next read.
-const MAX_CORRUPT_FRAME_COUNT: usize = 1024;
-/// A search for a frame interpolates this many times, each with one read, before it bisects.
-const MAX_INTERPOLATION_COUNT: usize = 6;
-
 impl Log {
-    /// Returns a record of the frame index. Corrupt records are rebuilt by following the frames
-    /// from the last intact record.
-    pub(super) fn read_frame_header(&self, index: u64) -> LogResult<FrameHeader> {
-        let mut next_index = index + 1;
-        let mut header = None;
-        while header.is_none() && next_index > 0 {
-            header = self.frames.read(next_index - 1)?;
-            next_index -= u64::from(header.is_none());
-        }
-        for damaged_index in next_index..=index {
-            let offset = header.map_or(0, |header| header.get_end_offset());
-            let Some(recovered) = self.segments.read_header(offset)? else {
-                self.invalidate_snapshot()?;
-                let message = format!("log offset {offset} and its index record are both corrupt");
-                return Err(io::Error::other(message + "; a restart recovers from this").into());
-            };
-            if self.is_writable {
-                self.frames.rewrite(damaged_index, &recovered)?;
-            }
-            header = Some(recovered);
-        }
-        Ok(header.expect("the record was read or rebuilt"))
-    }
-
-    /// Returns the index of the first frame from `min_index` on that ends at or after `position`,
-    /// or the frame count if there is none.
-    fn find_frame(&self, tip: &LogTip, min_index: u64, position: Position) -> LogResult<u64> {
-        let (mut low, mut high) = (min_index, tip.frame_count);
-        // A sequential read needs one of the next two frames, and a live read an unflushed one.
-        let first_probes = match min_index {
-            0 => [self.frames.get_flushed_count(); 2],
-            _ => [min_index, min_index + 1],
-        };
-        let mut first_probes = first_probes.into_iter();
-        // The last positions before the frames `low` and `high + 1`.
-        let (mut low_position, mut high_position) = (0, tip.get_log_size().0);
-        let mut interpolations = 0..MAX_INTERPOLATION_COUNT;
-        while low < high {
-            let interpolate = |_| {
-                let fraction = position.0.saturating_sub(low_position) as f64
-                    / (high_position - low_position + 1) as f64;
-                low + ((fraction * (high - low + 1) as f64) as u64).min(high - low - 1)
-            };
-            let index = (first_probes.find(|index| (low..high).contains(index)))
-                .or_else(|| interpolations.next().map(interpolate))
-                .unwrap_or(low.midpoint(high));
-            match self.read_frame_header(index)?.last_position {
-                last if last < position => (low, low_position) = (index + 1, last.0),
-                last => (high, high_position) = (index, last.0),
-            }
-        }
-        Ok(low)
-    }
-
-    fn read_entry_frame(&self, index: u64) -> LogResult<Frame> {
-        let header = self.read_frame_header(index)?;
-        self.read_expanded_frame(header)?.ok_or_else(|| {
-            let positions = header.get_positions();
-            let error = StoreError::Corrupt(positions.clone());
-            let mut corrupt_frames = self.corrupt_frames.lock();
-            if corrupt_frames.len() < MAX_CORRUPT_FRAME_COUNT
-                && corrupt_frames.insert(*positions.start(), header).is_none()
-            {
-                tracing::warn!("{error}");
-            }
-            error.into()
-        })
-    }
-
     pub(super) fn read_encoded_entries(
         &self,
         tip: &LogTip,
@@ -100,7 +22,7 @@ impl Log {
         let (mut position, mut min_frame_index) = (first_position, 0);
         while position <= last_position && bytes.len() < max_bytes.max(1) {
             let frame_index = self.find_frame(tip, min_frame_index, position)?;
-            let frame = self.read_entry_frame(frame_index)?;
+            let frame = self.read_entry_frame(tip, frame_index, position)?;
             let start = (position.0 - frame.header.get_positions().start().0) as usize;
             let max_count =
                 (last_position.min(frame.header.last_position).0 - position.0) as usize + 1;
@@ -157,18 +79,21 @@ impl Log {
         Ok(None)
     }
 
-    pub(super) fn get_registration_day(
+    /// Returns the day and the position of a registration, or `-age` and 0 for an imported account.
+    pub(super) fn find_registration(
         &self,
         tip: &LogTip,
         account: &AccountKey,
-    ) -> LogResult<Option<i64>> {
+    ) -> LogResult<Option<(i64, Position)>> {
         if let Some(age) = self.imported_accounts.get_age(account) {
-            return Ok(Some(-i64::from(age)));
+            return Ok(Some((-i64::from(age), Position(0))));
         }
         let positions = Position(1)..=tip.get_log_size();
         let records = self.accounts.find_records(&account.0, positions)?;
-        let mut registrations = records.iter().map(|record| decode_registration(&record.value));
-        Ok(registrations.find(|(key, _)| key == account).map(|(_, day)| i64::from(day.0)))
+        Ok(records.iter().find_map(|record| {
+            let (key, day) = decode_registration(&record.value);
+            (key == *account).then_some((i64::from(day.0), record.position))
+        }))
     }
 
     /// Returns the state in a state frame, or `None` if the frame is corrupt.
@@ -189,6 +114,7 @@ impl Log {
         for index in self.find_frame(tip, 0, min_log_size)?..tip.frame_count.saturating_sub(1) {
             let header = self.read_frame_header(index)?;
             if header.is_state()
+                && header.last_position >= min_log_size
                 && let Some(state) = self.read_state(header)?
             {
                 return Ok(Some(state));

@@ -7,7 +7,7 @@ use super::{
     LogResult,
     run::{Record, Run, RunDescriptor},
 };
-use crate::Disk;
+use crate::{Disk, StorageConfig};
 use hashbrown::HashTable;
 use parking_lot::RwLock;
 use rampart_types::{AccountKey, Day, Entry, EntryContent, EventKind, Position, Verdict};
@@ -63,11 +63,13 @@ struct IndexState<const N: usize> {
 impl<const N: usize> KeyIndex<N> {
     pub fn open(
         disk: &dyn Disk,
+        config: &StorageConfig,
         descriptors: &[RunDescriptor],
         hash_key: &[u8; 16],
         extract_key: KeyExtractor<N>,
     ) -> io::Result<Self> {
-        let runs = descriptors.iter().map(|descriptor| Run::open(disk, *descriptor).map(Arc::new));
+        let runs =
+            descriptors.iter().map(|descriptor| Run::open(disk, config, *descriptor).map(Arc::new));
         let runs = runs.collect::<io::Result<_>>()?;
         let state = IndexState { active_table: HashTable::new(), frozen_tables: [].into(), runs };
         Ok(Self { hasher: SipHasher13::new_with_key(hash_key), extract_key, state: state.into() })
@@ -79,6 +81,11 @@ impl<const N: usize> KeyIndex<N> {
             let (key, value) = (self.extract_key)(entry)?;
             Some(Record { hash: self.hasher.hash(&key), position: entry.position, value })
         })
+    }
+
+    /// Returns whether the value of `record` starts with a key that has the record's hash.
+    pub fn is_hash_of_stored_key(&self, record: &Record<N>) -> bool {
+        record.value.first_chunk::<32>().is_some_and(|key| self.hasher.hash(key) == record.hash)
     }
 
     pub fn insert_entries(&self, entries: &[Entry]) {

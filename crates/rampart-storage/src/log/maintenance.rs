@@ -2,6 +2,7 @@
 
 use super::{
     Log, LogError, LogResult, LogTip,
+    frame::FrameHeader,
     key_index::KeyIndex,
     run::{Record, Run, RunDescriptor, RunWriter},
     snapshot::{SNAPSHOT_FILE_NAME, Snapshot},
@@ -22,6 +23,8 @@ use std::{
 const MAX_REBUILD_READ_BYTES: usize = 1 << 20;
 /// A merge step writes one bucket for this many entries of `snapshot_entry_count`.
 const SNAPSHOT_ENTRIES_PER_MERGED_BUCKET: u64 = 16;
+/// A merge inside the replay window may cover the window divided by this number.
+const MERGES_PER_REPLAY_WINDOW: u64 = 4;
 
 /// The log's background work. If nobody runs it, the writer flushes by itself and no run is merged.
 pub struct LogMaintenance(pub(super) Arc<Log>);
@@ -30,13 +33,18 @@ impl LogMaintenance {
     /// Does the most urgent step, and returns whether there was one. A failure also stops the
     /// [`super::LogStore`].
     pub fn run_step(&self) -> Result<bool, StoreError> {
-        self.0.guard_write(|| {
-            let log = &*self.0;
-            let state = &mut *log.maintenance_state.lock();
+        let (log, state) = (&*self.0, &mut *self.0.maintenance_state.lock());
+        log.guard_write(|| {
             Ok(log.flush_pending_tip(state)?
                 || log.rebuild_any_run(state)?
                 || log.merge_any_runs(state)?)
         })
+    }
+
+    /// Like [`Self::run_step`], but rebuilds no run.
+    pub(super) fn flush_or_merge(&self) -> Result<bool, StoreError> {
+        let (log, state) = (&*self.0, &mut *self.0.maintenance_state.lock());
+        log.guard_write(|| Ok(log.flush_pending_tip(state)? || log.merge_any_runs(state)?))
     }
 
     /// Blocks until a flush is due or `timeout` has passed. Damage that a reader finds is handled
@@ -144,7 +152,7 @@ impl Log {
         records.sort_unstable_by_key(|record| record.hash);
         let mut writer = files.create_writer(self, 0, records.len() as u64, positions)?;
         writer.write_buckets(writer.descriptor.get_bucket_count(), &records)?;
-        Run::open(&*self.disk, writer.descriptor).map(Some)
+        Run::open(&*self.disk, &self.config, writer.descriptor).map(Some)
     }
 
     fn write_snapshot(&self, files: &mut RunFiles) -> io::Result<()> {
@@ -195,13 +203,30 @@ impl Log {
         merges: &mut Merges<N>,
         files: &mut RunFiles,
     ) -> LogResult<bool> {
-        let Some(damaged_run) = index.get_runs().iter().rfind(|run| run.is_damaged()).cloned()
-        else {
+        let runs = index.get_runs();
+        let Some(run_index) = runs.iter().rposition(|run| run.is_damaged()) else {
             return Ok(false);
         };
+        // The output of earlier steps is merged first, since each run holds a descriptor.
+        let next_runs = runs[run_index + 1..].chunks_exact(self.config.merge_fan_in.max(2)).next();
+        if let Some(inputs) = next_runs
+            && self.start_merge(inputs, merges, files)?
+        {
+            return self.advance_merge(index, merges, files);
+        }
+        let damaged_run = runs[run_index].clone();
         let damaged = damaged_run.descriptor;
         let first_position =
             damaged.first_position.max(damaged.last_position - self.config.snapshot_entry_count);
+        let is_needed = |positions: &RangeInclusive<Position>| {
+            *positions.start() <= damaged.last_position && *positions.end() >= first_position
+        };
+        // Callers repeat this step until the repair is complete, so it must fail without a read.
+        if let Some(positions) =
+            self.corrupt_frames.lock().values().map(FrameHeader::get_positions).find(is_needed)
+        {
+            return Err(StoreError::Corrupt(positions).into());
+        }
         let (mut position, mut records) = (first_position, Vec::new());
         while position <= damaged.last_position {
             let positions = position..=damaged.last_position;
@@ -214,7 +239,7 @@ impl Log {
         if first_position > damaged.first_position {
             let last_position = first_position - 1;
             let remainder = RunDescriptor { file_number: None, last_position, ..damaged };
-            new_runs.push(Run::open(&*self.disk, remainder)?);
+            new_runs.push(Run::open(&*self.disk, &self.config, remainder)?);
         }
         new_runs.extend(self.write_run(files, records, first_position..=damaged.last_position)?);
         index.replace_runs(&[damaged_run], new_runs);
@@ -227,35 +252,54 @@ impl Log {
     }
 
     fn merge_any_runs(&self, state: &mut MaintenanceState) -> LogResult<bool> {
-        // Submissions probe the ID runs inside the replay window. Keeping those runs small keeps
-        // the mapped pages that they touch from growing with the log.
-        let window_start = state.files.flushed_tip.get_log_size() - self.replay_window;
-        let files = &mut state.files;
-        Ok(self.merge_runs(&self.accounts, &mut state.account_merges, files, Position(u64::MAX))?
-            || self.merge_runs(&self.ids, &mut state.id_merges, files, window_start)?)
+        Ok(self.merge_runs(&self.accounts, &mut state.account_merges, &mut state.files)?
+            || self.merge_runs(&self.ids, &mut state.id_merges, &mut state.files)?)
     }
 
-    /// Advances the merge of the lowest level. Above level 0, only runs that end before
-    /// `max_position` are merged.
     fn merge_runs<const N: usize>(
         &self,
         index: &KeyIndex<N>,
         merges: &mut Merges<N>,
         files: &mut RunFiles,
-        max_position: Position,
     ) -> LogResult<bool> {
         for inputs in index.get_runs().windows(self.config.merge_fan_in.max(2)) {
-            let (first, last) = (inputs[0].descriptor, inputs[inputs.len() - 1].descriptor);
-            if inputs.iter().all(|run| run.descriptor.level == first.level && !run.is_damaged())
-                && (first.level == 0 || last.last_position < max_position)
-                && let btree_map::Entry::Vacant(slot) = merges.entry(first.level)
-            {
-                let record_count = inputs.iter().map(|run| run.descriptor.record_count).sum();
-                let positions = first.first_position..=last.last_position;
-                let output = files.create_writer(self, first.level + 1, record_count, positions)?;
-                slot.insert(Merge { inputs: inputs.to_vec(), output });
-            }
+            self.start_merge(inputs, merges, files)?;
         }
+        self.advance_merge(index, merges, files)
+    }
+
+    /// Returns whether `inputs` are due for a merge, and starts it unless their level has one.
+    fn start_merge<const N: usize>(
+        &self,
+        inputs: &[Arc<Run<N>>],
+        merges: &mut Merges<N>,
+        files: &mut RunFiles,
+    ) -> io::Result<bool> {
+        let (first, last) = (inputs[0].descriptor, inputs[inputs.len() - 1].descriptor);
+        let record_count = inputs.iter().map(|run| run.descriptor.record_count).sum();
+        // Submissions probe the ID runs inside the replay window. Keeping those runs small keeps
+        // the buckets that they touch from growing with the log.
+        let is_too_large = N == 0
+            && first.level > 0
+            && last.last_position >= files.flushed_tip.get_log_size() - self.replay_window
+            && record_count > self.replay_window / MERGES_PER_REPLAY_WINDOW;
+        let is_due = !is_too_large
+            && inputs.iter().all(|run| run.descriptor.level == first.level && !run.is_damaged());
+        if is_due && let btree_map::Entry::Vacant(slot) = merges.entry(first.level) {
+            let positions = first.first_position..=last.last_position;
+            let output = files.create_writer(self, first.level + 1, record_count, positions)?;
+            slot.insert(Merge { inputs: inputs.to_vec(), output });
+        }
+        Ok(is_due)
+    }
+
+    /// Advances the merge of the lowest level, and returns whether there was one.
+    fn advance_merge<const N: usize>(
+        &self,
+        index: &KeyIndex<N>,
+        merges: &mut Merges<N>,
+        files: &mut RunFiles,
+    ) -> LogResult<bool> {
         let Some(mut slot) = merges.first_entry() else { return Ok(false) };
         let bucket_count =
             self.config.snapshot_entry_count.div_ceil(SNAPSHOT_ENTRIES_PER_MERGED_BUCKET);
@@ -263,7 +307,7 @@ impl Log {
             Ok(false) => {}
             Ok(true) => {
                 let Merge { inputs, output } = slot.remove();
-                let run = Run::open(&*self.disk, output.descriptor)?;
+                let run = Run::open(&*self.disk, &self.config, output.descriptor)?;
                 // The ledger reads account records for every event; old IDs are rarely read.
                 if N == 0 {
                     run.evict_records()?;

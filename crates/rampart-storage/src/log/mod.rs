@@ -8,6 +8,7 @@ mod detached;
 mod detached_states;
 mod entries;
 mod frame;
+mod frame_index;
 mod frame_scanner;
 mod key_index;
 mod maintenance;
@@ -15,12 +16,14 @@ mod proofs;
 mod reader;
 mod record_file;
 mod recovery;
+mod replay;
 mod run;
 mod segments;
 mod shared_frame;
 mod snapshot;
 mod store;
 mod tree;
+mod validation;
 
 pub use maintenance::LogMaintenance;
 pub use reader::LogReader;
@@ -72,6 +75,8 @@ struct Log {
     pending_tips: Mutex<VecDeque<Arc<LogTip>>>,
     maintenance_signal: Condvar,
     maintenance_state: Mutex<maintenance::MaintenanceState>,
+    /// Whether the start has stopped at a frame that is complete and corrupt.
+    has_corrupt_tail: AtomicBool,
     /// Whether the next start must replay the whole log.
     is_snapshot_invalid: AtomicBool,
     /// Of two concurrent fsyncs of a file, only one would report a write error.
@@ -104,6 +109,10 @@ impl From<LogError> for StoreError {
 impl Log {
     fn get_served_tip(&self) -> Arc<LogTip> {
         self.served_tip.read().clone()
+    }
+
+    fn accepts_writes(&self) -> bool {
+        self.is_writable && self.failure.get().is_none()
     }
 
     /// Makes the segment that ends at or contains `end_offset` durable.

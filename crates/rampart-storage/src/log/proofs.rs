@@ -97,8 +97,8 @@ impl<'a> NodeReader<'a> {
             let left = self.read_node(level - 1, 2 * index)?;
             merkle::hash_children(&left, &self.read_node(level - 1, 2 * index + 1)?)
         };
-        if self.log.is_writable {
-            stored_nodes.rewrite(record_index, &hash)?;
+        if self.log.accepts_writes() {
+            stored_nodes.rewrite(record_index, &hash);
         }
         Ok(hash)
     }

@@ -1,6 +1,6 @@
 //! Concurrent access to the synced part of the log.
 
-use super::{Log, LogResult, proofs::NodeReader};
+use super::{Log, LogResult, entries::format_day_record_name, proofs::NodeReader};
 use bytes::Bytes;
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_types::{
@@ -9,7 +9,7 @@ use rampart_types::{
 use std::{
     io,
     ops::{Range, RangeInclusive},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 /// Reads synced entries (L7), and never waits for the writer's disk operations.
@@ -153,7 +153,15 @@ impl LogReader {
 
     /// Returns the day of the account's registration, or `-age` for an imported account.
     pub fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {
-        Ok(self.0.get_registration_day(&self.0.get_served_tip(), account)?)
+        Ok(self.find_registration(account)?.map(|(day, _)| day))
+    }
+
+    /// Returns [`Self::get_registration_day`], and the position from which the account exists.
+    pub fn find_registration(
+        &self,
+        account: &AccountKey,
+    ) -> Result<Option<(i64, Position)>, StoreError> {
+        Ok(self.0.find_registration(&self.0.get_served_tip(), account)?)
     }
 
     /// Returns the position of the entry that ended `day`.
@@ -169,6 +177,21 @@ impl LogReader {
     /// Returns a day record, or `None` if it is absent or corrupt.
     pub fn read_day_record(&self, key: DayRecordKey) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.0.read_day_record(key)?)
+    }
+
+    /// Returns whether the file of a day record exists, intact or not.
+    pub(crate) fn has_day_record_file(&self, key: DayRecordKey) -> Result<bool, StoreError> {
+        match self.0.disk.open_file_read_only(&format_day_record_name(key)) {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(StoreError::Io(error.to_string())),
+        }
+    }
+
+    /// Returns whether the log was opened only up to a frame that is complete and corrupt. A power
+    /// loss can leave such a frame, but a write in progress or a killed process cannot.
+    pub(crate) fn has_corrupt_tail(&self) -> bool {
+        self.0.has_corrupt_tail.load(Ordering::Relaxed)
     }
 }
 

@@ -36,7 +36,8 @@ impl<T: Copy + Default + BorshSerialize + BorshDeserialize> RecordFile<T> {
         let file = match (flushed_count, is_writable) {
             (0, false) => None,
             (0, true) => Some(disk.create_file(name)?),
-            _ => Some(disk.open_file(name)?),
+            (_, false) => Some(disk.open_file_read_only(name)?),
+            (_, true) => Some(disk.open_file(name)?),
         };
         let tail = RwLock::new(Tail { flushed_count, records: Vec::new() });
         Ok(Self { file, record_bytes: Self::get_file_length(1), tail })
@@ -62,9 +63,12 @@ impl<T: Copy + Default + BorshSerialize + BorshDeserialize> RecordFile<T> {
         Ok(unseal_value(&bytes, index))
     }
 
-    /// Rewrites a corrupt record. No sync is needed, since a lost rewrite is repeated.
-    pub fn rewrite(&self, index: u64, record: &T) -> io::Result<()> {
-        self.get_file().write_at(index * self.record_bytes, &seal_value(record, index))
+    /// Rewrites a corrupt record. A lost or failed rewrite is repeated, so the read continues.
+    pub fn rewrite(&self, index: u64, record: &T) {
+        let bytes = seal_value(record, index);
+        if let Err(error) = self.get_file().write_at(index * self.record_bytes, &bytes) {
+            tracing::debug!(index, %error, "cannot rewrite a corrupt record");
+        }
     }
 
     /// Makes the first `record_count` records durable. Only one thread may call this.

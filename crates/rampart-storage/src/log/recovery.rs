@@ -3,22 +3,27 @@
 use super::{
     Log, LogStore, LogTip,
     detached::DetachedFiles,
-    frame::{FrameHeader, StateSalt},
+    frame::StateSalt,
     key_index::{KeyIndex, extract_id, extract_registration},
     maintenance::MaintenanceState,
     record_file::RecordFile,
+    replay::{ReplayEnd, Replayer},
     run::is_run_file_name,
     segments::Segments,
     snapshot::{FRAME_INDEX_FILE_NAME, SNAPSHOT_FILE_NAME, Snapshot, TREE_FILE_NAME},
     tree::{Tree, count_stored_nodes},
+    validation::are_record_files_valid,
 };
 use crate::{
     AccountFile, Disk, OpenError, StorageConfig, checksum::read_sealed_file,
     payload_store::PayloadStore,
 };
-use rampart_core::ledger::{CertifiedBlock, StoreError};
-use rampart_types::{Digest, Entry, Federation, encode, merkle::MerkleFrontier};
-use std::{collections::BTreeMap, io, sync::Arc};
+use rampart_types::{Federation, encode, merkle::MerkleFrontier};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, atomic::Ordering},
+};
 
 const SEGMENT_FILE_PREFIX: &str = "log-";
 
@@ -63,7 +68,8 @@ pub(crate) fn recover_log(
         if lacks_payloads || !contains_tip(&segments, log_length, tip)? {
             report_loss(format!("data before position {} is missing", tip.get_log_size()))?;
             snapshot = None;
-        } else if !are_record_files_complete(files, tip) {
+        } else if !are_record_files_valid(&*disk, files, &segments, tip)? {
+            tracing::warn!("file frames or tree does not match the snapshot; replaying the log");
             snapshot = None;
         }
     }
@@ -82,13 +88,13 @@ pub(crate) fn recover_log(
     }
 
     let log = Arc::new(open_log(disk, segments, payloads, snapshot, options)?);
+    log.validate_runs();
     let mut store = LogStore::new(log.clone(), DetachedFiles::new(files));
-    let is_consistent = replay_blocks(&log, &mut store, log_length)?;
+    let replayer = Replayer { log: &log, log_length };
+    let replay_end = replayer.replay_blocks(&mut store)?;
+    log.has_corrupt_tail.store(replay_end == ReplayEnd::CorruptFrame, Ordering::Relaxed);
     let end_offset = store.tip.end_offset;
-    if !is_consistent
-        || last_start.is_some_and(|start| start > end_offset)
-        || (end_offset < log_length && has_later_sync(&log, &store.tip)?)
-    {
+    if replay_end == ReplayEnd::WrongRoot || replayer.is_durable(&store.tip, end_offset)? {
         report_loss(format!("the block after position {} is corrupt", store.tip.get_log_size()))?;
     }
     if is_writable && last_start.is_none() {
@@ -104,13 +110,6 @@ fn contains_tip(segments: &Segments, log_length: u64, tip: &LogTip) -> io::Resul
     };
     let Some(header) = segments.read_header(tip.head_offset)? else { return Ok(false) };
     Ok(segments.read_frame(header)?.is_some_and(|frame| frame.payload == encode(head)))
-}
-
-fn are_record_files_complete(files: &BTreeMap<String, u64>, tip: &LogTip) -> bool {
-    let get_length = |name| files.get(name).copied().unwrap_or(0);
-    let node_count = count_stored_nodes(tip.get_log_size().0);
-    get_length(FRAME_INDEX_FILE_NAME) >= RecordFile::<FrameHeader>::get_file_length(tip.frame_count)
-        && get_length(TREE_FILE_NAME) >= RecordFile::<Digest>::get_file_length(node_count)
 }
 
 /// Removes a rejected snapshot, and the runs that `snapshot` does not list.
@@ -164,8 +163,14 @@ fn open_log(
         payloads,
         frames: RecordFile::open(&*disk, FRAME_INDEX_FILE_NAME, tip.frame_count, is_writable)?,
         tree: Tree::new(nodes, &frontier, config.recent_leaf_count),
-        ids: KeyIndex::open(&*disk, &snapshot.id_runs, &hash_key, extract_id)?,
-        accounts: KeyIndex::open(&*disk, &snapshot.account_runs, &hash_key, extract_registration)?,
+        ids: KeyIndex::open(&*disk, &config, &snapshot.id_runs, &hash_key, extract_id)?,
+        accounts: KeyIndex::open(
+            &*disk,
+            &config,
+            &snapshot.account_runs,
+            &hash_key,
+            extract_registration,
+        )?,
         day_end_positions: snapshot.day_end_positions.into(),
         served_tip: tip.into(),
         corrupt_frames: Default::default(),
@@ -173,54 +178,10 @@ fn open_log(
         pending_tips: Default::default(),
         maintenance_signal: Default::default(),
         maintenance_state: maintenance_state.into(),
+        has_corrupt_tail: Default::default(),
         is_snapshot_invalid: Default::default(),
         sync_lock: Default::default(),
         failure: Default::default(),
         disk,
     })
-}
-
-/// Indexes all complete blocks after the store's tip. Returns `false` if it stopped at a block
-/// with correct checksums and a wrong root, which no torn write can produce.
-fn replay_blocks(log: &Log, store: &mut LogStore, log_length: u64) -> Result<bool, OpenError> {
-    while let Some((block, headers)) = read_block(log, store.tip.end_offset, log_length)? {
-        let Ok(extension) = store.tip.extend_tree(&block) else { return Ok(false) };
-        store.index_block(&block, extension, &headers);
-        store.freeze_tip();
-        store.publish_frozen_tip().map_err(StoreError::from)?;
-    }
-    Ok(true)
-}
-
-/// Returns the block at `offset`, or `None` if it is incomplete or corrupt.
-fn read_block(
-    log: &Log,
-    mut offset: u64,
-    log_length: u64,
-) -> io::Result<Option<(CertifiedBlock, Vec<FrameHeader>)>> {
-    let (mut entries, mut headers) = (Vec::new(), Vec::new());
-    while offset < log_length
-        && let Some(header) = log.segments.read_header(offset)?
-        && let Some(frame) = log.read_expanded_frame(header)?
-    {
-        headers.push(header);
-        if header.is_state() {
-            let leaf_hashes = Entry::compute_leaf_hashes(&entries);
-            let state = frame.decode_state();
-            return Ok(state.map(|state| (CertifiedBlock { entries, leaf_hashes, state }, headers)));
-        }
-        let Some(decoded) = frame.decode_entries(&log.federation_id) else { break };
-        entries.extend(decoded);
-        offset = header.get_end_offset();
-    }
-    Ok(None)
-}
-
-/// Returns whether a frame after `tip` shows that bytes after `tip` were durable. If none does,
-/// the rest of the log is a torn tail.
-fn has_later_sync(log: &Log, tip: &LogTip) -> io::Result<bool> {
-    let tip_header = log.segments.read_header(tip.head_offset)?.filter(FrameHeader::is_state);
-    let salt = log.salt.or(tip_header.map(|header| header.leaves_digest));
-    let scanner = log.segments.create_scanner(tip.end_offset, salt)?;
-    scanner.contains_header(tip.end_offset, |header| header.synced_offset > tip.end_offset)
 }

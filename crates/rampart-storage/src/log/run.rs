@@ -2,16 +2,17 @@
 //!
 //! The file is a header, the buckets and the records. A bucket is one cache line that holds a
 //! Bloom filter and the location of about [`MEAN_BUCKET_SIZE`] records. A miss therefore costs one
-//! cache miss, and a hit one small read. Only the buckets are accessed through the mapping.
+//! cache miss, and a hit one small read. The buckets of a small run are in memory. No
+//! file is mapped, because a read error in a mapping is a `SIGBUS`.
 
 use super::{LogError, LogResult};
 use crate::{
-    Disk, DiskFile,
+    Disk, DiskFile, StorageConfig,
     account_file::select_bucket,
     checksum::{append_checksum, compute_checksum, seal_value, strip_checksum},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 use rampart_types::Position;
 use std::{
     io,
@@ -131,24 +132,46 @@ impl Bucket {
     }
 }
 
+/// An encoded bucket in one cache line.
+#[repr(align(64))]
+struct CachedBucket([u8; BUCKET_BYTES]);
+
 pub(super) struct Run<const N: usize> {
     pub descriptor: RunDescriptor,
-    /// The file and its mapping, unless the file is missing or has the wrong length.
-    contents: Option<(Arc<dyn DiskFile>, Bytes)>,
+    /// `None` if the file is missing, or has the wrong length or descriptor.
+    file: Option<Arc<dyn DiskFile>>,
+    /// Empty in a large run, whose buckets are read from `file`.
+    cached_buckets: Vec<CachedBucket>,
     is_damaged: AtomicBool,
 }
 
 impl<const N: usize> Run<N> {
-    pub fn open(disk: &dyn Disk, descriptor: RunDescriptor) -> io::Result<Self> {
+    pub fn open(
+        disk: &dyn Disk,
+        config: &StorageConfig,
+        descriptor: RunDescriptor,
+    ) -> io::Result<Self> {
         let expected_length = descriptor.get_record_offset::<N>(descriptor.record_count);
-        let contents = match descriptor.get_file_name().map(|name| disk.open_file(&name)) {
-            Some(Ok(file)) if file.get_length()? == expected_length => {
-                Some((file.clone(), file.map()?))
+        let header = seal_value(&descriptor, 0);
+        let file = match descriptor.get_file_name().map(|name| disk.open_file_read_only(&name)) {
+            Some(Ok(file))
+                if file.get_length()? == expected_length
+                    && file.read_at(0, header.len())? == header =>
+            {
+                Some(file)
             }
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => None,
         };
-        Ok(Self { descriptor, is_damaged: AtomicBool::new(contents.is_none()), contents })
+        // This covers the runs of levels 0 and 1, which submissions probe.
+        let max_cached_count = 2 * config.merge_fan_in as u64 * config.snapshot_entry_count;
+        let mut cached_buckets = Vec::new();
+        if let Some(file) = file.as_ref().filter(|_| descriptor.record_count <= max_cached_count) {
+            let length = descriptor.get_bucket_count() * BUCKET_BYTES;
+            let bytes = file.read_at(get_bucket_offset(0) as u64, length)?;
+            cached_buckets = bytes.as_chunks().0.iter().copied().map(CachedBucket).collect();
+        }
+        Ok(Self { descriptor, is_damaged: AtomicBool::new(file.is_none()), file, cached_buckets })
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -158,18 +181,22 @@ impl<const N: usize> Run<N> {
     /// Reads a byte of the bucket of `hash`. Doing so for several runs in a row overlaps their
     /// cache misses.
     pub fn prefetch_bucket(&self, hash: u64) {
-        if let Some((_, mapping)) = &self.contents {
-            let bucket_index = select_bucket(hash, self.descriptor.get_bucket_count());
-            std::hint::black_box(mapping[get_bucket_offset(bucket_index)]);
-        }
+        let bucket_index = select_bucket(hash, self.descriptor.get_bucket_count());
+        std::hint::black_box(self.cached_buckets.get(bucket_index).map(|bucket| bucket.0[0]));
     }
 
     /// Appends the records with `hash` to `matches`.
     pub fn find_records(&self, hash: u64, matches: &mut Vec<Record<N>>) -> LogResult<()> {
-        let (file, mapping) = self.contents.as_ref().ok_or_else(|| self.report_damage())?;
+        let file = self.file.as_ref().filter(|_| !self.is_damaged());
+        let file = file.ok_or_else(|| self.report_damage())?;
         let bucket_index = select_bucket(hash, self.descriptor.get_bucket_count());
-        let bytes = &mapping[get_bucket_offset(bucket_index)..][..BUCKET_BYTES];
-        let bucket = self.decode_bucket(bytes, bucket_index)?;
+        let bucket = match self.cached_buckets.get(bucket_index) {
+            Some(bucket) => self.decode_bucket(&bucket.0, bucket_index)?,
+            None => {
+                let bytes = file.read_at(get_bucket_offset(bucket_index) as u64, BUCKET_BYTES)?;
+                self.decode_bucket(&bytes, bucket_index)?
+            }
+        };
         if bucket.filter.iter().zip(compute_filter_bits(hash)).all(|(word, bit)| word & bit != 0) {
             let records = self.read_records(&**file, &[bucket])?;
             matches.extend(records.into_iter().filter(|record| record.hash == hash));
@@ -179,7 +206,7 @@ impl<const N: usize> Run<N> {
 
     /// Returns the records whose hashes are in `hashes`, in order.
     pub fn read_hash_range(&self, hashes: &RangeInclusive<u64>) -> LogResult<Vec<Record<N>>> {
-        let (file, _) = self.contents.as_ref().ok_or_else(|| self.report_damage())?;
+        let file = self.file.as_ref().ok_or_else(|| self.report_damage())?;
         let [first_index, last_index] = [hashes.start(), hashes.end()]
             .map(|hash| select_bucket(*hash, self.descriptor.get_bucket_count()));
         let bucket_range = get_bucket_offset(first_index)..get_bucket_offset(last_index + 1);
@@ -193,8 +220,8 @@ impl<const N: usize> Run<N> {
 
     /// Evicts the records from the page cache, and keeps the buckets.
     pub fn evict_records(&self) -> io::Result<()> {
-        let Some((file, mapping)) = &self.contents else { return Ok(()) };
-        file.evict_cache(self.descriptor.get_record_offset::<N>(0)..mapping.len() as u64)
+        let Some(file) = &self.file else { return Ok(()) };
+        file.evict_cache(self.descriptor.get_record_offset::<N>(0)..file.get_length()?)
     }
 
     fn decode_bucket(&self, bytes: &[u8], bucket_index: usize) -> LogResult<Bucket> {
@@ -226,7 +253,7 @@ impl<const N: usize> Run<N> {
         if bytes.len() == length { Ok(bytes) } else { Err(self.report_damage()) }
     }
 
-    fn report_damage(&self) -> LogError {
+    pub fn report_damage(&self) -> LogError {
         let error = LogError::DamagedRun(self.descriptor.get_positions());
         if !self.is_damaged.swap(true, Ordering::Relaxed) {
             tracing::warn!("{error}");

@@ -20,7 +20,8 @@ pub(crate) struct Segments {
 struct SegmentsState {
     /// The first offset of each segment, ascending.
     start_offsets: Vec<u64>,
-    open_files: BTreeMap<u64, Arc<dyn DiskFile>>,
+    /// By first offset, and by whether the handle is writable.
+    open_files: BTreeMap<(u64, bool), Arc<dyn DiskFile>>,
 }
 
 impl Segments {
@@ -77,25 +78,33 @@ impl Segments {
 
     /// Returns the file that holds `offset`, and the corresponding offset in that file.
     pub fn locate(&self, offset: u64) -> io::Result<(Arc<dyn DiskFile>, u64)> {
+        self.open_segment(offset, true)
+    }
+
+    fn open_segment(&self, offset: u64, is_written: bool) -> io::Result<(Arc<dyn DiskFile>, u64)> {
         let state = self.state.lock();
         let segment_count = state.start_offsets.partition_point(|start| *start <= offset);
         let start_offset = state.start_offsets[..segment_count].last().copied().unwrap_or(0);
-        if let Some(file) = state.open_files.get(&start_offset) {
+        if let Some(file) = state.open_files.get(&(start_offset, is_written)) {
             return Ok((file.clone(), offset - start_offset));
         }
         drop(state);
-        let file = self.disk.open_file(&format_file_name(self.file_prefix, start_offset))?;
+        let name = format_file_name(self.file_prefix, start_offset);
+        let file = match is_written {
+            true => self.disk.open_file(&name)?,
+            false => self.disk.open_file_read_only(&name)?,
+        };
         let open_files = &mut self.state.lock().open_files;
         if open_files.len() >= MAX_OPEN_FILE_COUNT {
             open_files.pop_first();
         }
-        open_files.insert(start_offset, file.clone());
+        open_files.insert((start_offset, is_written), file.clone());
         Ok((file, offset - start_offset))
     }
 
     /// Reads up to `length` bytes, stopping at the end of the segment.
     pub fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let (file, file_offset) = self.locate(offset)?;
+        let (file, file_offset) = self.open_segment(offset, false)?;
         file.read_at(file_offset, length)
     }
 
@@ -126,7 +135,7 @@ impl Segments {
         self.disk.sync_directory()?;
         let mut state = self.state.lock();
         state.start_offsets.pop();
-        state.open_files.remove(&start_offset);
+        state.open_files.retain(|(start, _), _| *start != start_offset);
         Ok(())
     }
 }

@@ -135,9 +135,7 @@ impl Log {
         frame: Option<Frame>,
     ) -> io::Result<Option<Frame>> {
         let payload = match frame {
-            Some(frame) if header.is_state() || frame.payload[TAG_OFFSET] != SHARED_TAG => {
-                Some(frame.payload)
-            }
+            Some(frame) if !is_shared(&frame) => Some(frame.payload),
             Some(frame) => match borsh::from_slice::<SharedFrame>(&frame.payload) {
                 Ok(shared_frame) => shared_frame.expand(&self.payloads)?,
                 Err(_) => None,
@@ -149,6 +147,39 @@ impl Log {
             payload => payload,
         };
         Ok(payload.map(|payload| Frame { header, payload }))
+    }
+
+    /// If the stored `frame` is an intact shared one, sets the offset in the payload store of each
+    /// of the consecutive `entries` that it holds.
+    pub(super) fn copy_event_offsets(
+        &self,
+        frame: &Frame,
+        entries: &[Entry],
+        event_offsets: &mut [Option<u64>],
+    ) -> io::Result<()> {
+        if !is_shared(frame) {
+            return Ok(());
+        }
+        let Ok(shared) = borsh::from_slice::<SharedFrame>(&frame.payload) else { return Ok(()) };
+        let Some(payload) = shared.expand(&self.payloads)? else { return Ok(()) };
+        let stored_entries =
+            Frame { header: frame.header, payload }.decode_entries(&self.federation_id);
+        let mut stored_events = (stored_entries.iter().flatten())
+            .filter_map(|entry| Some((entry.position, entry.get_event()?.as_bytes())));
+        for run in &shared.runs {
+            let mut offset = run.offset;
+            while offset < run.get_end_offset()
+                && let Some((position, bytes)) = stored_events.next()
+            {
+                if let Ok(index) = entries.binary_search_by_key(&position, |entry| entry.position)
+                    && entries[index].get_event().is_some_and(|event| event.as_bytes() == bytes)
+                {
+                    event_offsets[index] = Some(offset);
+                }
+                offset += bytes.len() as u64;
+            }
+        }
+        Ok(())
     }
 
     /// Durably replaces the frame of `header` by `payload`, that of an ordinary frame.
@@ -166,6 +197,10 @@ impl Log {
         // After a truncation, another frame can have the same offset.
         Ok(patch.filter(|patch| patch.0 == header).map(|(_, payload)| payload.into()))
     }
+}
+
+fn is_shared(frame: &Frame) -> bool {
+    !frame.header.is_state() && frame.payload[TAG_OFFSET] == SHARED_TAG
 }
 
 fn format_patch_name(header: FrameHeader) -> String {

@@ -8,7 +8,7 @@ use super::{
     proofs::NodeReader,
     shared_frame::{encode_frame_payload, find_event_offsets},
 };
-use crate::checksum::write_sealed_file;
+use crate::{checksum::write_sealed_file, file_disk::MAX_FOLIO_BYTES};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore, PendingSync, StoreError};
@@ -23,8 +23,6 @@ use std::{io, sync::Arc};
 const MAX_PENDING_TIP_COUNT: usize = 3;
 /// The size at which encoded frames are written, so that the buffer stays in the CPU cache.
 const WRITE_BUFFER_BYTES: usize = 512 << 10;
-/// The largest unit of the page cache. An eviction keeps one that its range covers only in part.
-const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
 /// The durable log of certified entries.
 pub struct LogStore {
@@ -129,21 +127,25 @@ impl LogStore {
         });
     }
 
-    /// Selects the tip for the next [`Self::publish_frozen_tip`]. If a snapshot is due, later
-    /// blocks go to new tables of the key indexes.
-    pub(super) fn freeze_tip(&mut self) {
+    /// Selects the tip for the next [`Self::publish_frozen_tip`]. Returns whether a snapshot is due;
+    /// later blocks then go to new tables of the key indexes.
+    pub(super) fn freeze_tip(&mut self) -> bool {
         assert!(self.frozen_tip.is_none(), "the previous fsync is outstanding");
         let (log, tip) = (&*self.log, &self.tip);
         let entry_count = tip.get_log_size().0 - self.snapshot_tip.get_log_size().0;
+        // A replay reads the frames, and the events to which they refer.
+        let byte_count = (tip.end_offset + tip.payload_length)
+            - (self.snapshot_tip.end_offset + self.snapshot_tip.payload_length);
         let is_snapshot_due = log.is_writable
             && (entry_count >= log.config.snapshot_entry_count.max(1)
-                || tip.end_offset - self.snapshot_tip.end_offset >= log.config.snapshot_log_bytes);
+                || byte_count >= log.config.snapshot_log_bytes);
         if is_snapshot_due {
             log.ids.freeze_table();
             log.accounts.freeze_table();
             self.snapshot_tip = tip.clone();
         }
         self.frozen_tip = Some((tip.clone(), is_snapshot_due));
+        is_snapshot_due
     }
 
     /// Shows the frozen tip, which must be durable, to readers, and schedules its snapshot.
@@ -181,7 +183,8 @@ impl LogStore {
         }
         let mut headers = Vec::<FrameHeader>::new();
         let mut entry_index = 0;
-        let event_offsets = find_event_offsets(&self.log.payloads, &block.entries);
+        let mut event_offsets = find_event_offsets(&self.log.payloads, &block.entries);
+        self.detached_files.find_event_offsets(&self.log, &block.entries, &mut event_offsets)?;
         while !headers.last().is_some_and(FrameHeader::is_state) {
             let offset = headers.last().map_or(self.tip.end_offset, FrameHeader::get_end_offset);
             let header = self.encode_next_frame(block, &event_offsets, entry_index, offset);
@@ -310,13 +313,13 @@ impl LedgerStore for LogStore {
     fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {
         let log = &*self.log;
         loop {
-            match log.get_registration_day(&self.tip, account) {
+            match log.find_registration(&self.tip, account) {
                 // A verdict depends on the answer, so the ledger waits for the rebuild.
                 Err(LogError::DamagedRun(_)) => {
                     let state = &mut log.maintenance_state.lock();
                     log.guard_write(|| log.rebuild_account_run(state))?
                 }
-                result => return Ok(result?),
+                result => return Ok(result?.map(|(day, _)| day)),
             };
         }
     }

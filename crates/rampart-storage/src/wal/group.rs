@@ -1,17 +1,22 @@
 //! The encoding of one group commit.
+//!
+//! A group is the header and the payload, and then a trailer: a copy of the header and the parity
+//! of the earlier pages. Both parts start and end at page boundaries, so a write never touches a
+//! page of an earlier group and never has to read the page that it overwrites.
 
+use super::parity::{Page, compute_parity, get_parity_length, restore_page};
 use super::shared_batches::SharedBatches;
 use crate::{
     DiskFile,
     checksum::{SEAL_BYTES, compute_checksum, seal_value, unseal_value},
+    unreadable_pages::{PAGE_BYTES, read_with_zero_fill},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::protocol::WalRecord;
 use std::io;
 
-/// Groups start and end at page boundaries, so a write never touches a page of an earlier group
-/// and never has to read the page that it overwrites.
-const ALIGNMENT_BYTES: usize = 4096;
+/// The checksum seed of the header in a trailer. That of the first header is 0.
+const TRAILER_SEED: u64 = 1;
 pub(super) const HEADER_BYTES: usize = 49 + SEAL_BYTES;
 
 /// Describes a group, and the whole write-ahead log once that group is durable.
@@ -32,21 +37,36 @@ pub(super) struct GroupHeader {
     pub payload_checksum: u32,
 }
 
-/// A group with a valid header, found in a file.
+impl GroupHeader {
+    /// Returns the padded length of the header and the payload.
+    pub fn get_data_length(&self) -> usize {
+        (HEADER_BYTES + self.payload_length as usize).next_multiple_of(PAGE_BYTES)
+    }
+
+    /// Returns the length of the trailer without its padding.
+    fn get_trailer_length(&self) -> usize {
+        HEADER_BYTES + get_parity_length(self.get_data_length() / PAGE_BYTES)
+    }
+}
+
+/// A group with a valid header or trailer, found in a file.
 pub(super) struct StoredGroup {
     pub header: GroupHeader,
     pub file_index: u32,
+    /// The offset of the header, or that of the trailer from which no group could be restored.
     pub offset: u64,
     /// `None` if the payload is torn or corrupt.
     pub records: Option<Vec<WalRecord>>,
     /// Set if the batches of `records` are empty, because the payload store holds them.
     pub shared_batches: Option<SharedBatches>,
+    /// The offset and the contents of a page that is damaged in the file.
+    pub restored_page: Option<(u64, Box<Page>)>,
 }
 
 impl StoredGroup {
     pub fn get_end_offset(&self) -> u64 {
-        let length = HEADER_BYTES as u64 + self.header.payload_length;
-        self.offset + length.next_multiple_of(ALIGNMENT_BYTES as u64)
+        let trailer_length = self.header.get_trailer_length().next_multiple_of(PAGE_BYTES);
+        self.offset + (self.header.get_data_length() + trailer_length) as u64
     }
 }
 
@@ -65,7 +85,11 @@ pub(super) fn encode_group(
     header.payload_length = payload.len() as u64;
     header.payload_checksum = compute_checksum(payload, 0);
     header_bytes.copy_from_slice(&seal_value(&header, 0));
-    buffer.resize(buffer.len().next_multiple_of(ALIGNMENT_BYTES), 0);
+    buffer.resize(header.get_data_length(), 0);
+    let parity = compute_parity(buffer.as_chunks().0);
+    buffer.extend(seal_value(&header, TRAILER_SEED));
+    buffer.extend(parity);
+    buffer.resize(buffer.len().next_multiple_of(PAGE_BYTES), 0);
     Ok(())
 }
 
@@ -78,31 +102,66 @@ fn decode_payload(mut payload: &[u8]) -> io::Result<(Vec<WalRecord>, Option<Shar
 pub(super) fn encode_marker(salt: u64, sequence: u64, buffer: &mut Vec<u8>) {
     buffer.clear();
     buffer.extend(seal_value(&GroupHeader { salt, sequence, ..GroupHeader::default() }, 0));
-    buffer.resize(ALIGNMENT_BYTES, 0);
+    buffer.resize(PAGE_BYTES, 0);
 }
 
-/// Returns every group in `file`, including those behind damage and those of earlier uses.
+/// Returns every group in `file`, including those behind damage and those of earlier uses, and the
+/// offsets of its unreadable pages.
 pub(super) fn scan_groups(
     file: &dyn DiskFile,
     file_index: u32,
     salt: u64,
-) -> io::Result<Vec<StoredGroup>> {
+) -> io::Result<(Vec<StoredGroup>, Vec<u64>)> {
     // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
     let length = file.get_length()?;
     file.sync()?;
     file.evict_cache(0..length)?;
-    let bytes = file.read_at(0, length as usize)?;
+    let (bytes, unreadable_offsets) = read_with_zero_fill(file, 0, length as usize)?;
     file.evict_cache(0..length)?;
-    let decode_group = |offset: usize| {
-        let (header, rest) = bytes[offset..].split_at_checked(HEADER_BYTES)?;
-        let header = unseal_value::<GroupHeader>(header, 0).filter(|header| header.salt == salt)?;
-        let (records, shared_batches) = rest
-            .get(..header.payload_length as usize)
-            .filter(|payload| compute_checksum(payload, 0) == header.payload_checksum)
-            .and_then(|payload| decode_payload(payload).ok())
-            .unzip();
-        let shared_batches = shared_batches.flatten();
-        Some(StoredGroup { header, file_index, offset: offset as u64, records, shared_batches })
-    };
-    Ok((0..bytes.len()).step_by(ALIGNMENT_BYTES).filter_map(decode_group).collect())
+    let mut groups = Vec::<StoredGroup>::new();
+    for offset in (0..bytes.len()).step_by(PAGE_BYTES) {
+        let decode_header = |seed| {
+            let header = unseal_value::<GroupHeader>(bytes[offset..].get(..HEADER_BYTES)?, seed);
+            header.filter(|header| header.salt == salt)
+        };
+        if let Some(header) = decode_header(0) {
+            groups.push(decode_group(header, file_index, offset, &bytes[offset..]));
+        } else if let Some(header) = decode_header(TRAILER_SEED)
+            && !groups.last().is_some_and(|group| group.header == header && group.records.is_some())
+        {
+            let group = restore_group(header, file_index, offset, &bytes);
+            groups.push(group.unwrap_or_else(|| decode_group(header, file_index, offset, &[])));
+        }
+    }
+    Ok((groups, unreadable_offsets))
+}
+
+/// Decodes the group of `header`, which starts `bytes`.
+fn decode_group(header: GroupHeader, file_index: u32, offset: usize, bytes: &[u8]) -> StoredGroup {
+    let (records, shared_batches) = bytes
+        .get(HEADER_BYTES..HEADER_BYTES + header.payload_length as usize)
+        .filter(|payload| compute_checksum(payload, 0) == header.payload_checksum)
+        .and_then(|payload| decode_payload(payload).ok())
+        .unzip();
+    let (offset, shared_batches) = (offset as u64, shared_batches.flatten());
+    StoredGroup { header, file_index, offset, records, shared_batches, restored_page: None }
+}
+
+/// Returns the group whose trailer is at `trailer_offset` of `bytes`, if it has one damaged page.
+fn restore_group(
+    header: GroupHeader,
+    file_index: u32,
+    trailer_offset: usize,
+    bytes: &[u8],
+) -> Option<StoredGroup> {
+    let offset = trailer_offset.checked_sub(header.get_data_length())?;
+    let parity = bytes[trailer_offset..].get(HEADER_BYTES..header.get_trailer_length())?;
+    let mut pages = bytes[offset..trailer_offset].as_chunks().0.to_vec();
+    let (index, page) = restore_page(&pages, parity)?;
+    pages[index] = page;
+    let group = decode_group(header, file_index, offset, pages.as_flattened());
+    let is_intact = group.records.is_some()
+        && unseal_value::<GroupHeader>(&pages[0][..HEADER_BYTES], 0) == Some(header);
+    let restored_page = Some(((offset + index * PAGE_BYTES) as u64, Box::new(page)));
+    is_intact.then_some(StoredGroup { restored_page, ..group })
 }

@@ -5,6 +5,7 @@
 //! order: the newest intact group says which groups must exist.
 
 mod group;
+mod parity;
 mod recovery;
 mod shared_batches;
 
@@ -165,8 +166,13 @@ impl Wal {
         }
         let (file, offset) = self.active_file.as_mut().expect("opening starts a segment");
         let range = *offset..*offset + self.buffer.len() as u64;
-        file.write_uncached(range.start, &[&self.buffer])?;
-        file.sync()?;
+        if let Err(error) =
+            file.write_uncached(range.start, &[&self.buffer]).and_then(|()| file.sync())
+        {
+            // The pages of a failed write can stay unreadable, which a start must take for a loss.
+            let _ = file.set_length(range.start);
+            return Err(error);
+        }
         *offset = range.end;
         self.next_sequence += 1;
         // The marker proves that the group was complete, so damage to it is not taken for a torn

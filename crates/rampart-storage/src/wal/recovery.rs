@@ -4,13 +4,23 @@ use super::{
     FILE_PREFIX, Segment, Wal, format_file_name,
     group::{GroupHeader, HEADER_BYTES, StoredGroup, scan_groups},
 };
-use crate::{Disk, payload_store::PayloadStore};
+use crate::{Disk, payload_store::PayloadStore, unreadable_pages::PAGE_BYTES};
 use rampart_core::protocol::WalContents;
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
     sync::Arc,
 };
+
+/// The contents of all files of the write-ahead log.
+#[derive(Default)]
+struct StoredPool {
+    file_count: u32,
+    /// Intact or not, by sequence number.
+    groups: Vec<StoredGroup>,
+    /// The unreadable pages of each file that has any.
+    unreadable_offsets: BTreeMap<u32, Vec<u64>>,
+}
 
 impl Wal {
     /// Returns the writer and all retained records. `files` lists the directory.
@@ -25,7 +35,8 @@ impl Wal {
             .iter()
             .filter_map(|(name, length)| Some((parse_file_name(name)?, *length)))
             .collect();
-        let groups = read_groups(&*disk, &file_lengths, salt)?;
+        let StoredPool { file_count, groups, unreadable_offsets } =
+            read_pool(&*disk, &file_lengths, salt)?;
         let max_sequence = groups.last().map_or(0, |group| group.header.sequence);
         let (mut intact_groups, mut damaged_groups): (Vec<_>, Vec<_>) =
             groups.into_iter().partition(|group| group.records.is_some());
@@ -44,10 +55,9 @@ impl Wal {
             || (intact_groups.is_empty() && !is_new)
             || intact_groups.len() as u64 != last.retained_count
             || max_sequence > last.sequence + 1
+            || can_hide_group(&unreadable_offsets, &intact_groups)
             || (0..last.file_count).any(|file_index| !file_lengths.contains_key(&file_index));
 
-        let listed_count = file_lengths.last_key_value().map_or(0, |(index, _)| index + 1);
-        let file_count = listed_count.max(last.file_count);
         let mut wal = Self {
             disk,
             payloads,
@@ -76,13 +86,44 @@ impl Wal {
         }
         // Erasing a torn header keeps a later partial write from completing that group.
         for group in damaged_groups {
-            let file = wal.disk.open_file(&format_file_name(group.file_index))?;
-            file.write_at(group.offset, &[0; HEADER_BYTES])?;
-            file.sync()?;
+            wal.overwrite_bytes(group.file_index, group.offset, &[0; HEADER_BYTES])?;
         }
+        wal.rewrite_damaged_pages(&unreadable_offsets, &intact_groups)?;
         wal.collect_free_files(file_count, &file_lengths)?;
         let records = intact_groups.into_iter().filter_map(|group| group.records).flatten();
         Ok((wal, WalContents { records: records.collect(), is_incomplete }))
+    }
+
+    /// Keeps the damage that this start has tolerated from adding to later damage.
+    fn rewrite_damaged_pages(
+        &self,
+        unreadable_offsets: &BTreeMap<u32, Vec<u64>>,
+        groups: &[StoredGroup],
+    ) -> io::Result<()> {
+        for (&file_index, offsets) in unreadable_offsets {
+            tracing::warn!(
+                file = format_file_name(file_index),
+                offset = offsets[0],
+                "a page is unreadable"
+            );
+            for &offset in offsets {
+                self.overwrite_bytes(file_index, offset, &[0; PAGE_BYTES])?;
+            }
+        }
+        for group in groups {
+            if let Some((offset, page)) = &group.restored_page {
+                let file = format_file_name(group.file_index);
+                tracing::warn!(file, offset, "restored a damaged page from its parity");
+                self.overwrite_bytes(group.file_index, *offset, &page[..])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn overwrite_bytes(&self, file_index: u32, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = self.disk.open_file(&format_file_name(file_index))?;
+        file.write_at(offset, bytes)?;
+        file.sync()
     }
 
     /// Adds the unused files below `file_count` to the pool, and recreates the missing ones.
@@ -109,19 +150,42 @@ impl Wal {
     }
 }
 
-/// Returns the groups of all files, intact or not, by sequence number.
-fn read_groups(
+/// A file belongs to the pool if a header counts it, or if it directly follows the pool.
+fn read_pool(
     disk: &dyn Disk,
     file_lengths: &BTreeMap<u32, u64>,
     salt: u64,
-) -> io::Result<Vec<StoredGroup>> {
-    let mut groups = Vec::new();
+) -> io::Result<StoredPool> {
+    let mut pool = StoredPool::default();
     for (&file_index, _) in file_lengths.iter().filter(|(_, length)| **length > 0) {
         let file = disk.open_file(&format_file_name(file_index))?;
-        groups.extend(scan_groups(&*file, file_index, salt)?);
+        let (groups, unreadable_offsets) = scan_groups(&*file, file_index, salt)?;
+        pool.groups.extend(groups);
+        pool.unreadable_offsets.insert(file_index, unreadable_offsets);
     }
-    groups.sort_by_key(|group| group.header.sequence);
-    Ok(groups)
+    pool.file_count = pool.groups.iter().map(|group| group.header.file_count).max().unwrap_or(0);
+    while file_lengths.contains_key(&pool.file_count) {
+        pool.file_count += 1;
+    }
+    pool.groups.retain(|group| group.file_index < pool.file_count);
+    pool.unreadable_offsets
+        .retain(|index, offsets| *index < pool.file_count && !offsets.is_empty());
+    pool.groups.sort_by_key(|group| group.header.sequence);
+    Ok(pool)
+}
+
+/// Returns whether a successor of the retained `groups` may be unreadable. It would follow the last
+/// one or be in a free file, and its parity would restore a single page.
+fn can_hide_group(unreadable_offsets: &BTreeMap<u32, Vec<u64>>, groups: &[StoredGroup]) -> bool {
+    unreadable_offsets.iter().any(|(&file_index, offsets)| {
+        let min_offset = match groups.iter().rposition(|group| group.file_index == file_index) {
+            Some(index) if index + 1 < groups.len() => return false,
+            // A group that an earlier release wrote has no trailer.
+            Some(index) => groups[index].offset + groups[index].header.get_data_length() as u64,
+            None => 0,
+        };
+        offsets.iter().filter(|offset| **offset >= min_offset).count() > 1
+    })
 }
 
 /// Keeps one of the sorted `groups` for each sequence number, because a copy in a torn tail is no

@@ -1,7 +1,9 @@
 //! Damage costs only the blocks that it touches, and event bodies cannot imitate frames.
 
 use crate::{
-    fixtures::{create_disk, is_damage_reported, list_files, open_disk, recover_with_crashes},
+    fixtures::{
+        create_disk, is_damage_reported, list_files, open_disk, read_file, recover_with_crashes,
+    },
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
 };
@@ -31,14 +33,10 @@ pub fn count_fetched_blocks(model: &LogModel, storage: &mut Storage) -> Result<u
     }
 }
 
-fn create_disk_without_snapshot(model: &LogModel) -> MemoryDisk {
+pub fn create_disk_without_snapshot(model: &LogModel) -> MemoryDisk {
     let disk = create_written_disk(model);
     disk.remove_file("snapshot").unwrap();
     disk.copy()
-}
-
-fn read_file(disk: &MemoryDisk, name: &str) -> bytes::Bytes {
-    disk.open_file(name).unwrap().map().unwrap()
 }
 
 #[test]
@@ -93,10 +91,12 @@ fn power_loss_at_every_operation_keeps_the_detached_blocks() {
 fn files_of_other_programs_stay() {
     let model = LogModel::new(20);
     let disk = create_disk_without_snapshot(&model);
-    let names = ["notes.tmp", "index-backup", "index-007", "log-1", "wal-old", "detached-0-0"];
+    let names =
+        ["notes.tmp", "index-backup", "index-007", "log-1", "wal-old", "wal-2027", "detached-0-0"];
     names.iter().for_each(|name| disk.create_file(name).unwrap().write_at(0, b"text").unwrap());
     assert_eq!(count_fetched_blocks(&model, &mut open_disk(&disk).unwrap()).unwrap(), 0);
-    assert!(names.iter().all(|name| read_file(&disk, name) == "text"));
+    assert!(names.iter().all(|name| read_file(&disk, name) == b"text"));
+    assert!(disk.list_files().unwrap().len() < 100, "wal-2027 must not extend the pool");
 }
 
 #[test]

@@ -9,6 +9,8 @@ use rampart_types::{Federation, GENESIS_VERSION, Genesis, Member, Parameters};
 use std::sync::Arc;
 
 pub const SECRET: [u8; 32] = [7; 32];
+pub const PAGE_BYTES: u64 = 4096;
+pub const FRAME_HEADER_BYTES: u64 = 57;
 pub const REPLAY_WINDOW: u64 = 100;
 /// Only the tests of the payload store write a group commit of this size.
 pub const MIN_SHARED_PAYLOAD_BYTES: usize = 9000;
@@ -24,7 +26,7 @@ pub fn build_federation(replay_window: u64) -> Federation {
     };
     let genesis = Genesis {
         version: GENESIS_VERSION,
-        parameters: Parameters { replay_window, ..Parameters::default() },
+        parameters: Parameters { replay_window, day_iterations: 1000, ..Parameters::default() },
         servers: vec![member],
         coin_public_key: Default::default(),
         accounts: None,
@@ -74,4 +76,32 @@ pub fn recover_with_crashes(disk: &MemoryDisk, seed: u64) -> Storage {
 pub fn list_files(disk: &MemoryDisk, prefix: &str) -> Vec<(String, u64)> {
     let files = disk.list_files().unwrap().into_iter();
     files.filter(|(name, length)| name.starts_with(prefix) && *length > 0).collect()
+}
+
+pub fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
+    disk.open_file(name).unwrap().read_at(0, usize::MAX).unwrap()
+}
+
+/// The location of a frame in a segment file.
+pub struct StoredFrame {
+    pub name: String,
+    pub offsets: std::ops::Range<u64>,
+    pub is_state: bool,
+}
+
+/// Returns the frames of an intact log, in order.
+pub fn list_frames(disk: &MemoryDisk) -> Vec<StoredFrame> {
+    let mut frames = Vec::new();
+    for (name, length) in list_files(disk, "log-") {
+        let (bytes, mut offset) = (read_file(disk, &name), 0);
+        while offset < length {
+            let (entry_count, payload_length): (u32, u32) =
+                borsh::from_slice(&bytes[offset as usize..][25..33]).unwrap();
+            let offsets = offset..offset + FRAME_HEADER_BYTES + u64::from(payload_length);
+            offset = offsets.end;
+            let (name, is_state) = (name.clone(), entry_count == 0);
+            frames.push(StoredFrame { name, offsets, is_state });
+        }
+    }
+    frames
 }

@@ -1,7 +1,10 @@
 //! Damaged files never cause a wrong answer, and heal without an operator.
 
 use crate::{
-    fixtures::{create_disk, is_damage_reported, list_files, open_disk, recover_with_crashes},
+    fixtures::{
+        FRAME_HEADER_BYTES, create_disk, is_damage_reported, list_files, list_frames, open_disk,
+        recover_with_crashes,
+    },
     log_model::{LogModel, count_blocks, get_expected_registration},
 };
 use rampart_core::ledger::{LedgerStore, StoreError};
@@ -20,7 +23,7 @@ pub fn create_written_disk(model: &LogModel) -> MemoryDisk {
     disk
 }
 
-fn get_entries<'a>(model: &'a LogModel, positions: &RangeInclusive<Position>) -> &'a [Entry] {
+pub fn get_entries<'a>(model: &'a LogModel, positions: &RangeInclusive<Position>) -> &'a [Entry] {
     &model.entries[positions.start().0 as usize - 1..positions.end().0 as usize]
 }
 
@@ -127,8 +130,9 @@ fn missing_segment_is_reported_and_is_no_loss_of_signing_state() {
 fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
     let model = LogModel::new(40);
     let disk = create_written_disk(&model);
-    disk.flip_bit(FIRST_SEGMENT_NAME, 80);
-    disk.flip_bit("frames", 80);
+    // The first frame is a state, which a start would skip.
+    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * list_frames(&disk)[1].offsets.start + 80);
+    disk.flip_bit("frames", 8 * FRAME_HEADER_BYTES + 80);
     assert!(!model.check_reads(&open_disk(&disk).unwrap().log_reader, 1).is_empty());
     let mut storage = open_disk(&disk).unwrap();
     assert!(is_damage_reported(&disk) && !storage.wal_contents.is_incomplete);

@@ -1,12 +1,18 @@
 //! Storage under power loss, failed operations, full disks and corruption.
 
+mod audit;
+mod corrupt_certificates;
 mod detached_blocks;
 mod failed_fsync;
 mod fixtures;
+mod index_runs;
 mod log_corruption;
 mod log_crashes;
 mod log_model;
 mod measurement;
+mod read_errors;
 mod shared_payloads;
+mod stale_files;
 mod version_2;
+mod version_3;
 mod wal;

@@ -47,7 +47,7 @@ fn build_unordered_batch(length: usize) -> Bytes {
 
 /// Batches are stored in the reverse of their order in the log. Some events are in no batch, and
 /// every fifth group commit is too small for the payload store.
-fn create_model(block_count: u64) -> LogModel {
+pub fn create_model(block_count: u64) -> LogModel {
     let mut model = LogModel::new(block_count);
     for (block, round) in model.blocks.iter_mut().zip(1..) {
         let skipped_count = block.entries.len().min(usize::from(round % 7 == 0));
@@ -214,4 +214,33 @@ fn entries_behind_a_missing_file_stay() {
     let mut storage = open_disk(&disk).unwrap();
     assert_eq!(count_fetched_blocks(&model, &mut storage).unwrap(), 1);
     model.check_intact(&storage.log_reader, 5);
+}
+
+#[test]
+fn blocks_behind_a_damaged_one_keep_their_references() {
+    let model = create_model(40);
+    let original = create_written_disk(&model);
+    original.remove_file("snapshot").unwrap();
+    original.flip_bit(FIRST_PAYLOAD_NAME, 8 * ((12 << 10) + 100));
+    for is_downloaded in [false, true] {
+        let disk = original.copy();
+        let mut storage = open_disk(&disk).unwrap();
+        if is_downloaded {
+            LogModel::new(40).append_blocks(&mut storage);
+        } else {
+            assert_eq!(count_fetched_blocks(&model, &mut storage).unwrap(), 1);
+        }
+        model.check_intact(&storage.log_reader, 5);
+        let (length, old_length) = (sum_lengths(&disk, "log-"), sum_lengths(&original, "log-"));
+        assert!(length < old_length + 4096, "the log grew from {old_length} to {length} bytes");
+    }
+}
+
+#[test]
+fn bytes_in_the_payload_store_make_a_snapshot_due() {
+    let (mut model, disk) = (LogModel::new(2), create_disk());
+    let batches = [move_into_batch(&mut model.blocks[1].entries), build_unordered_batch(16 << 10)];
+    model.wal_writes.push(build_write(1, batches));
+    model.append_blocks(&mut open_disk(&disk).unwrap());
+    assert_eq!(list_files(&disk, "snapshot").len(), 1);
 }

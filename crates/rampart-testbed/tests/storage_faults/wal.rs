@@ -1,13 +1,16 @@
 //! The write-ahead log keeps every completed group commit, or reports that it has not.
 
-use crate::fixtures::{build_federation, create_disk, list_files, open_disk, recover_with_crashes};
+use crate::fixtures::{
+    PAGE_BYTES, build_federation, create_disk, list_files, open_disk, read_file,
+    recover_with_crashes,
+};
 use rampart_core::protocol::{Payload, WalContents, WalRecord, WalWrite};
 use rampart_storage::{
     AccountFile, Disk, OpenError, Wal, initialize_data_directory, open_log_read_only,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::Round;
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 const SEGMENT_ROUND_COUNT: u64 = 4;
 const RETAINED_ROUND_COUNT: u64 = 6;
@@ -102,25 +105,137 @@ fn steady_state_needs_one_group_one_sync_one_marker_and_no_new_space() {
     assert!(list_files(&disk, "wal-").len() <= 5);
 }
 
+/// Returns the file and the offset of the group that holds `round`, or of the marker in its place.
+fn locate_group(disk: &MemoryDisk, round: u64) -> (String, u64) {
+    // The first group is the empty one of the first start.
+    let sequence = (round + 1).to_le_bytes();
+    let find_header = |(name, _): (String, u64)| {
+        let bytes = read_file(disk, &name);
+        let index = bytes.chunks(PAGE_BYTES as usize).position(|page| page[9..17] == sequence)?;
+        Some((name, index as u64 * PAGE_BYTES))
+    };
+    list_files(disk, "wal-").into_iter().rev().find_map(find_header).unwrap()
+}
+
+fn zero_pages(disk: &MemoryDisk, name: &str, offset: u64, page_count: u64) {
+    let zeros = vec![0; (page_count * PAGE_BYTES) as usize];
+    disk.open_file(name).unwrap().write_at(offset, &zeros).unwrap();
+}
+
+/// Returns a disk whose last group, of round 3, has three pages of data and has lost its marker.
+fn create_disk_without_marker() -> (MemoryDisk, String, u64) {
+    let disk = create_written_disk(3);
+    let (name, offset) = locate_group(&disk, 3);
+    assert_eq!(locate_group(&disk, 4), (name.clone(), offset + 5 * PAGE_BYTES));
+    zero_pages(&disk, &name, offset + 5 * PAGE_BYTES, 1);
+    (disk, name, offset)
+}
+
 #[test]
-fn corruption_is_reported_unless_it_hits_unused_bytes() {
+fn any_damage_to_one_page_loses_nothing() {
+    let original = create_written_disk(22);
+    for (name, length) in list_files(&original, "wal-") {
+        for offset in (9..length).step_by(512) {
+            let disk = original.copy();
+            match offset / 512 % 8 {
+                1 => zero_pages(&disk, &name, offset - offset % PAGE_BYTES, 1),
+                2 => disk.make_unreadable(&name, offset),
+                _ => disk.flip_bit(&name, 8 * offset),
+            }
+            let contents = recover_with_crashes(&disk.copy(), offset / 512).wal_contents;
+            assert_eq!(check_complete(&contents, 22), 22, "{name} {offset}");
+        }
+    }
+}
+
+#[test]
+fn start_rewrites_a_restored_page() {
+    let (disk, name, offset) = create_disk_without_marker();
+    for page_offset in (0..3).map(|index| offset + index * PAGE_BYTES) {
+        disk.make_unreadable(&name, page_offset);
+        assert_eq!(check_complete(&open_disk(&disk).unwrap().wal_contents, 3), 3);
+    }
+}
+
+#[test]
+fn flipped_bit_in_the_last_group_is_corrected_without_its_marker() {
+    let (original, name, offset) = create_disk_without_marker();
+    for offset in (offset..offset + 5 * PAGE_BYTES).step_by(47) {
+        let disk = original.copy();
+        disk.flip_bit(&name, 8 * offset);
+        assert_eq!(check_complete(&open_disk(&disk).unwrap().wal_contents, 3), 3);
+    }
+}
+
+#[test]
+fn corruption_of_several_pages_is_reported_unless_it_is_restored_or_hits_unused_bytes() {
     let original = create_written_disk(22);
     let expected_rounds = list_rounds(&open_disk(&original).unwrap().wal_contents);
-    let mut incomplete_count = 0;
+    let mut lost_rounds = BTreeSet::<&u64>::new();
     for (name, length) in list_files(&original, "wal-") {
-        for byte_index in (9..length).step_by(512) {
+        for offset in (9..length - PAGE_BYTES).step_by(512) {
             let disk = original.copy();
-            disk.flip_bit(&name, 8 * byte_index);
+            disk.flip_bit(&name, 8 * offset);
+            disk.flip_bit(&name, 8 * (offset + PAGE_BYTES));
             let contents = open_disk(&disk).unwrap().wal_contents;
             if contents.is_incomplete {
-                assert_eq!(list_rounds(&contents).len(), expected_rounds.len() - 1);
-                incomplete_count += 1;
+                let rounds = list_rounds(&contents);
+                assert_eq!(rounds.len(), expected_rounds.len() - 1);
+                lost_rounds.extend(expected_rounds.iter().filter(|round| !rounds.contains(round)));
             } else {
                 check_complete(&contents, 22);
             }
         }
     }
-    assert!(incomplete_count >= expected_rounds.len());
+    assert!(lost_rounds.into_iter().eq(&expected_rounds));
+}
+
+#[test]
+fn unreadable_last_group_and_marker_are_reported_once() {
+    for last_round in [3, 4] {
+        let disk = create_written_disk(last_round);
+        let (name, offset) = locate_group(&disk, last_round);
+        (0..6).for_each(|index| disk.make_unreadable(&name, offset + index * PAGE_BYTES));
+        let mut storage = recover_with_crashes(&disk, 0);
+        assert!(storage.wal_contents.is_incomplete);
+        storage.wal.write(&build_write(5)).unwrap();
+        assert!(!open_disk(&disk).unwrap().wal_contents.is_incomplete);
+    }
+}
+
+#[test]
+fn failed_write_leaves_no_pages_that_could_be_unreadable() {
+    let disk = create_written_disk(2);
+    let mut wal = open_disk(&disk).unwrap().wal;
+    let (name, marker_offset) = locate_group(&disk, 3);
+    disk.set_capacity(Some(disk.get_used_bytes() + 2 * PAGE_BYTES));
+    assert!(wal.write(&build_write(3)).is_err());
+    assert_eq!(disk.list_files().unwrap()[&name], marker_offset);
+}
+
+/// These bytes are also the result of a power loss during the write of the group, after which a
+/// start must not count the server as stale.
+#[test]
+#[should_panic(expected = "known issue K4")]
+fn loss_of_two_pages_of_the_last_group_and_of_its_marker_is_reported() {
+    let (disk, name, offset) = create_disk_without_marker();
+    zero_pages(&disk, &name, offset + PAGE_BYTES, 2);
+    let contents = open_disk(&disk).unwrap().wal_contents;
+    assert!(
+        contents.is_incomplete || list_rounds(&contents).contains(&3),
+        "known issue K4: an acknowledged group is dropped as a torn tail"
+    );
+}
+
+/// On `f + 1` servers, that stops commits until a resume.
+#[test]
+#[should_panic(expected = "known issue K9")]
+fn loss_of_two_pages_of_one_group_does_not_make_the_server_stale() {
+    let disk = create_written_disk(5);
+    let (name, offset) = locate_group(&disk, 3);
+    zero_pages(&disk, &name, offset, 2);
+    let is_incomplete = open_disk(&disk).unwrap().wal_contents.is_incomplete;
+    assert!(!is_incomplete, "known issue K9: the parity of a group restores only one page");
 }
 
 #[test]
@@ -136,7 +251,7 @@ fn every_missing_file_is_reported() {
 #[test]
 fn loss_is_reported_until_a_later_write_is_durable() {
     let corrupt_disk = create_written_disk(3);
-    corrupt_disk.flip_bit("wal-0", 8 * 4200);
+    zero_pages(&corrupt_disk, "wal-0", locate_group(&corrupt_disk, 1).1, 2);
     for (original, seed) in [MemoryDisk::new(), corrupt_disk].iter().cycle().zip(0..1000) {
         let disk = original.copy();
         let mut storage = recover_with_crashes(&disk, seed);

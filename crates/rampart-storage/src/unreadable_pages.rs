@@ -1,0 +1,157 @@
+//! Makes an unreadable page look like a corrupt one, so that the same code repairs both.
+
+use crate::{Disk, DiskFile};
+use bytes::Bytes;
+use std::sync::{Arc, Once};
+use std::{collections::BTreeMap, io, ops::Range};
+
+/// The unit in which the page cache reads a file, and in which a write needs no read.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+/// Like [`DiskFile::read_at`], with zeros for unreadable pages. Also returns their offsets.
+pub(crate) fn read_with_zero_fill(
+    file: &dyn DiskFile,
+    offset: u64,
+    length: usize,
+) -> io::Result<(Vec<u8>, Vec<u64>)> {
+    if let Some(bytes) = read_if_readable(file, offset, length)? {
+        return Ok((bytes, Vec::new()));
+    }
+    let end_offset = file.get_length()?.min(offset.saturating_add(length as u64));
+    let (mut bytes, mut unreadable_offsets) = (Vec::new(), Vec::new());
+    for page_offset in (get_page_offset(offset)..end_offset).step_by(PAGE_BYTES) {
+        let start = page_offset.max(offset);
+        let length = end_offset.min(page_offset + PAGE_BYTES as u64).saturating_sub(start) as usize;
+        let end_index = bytes.len() + length;
+        match read_if_readable(file, start, length)? {
+            Some(part) => bytes.extend(part),
+            None => unreadable_offsets.push(page_offset),
+        }
+        bytes.resize(end_index, 0);
+    }
+    Ok((bytes, unreadable_offsets))
+}
+
+fn read_if_readable(
+    file: &dyn DiskFile,
+    offset: u64,
+    length: usize,
+) -> io::Result<Option<Vec<u8>>> {
+    match file.read_at(offset, length) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn get_page_offset(offset: u64) -> u64 {
+    offset - offset % PAGE_BYTES as u64
+}
+
+/// A disk on which unreadable pages read as zeros, which then fail their checksums.
+pub(crate) struct ZeroFillDisk(pub Arc<dyn Disk>);
+
+struct ZeroFillFile {
+    file: Arc<dyn DiskFile>,
+    name: String,
+    warning: Once,
+}
+
+fn wrap_file(name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+    Arc::new(ZeroFillFile { file, name: name.to_owned(), warning: Once::new() })
+}
+
+impl Disk for ZeroFillDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(wrap_file(name, self.0.open_file(name)?))
+    }
+
+    fn open_file_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(wrap_file(name, self.0.open_file_read_only(name)?))
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(wrap_file(name, self.0.create_file(name)?))
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.0.rename_file(old_name, new_name)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+
+    fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
+        self.0.list_files()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+}
+
+impl ZeroFillFile {
+    /// Overwrites the page at `offset` with zeros if it is unreadable, and returns whether it was.
+    fn clear_unreadable_page(&self, offset: u64) -> io::Result<bool> {
+        let page_offset = get_page_offset(offset);
+        if read_if_readable(&*self.file, page_offset, PAGE_BYTES)?.is_some() {
+            return Ok(false);
+        }
+        let file_length = self.file.get_length()?;
+        self.file.write_at(page_offset, &[0; PAGE_BYTES])?;
+        if file_length < page_offset + PAGE_BYTES as u64 {
+            self.file.set_length(file_length)?;
+        }
+        Ok(true)
+    }
+}
+
+impl DiskFile for ZeroFillFile {
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let (bytes, unreadable_offsets) = read_with_zero_fill(&*self.file, offset, length)?;
+        if let Some(offset) = unreadable_offsets.first() {
+            let file = &self.name;
+            self.warning.call_once(|| tracing::warn!(file, offset, "a page is unreadable"));
+        }
+        Ok(bytes)
+    }
+
+    /// Repeats a write that has failed because its first or last page was unreadable.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let last_offset = offset + bytes.len().saturating_sub(1) as u64;
+        match self.file.write_at(offset, bytes) {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData
+                    && (self.clear_unreadable_page(offset)?
+                        | self.clear_unreadable_page(last_offset)?) =>
+            {
+                self.file.write_at(offset, bytes)
+            }
+            result => result,
+        }
+    }
+
+    fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.file.write_uncached(offset, parts)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_length(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+
+    fn map(&self) -> io::Result<Bytes> {
+        self.file.map()
+    }
+
+    fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {
+        self.file.evict_cache(range)
+    }
+}

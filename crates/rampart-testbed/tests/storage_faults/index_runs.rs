@@ -1,0 +1,68 @@
+//! The number of index files, each of which holds a descriptor, stays logarithmic.
+
+use crate::{
+    fixtures::{REPLAY_WINDOW, SECRET, build_federation, create_disk, list_files, open_disk},
+    log_corruption::{create_written_disk, heal_log},
+    log_model::{BlockGenerator, LogModel, count_blocks},
+};
+use rampart_core::ledger::LedgerStore;
+use rampart_storage::{AccountFile, Disk, FileDisk, StorageConfig, open_storage};
+use std::{fs, sync::Arc};
+
+/// Without merges, a log of 600 blocks has about 300 runs.
+const MAX_RUN_COUNT: usize = 30;
+
+#[test]
+fn replay_of_the_whole_log_merges_its_runs() {
+    let model = LogModel::new(600);
+    let disk = create_written_disk(&model);
+    disk.remove_file("snapshot").unwrap();
+    let reader = open_disk(&disk).unwrap().log_reader;
+    assert_eq!(count_blocks(&reader), model.blocks.len());
+    let run_count = list_files(&disk, "index-").len();
+    assert!(run_count <= MAX_RUN_COUNT, "{run_count} runs");
+    model.check_intact(&reader, 17);
+}
+
+#[test]
+fn rebuild_of_large_runs_merges_its_output() {
+    let model = LogModel::new(600);
+    let disk = create_written_disk(&model);
+    list_files(&disk, "index-").iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
+    let storage = open_disk(&disk).unwrap();
+    while storage.maintenance.run_step().unwrap() {
+        let run_count = list_files(&disk, "index-").len();
+        assert!(run_count <= MAX_RUN_COUNT, "{run_count} runs");
+    }
+    model.check_intact(&storage.log_reader, 17);
+}
+
+#[test]
+fn small_runs_inside_the_replay_window_are_merged() {
+    let (disk, federation) = (create_disk(), build_federation(100_000));
+    let (shared_disk, config) = (Arc::new(disk.clone()), StorageConfig::small());
+    let mut storage =
+        open_storage(shared_disk, &federation, AccountFile::default(), &SECRET, config).unwrap();
+    let mut generator = BlockGenerator::new(&federation, 53);
+    for _ in 0..200 {
+        let store = &mut storage.log_store;
+        store.append(&generator.generate_block(32)).and(store.sync()).unwrap();
+        while storage.maintenance.run_step().unwrap() {}
+    }
+    let run_count = list_files(&disk, "index-").len();
+    assert!(run_count <= MAX_RUN_COUNT, "{run_count} runs");
+}
+
+#[test]
+fn truncation_of_open_runs_raises_no_signal_and_heals() {
+    let (model, federation) = (LogModel::new(40), build_federation(REPLAY_WINDOW));
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    let (accounts, config) = (AccountFile::default(), StorageConfig::small());
+    let mut storage = open_storage(disk.clone(), &federation, accounts, &SECRET, config).unwrap();
+    model.append_blocks(&mut storage);
+    for name in disk.list_files().unwrap().keys().filter(|name| name.starts_with("index-")) {
+        fs::write(directory.path().join(name), b"").unwrap();
+    }
+    heal_log(&model, &mut storage);
+}
