@@ -15,19 +15,19 @@ missed_count=0
 find_failure() {
   cargo build --quiet --package rampart-testbed 2>build.log || { cat build.log >&2; exit 2; }
   "${CARGO_TARGET_DIR:-target}/debug/rampart-testbed" simulate --seeds "${SEEDS:-0..10000}" \
-    --jobs "$CARGO_BUILD_JOBS" --max-failures 1 >run.log 2>&1 &&
+    --jobs "$CARGO_BUILD_JOBS" --max-failures 1 "$@" >run.log 2>&1 &&
     cargo test --package rampart-testbed --test simulation >run.log 2>&1 && return
   grep -m1 -E '^seed |FAILED$' run.log | cut -c1-150
 }
 
-# Usage: plant_bug NAME FILE CORRECT_TEXT WRONG_TEXT
+# Usage: plant_bug NAME FILE CORRECT_TEXT WRONG_TEXT [OPTION_OF_SIMULATE]
 plant_bug() {
   [[ $selected_names == "  " || $selected_names == *" $1 "* ]] || return 0
   local path="crates/$2" source failure
   source=$(<"$path")
   [[ $source == *"$3"* ]] || { echo "$1: $path does not contain: $3" >&2; exit 2; }
   printf '%s\n' "${source/"$3"/"$4"}" >"$path"
-  failure=$(find_failure)
+  failure=$(find_failure "${@:5}")
   printf '%s\n' "$source" >"$path"
   [[ -n $failure ]] || missed_count=$((missed_count + 1))
   echo "$1: ${failure:-NOT DETECTED}"
@@ -42,7 +42,7 @@ plant_bug send-before-fsync $consensus/common/effects.rs \
   'self.push(ConsensusOutput::Write(PendingWrite::new(write, envelopes)));' \
   'self.outputs.extend(Vec::into_iter(envelopes).map(ConsensusOutput::Send));
    self.push(ConsensusOutput::Write(PendingWrite::new(write, Vec::new())));'
-plant_bug wal-without-fsync rampart-storage/src/wal/mod.rs 'file.sync()?;' ''
+plant_bug wal-without-fsync rampart-storage/src/wal/mod.rs '.and_then(|()| file.sync())' ''
 plant_bug log-without-fsync rampart-storage/src/log/mod.rs \
   'Ok(self.segments.locate(end_offset - 1)?.0.sync()?)' 'Ok(())'
 plant_bug lost-disk-ignored $consensus/recovery/signing_guard.rs \
@@ -55,11 +55,13 @@ plant_bug acknowledge-without-batch $consensus/proposer/edge_selector.rs \
   '(parents & vertices.batch_authors) - available' 'ServerSet::EMPTY'
 plant_bug batch-never-proposed-again $consensus/mempool/own_batches.rs \
   '.find(|own| own.round.is_none())?;' '.find(|_| false)?;'
-plant_bug tips-never-announced $consensus/machine/poll.rs 'tips.truncate(MAX_TIP_COUNT);' 'tips.clear();'
+plant_bug tips-never-announced $consensus/machine/poll.rs 'messages.extend(self.build_own_tip());' ''
 plant_bug peer-controls-timeout rampart-core/src/link/peer_table.rs \
   '.min(self.get_round_trip_bound())' ''
 plant_bug duplicates-take-positions rampart-core/src/ledger/executor.rs \
   'if !self.replay_set.insert(event)' 'if !self.replay_set.insert(event) && false'
 plant_bug day-clock-ignored rampart-core/src/ledger/day/current_day.rs \
   'self.counting_since + remaining' 'self.counting_since + remaining / 2'
+plant_bug forward-blocks-batches $consensus/mempool/mod.rs \
+  'limit_bytes = self.controller.get_max_item_bytes(view);' 'limit_bytes = max_bytes;' --sustained
 exit $((missed_count > 0))

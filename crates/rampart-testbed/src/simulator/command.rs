@@ -22,6 +22,9 @@ pub struct SimulateArguments {
     /// The committee size. By default each seed draws one from 4 to 31.
     #[arg(long, value_name = "N", value_parser = parse_committee)]
     servers: Option<Committee>,
+    /// Draws separate settings for each server, and requires progress while load and faults continue.
+    #[arg(long)]
+    sustained: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, value_name = "J")]
     jobs: Option<usize>,
@@ -67,7 +70,8 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
     let progress = indicatif::ProgressBar::new(arguments.seeds.end - arguments.seeds.start);
     let run_seed = |seed| {
         CURRENT_SEED.set(Some(seed));
-        let mut scenario = Scenario::draw(seed, arguments.servers);
+        let draw = if arguments.sustained { Scenario::draw_sustained } else { Scenario::draw };
+        let mut scenario = draw(seed, arguments.servers);
         scenario.planted_bug = arguments.planted_bug;
         tracing::info!("{scenario:#?}");
         let server_count = scenario.committee.get_size();

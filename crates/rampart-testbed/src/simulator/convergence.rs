@@ -36,6 +36,10 @@ struct Goal {
 pub fn run_scenario(scenario: Scenario) -> Result<RunSummary, Violation> {
     let (fault_duration, slow_servers) = (scenario.fault_duration, scenario.slow_servers.clone());
     let mut simulation = Simulation::new(scenario)?;
+    if !simulation.scenario.phases.is_empty() {
+        simulation.run_phases()?;
+        return simulation.converge();
+    }
     slow_servers.iter().for_each(|slow| simulation.slow_down_links(slow));
     simulation.run_for(fault_duration)?;
     if let Some(slow) = &slow_servers {

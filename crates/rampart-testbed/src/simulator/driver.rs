@@ -83,7 +83,9 @@ impl Simulation {
         if let Some(plan) = &plan {
             context.signer = plan.wrap_signer(context.signer);
         }
-        let (head, config) = (log_store.get_head(), &scenario.consensus_config);
+        let own_config = scenario.server_configs.get(&server);
+        let (head, config) =
+            (log_store.get_head(), own_config.unwrap_or(&scenario.consensus_config));
         let served = head.as_ref().map(|head| head.certificate.checkpoint);
         let (consensus_seed, ledger_seed) = self.random.random();
         let now = clock.origin;
@@ -121,7 +123,9 @@ impl Simulation {
             ),
         };
         let upload_bytes_per_second = match scenario.network {
-            NetworkModel::Random { .. } => u64::MAX,
+            NetworkModel::Random { .. } => {
+                own_config.map_or(u64::MAX, |it| it.upload_bytes_per_second)
+            }
             NetworkModel::WideArea { ref link_rates, .. } => link_rates[server.as_usize()],
         };
         Ok(Process {

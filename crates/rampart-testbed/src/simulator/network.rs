@@ -1,5 +1,6 @@
 //! Decides whether and when each message arrives.
 
+use super::Scenario;
 use super::machines::MachineLayout;
 use super::wide_area::WideAreaLinks;
 use rampart_core::link::OutgoingMessage;
@@ -131,10 +132,17 @@ pub fn draw_uniform(random: &mut ChaCha8Rng, limit: Duration) -> Duration {
 
 impl Network {
     /// Returns a network without faults.
-    pub fn new(model: &NetworkModel, server_count: usize, mut random: ChaCha8Rng) -> Self {
-        let links = match *model {
+    pub fn new(scenario: &Scenario, mut random: ChaCha8Rng) -> Self {
+        let server_count = scenario.committee.get_size();
+        let links = match scenario.network {
             NetworkModel::Random { max_link_delay, mean_jitter } => {
-                let draw_delay = |_| draw_uniform(&mut random, max_link_delay);
+                let get_distance = |index: usize| {
+                    scenario.distances.get(&ServerIndex(index as u16)).copied().unwrap_or_default()
+                };
+                let draw_delay = |link| {
+                    draw_uniform(&mut random, max_link_delay)
+                        + get_distance(link / server_count).max(get_distance(link % server_count))
+                };
                 Links::Random {
                     delays: (0..server_count * server_count).map(draw_delay).collect(),
                     mean_jitter,

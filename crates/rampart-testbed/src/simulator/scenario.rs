@@ -1,6 +1,6 @@
 //! Everything that defines a run, and how a seed draws it.
 
-use super::{Fault, FaultKind, LinkEffect, MessageClass, NetworkModel};
+use super::{Fault, FaultKind, LinkEffect, MessageClass, NetworkModel, Phase};
 use super::{fault::draw_faults, log_faults::draw_log_faults};
 use crate::byzantine::Behaviour;
 use rampart_core::{consensus::ConsensusConfig, ledger::LedgerConfig};
@@ -118,12 +118,17 @@ pub struct Scenario {
     pub committee: Committee,
     pub parameters: Parameters,
     pub consensus_config: ConsensusConfig,
+    /// Settings that replace `consensus_config`. These servers' uplinks are paced to their setting.
+    pub server_configs: BTreeMap<ServerIndex, ConsensusConfig>,
     pub ledger_config: LedgerConfig,
     pub uses_real_cryptography: bool,
     /// Whether all servers share one log and have no write-ahead log, and replies skip the wire
     /// encoding. That saves memory and time, but no server may restart after it has signed.
     pub shares_data: bool,
     pub network: NetworkModel,
+    /// The one-way delay that a server adds to its links in [`NetworkModel::Random`], and that
+    /// measured round trips include. The longer of two applies.
+    pub distances: BTreeMap<ServerIndex, Duration>,
     /// Whether the network learns each coin as early as liars could, and delays the leaders.
     pub has_adversarial_scheduler: bool,
     pub hardware: Vec<Hardware>,
@@ -134,6 +139,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// The time at which all faults end. Liars and the adversarial scheduler continue.
     pub fault_duration: Duration,
+    /// If there are any, they run in place of `fault_duration`.
+    pub phases: Vec<Phase>,
     /// Servers that stop permanently when the faults end. They and the liars are at most `f`.
     pub stopped_servers: ServerSet,
     /// The servers that have no clients, and whose return a latency measurement times.
@@ -185,6 +192,7 @@ impl Scenario {
                 federation_link_bytes_per_second: Some(25_000_000),
                 ..ConsensusConfig::for_committee(committee)
             },
+            server_configs: BTreeMap::new(),
             ledger_config: LedgerConfig {
                 chain_job_iterations: 16,
                 request_timeout: ROUND_INTERVAL * 5,
@@ -196,6 +204,7 @@ impl Scenario {
                 max_link_delay: ROUND_INTERVAL / 5,
                 mean_jitter: ROUND_INTERVAL / 50,
             },
+            distances: BTreeMap::new(),
             has_adversarial_scheduler: false,
             hardware: vec![hardware; committee.get_size()],
             liars: BTreeMap::new(),
@@ -213,6 +222,7 @@ impl Scenario {
             },
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
+            phases: Vec::new(),
             stopped_servers: ServerSet::EMPTY,
             absent_servers: ServerSet::EMPTY,
             slow_servers: None,

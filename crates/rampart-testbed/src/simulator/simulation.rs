@@ -105,7 +105,7 @@ impl Simulation {
             queue: EventQueue::default(),
             random: create_random(seed, 3),
             servers: servers.map(|(context, hardware)| Server::new(context, *hardware)).collect(),
-            network: Network::new(&scenario.network, committee.get_size(), create_random(seed, 4)),
+            network: Network::new(&scenario, create_random(seed, 4)),
             shared_data: scenario.shares_data.then(|| SharedData::new(&keys.federation)),
             scheduler,
             workload: Workload::new(&scenario, create_random(seed, 5)),

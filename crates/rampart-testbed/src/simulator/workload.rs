@@ -90,6 +90,15 @@ fn compute_rate(load: &Load, now: Duration) -> f64 {
 impl Simulation {
     /// Submits a new event to `server`, and returns it if the server admits it.
     pub fn submit_event(&mut self, server: ServerIndex) -> Option<VerifiedEvent> {
+        self.submit_sized_event(server, None)
+    }
+
+    /// Like [`Self::submit_event`], with a body of `body_size` bytes if that is given.
+    pub fn submit_sized_event(
+        &mut self,
+        server: ServerIndex,
+        body_size: Option<usize>,
+    ) -> Option<VerifiedEvent> {
         if !self.is_admitting(server) {
             return None;
         }
@@ -99,11 +108,11 @@ impl Simulation {
             true => random.random_range(1..10),
             false => self.scenario.parameters.replay_window,
         };
-        let body_size = match random.random_range(0..1000) {
+        let body_size = body_size.unwrap_or_else(|| match random.random_range(0..1000) {
             0 => MAX_BODY_BYTES,
             1..150 => random.random_range(0..700),
             _ => 40,
-        };
+        });
         *next_nonce += 1;
         let event = self.keys.sign_event(
             random.random_range(0..ACCOUNT_COUNT),

@@ -3,8 +3,8 @@
 use crate::support::*;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
-    CrashKind, Fault, FaultKind, NetworkModel, PlantedBug, ROUND_INTERVAL, Scenario, Violation,
-    measure_latency, run_scenario,
+    CrashKind, Fault, FaultKind, LastingFault, NetworkModel, Phase, PlantedBug, ROUND_INTERVAL,
+    Scenario, Violation, measure_latency, run_scenario,
 };
 use rampart_types::{Committee, ServerIndex};
 use rayon::prelude::*;
@@ -22,6 +22,22 @@ fn assert_scenarios_pass(scenarios: impl ParallelIterator<Item = Scenario>) {
 #[test]
 fn first_seeds_keep_every_promise() {
     assert_scenarios_pass((0..290).into_par_iter().map(|seed| Scenario::draw(seed, None)));
+}
+
+#[test]
+fn sustained_seeds_make_progress_while_load_and_faults_continue() {
+    // Larger committees and GC depths take up to a minute.
+    let scenarios =
+        (0..24).into_par_iter().map(|seed| Scenario::draw_sustained(seed, Committee::new(4)));
+    assert_scenarios_pass(scenarios.filter(|it| it.parameters.gc_depth == 40));
+}
+
+#[test]
+fn a_pause_of_the_commits_under_load_is_detected() {
+    let fault = LastingFault::Paused(build_set([0, 1]));
+    let phases = vec![Phase::default(), Phase { fault, ..Phase::default() }];
+    let violation = run_scenario(Scenario { phases, ..create_scenario(4) }).unwrap_err();
+    assert!(violation.to_string().contains("a commit follows within 5s"), "{violation}");
 }
 
 /// In each seed, a lagging server without allowances needs a twin in every round.
