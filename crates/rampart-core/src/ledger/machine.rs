@@ -136,7 +136,6 @@ impl Ledger {
         let (sources, effects) = (&mut self.sources, &mut self.effects);
         if let LedgerMessage::Entries { range, chunk } = &message
             && self.catch_up.lacks_epoch_proof(chunk)
-            && !self.repair.has_requested(*range)
         {
             sources.handle_refusal(DataRequest::Entries(*range), sender, effects.now);
             return Ok(());
@@ -166,12 +165,11 @@ impl Ledger {
                 self.catch_up.handle_head(sender, *state, sources, effects);
             }
             LedgerMessage::Entries { range, chunk } => {
+                self.catch_up.handle_chunk(sender, range, chunk, effects);
+            }
+            LedgerMessage::UnverifiedEntries { range, entries } => {
                 let id = &self.context.federation.id;
-                let unused_chunk =
-                    self.repair.handle_chunk(id, sender, range, chunk, sources, effects);
-                if let Some(chunk) = unused_chunk {
-                    self.catch_up.handle_chunk(sender, range, chunk, effects);
-                }
+                self.repair.handle_entries(id, sender, range, &entries, sources, effects);
             }
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
@@ -206,7 +204,7 @@ impl Ledger {
         self.catch_up.advance_log(log, sources, effects)?;
         log.reattach_blocks()?;
         log.start_sync(effects);
-        self.repair.poll(&mut *log.store, sources, effects)?;
+        self.repair.poll(log, sources, effects)?;
         log.rebuild_replay_set(effects)?;
         log.execute_commits(effects)?;
         self.missing_proofs.poll(log, sources, effects)?;
@@ -220,7 +218,6 @@ impl Ledger {
         } else {
             effects.schedule_poll(effects.now);
         }
-        // The download takes every free request, so it asks after repair and past days.
         self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
         self.sources.send_requests(&mut self.effects);
         self.report_status();

@@ -4,6 +4,7 @@ use super::consensus_message::Payload;
 use super::{ForkProof, PrefixProof};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{CertifiedState, CommitCertificate, Day, Digest, Position, SignatureShare};
+use std::ops::RangeInclusive;
 
 /// A [`LogChunk`] ends with the entry that reaches this size.
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
@@ -22,6 +23,12 @@ impl PositionRange {
     }
 }
 
+impl From<RangeInclusive<Position>> for PositionRange {
+    fn from(range: RangeInclusive<Position>) -> Self {
+        Self { first: *range.start(), last: *range.end() }
+    }
+}
+
 /// Stored data that one server asks of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum DataRequest {
@@ -29,6 +36,8 @@ pub enum DataRequest {
     Head,
     Entries(PositionRange),
     DayProof(Day),
+    /// Entries for a repair. The requester can verify them, so the reply needs no other data.
+    UnverifiedEntries(PositionRange),
 }
 
 /// A non-empty prefix of a requested range, with the proof that it is certified.
@@ -68,6 +77,8 @@ pub enum LedgerMessage {
     PrefixProof(Box<PrefixProof>),
     /// Halts the recipient, which passes it on.
     ForkProof(Box<ForkProof>),
+    /// Answers [`DataRequest::UnverifiedEntries`] with a non-empty prefix of `range`.
+    UnverifiedEntries { range: PositionRange, entries: Payload },
 }
 
 impl LedgerMessage {
@@ -79,12 +90,18 @@ impl LedgerMessage {
                 Some((DataRequest::Entries(*range), chunk.entries.0.len()))
             }
             Self::DayProof { day, proof } => Some((DataRequest::DayProof(*day), proof.0.len())),
+            Self::UnverifiedEntries { range, entries, .. } => {
+                Some((DataRequest::UnverifiedEntries(*range), entries.0.len()))
+            }
             _ => None,
         }
     }
 
     /// Returns whether the message is payload, which other messages may overtake on a slow link.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Entries { .. } | Self::DayProof { .. })
+        matches!(
+            self,
+            Self::Entries { .. } | Self::DayProof { .. } | Self::UnverifiedEntries { .. }
+        )
     }
 }

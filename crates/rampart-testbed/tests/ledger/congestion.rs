@@ -92,3 +92,22 @@ fn download_resumes_within_10_seconds_after_a_slow_link_has_dropped_replies() {
     let duration = federation.wait_for_catch_up(JOINER);
     assert!(duration < Duration::from_secs(10), "catch-up took {duration:?}");
 }
+
+#[test]
+fn a_link_that_needs_seconds_for_one_chunk_carries_few_duplicates() {
+    let (mut federation, log_bytes) = create_history(16_000);
+    let empty_disk = federation.network.servers[JOINER].disk.copy();
+    for bytes_per_second in [20_000, 80_000] {
+        let network = &mut federation.network;
+        network.servers[JOINER].disk = empty_disk.copy();
+        network.bottleneck = Some(Bottleneck::new(bytes_per_second));
+        network.start(JOINER);
+        federation.set_target(JOINER);
+        let network = &mut federation.network;
+        network.run_for(Duration::from_secs(log_bytes as u64 / bytes_per_second * 11 / 10));
+        let stored_index = get_stored_index(network, JOINER);
+        assert_eq!(stored_index, COMMIT_COUNT as u64, "at {bytes_per_second} B/s");
+        network.stop(JOINER);
+        network.run_for(Duration::from_secs(60));
+    }
+}

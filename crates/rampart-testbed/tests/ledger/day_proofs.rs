@@ -81,3 +81,28 @@ fn corrupt_proof_is_fetched_again_after_a_failed_read() {
     network.run_for(Duration::from_secs(2));
     assert_eq!(read_proofs(&network, 0, 0..2), Some(expected));
 }
+
+#[test]
+fn unavailable_proofs_do_not_delay_the_download() {
+    let mut federation = create_federation(DAY_COUNT);
+    federation.network.verification_duration = STALLED_JOB_DURATION;
+    delete_proofs(&mut federation.network, 0..DAY_COUNT);
+    federation.network.stop(3);
+    federation.commit_votes(40, 50);
+    federation.network.link_model = Box::new(|_, _, _| Some(Duration::from_millis(150)));
+    federation.network.start(3);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.set_target(3);
+    // One chunk in each round trip would take 18 s.
+    let duration = federation.wait_for_catch_up(3);
+    assert!(duration < Duration::from_secs(4), "{duration:?}");
+}
+
+#[test]
+fn many_missing_proofs_are_recomputed_without_a_pause_after_each() {
+    let mut network = create_federation(DAY_COUNT).network;
+    delete_proofs(&mut network, 0..DAY_COUNT);
+    network.link_model = Box::new(|_, _, _| None);
+    let duration = network.run_until(|network| read_proofs(network, 0, 0..DAY_COUNT).is_some());
+    assert!(duration < Duration::from_secs(25), "{duration:?}");
+}

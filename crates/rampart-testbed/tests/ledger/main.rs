@@ -10,4 +10,5 @@ mod execution;
 mod federation;
 mod halting;
 mod network;
+mod repair;
 mod serving;

@@ -23,6 +23,8 @@ struct MissingProof {
     certified_digest: Digest,
     /// Set while the proof is among those that are requested.
     fetch_deadline: Option<Timestamp>,
+    /// Whether a fetch has timed out, so that the proof may be recomputed.
+    is_overdue: bool,
     /// A proof with `certified_digest` that is not stored yet.
     obtained_proof: Option<DayProof>,
 }
@@ -112,6 +114,7 @@ impl MissingProofs {
         }
         self.store_obtained_proof(&mut *log.store, effects)?;
         self.expire_fetch(effects);
+        self.start_recomputation(effects);
         for missing in self.queue.iter_mut().take(MAX_REQUESTED_PROOF_COUNT) {
             missing.fetch_deadline.get_or_insert(effects.now + self.fetch_timeout);
             if missing.obtained_proof.is_none() {
@@ -136,6 +139,7 @@ impl MissingProofs {
                 seed,
                 certified_digest,
                 fetch_deadline: None,
+                is_overdue: false,
                 obtained_proof: None,
             });
         }
@@ -161,22 +165,25 @@ impl MissingProofs {
         Ok(())
     }
 
-    /// Moves the first proof to the end of the queue once its fetch has timed out, and recomputes
-    /// it. During another recomputation it moves only if others wait to be requested.
+    /// Moves the first proof to the end of the queue once its fetch has timed out.
     fn expire_fetch(&mut self, effects: &mut Effects) {
-        if self.is_recomputing && self.queue.len() <= MAX_REQUESTED_PROOF_COUNT {
-            return;
-        }
         let is_expired = |missing: &mut MissingProof| {
             missing.fetch_deadline.is_some_and(|deadline| effects.check_deadline(deadline))
         };
         let Some(missing) = self.queue.pop_front_if(is_expired) else { return };
-        if !self.is_recomputing {
+        self.queue.push_back(MissingProof { fetch_deadline: None, is_overdue: true, ..missing });
+        effects.schedule_poll(effects.now);
+    }
+
+    /// Recomputes the earliest overdue proof, unless another recomputation runs.
+    fn start_recomputation(&mut self, effects: &mut Effects) {
+        let overdue = self.queue.iter().filter(|it| it.is_overdue && it.obtained_proof.is_none());
+        if !self.is_recomputing
+            && let Some(missing) = overdue.min_by_key(|it| it.day)
+        {
             let day_iterations = self.federation.get_parameters().day_iterations;
             self.start_job(DayProver::new(missing.day, missing.seed, day_iterations), effects);
         }
-        self.queue.push_back(MissingProof { fetch_deadline: None, ..missing });
-        effects.schedule_poll(effects.now);
     }
 
     fn start_job(&mut self, prover: DayProver, effects: &mut Effects) {

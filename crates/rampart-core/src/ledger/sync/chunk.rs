@@ -1,7 +1,7 @@
 //! Checks downloaded chunks and states against their certificates.
 
 use crate::Context;
-use crate::protocol::{LogChunk, MAX_CHUNK_BYTES, PositionRange, PrefixProof};
+use crate::protocol::{LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange, PrefixProof};
 use rampart_types::crypto::QuorumError;
 use rampart_types::merkle::{self, MerkleFrontier};
 use rampart_types::{
@@ -60,21 +60,22 @@ pub(in crate::ledger) struct DecodedChunk {
 impl ChunkJob {
     pub fn run(self, context: &Context) -> ChunkResult {
         let Self { sender, range, chunk, is_anchored } = self;
-        let result = decode_entries(&context.federation.id, range, &chunk).and_then(|entries| {
-            match is_anchored {
-                true => verify_certificate(context, &chunk.state)?,
-                false => verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?,
-            }
-            let leaf_hashes = Entry::compute_leaf_hashes(&entries);
-            Ok(Box::new(DecodedChunk {
-                subtrees: compute_subtrees(range.first.0 - 1, &leaf_hashes),
-                leaf_hashes,
-                entries,
-                byte_count: chunk.entries.0.len(),
-                state: chunk.state,
-                consistency_proof: chunk.consistency_proof,
-            }))
-        });
+        let result =
+            decode_entries(&context.federation.id, range, &chunk.entries).and_then(|entries| {
+                match is_anchored {
+                    true => verify_certificate(context, &chunk.state)?,
+                    false => verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?,
+                }
+                let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+                Ok(Box::new(DecodedChunk {
+                    subtrees: compute_subtrees(range.first.0 - 1, &leaf_hashes),
+                    leaf_hashes,
+                    entries,
+                    byte_count: chunk.entries.0.len(),
+                    state: chunk.state,
+                    consistency_proof: chunk.consistency_proof,
+                }))
+            });
         ChunkResult { sender, range, result }
     }
 }
@@ -118,9 +119,8 @@ fn compute_subtrees(mut leaf_index: u64, mut leaf_hashes: &[Digest]) -> Vec<(u32
 pub(super) fn decode_entries(
     federation_id: &FederationId,
     range: PositionRange,
-    chunk: &LogChunk,
+    Payload(bytes): &Payload,
 ) -> Result<Vec<Entry>, ReplyError> {
-    let bytes = &chunk.entries.0;
     if bytes.len() > MAX_CHUNK_BYTES + 2 * MAX_EVENT_BYTES {
         return Err(ReplyError::ChunkTooLarge(bytes.len()));
     }

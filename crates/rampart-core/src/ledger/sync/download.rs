@@ -127,7 +127,7 @@ impl Download {
             }
             // Assuming the largest entries keeps the first replies within the window.
             let entry_bytes = self.mean_entry_bytes.unwrap_or(MAX_EVENT_BYTES);
-            let last = gap_last.min(first + (byte_count.div_ceil(entry_bytes) as u64 - 1));
+            let last = gap_last.min(first + ((byte_count / entry_bytes).max(1) as u64 - 1));
             sources.request_data(DataRequest::Entries(PositionRange { first, last }));
             self.slots.insert(
                 first,

@@ -4,6 +4,7 @@ mod catch_up;
 mod chunk;
 mod download;
 mod repair;
+mod reply_delays;
 mod serving;
 mod sources;
 

@@ -30,11 +30,8 @@ impl Serving {
         effects: &mut Effects,
     ) {
         let reply = ignore_read_error(read_reply(log, request, self.max_chunk_bytes)).flatten();
-        let byte_count = match &reply {
-            Some(LedgerMessage::Entries { chunk, .. }) => chunk.entries.0.len(),
-            Some(LedgerMessage::DayProof { proof, .. }) => proof.0.len(),
-            _ => 0,
-        };
+        let answer = reply.as_ref().and_then(LedgerMessage::get_answered_request);
+        let byte_count = answer.map_or(0, |(_, byte_count)| byte_count);
         effects.counters.served_bytes += byte_count as u64;
         effects.send_reply(peer, reply.unwrap_or(LedgerMessage::Unavailable(request)));
     }
@@ -48,6 +45,8 @@ fn read_reply(
     Ok(match request {
         // A resume may have voided these. The requester checks entries against its own log.
         DataRequest::Head | DataRequest::DayProof(_) if !log.has_reached_epoch() => None,
+        DataRequest::UnverifiedEntries(range) => read_unverified_entries(log, range, chunk_bytes)?
+            .map(|entries| LedgerMessage::UnverifiedEntries { range, entries }),
         DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
         DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
@@ -55,6 +54,24 @@ fn read_reply(
         DataRequest::DayProof(day) => (log.store.read_day_record(DayRecordKey::Proof(day))?)
             .map(|proof| LedgerMessage::DayProof { day, proof: Payload(proof.into()) }),
     })
+}
+
+/// Returns the stored entries of `range` up to the first corrupt one.
+fn read_unverified_entries(
+    log: &Log,
+    PositionRange { first, last }: PositionRange,
+    chunk_bytes: usize,
+) -> Result<Option<Payload>, StoreError> {
+    if first == Position(0) {
+        return Ok(None);
+    }
+    let (bytes, entry_count) = match log.store.read_encoded_entries(first..=last, chunk_bytes) {
+        Err(StoreError::Corrupt(corrupt)) => {
+            log.store.read_encoded_entries(first..=*corrupt.start() - 1, chunk_bytes)?
+        }
+        result => result?,
+    };
+    Ok((entry_count > 0).then_some(Payload(bytes)))
 }
 
 fn read_chunk(

@@ -1,12 +1,13 @@
 //! Requests stored data from peers, as much at a time as the link has lately delivered.
 
+use super::reply_delays::ReplyDelays;
 use crate::ledger::LedgerConfig;
 use crate::ledger::effects::Effects;
 use crate::link::{PeerTable, RequestPolicy, RequestTracker};
 use crate::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES};
 use crate::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex, ServerSet};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The smallest chunk, unless the configured size is less. Each one costs a certificate check.
@@ -19,6 +20,27 @@ const MIN_CHUNKS_PER_WINDOW: usize = 24;
 /// The limit on the requests to one source. More would time out in the queue of a saturated one.
 const MAX_REQUESTS_PER_SOURCE: usize = 4;
 
+/// The requests of one class share a limit and a ranking of the sources. So data that no peer has
+/// can neither take the download's requests nor spoil its ranking.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestClass {
+    Repair,
+    Download,
+    DayProof,
+}
+
+impl RequestClass {
+    const ALL: [Self; 3] = [Self::Repair, Self::Download, Self::DayProof];
+
+    fn classify(request: DataRequest) -> Self {
+        match request {
+            DataRequest::UnverifiedEntries(_) => Self::Repair,
+            DataRequest::Head | DataRequest::Entries(_) => Self::Download,
+            DataRequest::DayProof(_) => Self::DayProof,
+        }
+    }
+}
+
 /// The requests for heads, entries and day proofs.
 ///
 /// The *window* is the size of the replies of one period that exceeds a round trip. It doubles in
@@ -29,9 +51,12 @@ pub(in crate::ledger) struct Sources {
     max_chunk_bytes: usize,
     chunks_per_window: usize,
     peers: PeerTable,
-    tracker: RequestTracker<DataRequest>,
-    /// The arguments of [`Self::request_data`] in the current poll.
-    needed: BTreeSet<DataRequest>,
+    max_faulty_count: usize,
+    /// By [`RequestClass`].
+    trackers: [RequestTracker<DataRequest>; 3],
+    /// The requests of the current poll by class, each with the peers that it avoids.
+    needed: [BTreeMap<DataRequest, ServerSet>; 3],
+    reply_delays: ReplyDelays,
     /// The arrival times and sizes of the replies in the window.
     recent_replies: VecDeque<(Timestamp, usize)>,
     newly_excluded_peers: ServerSet,
@@ -45,8 +70,10 @@ impl Sources {
             chunks_per_window: (MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()))
                 .min(MAX_REQUESTS_PER_SOURCE * committee.get_size()),
             peers: PeerTable::new(committee),
-            tracker: RequestTracker::new(committee, seed),
-            needed: BTreeSet::new(),
+            max_faulty_count: committee.get_max_faulty(),
+            trackers: [!seed, seed, seed ^ 1].map(|seed| RequestTracker::new(committee, seed)),
+            needed: Default::default(),
+            reply_delays: ReplyDelays::default(),
             recent_replies: VecDeque::new(),
             newly_excluded_peers: ServerSet::EMPTY,
         }
@@ -54,6 +81,14 @@ impl Sources {
 
     pub fn handle_link(&mut self, peer: ServerIndex, event: LinkEvent) {
         self.peers.handle_link_event(peer, event);
+        if !matches!(event, LinkEvent::RoundTrip(_)) {
+            self.reply_delays.remove_peer(peer);
+        }
+    }
+
+    /// Returns the connected peers that are not excluded.
+    pub fn get_reachable(&self) -> ServerSet {
+        self.peers.get_reachable()
     }
 
     /// Starts the window of a new download at one full chunk.
@@ -77,17 +112,23 @@ impl Sources {
 
     /// Returns the number of further requests that fit the window in the current poll.
     pub fn count_free_requests(&self) -> usize {
-        self.compute_request_limit().saturating_sub(self.needed.len())
+        self.compute_request_limit()
+            .saturating_sub(self.needed[RequestClass::Download as usize].len())
     }
 
     /// Asks peers for `request` for as long as every poll calls this.
     pub fn request_data(&mut self, request: DataRequest) {
-        self.needed.insert(request);
+        self.request_data_avoiding(request, ServerSet::EMPTY);
+    }
+
+    /// Like [`Self::request_data`], but asks none of `avoided_peers`.
+    pub fn request_data_avoiding(&mut self, request: DataRequest, avoided_peers: ServerSet) {
+        self.needed[RequestClass::classify(request) as usize].insert(request, avoided_peers);
     }
 
     /// Asks a further source for `request` without waiting for the timeout.
     pub fn hedge_request(&mut self, request: DataRequest, now: Timestamp) {
-        self.tracker.expire_attempt(request, now);
+        self.get_tracker(request).expire_attempt(request, now);
     }
 
     /// Returns whether a reply of `byte_count` bytes is solicited, and if so ends `request`.
@@ -98,20 +139,24 @@ impl Sources {
         byte_count: usize,
         now: Timestamp,
     ) -> bool {
-        let is_solicited =
-            self.tracker.accept_reply(request, sender) && self.tracker.remove(request);
-        self.recent_replies.extend(is_solicited.then_some((now, byte_count)));
+        self.reply_delays.record_answer(sender, request, byte_count > 0, now);
+        let tracker = self.get_tracker(request);
+        let is_solicited = tracker.accept_reply(request, sender) && tracker.remove(request);
+        if is_solicited && RequestClass::classify(request) == RequestClass::Download {
+            self.recent_replies.push_back((now, byte_count));
+        }
         is_solicited
     }
 
     /// Moves `request` from `sender`, which lacks the data or cannot queue it, to another source.
     pub fn handle_refusal(&mut self, request: DataRequest, sender: ServerIndex, now: Timestamp) {
-        self.tracker.handle_refusal(request, sender, now);
+        self.reply_delays.record_answer(sender, request, false, now);
+        self.get_tracker(request).handle_refusal(request, sender, now);
     }
 
-    /// Ranks `peer` lower, because its reply was of little use.
+    /// Ranks `peer` lower in the download, because its reply was of little use.
     pub fn record_failure(&mut self, peer: ServerIndex) {
-        self.tracker.record_failure(peer);
+        self.trackers[RequestClass::Download as usize].record_failure(peer);
     }
 
     /// Stops asking `peer`, whose reply contradicts a certificate.
@@ -133,29 +178,57 @@ impl Sources {
 
     /// Ends the poll: forgets the requests that it has not repeated, and sends those that are due.
     pub fn send_requests(&mut self, effects: &mut Effects) {
-        let (now, needed) = (effects.now, std::mem::take(&mut self.needed));
+        let now = effects.now;
         self.peers.lift_expired_bans(now);
-        self.tracker.retain(|request| needed.contains(&request));
-        // A request that found no free source takes the next one, because it may block the window.
-        needed.into_iter().for_each(|request| self.tracker.insert(request, now));
         let period = self.request_timeout / 2 + 2 * self.peers.get_round_trip_bound();
         while self.recent_replies.pop_front_if(|(time, _)| *time + period < now).is_some() {}
-        let policy = RequestPolicy {
-            timeout: 2 * period,
-            fan_out: 1..=1,
-            reply_duration: period / 2,
-            max_outstanding_count: self.compute_request_limit(),
-            max_requests_per_source: MAX_REQUESTS_PER_SOURCE,
-        };
+        let (timeout, responsive_peers) = self.assess_sources(period, now);
+        for class in RequestClass::ALL {
+            let policy = RequestPolicy {
+                timeout,
+                fan_out: 1..=1,
+                reply_duration: timeout / 4,
+                max_outstanding_count: match class {
+                    RequestClass::Download => self.compute_request_limit(),
+                    RequestClass::Repair | RequestClass::DayProof => MIN_REQUEST_COUNT,
+                },
+                max_requests_per_source: MAX_REQUESTS_PER_SOURCE,
+            };
+            let needed = std::mem::take(&mut self.needed[class as usize]);
+            let tracker = &mut self.trackers[class as usize];
+            tracker.retain(|request| needed.contains_key(&request));
+            // A request that found no free source takes the next one, because it may block the window.
+            needed.keys().for_each(|request| tracker.insert(*request, now));
+            let get_sources = |request| responsive_peers - needed[&request];
+            for (peer, request) in tracker.poll_requests(&self.peers, &policy, now, get_sources) {
+                self.reply_delays.record_request(peer, request, now);
+                effects.send(peer, LedgerMessage::Request(request));
+            }
+            if let Some(deadline) = tracker.get_deadline() {
+                effects.schedule_poll(deadline);
+            }
+        }
+        effects.counters.request_timeout_count =
+            self.trackers.iter().map(RequestTracker::get_timeout_count).sum();
+    }
+
+    /// Returns the timeout of a request, and the peers to ask. A peer that has let a full set of
+    /// requests expire is asked once in a timeout, because it would hold up the end of the download.
+    fn assess_sources(&mut self, period: Duration, now: Timestamp) -> (Duration, ServerSet) {
         let reachable = self.peers.get_reachable();
-        for (peer, request) in self.tracker.poll_requests(&self.peers, &policy, now, |_| reachable)
-        {
-            effects.send(peer, LedgerMessage::Request(request));
+        if self.needed.iter().all(BTreeMap::is_empty) {
+            return (2 * period, reachable);
         }
-        effects.counters.request_timeout_count = self.tracker.get_timeout_count();
-        if let Some(deadline) = self.tracker.get_deadline() {
-            effects.schedule_poll(deadline);
-        }
+        let delay = self.reply_delays.estimate_delay(reachable, self.max_faulty_count, now);
+        let timeout = 2 * period.max(delay);
+        let silent_peers = self
+            .reply_delays
+            .list_silent_peers(MAX_REQUESTS_PER_SOURCE, now.saturating_sub(timeout));
+        (timeout, reachable - silent_peers)
+    }
+
+    fn get_tracker(&mut self, request: DataRequest) -> &mut RequestTracker<DataRequest> {
+        &mut self.trackers[RequestClass::classify(request) as usize]
     }
 
     fn compute_request_limit(&self) -> usize {
