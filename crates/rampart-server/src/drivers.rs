@@ -5,7 +5,7 @@ use crate::health::StallDetector;
 use crate::mailbox::Mailbox;
 use crate::network::{Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
-use crate::prover::{IdleProver, run_metered_job};
+use crate::prover::IdleProver;
 use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
 use anyhow::{Context as _, Result, anyhow};
 use prometheus_client::metrics::histogram::Histogram;
@@ -38,10 +38,10 @@ pub(crate) struct Drivers {
     wal_writes: Mailbox<WalTask>,
     /// Separate from the API's workers, so that clients cannot delay acknowledgements.
     batch_verifiers: Arc<WorkerPool>,
-    /// Separate from `proof_verifiers`, so that past days cannot delay the current one.
+    /// Separate from `proof_relays`, so that past days cannot delay the current one.
     prover: Arc<WorkerPool>,
-    idle_prover: IdleProver,
-    proof_verifiers: Arc<WorkerPool>,
+    idle_prover: Arc<IdleProver>,
+    proof_relays: Arc<WorkerPool>,
     log_syncer: Arc<WorkerPool>,
     is_stopped: AtomicBool,
     /// Whether consensus has stopped for a fork, while the ledger and the links continue.
@@ -58,7 +58,7 @@ impl Drivers {
             batch_verifiers: WorkerPool::new("batch-verifier", Priority::Low, thread_count)?,
             prover: WorkerPool::new("prover", Priority::Normal, 1)?,
             idle_prover: IdleProver::new()?,
-            proof_verifiers: WorkerPool::new("proof-verifier", Priority::Lowest, thread_count)?,
+            proof_relays: WorkerPool::new("proof-relay", Priority::Normal, thread_count)?,
             log_syncer: WorkerPool::new("log-sync", Priority::Normal, 1)?,
             is_stopped: AtomicBool::new(false),
             is_forked: AtomicBool::new(false),
@@ -235,7 +235,7 @@ impl Drivers {
         let (shared, kind) = (self.handle.0.clone(), job.get_kind());
         let pool = match kind {
             JobKind::Chain => &self.prover,
-            JobKind::ProofVerification => &self.proof_verifiers,
+            JobKind::ProofVerification => &self.proof_relays,
             JobKind::Download => &self.handle.0.workers,
             JobKind::Sync => &self.log_syncer,
         };
@@ -243,7 +243,7 @@ impl Drivers {
         pool.spawn_job(move || {
             let result = match kind {
                 JobKind::Chain => idle_prover.run_job(&shared, job),
-                JobKind::ProofVerification => run_metered_job(&shared, job).0,
+                JobKind::ProofVerification => idle_prover.run_verification_job(shared.clone(), job),
                 JobKind::Download => job.run(&shared.context),
                 JobKind::Sync => {
                     shared.health.log_sync.watch_operation(|| job.run(&shared.context))

@@ -13,6 +13,7 @@ pub mod files;
 mod handle;
 mod health;
 mod home;
+mod idle_thread;
 mod logging;
 mod mailbox;
 mod metrics;

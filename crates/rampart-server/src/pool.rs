@@ -16,13 +16,13 @@ pub(crate) enum Priority {
     /// Gets about 3% of a core that a thread of normal priority needs.
     Background,
     /// Runs on cores that would otherwise be idle. Unlike with a high nice value, the kernel treats
-    /// such a core as free when it wakes another thread.
+    /// such a core as free when it wakes another thread. Only for an `IdleThread`: a pool has a lock.
     Lowest,
 }
 
 impl Priority {
     #[cfg(target_os = "linux")]
-    fn apply_to_thread(self) -> io::Result<()> {
+    pub fn apply_to_thread(self) -> io::Result<()> {
         // Relative to the process, whose own nice value may exceed both.
         const LOW_NICE_INCREMENT: i32 = 5;
         const BACKGROUND_NICE_INCREMENT: i32 = 15;
@@ -44,7 +44,7 @@ impl Priority {
 
     /// Only Linux has a nice value and a scheduling class for each thread.
     #[cfg(not(target_os = "linux"))]
-    fn apply_to_thread(self) -> io::Result<()> {
+    pub fn apply_to_thread(self) -> io::Result<()> {
         Ok(())
     }
 }
@@ -74,6 +74,10 @@ impl WorkerPool {
         priority: Priority,
         max_thread_count: usize,
     ) -> io::Result<Arc<Self>> {
+        assert!(
+            priority != Priority::Lowest,
+            "callers of the {name} pool would wait for idle cores"
+        );
         let state = Mutex::new(PoolState { thread_count: 1, ..PoolState::default() });
         let pool = Arc::new(Self { name, priority, max_thread_count, state });
         pool.start_thread().map_err(|error| {
@@ -146,17 +150,6 @@ impl WorkerPool {
 mod tests {
     use super::*;
     use std::sync::{Barrier, mpsc};
-
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn a_thread_of_the_lowest_priority_has_the_idle_scheduling_class() {
-        let (sender, receiver) = mpsc::channel();
-        let read_status = move || sender.send(std::fs::read_to_string("/proc/thread-self/stat"));
-        let pool = WorkerPool::new("test", Priority::Lowest, 1).unwrap();
-        pool.spawn_job(move || read_status().unwrap());
-        let status = receiver.recv().unwrap().unwrap();
-        assert_eq!(status.split(' ').nth(40), Some(libc::SCHED_IDLE.to_string().as_str()));
-    }
 
     #[test]
     #[cfg(target_os = "linux")]

@@ -5,12 +5,12 @@
 
 use crate::clock::read_thread_cpu_time;
 use crate::handle::SharedState;
-use crate::pool::{Priority, WorkerPool};
+use crate::idle_thread::{IdleThread, IdleThreads};
 use crate::read_clock;
 use parking_lot::Mutex;
 use rampart_core::ledger::{LedgerJob, LedgerJobResult};
 use rampart_types::{Day, Digest, day_proof::DayProver};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The weight of one job in [`ChainSpeed`].
@@ -55,13 +55,18 @@ impl ChainSpeed {
     }
 }
 
-/// The thread that uses idle CPU time for the chain.
-#[derive(Clone)]
-pub(crate) struct IdleProver(Arc<WorkerPool>);
+/// The threads that use idle CPU time for day proofs. Each method blocks a thread of normal
+/// priority, which passes the result on.
+pub(crate) struct IdleProver {
+    chain_thread: IdleThread,
+    /// Separate from `chain_thread`, so that past days cannot delay the current one.
+    verifier_threads: IdleThreads,
+}
 
 impl IdleProver {
-    pub fn new() -> std::io::Result<Self> {
-        WorkerPool::new("idle-prover", Priority::Lowest, 1).map(Self)
+    pub fn new() -> std::io::Result<Arc<Self>> {
+        let chain_thread = IdleThread::start("idle-prover")?;
+        Ok(Arc::new(Self { chain_thread, verifier_threads: IdleThreads::start("proof-verifier")? }))
     }
 
     /// Returns the result of a chain job: the idle thread's, or else the calling thread's.
@@ -75,28 +80,29 @@ impl IdleProver {
         result
     }
 
+    /// Returns the result of a job on the proof of a past day.
+    pub fn run_verification_job(
+        &self,
+        shared: Arc<SharedState>,
+        job: LedgerJob,
+    ) -> LedgerJobResult {
+        self.verifier_threads.run_job(move || run_metered_job(&shared, job).0)
+    }
+
     fn try_run_until_due(
         &self,
         shared: &Arc<SharedState>,
         job: &LedgerJob,
     ) -> Option<(LedgerJobResult, Duration)> {
-        let (copy, due_at) = job.duplicate_chain_job()?;
-        // A starved idle thread must not accumulate jobs.
-        let timeout =
-            due_at.checked_sub(read_clock()).filter(|_| self.0.get_queue_length() == 0)?;
-        let (shared, (sender, receiver)) = (shared.clone(), mpsc::channel());
-        self.0.spawn_job(move || {
-            if read_clock() < due_at {
-                // An error means that the result is late.
-                let _ = sender.send(run_metered_job(&shared, copy));
-            }
-        });
-        receiver.recv_timeout(timeout).ok()
+        let (copy, due_at) =
+            job.duplicate_chain_job().filter(|(_, due_at)| read_clock() < *due_at)?;
+        let shared = shared.clone();
+        self.chain_thread.run_job(move || run_metered_job(&shared, copy), due_at)
     }
 }
 
 /// Runs a job on a day proof, and returns its result and its CPU time, which the metrics count.
-pub(crate) fn run_metered_job(shared: &SharedState, job: LedgerJob) -> (LedgerJobResult, Duration) {
+fn run_metered_job(shared: &SharedState, job: LedgerJob) -> (LedgerJobResult, Duration) {
     let initial_cpu_time = read_thread_cpu_time();
     let result = job.run(&shared.context);
     let cpu_time = read_thread_cpu_time() - initial_cpu_time;
