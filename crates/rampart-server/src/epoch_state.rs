@@ -3,9 +3,9 @@
 //! The file is outside `data/`, so that it outlasts a lost disk.
 
 use anyhow::{Result, ensure};
-use rampart_types::{Epoch, Federation, FederationId, Position};
+use rampart_types::{Digest, Epoch, Federation, FederationId, Position, encode};
 
-/// The highest format version. Version 1 has only `epoch`, and is written if that suffices.
+/// The format version. Version 1 has only `federation_id` and `epoch`.
 const EPOCH_FILE_VERSION: u32 = 2;
 
 /// The epochs of one server. The default is that of a server without a resume.
@@ -37,11 +37,13 @@ struct EpochFile {
     signed_plan: Option<PlanSummary>,
     #[serde(skip_serializing_if = "Option::is_none")]
     followed_epoch: Option<Epoch>,
+    /// A wrong `epoch` would discard the write-ahead log.
+    checksum: Option<Digest>,
 }
 
 impl EpochState {
     pub(crate) fn parse_json(text: &str, expected_id: FederationId) -> Result<Self> {
-        let EpochFile { version, federation_id, epoch, signed_plan, followed_epoch } =
+        let EpochFile { version, federation_id, epoch, signed_plan, followed_epoch, checksum } =
             serde_json::from_str(text)?;
         ensure!(
             (1..=EPOCH_FILE_VERSION).contains(&version),
@@ -55,15 +57,20 @@ impl EpochState {
         {
             ensure!(epoch <= Epoch::MAX, "epoch is {epoch}; expected at most {}", Epoch::MAX);
         }
-        Ok(Self { epoch, signed_plan, followed_epoch })
+        let state = Self { epoch, signed_plan, followed_epoch };
+        ensure!(
+            checksum.map_or(version == 1, |checksum| checksum == state.compute_checksum()),
+            "the checksum is incorrect; restore the file from its backup, or delete it and repeat \
+             the last `rampart resume` step"
+        );
+        Ok(state)
     }
 
     pub(crate) fn format_json(self, federation_id: FederationId) -> Result<String> {
         let Self { epoch, signed_plan, followed_epoch } = self;
-        // A release that would ignore the other fields, and sign, refuses version 2.
-        let is_signing = signed_plan.is_none() && followed_epoch.is_none();
-        let version = if is_signing { 1 } else { EPOCH_FILE_VERSION };
-        let file = EpochFile { version, federation_id, epoch, signed_plan, followed_epoch };
+        let (version, checksum) = (EPOCH_FILE_VERSION, Some(self.compute_checksum()));
+        let file =
+            EpochFile { version, federation_id, epoch, signed_plan, followed_epoch, checksum };
         Ok(serde_json::to_string_pretty(&file)? + "\n")
     }
 
@@ -74,5 +81,38 @@ impl EpochState {
             None => (self.epoch, self.signed_plan.map(|plan| plan.log_size)),
         };
         Federation { epoch, suspended_until, ..federation }
+    }
+
+    fn compute_checksum(self) -> Digest {
+        let signed_plan = self.signed_plan.map(|plan| (plan.epoch, plan.log_size));
+        Digest::compute_blake3(&encode(&(self.epoch, signed_plan, self.followed_epoch)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: FederationId = FederationId([7; 32]);
+
+    #[test]
+    fn no_flipped_bit_changes_the_state() {
+        let signed_plan = Some(PlanSummary { epoch: Epoch(2), log_size: Position(10) });
+        let state = EpochState { epoch: Epoch(1), signed_plan, followed_epoch: Some(Epoch(0)) };
+        let text = state.format_json(ID).unwrap();
+        assert_eq!(EpochState::parse_json(&text, ID).unwrap(), state);
+        for bit_index in 0..8 * text.len() {
+            let mut bytes = text.clone().into_bytes();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            let parsed = EpochState::parse_json(&String::from_utf8_lossy(&bytes), ID);
+            assert!(parsed.ok().is_none_or(|parsed| parsed == state), "bit {bit_index}");
+        }
+    }
+
+    #[test]
+    fn a_file_of_version_1_is_read() {
+        let text = format!(r#"{{"version": 1, "federation_id": "{ID}", "epoch": 3}}"#);
+        let expected = EpochState { epoch: Epoch(3), ..EpochState::default() };
+        assert_eq!(EpochState::parse_json(&text, ID).unwrap(), expected);
     }
 }

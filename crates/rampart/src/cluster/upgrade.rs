@@ -3,9 +3,10 @@
 use super::Cluster;
 use crate::resume::Resume;
 use anyhow::{Context, Result};
+use rampart_core::ledger::{CertifiedBlock, LedgerStore};
 use rampart_server::Home;
-use rampart_storage::{AccountFile, FileDisk, open_log_read_only};
-use rampart_types::{CertifiedState, CommitRules, Epoch};
+use rampart_storage::{AccountFile, FileDisk, LogStore, Storage, open_log_read_only};
+use rampart_types::{CertifiedState, CommitRules, Entry, Epoch, FederationId, Position};
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -22,11 +23,16 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
         {
             return Ok(false);
         }
-        homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
+        // Release 0.1.0 cannot open a directory after this one, so none may be in use.
+        for path in homes.iter().map(Home::get_data_directory) {
+            FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;
+        }
         let get_index =
             |home: &&Home| read_head(home).map(|it| it.certificate.checkpoint.commit_index);
-        resume
-            .create_plan(homes.par_iter().max_by_key(get_index).expect("a cluster has a server"))?;
+        let planner = homes.par_iter().max_by_key(get_index).expect("a cluster has a server");
+        copy_longest_log(planner, &homes)?;
+        homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
+        resume.create_plan(planner)?;
     }
     // A server that is far behind cannot sign. The next step fails unless a quorum has.
     let results = homes.par_iter().map(|home| (home.get_directory(), resume.sign_plan(home)));
@@ -40,6 +46,47 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
         .and_then(|()| std::fs::remove_dir_all(&directory))
         .with_context(|| format!("cannot remove {}", directory.display()))?;
     Ok(true)
+}
+
+/// Takes the place of the servers' downloads before a resume.
+fn copy_longest_log(source_home: &Home, homes: &[Home]) -> Result<()> {
+    let (source, federation) =
+        (&open_storage(source_home)?.log_store, source_home.read_federation()?);
+    let other_homes =
+        homes.par_iter().filter(|it| it.get_directory() != source_home.get_directory());
+    other_homes.for_each(|home| {
+        let result = open_storage(home)
+            .and_then(|mut storage| copy_blocks(&federation.id, source, &mut storage.log_store));
+        // The plan fails unless a quorum has the log.
+        if let Err(error) = result {
+            eprintln!(
+                "warning: cannot extend the log of {}: {error:#}",
+                home.get_directory().display()
+            );
+        }
+    });
+    Ok(())
+}
+
+fn copy_blocks(id: &FederationId, source: &LogStore, destination: &mut LogStore) -> Result<()> {
+    let get_checkpoint = |store: &LogStore| store.get_head().map(|it| it.certificate.checkpoint);
+    let get_index = |store: &LogStore| get_checkpoint(store).map(|it| it.commit_index);
+    while get_index(destination) < get_index(source) {
+        let first = get_checkpoint(destination).map_or(Position(0), |it| it.log_size) + 1;
+        let state = source.find_state(first)?.or(source.get_head()).expect("the source has a head");
+        let (last, mut entries) = (state.certificate.checkpoint.log_size, Vec::new());
+        if first <= last {
+            let (bytes, _) = source.read_encoded_entries(first..=last, usize::MAX)?;
+            entries = Entry::decode_all(id, first, bytes)?;
+        }
+        let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+        destination.append(&CertifiedBlock { entries, leaf_hashes, state })?;
+    }
+    Ok(destination.sync()?)
+}
+
+fn open_storage(home: &Home) -> Result<Storage> {
+    home.open_storage(&home.read_federation()?, &home.read_secrets()?, &home.read_config()?)
 }
 
 /// Returns `None` for an empty or unreadable log, which its server reports and downloads again.

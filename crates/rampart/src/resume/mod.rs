@@ -21,7 +21,13 @@ pub enum ResumeCommand {
     /// Step 1, every operator: publish the commits that this server may have signed
     Export(ResumeArguments),
     /// Step 2, one operator: publish the longest log that the exports give
-    Plan(PlanArguments),
+    Plan {
+        #[command(flatten)]
+        arguments: PlanArguments,
+        /// Start at least this epoch, because absent or restored servers have used the lower ones
+        #[arg(long)]
+        epoch: Option<u64>,
+    },
     /// Step 3, every operator: check the plan, stop signing in the old epoch, and publish a signature
     Sign {
         #[command(flatten)]
@@ -83,7 +89,9 @@ pub fn run_resume(command: ResumeCommand, output: Output) -> Result<()> {
         ResumeCommand::Export(ResumeArguments { home, directory }) => {
             Resume::new(directory).export_commits(&Home::new(home))
         }
-        ResumeCommand::Plan(arguments) => arguments.run_step(None, Resume::create_plan),
+        ResumeCommand::Plan { arguments, epoch } => {
+            arguments.run_step(epoch.map(Epoch), Resume::create_plan)
+        }
         ResumeCommand::Sign { arguments, epoch } => {
             arguments.run_step(epoch.map(Epoch), Resume::sign_plan)
         }

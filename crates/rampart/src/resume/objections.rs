@@ -4,6 +4,7 @@ use super::exports::Exports;
 use super::participant::{OwnReplay, Participant};
 use anyhow::{Result, ensure};
 use rampart_core::ledger::EpochStart;
+use rampart_server::PlanSummary;
 use rampart_types::{Checkpoint, Epoch, Federation, Position, ServerSet};
 use std::cmp::Ordering;
 
@@ -80,15 +81,18 @@ impl<'a> Objections<'a> {
                 participant.get_log_size()
             ));
         }
-        if let Some(signed) = participant.get_binding_plan()
-            && signed.commit_index != self.planned.commit_index
-            && !self.is_kept(signed)?
-        {
+        let Some((PlanSummary { epoch, log_size }, checkpoint)) = participant.get_binding_plan()
+        else {
+            return Ok(());
+        };
+        let is_kept = match checkpoint {
+            Some(checkpoint) => self.is_kept(checkpoint)?,
+            None => log_size <= self.planned.log_size,
+        };
+        if !is_kept && epoch != self.planned.commit_index.get_epoch() {
             self.add(format!(
-                "this server has signed the plan of epoch {} with entries up to position {}, which \
-                 this plan would void",
-                signed.commit_index.get_epoch(),
-                signed.log_size
+                "this server has signed the plan of epoch {epoch} with entries up to position \
+                 {log_size}, which this plan would void"
             ));
         }
         Ok(())

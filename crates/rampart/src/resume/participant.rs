@@ -49,11 +49,14 @@ impl Participant {
         let mut epochs = home.read_epoch_state(federation.id)?;
         epochs.epoch = epochs.epoch.max(storage.wal_contents.get_epoch().unwrap_or_default());
         let plan_path = get_signed_plan_path(home);
-        // An error must not count as absence, or this server could sign a shorter log than before.
         let has_signed_plan = (plan_path.try_exists())
             .with_context(|| format!("cannot read {}", plan_path.display()))?;
+        // `epoch.json` has the epoch and the size of a plan that still binds this server.
         let signed_plan: Option<Plan> =
-            has_signed_plan.then(|| read_file(&plan_path, &federation)).transpose()?;
+            (has_signed_plan.then(|| read_file(&plan_path, &federation))).and_then(|result| {
+                let path = plan_path.display();
+                result.inspect_err(|_| eprintln!("warning: {path} is unreadable, and ignored")).ok()
+            });
         let recorded_epoch =
             epochs.signed_plan.map_or(epochs.epoch, |it| it.epoch.max(epochs.epoch));
         // `epoch.json` lacks the plan after a crash between the two writes.
@@ -108,13 +111,14 @@ impl Participant {
         self.has_signed(checkpoint) && self.recorded_epoch >= checkpoint.commit_index.get_epoch()
     }
 
-    /// Returns the last signed checkpoint, unless the stored log has reached or superseded it.
-    pub fn get_binding_plan(&self) -> Option<Checkpoint> {
-        let planned = self.signed_plan.as_ref()?.checkpoint;
-        let is_obsolete = |head: Checkpoint| {
-            head.commit_index >= planned.commit_index || head.supersedes_plan(planned.log_size)
-        };
-        (!self.get_head().is_some_and(is_obsolete)).then_some(planned)
+    /// Returns the last signed plan, unless the stored log has reached or superseded it. Its
+    /// checkpoint is missing if `signed-plan.bin` is.
+    pub fn get_binding_plan(&self) -> Option<(PlanSummary, Option<Checkpoint>)> {
+        let summary = self.epochs.signed_plan.or(self.signed_plan.as_ref().map(summarize_plan))?;
+        let plan = self.signed_plan.as_ref().filter(|plan| summarize_plan(plan) == summary);
+        let is_obsolete = self.get_log_epoch() >= summary.epoch
+            || self.get_head().is_some_and(|head| head.supersedes_plan(summary.log_size));
+        (!is_obsolete).then_some((summary, plan.map(|plan| plan.checkpoint)))
     }
 
     /// Returns whether the disk may lack vertices that this server has signed.

@@ -7,7 +7,7 @@ use super::files::{
 use super::objections::Objections;
 use super::participant::{OwnReplay, Participant, apply_excerpts};
 use anyhow::{Context as _, Result, bail, ensure};
-use rampart_core::ledger::{AccountRules, Application, EpochStart};
+use rampart_core::ledger::{AccountRules, Application, EpochStart, LedgerStore};
 use rampart_core::protocol::Commit;
 use rampart_core::{Context, ShareCollector};
 use rampart_server::{Home, generate_seed};
@@ -29,7 +29,7 @@ pub struct Resume {
     pub create_application: fn(&Parameters) -> Box<dyn Application>,
     /// The size of a planned log that the operator accepts although it may void receipts.
     pub discard_after: Option<Position>,
-    /// An epoch that the operator signs although it exceeds [`MAX_EPOCH_INCREMENT`].
+    /// The lowest epoch to plan, or one to sign although it exceeds [`MAX_EPOCH_INCREMENT`].
     pub confirmed_epoch: Option<Epoch>,
 }
 
@@ -123,6 +123,12 @@ impl Resume {
         let used_epochs = exports.summaries.iter().map(|export| export.used_epoch);
         let max_epoch = Epoch::MAX.min(own_epoch + MAX_EPOCH_INCREMENT);
         let epoch = used_epochs.filter(|it| *it < max_epoch).fold(own_epoch, Ord::max) + 1;
+        let epoch = epoch.max(self.confirmed_epoch.unwrap_or_default());
+        ensure!(
+            epoch <= Epoch::MAX,
+            "the plan would start epoch {epoch}; the last is {}",
+            Epoch::MAX
+        );
         let start =
             self.execute_commits(&participant, store, take(&mut own.replay.commits), epoch)?;
         let checkpoint = start.get_checkpoint();
@@ -202,22 +208,19 @@ impl Resume {
         let own_epoch = participant.epochs.epoch.max(participant.get_log_epoch());
         ensure!(
             epoch >= own_epoch,
-            "the plan starts epoch {epoch}, but this server has entered epoch {own_epoch}"
+            "the plan starts epoch {epoch}, but this server has entered epoch {own_epoch}; use \
+             the files of that epoch, or if no resume has started it, move data/ and epoch.json away"
+        );
+        ensure!(
+            !has_voided_entries(&participant, &store, checkpoint),
+            "the resume has voided entries of this server, whose log ends at position {}; move {} \
+             away and repeat this command",
+            participant.get_log_size(),
+            home.get_data_directory().display()
         );
         let mut advice = "start the server, and add epoch.json to its backup".to_owned();
         let mut start = None;
         if participant.get_log_epoch() < epoch {
-            // A shorter log of another branch halts the server when it connects.
-            ensure!(
-                participant
-                    .get_head()
-                    .is_none_or(|it| it.log_size < checkpoint.log_size
-                        || it.log_root == checkpoint.log_root),
-                "the resume has voided entries of this server, whose log ends at position {}; move \
-                 {} away and repeat this command",
-                participant.get_log_size(),
-                home.get_data_directory().display()
-            );
             if own_epoch < epoch {
                 self.check_quorum(participant, store, &plan, &quorum)?;
                 (participant, store) = Participant::open(home)?;
@@ -437,6 +440,19 @@ fn check_export(
         head.commit_index
     );
     Ok(())
+}
+
+/// Returns whether the stored log contradicts the epoch that starts with `planned`. A shorter log
+/// of another branch of an earlier epoch is not noticed, and halts the server when it connects.
+fn has_voided_entries(participant: &Participant, store: &LogStore, planned: Checkpoint) -> bool {
+    let Some(head) = participant.get_head() else { return false };
+    if head.commit_index < planned.commit_index {
+        return head.log_size >= planned.log_size && head.log_root != planned.log_root;
+    }
+    // Another plan may have started an epoch of this number, on servers that have since lost it.
+    head.log_size < planned.log_size
+        || (planned.log_size > Position(0)
+            && store.read_root(planned.log_size).is_ok_and(|root| root != planned.log_root))
 }
 
 fn describe_further_entries(exporters: ServerSet) -> String {

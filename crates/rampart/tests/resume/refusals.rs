@@ -139,6 +139,95 @@ fn a_return_to_a_voided_log_takes_a_new_epoch() {
     federation.expect_complete_logs();
 }
 
+#[test]
+fn finish_refuses_the_log_of_another_plan_of_its_epoch() {
+    let mut federation = lose_two_disks(40);
+    let receipts = federation.receipts.clone();
+    federation.download_log(&[1, 2, 3]);
+    resume_discarding(&mut federation, &[1, 2, 3], Position(1));
+    federation.save_events(&[1, 2, 3], 2);
+
+    federation.receipts = receipts;
+    for index in [1, 2] {
+        federation.wipe(index);
+        let home = &federation.homes[index];
+        fs::remove_file(home.get_epoch_path()).unwrap();
+        fs::remove_file(home.get_directory().join("signed-plan.bin")).unwrap();
+    }
+    federation.download_log(&[0, 1, 2]);
+    federation.discard_after = Some(Position(41));
+    federation.resume(1, &[0, 1, 2]);
+    federation.expect_refusal(FINISH, 1, 3, "the resume has voided entries of this server");
+    federation.wipe(3);
+    federation.run_steps(FINISH, 1, &[3]);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_corrupt_signed_plan_blocks_no_step_and_still_binds_its_server() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &ALL_SERVERS);
+    for home in &federation.homes {
+        fs::write(home.get_directory().join("signed-plan.bin"), b"corrupt").unwrap();
+    }
+    federation.run_steps(FINISH, 0, &[3]);
+    (0..3).for_each(|index| federation.wipe(index));
+    federation.run_steps(EXPORT, 1, &[0, 1, 2]);
+    federation.expect_refusal(PLAN, 1, 0, "the plan of epoch 1 with entries up to position 1");
+    federation.run_steps(FINISH, 0, &[0, 1, 2]);
+    federation.expect_complete_logs();
+}
+
+/// Returns a federation in which server 0 has executed one entry more than the others can, and the
+/// size of their log.
+fn stop_with_server_0_ahead() -> (LocalFederation, Position) {
+    let mut federation = LocalFederation::create();
+    for tick_count in 10..100 {
+        federation.run_under_load(&ALL_SERVERS, tick_count);
+        let [own_size, other_size] = [&[0, 1, 2, 3][..], &[1, 2, 3]].map(|indexes| {
+            federation.run_steps(EXPORT, tick_count, indexes);
+            let report = federation.try_step(PLAN, tick_count, 1).unwrap();
+            fs::remove_dir_all(federation.get_attempt_directory(tick_count)).unwrap();
+            report.checkpoint.unwrap().log_size
+        });
+        if own_size > other_size {
+            return (federation, other_size);
+        }
+    }
+    panic!("no stop has left server 0 ahead");
+}
+
+#[test]
+fn a_late_server_with_uncertified_entries_joins_a_quorum_of_intact_signers() {
+    let (mut federation, _) = stop_with_server_0_ahead();
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.run_steps(EXPORT, 0, &[0]);
+    federation.expect_refusal(SIGN, 0, 0, "A quorum has signed this plan already");
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_late_export_with_uncertified_entries_stops_signers_with_a_lost_disk() {
+    let (mut federation, log_size) = stop_with_server_0_ahead();
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2]);
+    federation.wipe(3);
+    federation.download_log(&[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[3]);
+    federation.run_steps(EXPORT, 0, &[0]);
+    let objection =
+        format!("the exports of servers {{0}} give entries up to position {}", log_size + 1);
+    federation.expect_refusal(FINISH, 0, 1, &objection);
+    federation.download_log(&ALL_SERVERS);
+    federation.resume(1, &ALL_SERVERS);
+    assert_eq!(federation.read_head(3).unwrap().log_size, log_size + 1);
+    federation.expect_complete_logs();
+}
+
 /// Replaces the contents of a file of the resume, which precede its checksum.
 fn rewrite_file(path: &std::path::Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();

@@ -2,6 +2,8 @@
 //! `fixtures/write_legacy_cluster.py` has written them.
 
 use crate::support::{TestCluster, wait_until};
+use rampart::cluster::upgrade_cluster;
+use rampart_storage::FileDisk;
 use serde_json::Value;
 use std::fs;
 
@@ -36,6 +38,31 @@ fn cluster_up_upgrades_short_waves_and_keeps_every_receipt() {
     let mut command = cluster.start_command("cluster up --dir .");
     command.wait_for_output("Upgraded the cluster");
     expect_upgraded(&cluster);
+}
+
+#[test]
+fn cluster_up_upgrades_with_more_than_f_short_logs() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    for index in [3, 4] {
+        fs::remove_dir_all(cluster.get_home(index).join("data")).unwrap();
+    }
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    for index in 0..6 {
+        let report =
+            cluster.run_command(&format!("audit --json --home server-{index}")).expect_json(0);
+        assert!(report["entry_count"].as_u64() >= Some(36), "{report}");
+    }
+}
+
+#[test]
+fn cluster_up_converts_no_directory_while_a_server_runs() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    let _lock = FileDisk::open(&cluster.get_home(5).join("data")).unwrap();
+    let read_formats =
+        || (0..6).map(|it| fs::read(cluster.get_home(it).join("data/format")).unwrap());
+    let formats: Vec<_> = read_formats().collect();
+    upgrade_cluster(cluster.get_cluster()).unwrap_err();
+    assert!(read_formats().eq(formats));
 }
 
 #[test]
