@@ -106,7 +106,16 @@ impl<'a> Objections<'a> {
         intact: ServerSet,
     ) {
         let (absent, lost) = (federation.members - present, present - intact);
-        if !absent.is_empty() && intact.len() <= federation.committee.get_max_faulty() {
+        if intact.len() > federation.committee.get_max_faulty() {
+            return;
+        }
+        if absent.is_empty() {
+            eprintln!(
+                "warning: servers {lost:?} have lost their disks and are a quorum, so clients may \
+                 hold receipts after position {} that become void",
+                self.planned.log_size
+            );
+        } else {
             self.add(format!(
                 "servers {lost:?} have lost their disks and make a quorum with the absent servers \
                  {absent:?}, so only those may have later certified entries; wait for their exports"

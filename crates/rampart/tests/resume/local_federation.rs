@@ -234,6 +234,11 @@ impl LocalFederation {
         self.now = Timestamp::ZERO;
         for &index in indexes {
             if let Ok(process) = start_process(&self.homes[index], self.event_count) {
+                // The block that `finish` has stored is served from the start.
+                let positions =
+                    Position(self.receipts.len() as u64 + 1)..=process.log.get_log_size();
+                let entries = process.log.read_entries(positions, usize::MAX).unwrap();
+                self.receipts.extend(entries.into_iter().map(|entry| (entry.position, entry)));
                 self.processes.insert(index, process);
             }
         }
