@@ -1,8 +1,10 @@
 //! Exactly-once, verdicts, certification and halting.
 
 use crate::federation::{IMPORTED_ACCOUNT, REPLAY_WINDOW, TestFederation};
+use crate::serving::corrupt_event;
 use rampart_core::ledger::HaltReason;
 use rampart_core::protocol::LedgerRequest;
+use rampart_storage::Disk;
 use rampart_types::EventKind::{Moderation, Post, Registration, Vote};
 use rampart_types::Verdict::{Accepted, AccountTooYoung, AlreadyRegistered, UnknownAccount};
 use rampart_types::{
@@ -157,4 +159,33 @@ fn failed_write_halts_without_serving() {
     let process = federation.network.get_process(0);
     assert!(matches!(process.halt_reason, Some(HaltReason::Store(_))));
     assert!(process.served_blocks.is_empty() && process.log.get_head().is_none());
+}
+
+#[test]
+fn execution_waits_for_the_repair_that_a_rebuild_of_the_account_index_needs() {
+    let mut federation = TestFederation::start(4, 2);
+    let registration = federation.create_event(1, EventKind::Registration);
+    let votes = federation.create_votes(40);
+    federation.commit(&[&[registration][..], &votes].concat());
+    // The replay set needs none of those entries after this.
+    federation.commit_votes(3, 400);
+    federation.network.stop(1);
+    let disk = federation.network.servers[1].disk.clone();
+    let names = disk.list_files().unwrap().into_keys();
+    names
+        .filter(|name| name.starts_with("index-"))
+        .for_each(|name| disk.remove_file(&name).unwrap());
+    corrupt_event(&disk, &votes[30]);
+    federation.network.link_model = Box::new(|_, _, _| None);
+    federation.network.start(1);
+    let events =
+        [IMPORTED_ACCOUNT, 1].map(|account| federation.create_event(account, EventKind::Vote));
+    (0..2).for_each(|server| federation.send_commit(server, 5, &events, &[]));
+    federation.network.run_for(Duration::from_secs(5));
+    assert!(federation.network.get_process(1).checkpoints.is_empty());
+
+    federation.network.link_model = Box::new(|_, _, _| Some(Duration::from_millis(10)));
+    federation.network.run_until(|network| !network.get_process(1).checkpoints.is_empty());
+    let get_checkpoint = |server| federation.network.get_process(server).checkpoints.last();
+    assert_eq!(get_checkpoint(1), get_checkpoint(0));
 }
