@@ -225,16 +225,16 @@ pub(super) async fn get_day(api: &Arc<Api>, request: &Request) -> ApiResult {
 pub(super) async fn get_account(api: &Arc<Api>, request: &Request) -> ApiResult {
     let key: AccountKey = request.head.parse_path_parameter("key")?;
     let earlier_snapshot = Snapshot::capture(&api.handle);
-    let read_account =
-        move |log: &LogReader| Ok((log.get_registration_day(&key)?, log.get_log_size()));
-    let (Some(registration_day), log_size) = api.read_log(&request.lease, read_account).await?
+    let read_account = move |log: &LogReader| Ok(log.find_registration(&key)?);
+    let message = format!("account {key} is not registered");
+    let Some((registration_day, position)) = api.read_log(&request.lease, read_account).await?
     else {
-        return Ok(earlier_snapshot.build_not_found(format!("account {key} is not registered")));
+        return Ok(earlier_snapshot.build_not_found(message));
     };
-    // The registration may be in a block that the label has not reached yet.
-    let snapshot = Snapshot::capture_at(&api.handle, log_size, LABEL_TIMEOUT).await;
-    if snapshot.position < log_size {
-        return Err(ErrorCode::Unavailable.into());
+    // The registration may be in a block that the label has not reached, and after a halt never will.
+    let snapshot = Snapshot::capture_at(&api.handle, position, LABEL_TIMEOUT).await;
+    if snapshot.position < position {
+        return Ok(snapshot.build_not_found(message));
     }
     let parameters = api.handle.get_federation().get_parameters();
     let unlock_days = UnlockDays {

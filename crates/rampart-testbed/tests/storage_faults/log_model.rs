@@ -215,8 +215,8 @@ fn check_lookups(
             .map(|actual| assert_eq!(actual.as_ref(), is_served.then_some(&**day_end))),
     });
     if let Some((account, day)) = get_expected_registration(entry) {
-        let expected = day.filter(|_| is_served);
-        results.push(reader.get_registration_day(&account).map(|day| assert_eq!(day, expected)));
+        let expected = day.filter(|_| is_served).map(|day| (day, entry.position));
+        results.push(reader.find_registration(&account).map(|actual| assert_eq!(actual, expected)));
     }
     results
 }
