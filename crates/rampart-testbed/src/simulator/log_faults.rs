@@ -73,7 +73,10 @@ impl Simulation {
         modify: fn(&MemoryDisk, &mut ChaCha8Rng) -> io::Result<()>,
     ) {
         if let Err(error) = modify(&self.get_disk(server), &mut self.random) {
-            assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+            // A partial write to an unreadable page fails too.
+            assert!(
+                [io::ErrorKind::StorageFull, io::ErrorKind::InvalidData].contains(&error.kind())
+            );
         }
     }
 }
@@ -87,6 +90,7 @@ fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
         0 => disk.remove_file(name)?,
         1 => file.set_length(offset)?,
         2 => file.write_at(offset, &vec![0; SECTOR_BYTES.min(length - offset) as usize])?,
+        3 => disk.make_unreadable(name, offset),
         _ => disk.flip_bit(name, 8 * offset),
     }
     if files.contains_key("snapshot") && random.random() {

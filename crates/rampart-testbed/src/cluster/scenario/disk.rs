@@ -11,6 +11,8 @@ use std::{
 };
 
 const BLOCK_BYTES: usize = 4096;
+/// Covers the data and the parity of a small group of the write-ahead log, at any alignment.
+const CORRUPTED_BLOCK_COUNT: usize = 4;
 /// Shorter than a group of the write-ahead log or a frame of the log that holds an event.
 const TRUNCATED_WRITE_BYTES: usize = 100;
 
@@ -35,13 +37,17 @@ pub(super) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Inverts one byte in the middle of each file whose name starts with `prefix`.
+/// Inverts one byte in the middle of each file whose name starts with `prefix`. In the
+/// write-ahead log, which restores a single block by itself, it does so in several blocks.
 pub(super) fn corrupt_files(directory: &Path, prefix: &str) -> Result<()> {
+    let block_count = if prefix.starts_with("wal") { CORRUPTED_BLOCK_COUNT } else { 1 };
     for path in list_files(directory, prefix)? {
         let file = OpenOptions::new().read(true).write(true).open(path)?;
-        let (offset, mut byte) = (file.metadata()?.len() / 2, [0]);
-        file.read_exact_at(&mut byte, offset)?;
-        file.write_all_at(&[!byte[0]], offset)?;
+        let (length, mut byte) = (file.metadata()?.len(), [0]);
+        for offset in (length / 2..length).step_by(BLOCK_BYTES).take(block_count) {
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[!byte[0]], offset)?;
+        }
     }
     Ok(())
 }
