@@ -1,13 +1,16 @@
 //! The accounts that genesis imports.
 //!
 //! The file is a header, a bucket directory and the records. Records are sorted by a hash of the
-//! key, so buckets are even for any distribution of keys and a lookup costs two cache misses.
+//! key, so buckets are even for any distribution of keys and a lookup costs one read. The file is
+//! not mapped, because a read error in a mapping is a `SIGBUS`.
 
-use crate::{DiskFile, atomic_file::replace_file, file_disk::OpenFile};
+use crate::{DiskFile, atomic_file::replace_file, checksum::compute_checksum, file_disk::OpenFile};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rampart_types::{AccountKey, Digest, ImportedAccounts};
 use siphasher::sip::SipHasher13;
-use std::{hint::black_box, io, path::Path};
+use std::io::{self, BufReader, Read};
+use std::{borrow::Cow, fs::File, hint::black_box, path::Path, sync::Arc};
 
 /// The name of the account file, which is beside the genesis file.
 pub const ACCOUNT_FILE_NAME: &str = "accounts.bin";
@@ -18,6 +21,11 @@ const MAGIC: &[u8; 8] = b"RMPTACCT";
 const HEADER_BYTES: usize = 16;
 const RECORD_BYTES: usize = 36;
 const MEAN_BUCKET_SIZE: usize = 2;
+/// A lookup reads and verifies this many buckets.
+const BUCKETS_PER_GROUP: usize = 16;
+/// A file up to this size is kept in memory.
+const MAX_CACHED_FILE_BYTES: u64 = 1 << 20;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// The reason that an account file cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -34,68 +42,154 @@ pub enum AccountFileError {
     TooManyAccounts(u64),
 }
 
-/// A verified account file. Clones share the bytes, and the default value has no accounts.
+/// A verified account file. Clones share it, and the default value has no accounts.
 #[derive(Clone, Default)]
-pub struct AccountFile {
-    /// The index of each bucket's first record, followed by the record count.
-    directory: Bytes,
-    records: Bytes,
+pub struct AccountFile(Option<Arc<VerifiedFile>>);
+
+struct VerifiedFile {
+    source: Source,
+    account_count: usize,
+    /// One for each [`BUCKETS_PER_GROUP`] buckets, followed by an empty one.
+    groups: Vec<BucketGroup>,
+}
+
+enum Source {
+    Memory(Bytes),
+    File(OpenFile),
+}
+
+struct BucketGroup {
+    first_record_index: u32,
+    /// The checksum that the records had when the file had the digest of genesis.
+    checksum: u32,
+}
+
+/// Hashes all bytes that it reads.
+struct HashingReader<R>(R, blake3::Hasher);
+
+impl<R: Read> Read for HashingReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.0.read(buffer)?;
+        self.1.update(&buffer[..byte_count]);
+        Ok(byte_count)
+    }
 }
 
 impl AccountFile {
-    /// Maps the file at `path` and checks it against `expected`.
+    /// Opens the file at `path` and checks it against `expected`.
     pub fn open(path: &Path, expected: &ImportedAccounts) -> Result<Self, AccountFileError> {
-        Self::from_bytes(OpenFile::open_read_only(path)?.map()?, expected)
+        let file = OpenFile::open_read_only(path)?;
+        let length = file.get_length()?;
+        if length <= MAX_CACHED_FILE_BYTES {
+            return Self::from_bytes(file.read_at(0, length as usize)?.into(), expected);
+        }
+        Self::verify_contents(Source::File(file), File::open(path)?, length, expected)
     }
 
     /// Checks the contents of an account file against `expected`.
     pub fn from_bytes(bytes: Bytes, expected: &ImportedAccounts) -> Result<Self, AccountFileError> {
-        let actual = Digest::compute_blake3(&bytes);
+        Self::verify_contents(
+            Source::Memory(bytes.clone()),
+            &bytes[..],
+            bytes.len() as u64,
+            expected,
+        )
+    }
+
+    /// Returns the account's age in days at genesis, or `None` if it is not imported. Fails if the
+    /// records that would hold it have changed since the file was opened.
+    pub fn get_age(&self, account: &AccountKey) -> io::Result<Option<u32>> {
+        let Some(file) = &self.0 else { return Ok(None) };
+        let [group, next_group] = file.get_group_pair(account);
+        let [start, end] = [group, next_group].map(|group| {
+            get_records_offset(file.account_count)
+                + group.first_record_index as usize * RECORD_BYTES
+        });
+        let bytes = match &file.source {
+            Source::Memory(bytes) => Cow::Borrowed(&bytes[start..end]),
+            Source::File(file) => Cow::Owned(file.read_at(start as u64, end - start)?),
+        };
+        if compute_checksum(&bytes, 0) != group.checksum {
+            return Err(io::Error::other(format!(
+                "{ACCOUNT_FILE_NAME} is corrupt at offset {start}; restore it from a backup or a peer"
+            )));
+        }
+        let mut records = bytes.as_chunks::<RECORD_BYTES>().0.iter();
+        let record = records.find(|record| record.first_chunk() == Some(&account.0));
+        Ok(record.and_then(|record| record.last_chunk()).copied().map(u32::from_le_bytes))
+    }
+
+    /// Loads the locations of the records of `accounts`. The loads are independent, so the CPU
+    /// overlaps their cache misses.
+    pub fn prefetch_records(&self, accounts: &[AccountKey]) {
+        let Some(file) = &self.0 else { return };
+        let pairs: Vec<_> = accounts.iter().map(|account| file.get_group_pair(account)).collect();
+        black_box(pairs.iter().fold(0, |sum, [group, _]| sum ^ group.checksum));
+    }
+
+    /// Computes the digest and the checksums in one pass over `contents`, the bytes of `source`.
+    fn verify_contents(
+        source: Source,
+        contents: impl Read,
+        length: u64,
+        expected: &ImportedAccounts,
+    ) -> Result<Self, AccountFileError> {
+        let reader = HashingReader(contents, blake3::Hasher::new());
+        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+        let groups = read_groups(&mut reader, length, expected.count)?;
+        io::copy(&mut reader, &mut io::sink())?;
+        let actual = Digest(reader.into_inner().1.finalize().into());
         if actual != expected.digest {
             return Err(AccountFileError::DigestMismatch { expected: expected.digest, actual });
         }
-        let header = encode_header(expected.count)?;
+        let groups = groups.ok_or(AccountFileError::Malformed(expected.count))?;
         let account_count = expected.count as usize;
-        let records_offset = get_records_offset(account_count);
-        if !bytes.starts_with(&header)
-            || bytes.len() != records_offset + account_count * RECORD_BYTES
-        {
-            return Err(AccountFileError::Malformed(expected.count));
+        Ok(Self(Some(Arc::new(VerifiedFile { source, account_count, groups }))))
+    }
+}
+
+impl VerifiedFile {
+    /// Returns the group of `account` and the next one.
+    fn get_group_pair(&self, account: &AccountKey) -> [&BucketGroup; 2] {
+        let bucket_index = select_bucket(hash_key(account), get_bucket_count(self.account_count));
+        [0, 1].map(|offset| &self.groups[bucket_index / BUCKETS_PER_GROUP + offset])
+    }
+}
+
+/// Reads a file of `length` bytes. Returns `None` unless it has the layout of `account_count` accounts.
+fn read_groups(
+    reader: &mut impl Read,
+    length: u64,
+    account_count: u64,
+) -> Result<Option<Vec<BucketGroup>>, AccountFileError> {
+    let (header, account_count) = (encode_header(account_count)?, account_count as usize);
+    if length != (get_records_offset(account_count) + account_count * RECORD_BYTES) as u64 {
+        return Ok(None);
+    }
+    let mut bytes = vec![0; HEADER_BYTES];
+    reader.read_exact(&mut bytes)?;
+    let (bucket_count, mut groups) = (get_bucket_count(account_count), Vec::new());
+    for bucket_index in 0..=bucket_count {
+        let first_record_index = u32::deserialize_reader(reader)?;
+        if bucket_index % BUCKETS_PER_GROUP == 0 || bucket_index == bucket_count {
+            groups.push(BucketGroup { first_record_index, checksum: 0 });
         }
-        let directory = bytes.slice(HEADER_BYTES..records_offset);
-        Ok(Self { directory, records: bytes.slice(records_offset..) })
     }
-
-    /// Returns the account's age in days at genesis, or `None` if it is not imported.
-    pub fn get_age(&self, account: &AccountKey) -> Option<u32> {
-        let bucket = self.get_bucket(hash_key(account))?;
-        // An importer can choose keys that share a bucket, so the search is binary.
-        let split_key =
-            |key: &[u8]| [0, 1].map(|half| u128::from_be_bytes(key.as_chunks().0[half]));
-        let key = split_key(&account.0);
-        let record_index = bucket.binary_search_by(|record| split_key(record).cmp(&key)).ok()?;
-        bucket[record_index].last_chunk().copied().map(u32::from_le_bytes)
+    groups.shrink_to_fit();
+    if bytes != header
+        || !groups.is_sorted_by_key(|group| group.first_record_index)
+        || groups[0].first_record_index != 0
+        || groups[groups.len() - 1].first_record_index as usize != account_count
+    {
+        return Ok(None);
     }
-
-    /// Reads the buckets of `accounts`. Each pass is a short loop of independent loads, so the CPU
-    /// overlaps their cache misses.
-    pub fn prefetch_records(&self, accounts: &[AccountKey]) {
-        let hashes: Vec<_> = accounts.iter().map(hash_key).collect();
-        let buckets: Vec<_> = hashes.iter().map(|hash| self.get_bucket(*hash)).collect();
-        let read_bytes = |bucket: &[[u8; RECORD_BYTES]]| match bucket.as_flattened() {
-            [] => 0,
-            bytes => bytes[0] ^ bytes[bytes.len() / 2] ^ bytes[bytes.len() - 1],
-        };
-        black_box(buckets.into_iter().flatten().map(read_bytes).fold(0, u8::wrapping_add));
+    for index in 0..groups.len() - 1 {
+        let record_count = groups[index + 1].first_record_index - groups[index].first_record_index;
+        bytes.resize(record_count as usize * RECORD_BYTES, 0);
+        reader.read_exact(&mut bytes)?;
+        groups[index].checksum = compute_checksum(&bytes, 0);
     }
-
-    fn get_bucket(&self, hash: u64) -> Option<&[[u8; RECORD_BYTES]]> {
-        let directory = self.directory.as_chunks::<4>().0;
-        let bucket_index = select_bucket(hash, directory.len().checked_sub(1)?);
-        let [start, end] = [bucket_index, bucket_index + 1]
-            .map(|index| u32::from_le_bytes(directory[index]) as usize);
-        self.records.as_chunks().0.get(start..end)
-    }
+    Ok(Some(groups))
 }
 
 /// Returns the file that holds `accounts` (key and age in days), and its description for genesis.

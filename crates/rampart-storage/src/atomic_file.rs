@@ -1,7 +1,7 @@
 //! Atomic, durable writes of whole files outside the data directory.
 //!
 //! The contents go to a temporary file that is synced and then renamed. A failure leaves no partial
-//! file at the path, and a mapping of a replaced file stays valid. No write follows a symbolic
+//! file at the path, and a handle of a replaced file stays valid. No write follows a symbolic
 //! link at the last component of its path.
 
 use rustix::fs::{Mode, OFlags, open, renameat};

@@ -312,8 +312,11 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
             }
         };
         // The executor keeps all registrations, so the store's account index is not trusted.
-        let get_imported_day =
-            |account: &_| Ok(accounts.get_age(account).map(|age| -i64::from(age)));
+        let get_imported_day = |account: &_| {
+            let age =
+                accounts.get_age(account).map_err(|error| StoreError::Io(error.to_string()))?;
+            Ok(age.map(|age| -i64::from(age)))
+        };
         match self.executor.execute_event(event, &get_imported_day)? {
             EventOutcome::Duplicate => Err(AuditError::DuplicateEvent(position)),
             EventOutcome::Expired => Err(AuditError::ExpiredEvent(position)),

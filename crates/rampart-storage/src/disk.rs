@@ -1,6 +1,5 @@
 //! The file system interface that the server and the simulator share.
 
-use bytes::Bytes;
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 /// One flat directory. Creations, renames and removals are durable only after
@@ -20,7 +19,7 @@ pub trait Disk: Send + Sync {
     /// Renames a file, atomically replacing any file called `new_name`.
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
 
-    /// Removes a file. Open handles and mappings stay valid.
+    /// Removes a file. Open handles stay valid.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
     /// Returns the name and length of every file.
@@ -54,9 +53,6 @@ pub trait DiskFile: Send + Sync {
 
     /// Makes the contents and the length durable, like `fdatasync`.
     fn sync(&self) -> io::Result<()>;
-
-    /// Maps the whole file for reading. The file must not change while the result is alive.
-    fn map(&self) -> io::Result<Bytes>;
 
     /// Evicts the synced pages of `range` from the page cache. A folio (up to 2 MiB) that extends
     /// beyond either end of `range` may stay. Writeback of the other pages starts, without a wait.

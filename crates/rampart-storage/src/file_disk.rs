@@ -6,7 +6,6 @@ use crate::{
     Disk, DiskFile,
     atomic_file::{create_directory, create_no_follow_options},
 };
-use bytes::Bytes;
 use rustix::io::Errno;
 use std::{
     collections::BTreeMap,
@@ -216,14 +215,6 @@ impl DiskFile for OpenFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(add_context("fdatasync", &self.path))
-    }
-
-    #[allow(unsafe_code)]
-    fn map(&self) -> io::Result<Bytes> {
-        // SAFETY: only index runs and the account file are mapped. This crate never modifies either
-        // in place: it removes the file, or renames another over it.
-        let mapping = unsafe { memmap2::Mmap::map(&self.file) };
-        Ok(Bytes::from_owner(mapping.map_err(add_context("map", &self.path))?))
     }
 
     #[cfg(target_os = "linux")]

@@ -1,7 +1,6 @@
 //! Makes an unreadable page look like a corrupt one, so that the same code repairs both.
 
 use crate::{Disk, DiskFile};
-use bytes::Bytes;
 use std::sync::{Arc, Once};
 use std::{collections::BTreeMap, io, ops::Range};
 
@@ -145,10 +144,6 @@ impl DiskFile for ZeroFillFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
-    }
-
-    fn map(&self) -> io::Result<Bytes> {
-        self.file.map()
     }
 
     fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {

@@ -4,7 +4,7 @@ use rampart_storage::{
     AccountFile, AccountFileError, Disk, FileDisk, encode_account_file, write_account_file,
 };
 use rampart_types::{AccountKey, ImportedAccounts};
-use std::io::ErrorKind;
+use std::{fs::File, io::ErrorKind, os::unix::fs::FileExt};
 
 /// Returns accounts whose keys differ only in their last bytes.
 fn build_accounts(account_count: u32) -> Vec<(AccountKey, u32)> {
@@ -24,10 +24,10 @@ fn account_file_finds_exactly_its_accounts() {
         let description = write_account_file(&path, build_accounts(account_count)).unwrap();
         let file = AccountFile::open(&path, &description).unwrap();
         for (key, age) in build_accounts(2 * account_count + 1) {
-            assert_eq!(file.get_age(&key), (age < account_count).then_some(age));
+            assert_eq!(file.get_age(&key).unwrap(), (age < account_count).then_some(age));
         }
     }
-    assert_eq!(AccountFile::default().get_age(&AccountKey::default()), None);
+    assert_eq!(AccountFile::default().get_age(&AccountKey::default()).unwrap(), None);
 }
 
 #[test]
@@ -70,13 +70,13 @@ fn directory_has_one_writer() {
 }
 
 #[test]
-fn mapped_account_file_survives_its_replacement() {
+fn open_account_file_survives_its_replacement() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("accounts.bin");
-    let description = write_account_file(&path, build_accounts(50)).unwrap();
+    let description = write_account_file(&path, build_accounts(40_000)).unwrap();
     let file = AccountFile::open(&path, &description).unwrap();
     write_account_file(&path, build_accounts(1)).unwrap();
-    assert!(build_accounts(50).iter().all(|(key, age)| file.get_age(key) == Some(*age)));
+    assert!(build_accounts(50).iter().all(|(key, age)| file.get_age(key).unwrap() == Some(*age)));
 }
 
 #[test]
@@ -105,4 +105,26 @@ fn listing_ignores_links_that_cannot_be_followed() {
     }
     assert!(disk.list_files().unwrap().keys().eq(["file", "link"]));
     assert!(disk.open_file("link").is_err() && disk.open_file_read_only("link").is_err());
+}
+
+#[test]
+fn change_of_an_open_account_file_is_an_error_and_no_wrong_age() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, accounts) = (directory.path().join("accounts.bin"), build_accounts(40_000));
+    let description = write_account_file(&path, accounts.clone()).unwrap();
+    let file = AccountFile::open(&path, &description).unwrap();
+    let count_errors = || {
+        let results = accounts
+            .iter()
+            .map(|(key, age)| file.get_age(key).map(|it| assert_eq!(it, Some(*age))));
+        results.filter(Result::is_err).count()
+    };
+    assert_eq!(count_errors(), 0);
+    let writer = File::options().write(true).open(&path).unwrap();
+    writer.write_all_at(&[1], writer.metadata().unwrap().len() - 1).unwrap();
+    assert!((1..100).contains(&count_errors()));
+    writer.set_len(0).unwrap();
+    assert_eq!(count_errors(), accounts.len());
+    let result = AccountFile::open(&path, &description);
+    assert!(matches!(result, Err(AccountFileError::DigestMismatch { .. })));
 }

@@ -1,6 +1,5 @@
 //! A deterministic in-memory [`Disk`] with injectable faults.
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_storage::{Disk, DiskFile};
 use rand::{RngExt, SeedableRng};
@@ -109,7 +108,7 @@ impl MemoryDisk {
         self.0.lock().get_used_bytes()
     }
 
-    /// Inverts one bit of a file. Existing mappings keep the old value.
+    /// Inverts one bit of a file.
     ///
     /// # Panics
     /// If the file or the bit does not exist.
@@ -130,13 +129,16 @@ impl MemoryDisk {
         self.0.lock().is_read_only = true;
     }
 
-    /// Inverts a random bit of a random non-empty file, and returns the file's name.
+    /// Inverts a random bit of a random non-empty file, and returns the file's name. Half of the
+    /// seeds invert that bit of the next page too, which the write-ahead log's parity cannot restore.
     pub fn flip_random_bit(&self, seed: u64) -> Option<String> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut files: Vec<_> = self.list_files().ok()?.into_iter().collect();
         files.retain(|(_, length)| *length > 0);
         let (name, length) = files.get(random.random_range(0..files.len().max(1)))?;
-        self.flip_bit(name, random.random_range(0..8 * length));
+        let bit_index = random.random_range(0..8 * length);
+        let bit_indexes = (bit_index..8 * length).step_by(8 * PAGE_BYTES as usize);
+        bit_indexes.take(random.random_range(1..=2)).for_each(|index| self.flip_bit(name, index));
         Some(name.clone())
     }
 
@@ -378,10 +380,6 @@ impl DiskFile for MemoryFile {
         self.disk.0.lock().begin_operation()?;
         self.inode.lock().unsynced_changes.clear();
         Ok(())
-    }
-
-    fn map(&self) -> io::Result<Bytes> {
-        Ok(self.inode.lock().bytes.clone().into())
     }
 
     fn evict_cache(&self, _range: Range<u64>) -> io::Result<()> {

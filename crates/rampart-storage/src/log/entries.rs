@@ -85,7 +85,7 @@ impl Log {
         tip: &LogTip,
         account: &AccountKey,
     ) -> LogResult<Option<(i64, Position)>> {
-        if let Some(age) = self.imported_accounts.get_age(account) {
+        if let Some(age) = self.imported_accounts.get_age(account)? {
             return Ok(Some((-i64::from(age), Position(0))));
         }
         let positions = Position(1)..=tip.get_log_size();

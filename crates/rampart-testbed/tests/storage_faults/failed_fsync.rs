@@ -7,7 +7,6 @@ use crate::{
     fixtures::{REPLAY_WINDOW, SECRET, build_federation, create_disk, list_files, open_disk},
     log_model::{LogModel, count_blocks},
 };
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::{Payload, WalRecord, WalWrite};
@@ -40,7 +39,7 @@ fn reopen_after_failed_fsync(disk: &MemoryDisk, backup: &MemoryDisk, name: &str)
         offsets.map(|offset| (offset, file.read_at(offset, FOLIO_BYTES as usize).unwrap()));
     let folios = Mutex::new(folios.collect());
     let mut durable_bytes =
-        backup.open_file(name).map_or(Vec::new(), |file| file.map().unwrap().into());
+        backup.open_file(name).map_or(Vec::new(), |file| file.read_at(0, usize::MAX).unwrap());
     durable_bytes.resize(length as usize, 0);
     file.write_at(0, &durable_bytes).unwrap();
     let stale_file = Arc::new(StaleCacheFile { file, folios });
@@ -133,10 +132,6 @@ impl DiskFile for StaleCacheFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
-    }
-
-    fn map(&self) -> io::Result<Bytes> {
-        self.file.map()
     }
 
     fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {

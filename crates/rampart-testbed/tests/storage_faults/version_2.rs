@@ -2,6 +2,7 @@
 //!
 //! The release binary of commit 920c0be wrote `version_2_home` as server 0 of a development cluster.
 
+use crate::fixtures::read_file;
 use rampart_core::ledger::DayRecordKey;
 use rampart_server::Home;
 use rampart_storage::{AccountFile, Disk, FORMAT_VERSION, StorageConfig, open_storage};
@@ -23,7 +24,7 @@ fn version_2_directory_opens_whole_and_gets_the_current_version() {
         let file = disk.create_file(entry.file_name().to_str().unwrap()).unwrap();
         file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();
     }
-    let read_version = || disk.open_file("format").unwrap().map().unwrap()[0];
+    let read_version = || read_file(&disk, "format")[0];
     assert_eq!(read_version(), 2);
     let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
     let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
