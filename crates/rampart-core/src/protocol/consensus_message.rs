@@ -127,6 +127,8 @@ pub enum ConsensusMessage {
     AncestryRequest { floor: Round, id: VertexId },
     /// That vertex and those digests, in the order of its edges.
     Ancestry { vertex: Arc<Vertex>, parent_digests: Vec<[u8; 32]> },
+    /// The mean duration of the sender's group commits, or 0 once they fit a round again (V4).
+    WriteDuration { duration_ms: u16 },
 }
 
 /// A server's vote on a vertex that it has accepted (V9).

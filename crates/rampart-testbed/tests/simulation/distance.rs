@@ -86,7 +86,8 @@ fn assert_participation(simulation: &mut Simulation, case: &str) -> TestResult {
         let (now, view) = (simulation.get_time(), get_view(simulation, DISTANT_SERVER.0));
         let age = view.fresh_at.map(|fresh_at| now - fresh_at);
         assert!(age.is_some_and(|age| age < MAX_DELAY), "{case}: not current, age {age:?}");
-        assert_eq!(view.consensus.admission, Admission::Open, "{case}: at {now:?}");
+        let admission = view.consensus.admission;
+        assert!(admission == Admission::Open, "{case}: {admission:?} at {now:?}");
         assert_eq!(view.catch_up_index, catch_up_index, "{case}: a download at {now:?}");
         let position =
             event.as_ref().map(|it| simulation.get_checker().find_position(&it.get_id()));
@@ -166,4 +167,13 @@ fn a_distant_server_leaves_the_download_after_a_pause() -> TestResult {
 fn a_server_with_a_round_trip_of_a_second_participates() -> TestResult {
     let mut simulation = start_with_distance(create_nearby_scenario(4, 0, &[]), 1000)?;
     assert_participation(&mut simulation, "1000 ms")
+}
+
+#[test]
+fn a_server_with_a_slow_disk_participates() -> TestResult {
+    let mut scenario = create_nearby_scenario(4, 0, &[]);
+    // A simulated group commit takes two operations.
+    scenario.hardware[0].mean_operation_duration = Duration::from_millis(150);
+    let mut simulation = start_with_distance(scenario, 0)?;
+    assert_participation(&mut simulation, "group commits of 300 ms")
 }

@@ -2,7 +2,8 @@
 //!
 //! Events reach a server as live batches or as downloaded entries, and a link that is more than half
 //! full cannot carry both. So a server either *follows* the newest certificate with its download
-//! while its peers pause their batches, or receives batches and downloads to a fixed target.
+//! while its peers pause their batches, or receives batches and downloads to a fixed target. After a
+//! pause, that target is the last commit with omitted batches.
 
 use super::Certifier;
 use crate::Timestamp;
@@ -16,6 +17,8 @@ use rampart_types::{CommitIndex, Parameters, Round};
 pub struct CatchUpController {
     target_index: CommitIndex,
     is_following: bool,
+    /// The estimated last commit whose batches peers have omitted during the last pause.
+    paused_index: CommitIndex,
     /// Whether the highest certificate is more than `gc_depth / 2` commits ahead of execution.
     is_far_behind: bool,
     /// The lowest lag in commits since that was last true, and the certificate's index at that lag.
@@ -59,13 +62,24 @@ impl CatchUpController {
             self.observe_lag(view.get_parameters(), index, (index - executed_index.0).0);
         let is_behind =
             self.is_far_behind || network_round > view.get_base_round() + PENDING_WINDOW_ROUNDS;
+        if self.is_following {
+            // Batches resume a round trip after the request, and a round has one commit.
+            let resumed_round =
+                network_round + view.timing.count_rounds(view.peers.get_round_trip_bound());
+            let certified_round = highest.checkpoint.gc_round + view.get_parameters().gc_depth;
+            self.paused_index =
+                index + (resumed_round - certified_round.0).0.min(PENDING_WINDOW_ROUNDS);
+        }
         self.is_following = highest.checkpoint.gc_round > view.get_base_round()
             || match self.is_following {
                 // The rest of the download shares the link with the batches, so it must be short.
                 true => is_behind || is_approaching,
                 false => is_behind && is_downloading,
             };
-        if index <= executed_index || is_downloading && !self.is_following {
+        // Single requests for the omitted batches would take so long that the next pause starts.
+        let is_extending =
+            self.is_following || self.target_index.max(executed_index) < self.paused_index;
+        if index <= executed_index || is_downloading && !is_extending {
             self.behind_since = None;
             return;
         }
@@ -76,7 +90,7 @@ impl CatchUpController {
             true => behind_since + timeout,
             false => behind_since.max(certifier.get_execution_time()) + timeout * 2,
         };
-        if (self.is_following || needs_floor || due_at <= view.now) && index > self.target_index {
+        if (is_extending || needs_floor || due_at <= view.now) && index > self.target_index {
             self.target_index = index;
             effects
                 .push(ConsensusOutput::Ledger(LedgerRequest::CatchUp(Box::new(highest.clone()))));

@@ -80,6 +80,11 @@ impl Certifier {
         self.executed_at
     }
 
+    /// Returns the moving average of the duration of a group commit.
+    pub fn get_write_duration(&self) -> Duration {
+        self.write_duration
+    }
+
     /// Returns when the oldest uncertified checkpoint was executed.
     pub fn get_oldest_execution(&self) -> Option<Timestamp> {
         self.executed.values().next().map(|commit| commit.executed_at)

@@ -120,12 +120,13 @@ impl Timing {
         self.was_idle |= !is_active;
     }
 
-    /// Slows pacing for the farthest connected peer. If a nearby quorum ran `gc_depth` rounds
-    /// within a few of its round trips, that peer could neither join nor get a vertex committed.
-    pub fn set_longest_round_trip(&mut self, round_trip: Duration, gc_depth: u64) {
+    /// Slows pacing for the connected peer with the longest `delay`, which is its round trip and its
+    /// writes. If a nearby quorum ran `gc_depth` rounds within a few such delays, that peer could
+    /// neither join nor get a vertex committed. `round_trip` is the longest one.
+    pub fn set_peer_delays(&mut self, round_trip: Duration, delay: Duration, gc_depth: u64) {
         self.longest_round_trip = round_trip;
-        self.distance_interval = (round_trip / gc_depth as u32 * MIN_ROUND_TRIPS_IN_GC_DEPTH)
-            .max(round_trip / PENDING_WINDOW_ROUNDS as u32 * MIN_ROUND_TRIPS_IN_WINDOW)
+        self.distance_interval = (delay / gc_depth as u32 * MIN_ROUND_TRIPS_IN_GC_DEPTH)
+            .max(delay / PENDING_WINDOW_ROUNDS as u32 * MIN_ROUND_TRIPS_IN_WINDOW)
             .min(MAX_DISTANCE_INTERVAL);
     }
 
@@ -143,6 +144,11 @@ impl Timing {
     /// Returns the estimated duration of a round at the present load.
     pub fn get_round_duration(&self) -> Duration {
         self.round_duration.max(self.get_pacing_interval())
+    }
+
+    /// Returns the number of rounds that start within `duration` at the present load.
+    pub fn count_rounds(&self, duration: Duration) -> u64 {
+        duration.div_duration_f64(self.get_round_duration()).ceil() as u64
     }
 
     /// Returns the estimated duration of a round under load.

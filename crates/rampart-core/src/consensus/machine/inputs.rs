@@ -7,6 +7,7 @@ use crate::consensus::responder::answer_request;
 use crate::consensus::synchronizer::resend_proofs;
 use crate::protocol::{ConsensusMessage, LedgerReport};
 use rampart_types::{CertifiedState, ServerIndex};
+use std::time::Duration;
 
 impl Consensus {
     pub(super) fn route_input(&mut self, input: ConsensusInput) {
@@ -57,6 +58,11 @@ impl Consensus {
             }
             ConsensusMessage::PauseBatches { is_paused } => {
                 self.batch_pauses.set_paused(sender, is_paused)
+            }
+            ConsensusMessage::WriteDuration { duration_ms } => {
+                let duration = Duration::from_millis(duration_ms.into());
+                self.slow_disks.set_write_duration(sender, duration);
+                self.update_peer_delays();
             }
             ConsensusMessage::CheckpointShare { commit_index, share } => {
                 self.certifier.add_share(&self.view, sender, commit_index, share)
@@ -131,12 +137,11 @@ impl Consensus {
     /// Repeats on a new connection what the peer may have missed.
     fn handle_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
         self.view.peers.handle_link_event(peer, event);
-        let round_trip = self.view.peers.find_longest_round_trip();
-        let gc_depth = self.view.context.federation.get_parameters().gc_depth;
-        self.view.timing.set_longest_round_trip(round_trip, gc_depth);
         if matches!(event, LinkEvent::Connected | LinkEvent::Disconnected) {
             self.batches.forget_pins(peer);
+            self.slow_disks.set_write_duration(peer, Duration::ZERO);
         }
+        self.update_peer_delays();
         if event == LinkEvent::Connected {
             resend_proofs(&self.view, &mut self.effects, peer);
             self.batch_pauses.handle_connection(&mut self.effects, peer);
@@ -146,6 +151,13 @@ impl Consensus {
                 self.effects.send(peer, message);
             }
         }
+    }
+
+    fn update_peer_delays(&mut self) {
+        let round_trip = self.view.peers.find_longest_round_trip();
+        let delay = self.slow_disks.find_longest_delay(&self.view);
+        let gc_depth = self.view.get_parameters().gc_depth;
+        self.view.timing.set_peer_delays(round_trip, delay, gc_depth);
     }
 
     /// Returns the announcement of this server's latest vertex.

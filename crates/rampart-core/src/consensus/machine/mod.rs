@@ -21,7 +21,7 @@ use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Effects, View};
 use crate::consensus::dag::Dag;
 use crate::consensus::mempool::Mempool;
-use crate::consensus::proposer::{ProposalWait, Proposer};
+use crate::consensus::proposer::{ProposalWait, Proposer, SlowDisks};
 use crate::consensus::recovery::Recovery;
 use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::synchronizer::Synchronizer;
@@ -60,6 +60,7 @@ pub struct Consensus {
     relay: Relay,
     proposer: Proposer,
     proposal_wait: ProposalWait,
+    slow_disks: SlowDisks,
     coins: CoinExchange,
     committer: Committer,
     delivery: Delivery,

@@ -175,6 +175,13 @@ impl Consensus {
         self.replay_vertices();
         let reachable = self.view.peers.get_reachable();
         self.recovery.send_requests(&self.view, &mut self.effects, reachable);
+        // A download needs no group commit, so the duration of one would remain unknown.
+        let is_storing = now < self.schedule.certified_at + timeout;
+        if self.catch_up.is_following() && is_storing && self.recovery.may_sign() {
+            self.effects.schedule_write(now);
+        }
+        let write_duration = self.certifier.get_write_duration();
+        self.slow_disks.send_report(&self.view, &mut self.effects, write_duration);
         let mut messages = Vec::new();
         if self.view.timing.is_stalled(now) && !self.catch_up.skips_vertices() {
             messages.extend(self.build_own_tip());

@@ -42,6 +42,7 @@ impl Consensus {
             relay: Relay::new(committee),
             proposer: Proposer::new(committee),
             proposal_wait: ProposalWait::Input,
+            slow_disks: SlowDisks::default(),
             coins: CoinExchange::default(),
             committer: Committer::new(),
             delivery: Delivery::default(),

@@ -95,3 +95,30 @@ fn a_download_limits_requests_and_follows_the_certificates_until_its_lag_is_a_wa
         assert_eq!(actual, expected, "at commit {stored_index}");
     }
 }
+
+#[test]
+fn a_download_continues_after_a_pause_until_it_covers_the_omitted_batches() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    for author in 1..=2 {
+        let vertex = fixture.sign_vertex(author, &[], |body| body.round = Round(106));
+        server.view.authors.observe_vertex(&vertex);
+    }
+    let mut receive_certificate = |index, stored_index| {
+        let certificate = Box::new(fixture.certify_commit(index, Round(index - 40)).certificate);
+        receive_message(
+            &mut server,
+            Timestamp::ZERO,
+            1,
+            ConsensusMessage::Certificate(certificate),
+        );
+        server.advance_to_stored(&fixture.certify_commit(stored_index, Round(stored_index - 6)));
+        server.poll_outputs(Timestamp::ZERO);
+        (server.catch_up.is_following(), server.catch_up.get_target_index().0)
+    };
+    assert_eq!(receive_certificate(100, 50), (true, 100));
+    assert_eq!(receive_certificate(100, 97), (false, 100));
+    assert_eq!(receive_certificate(104, 98), (false, 104));
+    assert_eq!(receive_certificate(108, 99), (false, 108));
+    assert_eq!(receive_certificate(110, 100), (false, 108));
+}
