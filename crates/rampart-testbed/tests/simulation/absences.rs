@@ -235,16 +235,17 @@ fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResu
     let mut simulation = start_simulation(scenario)?;
     let rule = LinkRule::new(build_set(0..3), build_set([3]), LinkEffect::Disconnect);
     let rule = simulation.add_rule(rule);
-    run_rounds(&mut simulation, 400)?;
-    let (initial_counts, returned_at) =
-        (count_sent_data(&simulation, joiner), simulation.get_time());
+    run_rounds(&mut simulation, 700)?;
+    let (initial_counts, return_round) =
+        (count_sent_data(&simulation, joiner), get_view(&simulation, 0).consensus.round);
     let last_round = get_view(&simulation, 3).proposed_round;
     simulation.remove_rule(rule);
     simulation
         .run_until("the server proposes", |it| get_view(it, 3).proposed_round > last_round)?;
 
-    let duration = simulation.get_time() - returned_at;
-    assert!(duration > ROUND_INTERVAL * 80, "the download took only {duration:?}");
+    // A shorter download needs vertices from before the return, which must be fetched.
+    let round_count = (get_view(&simulation, 0).consensus.round - return_round.0).0;
+    assert!(round_count > 80, "the download took only {round_count} rounds");
     let [batch_count, vertex_count] = count_sent_data(&simulation, joiner);
     let counts = [batch_count - initial_counts[0], vertex_count - initial_counts[1]];
     assert!(counts[0] < 10 && counts[1] < 4, "batches and vertices: {counts:?}");

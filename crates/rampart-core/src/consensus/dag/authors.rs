@@ -2,12 +2,16 @@
 //! equivocation (V8).
 
 use crate::protocol::{Equivocation, WalRecord};
-use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
+use rampart_types::{Committee, MAX_JSON_INTEGER, Round, ServerIndex, ServerSet, Vertex};
 use std::sync::Arc;
 use std::{cell::Cell, collections::BTreeMap};
 
 /// The rounds for which a first offence excludes its author. Each further offence doubles them.
 const EXCLUSION_ROUNDS: u64 = 4096;
+/// The rounds by which a vertex outside the window may be above the network round and still be kept.
+const MAX_LEAD_ROUNDS: u64 = 256;
+/// The highest round of a proof. No federation reaches it, and JSON can hold the end of its exclusion.
+const MAX_PROOF_ROUND: Round = Round(MAX_JSON_INTEGER / 2);
 
 fn compute_exclusion_rounds(offence_count: u32) -> u64 {
     EXCLUSION_ROUNDS << offence_count.saturating_sub(1).min(32)
@@ -18,11 +22,16 @@ pub struct Authors {
     latest_vertices: Vec<Option<Arc<Vertex>>>,
     /// The rounds of `latest_vertices`.
     latest_rounds: Vec<Round>,
+    /// The vertices above [`MAX_LEAD_ROUNDS`], until `network_round` rises. They are neither stored nor
+    /// reported, because their authors could otherwise never sign again.
+    future_vertices: BTreeMap<ServerIndex, Arc<Vertex>>,
     weak_quorum: usize,
     network_round: Round,
     /// The number of `latest_rounds` above `network_round`, which is below `weak_quorum`.
     leading_count: usize,
     equivocations: BTreeMap<ServerIndex, Equivocation>,
+    /// The round in which this process got each proof.
+    detection_rounds: BTreeMap<ServerIndex, Round>,
     /// The last result of [`Self::get_excluded`] with its round, which most inputs need again.
     cached_exclusion: Cell<Option<(Round, ServerSet)>>,
 }
@@ -33,10 +42,12 @@ impl Authors {
         Self {
             latest_vertices: vec![None; committee.get_size()],
             latest_rounds: vec![Round(0); committee.get_size()],
+            future_vertices: BTreeMap::new(),
             weak_quorum: committee.get_weak_quorum(),
             network_round: Round(0),
             leading_count: 0,
             equivocations: BTreeMap::new(),
+            detection_rounds: BTreeMap::new(),
             cached_exclusion: Cell::new(None),
         }
     }
@@ -52,10 +63,42 @@ impl Authors {
         self.leading_count +=
             usize::from((previous_round..vertex.round).contains(&self.network_round));
         if self.leading_count >= self.weak_quorum {
-            let rounds = self.latest_rounds.iter().copied();
-            let leading_rounds = rounds.clone().filter(|round| *round > self.network_round);
-            self.network_round = leading_rounds.fold(vertex.round, Ord::min);
-            self.leading_count = rounds.filter(|round| *round > self.network_round).count();
+            self.update_network_round();
+        }
+    }
+
+    /// Like [`Self::observe_vertex`], for a vertex that no DAG of this server vouches for. If it is
+    /// far ahead, it counts only together with those of `f` other authors.
+    pub fn observe_future_vertex(&mut self, vertex: &Arc<Vertex>) {
+        if !self.is_far_ahead(vertex.round) {
+            return self.observe_vertex(vertex);
+        }
+        if self.future_vertices.get(&vertex.author).is_none_or(|it| it.round <= vertex.round) {
+            self.future_vertices.insert(vertex.author, vertex.clone());
+            self.update_network_round();
+        }
+    }
+
+    /// Returns whether `round` is more than [`MAX_LEAD_ROUNDS`] above the network round.
+    pub fn is_far_ahead(&self, round: Round) -> bool {
+        round - MAX_LEAD_ROUNDS > self.network_round
+    }
+
+    fn update_network_round(&mut self) {
+        let mut rounds = self.latest_rounds.clone();
+        for (author, vertex) in &self.future_vertices {
+            rounds[author.as_usize()] = vertex.round.max(rounds[author.as_usize()]);
+        }
+        let index = rounds.len() - self.weak_quorum;
+        let round = *rounds.select_nth_unstable(index).1;
+        if round > self.network_round {
+            self.network_round = round;
+            self.leading_count = self.latest_rounds.iter().filter(|it| **it > round).count();
+            for vertex in std::mem::take(&mut self.future_vertices).values() {
+                if !self.is_far_ahead(vertex.round) {
+                    self.observe_vertex(vertex);
+                }
+            }
         }
     }
 
@@ -74,38 +117,44 @@ impl Authors {
         self.network_round
     }
 
-    /// Excludes the author of two versions from `current_round` on. Returns the record to store,
-    /// unless the author is excluded already.
+    /// Excludes the author of two versions. Returns the record to store, unless they prove no new
+    /// offence at `current_round`.
     pub fn report_equivocation(
         &mut self,
         first: &Arc<Vertex>,
         second: &Arc<Vertex>,
         current_round: Round,
     ) -> Option<WalRecord> {
-        let earlier = self.equivocations.get(&first.author);
-        if earlier.is_some_and(|earlier| earlier.excluded_until > current_round) {
+        if !self.is_new_offence(first, current_round) {
             return None;
         }
-        let earlier_count = earlier.map_or(0, |earlier| earlier.offence_count);
+        let (offence_count, excluded_until) = self.compute_exclusion(first);
         let equivocation = Equivocation {
             first: first.clone(),
             second: second.clone(),
-            offence_count: earlier_count + 1,
-            // A server that has lost its disk gets the proofs before it has a DAG.
-            excluded_until: current_round.max(first.round)
-                + compute_exclusion_rounds(earlier_count + 1),
+            offence_count,
+            excluded_until,
         };
         tracing::warn!(author = %first.author, round = %first.round, "a server signed two vertices of one round");
         self.restore_equivocation(equivocation.clone());
+        self.detection_rounds.insert(first.author, current_round);
         Some(WalRecord::Equivocation(equivocation))
     }
 
-    /// Returns whether a peer's proof that holds `version` would start an exclusion at
-    /// `current_round`. A replayed proof must not renew an exclusion that has ended.
+    /// Returns whether a proof that holds `version` would start an exclusion at `current_round`. An
+    /// exclusion counts from the round of its proof and covers all twins up to its end, so no
+    /// replayed proof renews it, even at a server that has lost its disk.
     pub fn is_new_offence(&self, version: &Vertex, current_round: Round) -> bool {
-        self.equivocations.get(&version.author).is_none_or(|earlier| {
-            earlier.excluded_until <= current_round && version.round > earlier.first.round
-        })
+        let earlier = self.equivocations.get(&version.author);
+        version.round <= MAX_PROOF_ROUND
+            && earlier.is_none_or(|it| it.excluded_until <= current_round.min(version.round))
+            && self.compute_exclusion(version).1 > current_round
+    }
+
+    /// Returns the offence count and the end of the exclusion for a new proof that holds `version`.
+    fn compute_exclusion(&self, version: &Vertex) -> (u32, Round) {
+        let count = self.equivocations.get(&version.author).map_or(0, |it| it.offence_count) + 1;
+        (count, version.round + compute_exclusion_rounds(count))
     }
 
     /// Keeps a stored proof.
@@ -125,10 +174,10 @@ impl Authors {
         excluded
     }
 
-    /// Returns the round in which the latest exclusion of `author` began, or 0.
+    /// Returns the round in which this server began the latest exclusion of `author`, or 0.
     pub fn get_exclusion_start(&self, author: ServerIndex) -> Round {
-        let proof = self.get_equivocation(author);
-        proof.map_or(Round(0), |it| it.excluded_until - compute_exclusion_rounds(it.offence_count))
+        let proof_round = self.get_equivocation(author).map_or(Round(0), |it| it.first.round);
+        self.detection_rounds.get(&author).map_or(proof_round, |round| proof_round.max(*round))
     }
 
     /// Returns the latest proof against `author`.

@@ -434,6 +434,16 @@ impl Dag {
                 == group.parents_digest
     }
 
+    /// Returns whether `node` was accepted only because the floor had passed an edge group that does
+    /// not match this server's vertices, and that group is above `round`.
+    pub fn has_unmatched_group(&self, node: &Node, round: Round) -> bool {
+        let groups =
+            node.vertex.edges.iter().rev().map(|it| (node.vertex.get_parent_round(it), it));
+        groups.take_while(|(it, _)| *it <= node.floor).any(|(it, group)| {
+            it > round && self.rounds.contains_key(&it) && !self.matches_group(it, group, &[])
+        })
+    }
+
     /// Returns the parents of `id` at `depth` in author order, unless they are unresolved or pruned.
     pub fn find_parents(&self, id: &VertexId, depth: u16) -> Option<Vec<VertexId>> {
         let (_, node) = self.find_node(id)?;

@@ -12,6 +12,7 @@ use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
 mod attestation;
+mod authors;
 mod availability;
 mod batch_pauses;
 mod coins;

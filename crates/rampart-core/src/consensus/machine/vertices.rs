@@ -61,9 +61,13 @@ impl Consensus {
 
     /// Excludes the author of `versions`, if they prove a new offence.
     pub(super) fn receive_proof(&mut self, sender: ServerIndex, versions: &[Arc<Vertex>; 2]) {
+        // The exclusion for a future round would not end. A joiner cannot tell which rounds those are.
+        let is_joined = self.proposer.get_creation_time(self.view.get_own_round()).is_some();
         let Self { view, effects, .. } = self;
-        if verify_proof(view, effects, sender, versions) {
-            view.authors.observe_vertex(&versions[0]);
+        if !(is_joined && view.authors.is_far_ahead(versions[0].round))
+            && verify_proof(view, effects, sender, versions)
+        {
+            view.authors.observe_future_vertex(&versions[0]);
             self.exclude_author(&versions[0], &versions[1]);
         }
     }
@@ -176,7 +180,12 @@ impl Consensus {
             {
                 self.exclude_author(&other, &verified.vertex);
             }
-            self.view.authors.observe_vertex(&verified.vertex);
+            // Any own vertex can reveal a stale disk (R2).
+            let vertex = &verified.vertex;
+            match vertex.round <= max_round || vertex.author == self.view.context.own_index {
+                true => self.view.authors.observe_vertex(vertex),
+                false => self.view.authors.observe_future_vertex(vertex),
+            }
         }
     }
 

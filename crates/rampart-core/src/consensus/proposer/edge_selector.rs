@@ -1,8 +1,8 @@
 //! Chooses the edges and acknowledgements of this server's next vertex (V1, V7).
 //!
 //! Peers must fetch every ancestor that they lack before they can accept that vertex. So a vertex
-//! outside the own history is *held*, and gets no optional edge, if it is wide, its author is avoided
-//! or one of its parents is held. It is released once most servers have accepted it.
+//! outside the own history is *held*, and gets no optional edge, if it is wide, needs a recent floor,
+//! its author is avoided or one of its parents is held. It is released once most servers have accepted it.
 
 use super::announcements::Announcements;
 use crate::consensus::attestation::{EdgePlan, is_heavy};
@@ -17,6 +17,8 @@ const RELEASE_ROUND_COUNT: usize = 4;
 /// The edge groups above which a vertex is held. Its twins would be expensive, and a round in which
 /// it is held lets version checks find them.
 const MAX_UNHELD_GROUP_COUNT: usize = 16;
+/// A peer's floor may trail this server's by `gc_depth` divided by this value.
+const FLOOR_LAG_DIVISOR: u64 = 4;
 
 /// The vertices that an edge adds to the own history.
 #[derive(Default)]
@@ -209,8 +211,10 @@ impl EdgeSelector {
         nodes: NodeSet,
     ) -> NodeSet {
         let mut held = NodeSet { first_versions: nodes.first_versions & self.avoided, ..nodes };
-        held.first_versions |=
-            nodes.first_versions.iter().filter(|it| is_wide(vertices, *it)).collect();
+        let is_costly = |it: &ServerIndex| {
+            is_wide(vertices, *it) || needs_recent_floor(view, &vertices.get_versions(*it)[0])
+        };
+        held.first_versions |= nodes.first_versions.iter().filter(is_costly).collect();
         // Usually nothing is held, and then no edge is read.
         if self.holds.values().any(|holds| !holds.held.is_empty()) {
             let authors = (nodes.first_versions - self.avoided).iter();
@@ -241,7 +245,7 @@ impl EdgeSelector {
     }
 
     /// Returns what an edge to (`round`, `author`) would add to the own history, unless that vertex is
-    /// heavy or the result exceeds the committee size or [`RELEASE_ROUND_COUNT`] rounds.
+    /// heavy, or the result needs a recent floor or exceeds the committee size or [`RELEASE_ROUND_COUNT`] rounds.
     fn measure_additions(
         &self,
         view: &View,
@@ -253,11 +257,13 @@ impl EdgeSelector {
         }
         let (mut additions, excluded) = (Additions::default(), view.get_excluded());
         let levels = self.history.iter_additions(&view.dag, round, ServerSet::from_iter([author]));
-        for (index, (_, nodes)) in levels.enumerate() {
+        for (index, (round, nodes)) in levels.enumerate() {
+            let vertices = view.dag.get_referenced_round(round);
             additions.vertex_count += nodes.get_count();
             additions.has_equivocator |= !(nodes.get_authors() & excluded).is_empty();
             if index >= RELEASE_ROUND_COUNT
                 || additions.vertex_count > view.get_committee().get_size()
+                || nodes.iter().any(|key| needs_recent_floor(view, vertices.get_node(key)))
             {
                 return None;
             }
@@ -269,4 +275,11 @@ impl EdgeSelector {
 /// Returns whether the first version of `author` has more than [`MAX_UNHELD_GROUP_COUNT`] edge groups.
 fn is_wide(vertices: &DagRound, author: ServerIndex) -> bool {
     vertices.get_versions(author)[0].vertex.edges.len() > MAX_UNHELD_GROUP_COUNT
+}
+
+/// Returns whether a peer can accept `node` only with a floor close to this server's, because an edge
+/// may be invented. An edge to it would make that peer's DAG wait for its disk in every round.
+fn needs_recent_floor(view: &View, node: &Node) -> bool {
+    let lag = view.get_parameters().gc_depth / FLOOR_LAG_DIVISOR;
+    view.dag.has_unmatched_group(node, view.dag.get_floor() - lag)
 }

@@ -66,7 +66,7 @@ impl Proposer {
     /// Notes that `vertex` came from its author.
     pub fn observe_direct_vertex(&mut self, view: &View, vertex: &Vertex) {
         self.suspicion.observe_direct_copy(view, vertex);
-        if self.suspicion.observe_report(view, vertex) {
+        if !view.authors.is_far_ahead(vertex.round) && self.suspicion.observe_report(view, vertex) {
             self.pacer.observe_arrival(view, vertex.round, vertex.author);
         }
     }

@@ -560,6 +560,48 @@ fn holds_a_vertex_with_more_than_16_edge_groups() {
 }
 
 #[test]
+fn holds_a_vertex_with_an_invented_edge_until_the_floor_is_far_above_it() {
+    for is_invented in [false, true] {
+        let mut proposer = TestProposer::new();
+        let mut rounds = vec![proposer.fixture.sign_round(&[])];
+        for _ in 0..15 {
+            proposer.propose_after(&rounds[0]).unwrap();
+            rounds.insert(0, proposer.fixture.sign_round(&rounds[0]));
+        }
+        let vertex = proposer.fixture.sign_vertex(6, &rounds[1], |body| {
+            let parents = ServerSet::from_iter([ServerIndex(1)]);
+            let digest = if is_invented { [1; 32] } else { rounds[15][0].get_digest().0 };
+            let parents_digest = hash_parents(&[digest]);
+            body.edges.push(EdgeGroup {
+                depth: 15,
+                parents,
+                unacknowledged: parents,
+                parents_digest,
+            });
+        });
+        rounds[0][5] = vertex.clone();
+        proposer.announce_slot(&[1, 2, 3, 4, 5], 16, 6);
+        let mut vertices = rounds.swap_remove(0);
+        let floor = [1, 5, 10, 11].into_iter().find(|floor| {
+            proposer.server.view.dag.raise_floor(Round(*floor), Round(0));
+            let proposal = proposer.propose_after(&vertices).unwrap();
+            vertices = proposer.fixture.sign_round(&vertices[..5]);
+            has_edge(&proposal, &vertex)
+        });
+        assert_eq!(floor, Some(if is_invented { 11 } else { 1 }));
+    }
+}
+
+#[test]
+fn a_proof_of_a_future_round_excludes_nobody() {
+    let mut proposer = TestProposer::new();
+    let vertices = proposer.fixture.sign_round(&[]);
+    let vertex = proposer.fixture.sign_vertex(6, &vertices, |body| body.round = Round(1 << 40));
+    send_proof(&mut proposer, &vertex);
+    assert_eq!(proposer.server.view.get_excluded(), ServerSet::EMPTY);
+}
+
+#[test]
 fn gives_an_edge_to_a_late_vertex_that_its_parents_already_reach() {
     let mut proposer = TestProposer::new();
     let first_round = proposer.fixture.sign_round(&[]);
