@@ -134,11 +134,12 @@ impl Participant {
     ) -> Result<OwnReplay> {
         let own_excerpt = DagExcerpt::from(&self.wal_contents);
         let mut replay = CommitReplay::new(self.context.clone(), self.head.clone());
-        replay.apply_excerpt(&own_excerpt);
+        let has_gap = replay.apply_excerpt(&own_excerpt).is_some();
         apply_excerpts(&mut replay, self.signed_plan.iter().flat_map(|plan| &plan.excerpts));
         extend(&mut replay)?;
         // Other servers' commits may have filled a gap before the own records.
-        let detached_round = replay.apply_excerpt(&own_excerpt).filter(|_| !self.is_recovering());
+        let detached_round = has_gap.then(|| replay.apply_excerpt(&own_excerpt)).flatten();
+        let detached_round = detached_round.filter(|_| !self.is_recovering());
         Ok(OwnReplay { replay, detached_round })
     }
 

@@ -115,7 +115,10 @@ fn an_absent_server_reattaches_no_voided_block() {
     federation.save_events(&[1, 2, 3], 2);
     federation.expect_refusal(FINISH, 0, 0, "server 0 has certified entries up to position 41");
     federation.discard_after = Some(Position(1));
+    let data_directory = federation.homes[0].get_data_directory();
+    fs::write(data_directory.join("day-proof-1"), b"of a voided day").unwrap();
     let report = federation.try_step(FINISH, 0, 0).unwrap();
+    assert!(data_directory.join("archived-1-day-proof-1").exists());
     assert!(report.message.contains("data/archived-1-*"), "{}", report.message);
     federation.expect_complete_logs();
 }
