@@ -33,4 +33,5 @@ Both were in cases that the first tests had built only with differing entries.
 
 ## What remains
 
-A signer checks only its own records. With more than `f` lost disks, a dishonest planner and a quorum that ignores a refusal can void receipts. A void receipt still verifies.
+With more than `f` lost disks, servers that pass for intact can void the receipts of an absent one ([K2](bugs/K2-quorum-voids-receipts.md)). A void receipt still verifies.
+[operator/01](bugs/operator-01-signed-resume-deadlocks.md) has the reason that `sign` no longer changes the epoch of links.

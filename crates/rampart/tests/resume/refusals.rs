@@ -53,6 +53,25 @@ fn every_step_names_the_entries_behind_a_damaged_block() {
 }
 
 #[test]
+fn an_entry_without_any_copy_is_discarded_only_on_demand() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 60);
+    for index in ALL_SERVERS {
+        federation.write_snapshot(index);
+        assert!(federation.corrupt_entry(index, Position(2)));
+    }
+    federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+    federation.expect_refusal(PLAN, 0, 0, "cannot read the stored log");
+    for home in &federation.homes {
+        fs::remove_file(home.get_data_directory().join("snapshot")).unwrap();
+    }
+    federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+    federation.expect_refusal(PLAN, 0, 0, "certified entries up to position 60");
+    resume_discarding(&mut federation, &ALL_SERVERS, Position(1));
+    federation.expect_complete_logs();
+}
+
+#[test]
 fn a_server_whose_log_has_lost_its_end_signs_no_shorter_plan() {
     let mut federation = lose_two_disks(60);
     fs::write(federation.get_segment_path(0), []).unwrap();

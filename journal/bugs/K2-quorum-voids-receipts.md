@@ -1,0 +1,18 @@
+# K2: a quorum that ignored a refusal voided receipts in a resume
+
+**Found by** the second reading of `journal/resume.md`. An independent test of the operator's tools, by a model, showed it on processes.
+
+**Cause.** `sign` and `finish` checked only the server's own records, and nothing counted the servers that could still vouch for the log.
+
+**Fix.** Both check every export in the directory, as `plan` does. Exports and signatures say whether the server has lost its disk. If at most `f` participants are intact and a server is absent,
+the lost and the absent ones are a quorum and may have certified more: `plan` and `finish` then refuse, also if that export is withheld. `--discard-after` is the only way past a refusal.
+
+**What remains.** Servers that lie, or run on old copies that pass for intact, can resume without the only intact signer of a certificate. No fix exists. Their files and their state are those of
+a run in which the absent server crashed before that certificate and never returns, and a resume must complete in that run.
+
+**Tests.** `refusals::lost_disks_resume_without_a_possible_last_signer_only_on_demand`, `a_late_export_with_uncertified_entries_stops_signers_with_a_lost_disk`.
+`old_copies_that_resume_without_the_newest_server_keep_its_receipts` shows the remainder, and is expected to fail. In the case, `plan` refuses. In a copy that overrides that, `sign` refuses.
+
+**Changed tests.** Two tests of `lost_disks::` resume from one intact server beside an absent one. They now expect the refusal, and pass its option.
+
+**Cost.** `sign` and `finish` read the exports that are present. Such a resume needs the option on each server.
