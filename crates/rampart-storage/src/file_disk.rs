@@ -36,6 +36,13 @@ pub struct FileDisk {
     is_writable: bool,
 }
 
+impl Drop for FileDisk {
+    fn drop(&mut self) {
+        // Closing is not enough: another thread's child process shares the lock until its `exec`.
+        let _ = self.directory.file.unlock();
+    }
+}
+
 impl FileDisk {
     /// Creates the directory if it is missing, and locks it until this value is dropped.
     pub fn open(path: &Path) -> io::Result<Self> {
@@ -239,5 +246,19 @@ fn add_context(operation: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Er
             Errno::from_io_error(&error).is_some_and(|errno| DATA_ERRORS.contains(&errno));
         let kind = if is_data_error { io::ErrorKind::InvalidData } else { error.kind() };
         io::Error::new(kind, format!("cannot {operation} {}: {error}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_the_descriptor_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path()).unwrap();
+        let _inherited_file = disk.directory.file.try_clone().unwrap();
+        drop(disk);
+        FileDisk::open(directory.path()).unwrap();
     }
 }

@@ -233,7 +233,12 @@ impl LocalFederation {
     fn start_servers(&mut self, indexes: &[usize]) {
         self.now = Timestamp::ZERO;
         for &index in indexes {
-            if let Ok(process) = start_process(&self.homes[index], self.event_count) {
+            let result = start_process(&self.homes[index], self.event_count).inspect_err(|error| {
+                let is_expected =
+                    error.to_string().contains("repeat the last `rampart resume` step");
+                assert!(is_expected, "server {index}: {error:#}");
+            });
+            if let Ok(process) = result {
                 // The block that `finish` has stored is served from the start.
                 let positions =
                     Position(self.receipts.len() as u64 + 1)..=process.log.get_log_size();
