@@ -16,10 +16,10 @@ pub(super) struct FrameScanner {
 }
 
 impl FrameScanner {
-    /// Returns the header at the frame boundary `offset`. If that is damaged, returns the next
-    /// state header with the salt, because all other bytes may belong to an event body.
+    /// Returns the header at the frame boundary `offset`. If more than one of its bits is damaged,
+    /// returns the next state header with the salt, because all other bytes may belong to an event.
     pub fn find_header(&self, offset: u64) -> io::Result<Option<FrameHeader>> {
-        if let Some(header) = FrameHeader::decode(&self.read_at(offset, HEADER_BYTES)?, offset) {
+        if let Some(header) = decode_with_correction(self.read_at(offset, HEADER_BYTES)?, offset) {
             return Ok(Some(header));
         }
         let end_offset = self.start_offset + self.file.get_length()?;
@@ -59,4 +59,15 @@ impl FrameScanner {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.file.read_at(offset - self.start_offset, length)
     }
+}
+
+/// Decodes a header of which at most one bit is flipped.
+fn decode_with_correction(bytes: Vec<u8>, offset: u64) -> Option<FrameHeader> {
+    FrameHeader::decode(&bytes, offset).or_else(|| {
+        (0..8 * bytes.len()).find_map(|bit_index| {
+            let mut bytes = bytes.clone();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            FrameHeader::decode(&bytes, offset)
+        })
+    })
 }

@@ -2,12 +2,12 @@
 //!
 //! The release binary of commit 920c0be wrote `version_2_home` as server 0 of a development cluster.
 
-use crate::fixtures::read_file;
-use rampart_core::ledger::DayRecordKey;
+use crate::fixtures::{list_frames, read_file};
+use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore};
 use rampart_server::Home;
-use rampart_storage::{AccountFile, Disk, FORMAT_VERSION, StorageConfig, open_storage};
+use rampart_storage::{AccountFile, Disk, FORMAT_VERSION, Storage, StorageConfig, open_storage};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Day, Digest, Position};
+use rampart_types::{Day, Digest, Entry, Position};
 use std::{fs, sync::Arc};
 
 /// The results of `rampart audit` at that commit.
@@ -15,23 +15,68 @@ const LOG_ROOT: &str = "f08a154c5e0b0f7e9d8c4b9ddb6dd1d841333e029780c0046080fa1e
 const ENTRY_COUNT: usize = 5;
 const CERTIFICATE_COUNT: usize = 17;
 
-#[test]
-fn version_2_directory_opens_whole_and_gets_the_current_version() {
-    let home =
-        Home::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/storage_faults/version_2_home"));
+fn get_home() -> Home {
+    Home::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/storage_faults/version_2_home"))
+}
+
+fn load_disk() -> MemoryDisk {
     let disk = MemoryDisk::new();
-    for entry in fs::read_dir(home.get_data_directory()).unwrap().map(Result::unwrap) {
+    for entry in fs::read_dir(get_home().get_data_directory()).unwrap().map(Result::unwrap) {
         let file = disk.create_file(entry.file_name().to_str().unwrap()).unwrap();
         file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();
     }
-    let read_version = || read_file(&disk, "format")[0];
-    assert_eq!(read_version(), 2);
+    disk
+}
+
+fn open_home_disk(disk: &MemoryDisk) -> Storage {
+    let home = get_home();
     let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
     let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
+    let (accounts, config) = (AccountFile::default(), StorageConfig::default());
+    open_storage(Arc::new(disk.clone()), &federation, accounts, &secret.0, config).unwrap()
+}
+
+/// Damages the header of the first entry frame, supplies only its block, and returns the log size.
+fn repair_first_block(damage_header: fn(&MemoryDisk, &str, u64)) -> usize {
+    let (disk, peer) = (load_disk(), open_home_disk(&load_disk()).log_reader);
+    let frame = list_frames(&disk).into_iter().find(|frame| !frame.is_state).unwrap();
+    damage_header(&disk, &frame.name, frame.offsets.start);
+    let state = peer.find_state(Position(1)).unwrap().unwrap();
+    let positions = Position(1)..=state.certificate.checkpoint.log_size;
+    let entries = peer.read_entries(positions, usize::MAX).unwrap();
+    assert!(entries.len() < ENTRY_COUNT);
+    let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+    let Storage { mut log_store, log_reader, .. } = open_home_disk(&disk);
+    let mut next_block = Some(CertifiedBlock { entries, leaf_hashes, state });
+    while let Some(block) = next_block {
+        log_store.append(&block).and(log_store.sync()).unwrap();
+        next_block = log_store.read_detached_block().unwrap();
+    }
+    log_reader.get_log_size().0 as usize
+}
+
+#[test]
+fn blocks_behind_a_header_with_a_flipped_bit_are_reattached() {
+    let log_size = repair_first_block(|disk, name, offset| disk.flip_bit(name, 8 * (offset + 30)));
+    assert_eq!(log_size, ENTRY_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "known issue storage/13")]
+fn blocks_behind_a_zeroed_header_are_reattached() {
+    let log_size = repair_first_block(|disk, name, offset| {
+        disk.open_file(name).unwrap().write_at(offset, &[0; 40]).unwrap();
+    });
+    assert!(log_size == ENTRY_COUNT, "known issue storage/13: states of version 2 have no salt");
+}
+
+#[test]
+fn version_2_directory_opens_whole_and_gets_the_current_version() {
+    let disk = load_disk();
+    let read_version = || read_file(&disk, "format")[0];
+    assert_eq!(read_version(), 2);
     for _ in 0..2 {
-        let (accounts, config) = (AccountFile::default(), StorageConfig::default());
-        let storage =
-            open_storage(Arc::new(disk.clone()), &federation, accounts, &secret.0, config).unwrap();
+        let storage = open_home_disk(&disk);
         assert_eq!(read_version(), FORMAT_VERSION);
         assert!(!storage.wal_contents.is_incomplete && !storage.wal_contents.records.is_empty());
         let log = storage.log_reader;
