@@ -25,6 +25,8 @@ const MAX_REBUILD_READ_BYTES: usize = 1 << 20;
 const SNAPSHOT_ENTRIES_PER_MERGED_BUCKET: u64 = 16;
 /// A merge inside the replay window may cover the window divided by this number.
 const MERGES_PER_REPLAY_WINDOW: u64 = 4;
+/// Above this multiple of `merge_fan_in` runs, merges precede rebuilds.
+const MAX_RUNS_PER_FAN_IN: usize = 12;
 
 /// The log's background work. If nobody runs it, the writer flushes by itself and no run is merged.
 pub struct LogMaintenance(pub(super) Arc<Log>);
@@ -114,9 +116,13 @@ impl Log {
         Ok(true)
     }
 
-    /// Rebuilds a part of a damaged run of the account index, and returns whether there was one.
+    /// Rebuilds a part of a damaged run of the account index, and returns whether there was work.
+    /// Too many runs are merged first, since each holds a descriptor and a rebuild adds some.
     pub(super) fn rebuild_account_run(&self, state: &mut MaintenanceState) -> LogResult<bool> {
-        self.rebuild_run(&self.accounts, &mut state.account_merges, &mut state.files)
+        let run_count = self.ids.get_runs().len() + self.accounts.get_runs().len();
+        let is_merge_urgent = run_count > MAX_RUNS_PER_FAN_IN * self.config.merge_fan_in;
+        Ok((is_merge_urgent && self.merge_any_runs(state)?)
+            || self.rebuild_run(&self.accounts, &mut state.account_merges, &mut state.files)?)
     }
 
     /// Makes the next start replay the whole log, which ends it before the first corrupt frame.
@@ -203,18 +209,10 @@ impl Log {
         merges: &mut Merges<N>,
         files: &mut RunFiles,
     ) -> LogResult<bool> {
-        let runs = index.get_runs();
-        let Some(run_index) = runs.iter().rposition(|run| run.is_damaged()) else {
+        let Some(damaged_run) = index.get_runs().iter().rfind(|run| run.is_damaged()).cloned()
+        else {
             return Ok(false);
         };
-        // The output of earlier steps is merged first, since each run holds a descriptor.
-        let next_runs = runs[run_index + 1..].chunks_exact(self.config.merge_fan_in.max(2)).next();
-        if let Some(inputs) = next_runs
-            && self.start_merge(inputs, merges, files)?
-        {
-            return self.advance_merge(index, merges, files);
-        }
-        let damaged_run = runs[run_index].clone();
         let damaged = damaged_run.descriptor;
         let first_position =
             damaged.first_position.max(damaged.last_position - self.config.snapshot_entry_count);
@@ -268,13 +266,13 @@ impl Log {
         self.advance_merge(index, merges, files)
     }
 
-    /// Returns whether `inputs` are due for a merge, and starts it unless their level has one.
+    /// Starts the merge of `inputs` if it is due, and their level has none.
     fn start_merge<const N: usize>(
         &self,
         inputs: &[Arc<Run<N>>],
         merges: &mut Merges<N>,
         files: &mut RunFiles,
-    ) -> io::Result<bool> {
+    ) -> io::Result<()> {
         let (first, last) = (inputs[0].descriptor, inputs[inputs.len() - 1].descriptor);
         let record_count = inputs.iter().map(|run| run.descriptor.record_count).sum();
         // Submissions probe the ID runs inside the replay window. Keeping those runs small keeps
@@ -290,7 +288,7 @@ impl Log {
             let output = files.create_writer(self, first.level + 1, record_count, positions)?;
             slot.insert(Merge { inputs: inputs.to_vec(), output });
         }
-        Ok(is_due)
+        Ok(())
     }
 
     /// Advances the merge of the lowest level, and returns whether there was one.

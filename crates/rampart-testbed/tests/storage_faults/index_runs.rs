@@ -25,14 +25,23 @@ fn replay_of_the_whole_log_merges_its_runs() {
 }
 
 #[test]
-fn rebuild_of_large_runs_merges_its_output() {
-    let model = LogModel::new(600);
-    let disk = create_written_disk(&model);
+fn merges_continue_during_the_rebuild_of_large_runs() {
+    let (model, disk) = (LogModel::new(900), create_written_disk(&LogModel::new(600)));
     list_files(&disk, "index-").iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
-    let storage = open_disk(&disk).unwrap();
-    while storage.maintenance.run_step().unwrap() {
+    let mut storage = open_disk(&disk).unwrap();
+    let mut new_blocks = model.blocks[600..].iter();
+    for step_index in 0.. {
+        if step_index % 8 == 0
+            && let Some(block) = new_blocks.next()
+        {
+            storage.log_store.append(block).and(storage.log_store.sync()).unwrap();
+        }
+        if !storage.maintenance.run_step().unwrap() {
+            break;
+        }
         let run_count = list_files(&disk, "index-").len();
-        assert!(run_count <= MAX_RUN_COUNT, "{run_count} runs");
+        // Merges are urgent above 24 runs. Each of up to 8 levels of both indexes adds one output.
+        assert!(run_count <= 24 + 16, "{run_count} runs");
     }
     model.check_intact(&storage.log_reader, 17);
 }
