@@ -12,9 +12,14 @@ pub struct Backoff {
 }
 
 impl Backoff {
-    /// Returns `base` times the factor, and doubles the factor.
+    /// Returns `base` times the factor.
+    pub fn get_delay(&self, base: Duration) -> Duration {
+        base * (1 << self.doubling_count)
+    }
+
+    /// Returns [`Self::get_delay`], and doubles the factor.
     pub fn take_delay(&mut self, base: Duration) -> Duration {
-        let delay = base * (1 << self.doubling_count);
+        let delay = self.get_delay(base);
         self.doubling_count = MAX_DOUBLING_COUNT.min(self.doubling_count + 1);
         delay
     }

@@ -3,7 +3,7 @@
 use crate::Timestamp;
 use rampart_types::{
     Batch, CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, DayCertificate,
-    ResumeState, Round,
+    EventId, Position, ResumeState, Round,
 };
 use std::sync::Arc;
 
@@ -48,6 +48,8 @@ pub enum LedgerReport {
     /// The log is durable up to this state, through `Certify` or catch-up. Consensus may now
     /// delete data below its GC round, and continues from it if it is ahead of consensus.
     Certified(Box<CertifiedState>),
+    /// The events of a block that catch-up appends, and the size of the log that ends with it.
+    Downloaded { event_ids: Vec<EventId>, log_size: Position },
     /// The certificate that this server's vertices carry from now on. `None` once the day has ended.
     DayCertificate(Option<Box<DayCertificate>>),
 }

@@ -14,6 +14,7 @@ mod log_damage;
 mod lost_disks;
 mod partial_batches;
 mod puppet;
+mod queues;
 mod restarts;
 mod round_trips;
 mod seeds;

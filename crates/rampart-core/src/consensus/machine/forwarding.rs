@@ -3,8 +3,8 @@
 use super::Consensus;
 use crate::consensus::common::{Admission, ForwardHeader};
 use crate::protocol::Payload;
-use rampart_types::{Batch, ServerIndex};
-use std::sync::Arc;
+use rampart_types::{Batch, Event, EventId, Position, ServerIndex};
+use std::{collections::BTreeSet, sync::Arc};
 
 impl Consensus {
     pub(super) fn handle_forward(
@@ -34,9 +34,24 @@ impl Consensus {
         let Self { view, effects, .. } = self;
         self.mempool.adjust_limits(view, effects, self.batches.get_unverified_bytes());
         let avoided = self.proposer.get_avoided();
+        self.forwarder.set_following(self.catch_up.is_following());
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
         let (unproposed_bytes, late_bytes) = self.forwarder.count_unproposed_bytes();
         self.mempool.update_admission(view, unproposed_bytes, late_bytes);
+    }
+
+    /// Releases the own events among the downloaded `event_ids`, which no commit delivers, and those that
+    /// have expired at `log_size`.
+    pub(super) fn release_downloaded(&mut self, event_ids: Vec<EventId>, log_size: Position) {
+        if !self.mempool.has_own_events() && !self.forwarder.is_busy() {
+            return;
+        }
+        let ids = BTreeSet::from_iter(event_ids);
+        let is_released = |event: &Event| {
+            ids.contains(&event.get_id()) || event.get_header().expiry_position <= log_size
+        };
+        self.mempool.release_events(is_released);
+        self.forwarder.release_events(is_released);
     }
 
     pub(super) fn retry_late_forwards(&mut self) {

@@ -33,6 +33,9 @@ impl Consensus {
             ConsensusInput::Ledger(LedgerReport::Certified(state)) => {
                 self.advance_to_stored(&state)
             }
+            ConsensusInput::Ledger(LedgerReport::Downloaded { event_ids, log_size }) => {
+                self.release_downloaded(event_ids, log_size)
+            }
             ConsensusInput::Ledger(LedgerReport::DayCertificate(certificate)) => {
                 self.proposer.set_day_certificate(certificate)
             }

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use event_queue::EventQueue;
 use own_batches::OwnBatches;
 use rampart_types::{
-    Batch, BatchHeader, CommitIndex, Federation, MAX_EVENT_BYTES, Round, VerifiedEvent,
+    Batch, BatchHeader, CommitIndex, Event, Federation, MAX_EVENT_BYTES, Round, VerifiedEvent,
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -60,6 +60,7 @@ pub struct Mempool {
     priority_bucket: TokenBucket,
     own_batches: OwnBatches,
     controller: BatchController,
+    gc_depth: u64,
 }
 
 impl Mempool {
@@ -73,6 +74,7 @@ impl Mempool {
             priority_bucket: TokenBucket::new(0.0),
             own_batches: OwnBatches::default(),
             controller: BatchController::new(config, federation),
+            gc_depth: federation.get_parameters().gc_depth,
         }
     }
 
@@ -350,6 +352,17 @@ impl Mempool {
         self.controller.observe_ordered(commit_index, header);
     }
 
+    /// Returns whether events of this server's clients may be queued or in unordered own batches.
+    pub fn has_own_events(&self) -> bool {
+        self.get_own_bytes() > 0 || !self.own_batches.is_empty()
+    }
+
+    /// Gives up the responsibility for the own events that `is_released` accepts.
+    pub fn release_events(&mut self, is_released: impl Fn(&Event) -> bool) {
+        self.queues.iter_mut().for_each(|queue| queue.remove_events(&is_released));
+        self.own_batches.remove_events(is_released);
+    }
+
     /// Records that a commit has been ordered at `now`.
     pub fn observe_commit(&mut self, now: Timestamp) {
         self.controller.observe_commit(now);
@@ -366,7 +379,8 @@ impl Mempool {
     /// events are also queued once more, as overdue ones, which go to relays.
     pub fn expire_batches(&mut self, gc_round: Round) {
         let to_queued = |event| QueuedEvent { event, admitted_at: Timestamp::ZERO };
-        let events = self.own_batches.expire_proposals(gc_round).into_iter().map(to_queued);
+        let events =
+            self.own_batches.expire_proposals(gc_round, self.gc_depth).into_iter().map(to_queued);
         self.queues[Attempt::Retry as usize].insert_all(events);
     }
 

@@ -13,6 +13,10 @@ struct OwnBatch {
     /// The round of the latest proposal, or `None` once that has passed the GC round.
     round: Option<Round>,
     expiry_count: u32,
+    /// The GC round at the latest expiry.
+    expiry_round: Round,
+    /// Whether `own_events` have been queued again, for relays.
+    is_copied: bool,
     /// The events of this server's clients that no ordered own batch holds. The origins of relayed
     /// events retry those themselves.
     own_events: Vec<Event>,
@@ -25,6 +29,10 @@ pub(super) struct OwnBatches {
 }
 
 impl OwnBatches {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     /// Records the first proposal of `batch`, whose first `relayed_bytes` are relayed events.
     pub fn add_batch(&mut self, round: Round, batch: Arc<Batch>, relayed_bytes: usize) {
         let mut byte_count = 0;
@@ -33,14 +41,19 @@ impl OwnBatches {
             byte_count <= relayed_bytes
         };
         let own_events = batch.events.iter().skip_while(is_relayed).cloned().collect();
-        self.batches.push_back(OwnBatch { batch, round: Some(round), expiry_count: 0, own_events });
+        self.batches.push_back(OwnBatch {
+            batch,
+            round: Some(round),
+            expiry_count: 0,
+            expiry_round: Round(0),
+            is_copied: false,
+            own_events,
+        });
     }
 
     /// Removes an ordered batch, and returns those of its events that have been queued again.
     pub fn remove_batch(&mut self, header: BatchHeader) -> BTreeSet<Bytes> {
-        let is_copied = |own: &&OwnBatch| {
-            own.batch.header == header && own.expiry_count >= FORWARDING_EXPIRY_COUNT
-        };
+        let is_copied = |own: &&OwnBatch| own.batch.header == header && own.is_copied;
         let events = self.batches.iter().filter(is_copied).flat_map(|own| &own.own_events);
         let copies: BTreeSet<_> = events.map(|event| event.as_bytes().clone()).collect();
         self.batches.retain(|own| own.batch.header != header);
@@ -48,6 +61,11 @@ impl OwnBatches {
             own.own_events.retain(|event| !copies.contains(event.as_bytes()));
         }
         copies
+    }
+
+    /// Keeps the events that `is_removed` accepts from being queued again.
+    pub fn remove_events(&mut self, is_removed: impl Fn(&Event) -> bool) {
+        self.batches.iter_mut().for_each(|own| own.own_events.retain(|event| !is_removed(event)));
     }
 
     /// Iterates over the proposals above the GC round.
@@ -72,15 +90,19 @@ impl OwnBatches {
         own.round.map(|_| own.batch.clone())
     }
 
-    /// Ends the proposals at or below `gc_round`, and returns the events to forward.
-    pub fn expire_proposals(&mut self, gc_round: Round) -> Vec<Event> {
+    /// Ends the proposals at or below `gc_round`, and returns the events to forward. A wait of
+    /// `gc_depth` rounds for another proposal counts as its expiry, because it may never come.
+    pub fn expire_proposals(&mut self, gc_round: Round, gc_depth: u64) -> Vec<Event> {
         let mut forwarded_events = Vec::new();
         for own in &mut self.batches {
             if own.round.take_if(|round| *round <= gc_round).is_some() {
                 own.expiry_count = own.expiry_count.saturating_add(1);
-                if own.expiry_count == FORWARDING_EXPIRY_COUNT {
-                    forwarded_events.extend_from_slice(&own.own_events);
-                }
+                own.expiry_round = gc_round;
+            }
+            let is_overdue = own.expiry_count >= FORWARDING_EXPIRY_COUNT
+                || own.round.is_none() && gc_round >= own.expiry_round + gc_depth;
+            if is_overdue && !std::mem::replace(&mut own.is_copied, true) {
+                forwarded_events.extend_from_slice(&own.own_events);
             }
         }
         forwarded_events

@@ -1,21 +1,27 @@
 //! Spreads the events that exceed this server's batches over the batches of its peers.
 //!
 //! The origin stays responsible: it watches for the relay's batch, its acknowledgements and its
-//! delivery, and takes the events back if one of them is late.
+//! delivery, and takes the events back if one of them is late. While it follows the log (R4) it sees
+//! none of those, so it waits for the events in its download.
 
 use super::forward::{Forward, Progress, find_settled_round};
 use super::relay_table::{FORWARDS_PER_ROUND, REUSE_ROUNDS, RelayTable, get_forwarding_round};
 use crate::consensus::common::{Effects, View};
 use crate::consensus::mempool::{Attempt, Mempool, QueuedEvent, RecentBytes};
 use crate::protocol::{ConsensusMessage, Payload};
-use rampart_types::{Batch, Committee, Round, ServerIndex, ServerSet};
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use crate::{Timestamp, link::Backoff};
+use rampart_types::{Batch, Committee, Event, Round, ServerIndex, ServerSet};
+use rand::Rng;
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 /// The age, in rounds, at which events are forwarded although they would fit an own batch.
 const OVERDUE_ROUNDS: u32 = 2;
 /// The rounds that a relay gets in addition while this server's own batches are late too. The cause
 /// is then probably general, and retries would add duplicates to it.
 const CONGESTION_TIMEOUT_ROUNDS: u64 = 10;
+/// The time in which a relay gets events saved (P4). A following origin adds three round trips, for
+/// the forward, the certificate and the download.
+const FOLLOWING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A relay and a forward ID.
 type ForwardKey = (ServerIndex, u64);
@@ -49,6 +55,11 @@ pub struct Forwarder {
     proposed: RecentBytes,
     returned: RecentBytes,
     unproposed: UnproposedBytes,
+    /// Whether this server follows the log.
+    is_following: bool,
+    /// Doubles its timeout while the download brings none of its events, as when it is far behind.
+    following_backoff: Backoff,
+    backed_off_at: Timestamp,
 }
 
 impl Forwarder {
@@ -61,6 +72,17 @@ impl Forwarder {
             proposed: RecentBytes::default(),
             returned: RecentBytes::default(),
             unproposed: UnproposedBytes::default(),
+            is_following: false,
+            following_backoff: Backoff::default(),
+            backed_off_at: Timestamp::ZERO,
+        }
+    }
+
+    /// Records whether this server follows the log, so that it has no current DAG and proposes nothing.
+    pub fn set_following(&mut self, is_following: bool) {
+        self.is_following = is_following;
+        if !is_following {
+            self.following_backoff = Backoff::default();
         }
     }
 
@@ -82,13 +104,16 @@ impl Forwarder {
         self.proposed.expire_samples(cutoff);
         self.returned.expire_samples(cutoff);
         if mempool.get_own_bytes() == 0
-            || view.timing.is_stalled(view.now)
+            || view.timing.is_stalled(view.now) && !self.is_following
             || self.are_relays_full()
         {
             return;
         }
         let round = view.get_base_round();
-        let proposers = view.dag.get_authors(round) | view.dag.get_authors(round - 1);
+        let proposers = match self.is_following {
+            true => view.get_other_servers(),
+            false => view.dag.get_authors(round) | view.dag.get_authors(round - 1),
+        };
         let candidates = (proposers & view.peers.get_reachable()) - avoided;
         for attempt in [Attempt::Retry, Attempt::First] {
             while let Some((index, queued)) = self.find_excess(view, mempool, attempt)
@@ -125,8 +150,8 @@ impl Forwarder {
     ) -> Option<(usize, &'a QueuedEvent)> {
         let round_bytes = self.relays.get_round_bytes();
         if attempt == Attempt::Retry {
-            return mempool
-                .find_event(attempt, mempool.get_next_batch_bytes(view).min(round_bytes));
+            let kept_bytes = if self.is_following { 0 } else { mempool.get_next_batch_bytes(view) };
+            return mempool.find_event(attempt, kept_bytes.min(round_bytes));
         }
         let cutoff = view.now.saturating_sub(get_forwarding_round(view) * OVERDUE_ROUNDS);
         let is_excess = mempool.get_own_bytes() > round_bytes * 2 / 3;
@@ -192,12 +217,30 @@ impl Forwarder {
     /// Releases the events that an ordered batch of `author` holds.
     pub fn observe_delivery(&mut self, author: ServerIndex, batch: &Batch) {
         let is_delivered = |_: &_, forward: &mut Forward| forward.is_contained_in(batch);
-        for (_, forward) in self.forwards.extract_if(get_keys(author), is_delivered) {
-            self.relays.observe_confirmation(author, forward.sent_at);
-            if forward.progress == Progress::Sent {
-                self.relays.observe_proposal(author, forward.size);
-                self.unproposed.remove_forward(&forward);
-            }
+        for (_, forward) in
+            self.forwards.extract_if(get_keys(author), is_delivered).collect::<Vec<_>>()
+        {
+            self.complete_forward(author, &forward);
+        }
+    }
+
+    /// Releases the events that `is_released` accepts.
+    pub fn release_events(&mut self, is_released: impl Fn(&Event) -> bool) {
+        let is_complete = |_: &_, forward: &mut Forward| {
+            forward.events.retain(|queued| !is_released(&queued.event));
+            forward.events.is_empty()
+        };
+        for ((relay, _), forward) in self.forwards.extract_if(.., is_complete).collect::<Vec<_>>() {
+            self.complete_forward(relay, &forward);
+            self.following_backoff = Backoff::default();
+        }
+    }
+
+    fn complete_forward(&mut self, relay: ServerIndex, forward: &Forward) {
+        self.relays.observe_confirmation(relay, forward.sent_at);
+        if forward.progress == Progress::Sent {
+            self.relays.observe_proposal(relay, forward.size);
+            self.unproposed.remove_forward(forward);
         }
     }
 
@@ -218,6 +261,10 @@ impl Forwarder {
         let stored_round = stored_round - extra_rounds;
         let quorum = view.get_committee().get_quorum();
         let is_late = |(relay, _): &ForwardKey, forward: &mut Forward| {
+            if self.is_following {
+                let timeout = FOLLOWING_TIMEOUT + view.peers.get_bounded_round_trip(*relay) * 3;
+                return view.now >= forward.sent_at + self.following_backoff.get_delay(timeout);
+            }
             if let Progress::Proposed(round) = forward.progress
                 && view.dag.count_acknowledgers(round, *relay) >= quorum
             {
@@ -233,8 +280,14 @@ impl Forwarder {
             effects.counters.forward_retry_count += 1;
             let sent_at = forward.sent_at;
             self.take_back(view, mempool, relay, forward);
-            // If its own batches expire too, this server is the slow one.
-            if mempool.iter_expired_batches().next().is_none() {
+            if self.is_following && sent_at >= self.backed_off_at {
+                self.following_backoff.take_delay(FOLLOWING_TIMEOUT);
+                self.backed_off_at = view.now;
+            }
+            // If it follows the log or its own batches expire too, this server is the slow one.
+            if self.is_following || mempool.iter_expired_batches().next().is_some() {
+                self.relays.set_rank(relay, effects.random.next_u64());
+            } else {
                 self.relays.observe_failure(view, relay, sent_at);
             }
         }

@@ -146,6 +146,12 @@ impl RelayTable {
         }
     }
 
+    /// Moves `relay` to `rank` in the order, so that retries do not circulate among the same relays
+    /// while their timeouts count as no failures.
+    pub fn set_rank(&mut self, relay: ServerIndex, rank: u64) {
+        self.records[relay.as_usize()].rank = rank;
+    }
+
     /// Returns the best of `candidates` for a forward that starts with an event of `event_bytes`,
     /// and the size limit of that forward.
     ///

@@ -6,9 +6,11 @@ use super::{ChunkResult, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, MAX_CHUNKS_PER_SYNC};
 use crate::ledger::{HaltReason, LedgerConfig, StoreError};
-use crate::protocol::{DataRequest, LogChunk, PositionRange};
+use crate::protocol::{DataRequest, LedgerReport, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
-use rampart_types::{CertifiedState, CommitCertificate, CommitIndex, Position, ServerIndex};
+use rampart_types::{
+    CertifiedState, CommitCertificate, CommitIndex, Entry, Event, Position, ServerIndex,
+};
 use std::collections::BTreeMap;
 
 /// The limit on verified states that wait for their entries. The highest are dropped.
@@ -185,7 +187,12 @@ impl CatchUp {
             {
                 let state = entry.remove();
                 if can_end_block(log, &state)? {
-                    log.append_downloaded(download.take_block(state))?;
+                    let block = download.take_block(state);
+                    let events = block.entries.iter().filter_map(Entry::get_event);
+                    let event_ids = events.map(Event::get_id).collect();
+                    log.append_downloaded(block)?;
+                    let log_size = log.get_head().log_size;
+                    effects.send_report(LedgerReport::Downloaded { event_ids, log_size });
                 }
             }
             let Some(state) = download.verify_next_chunk(sources, effects) else { return Ok(()) };
