@@ -93,6 +93,11 @@ impl Consensus {
                 self.receive_ancestry(sender, vertex, &parent_digests)
             }
             ConsensusMessage::Tips(tips) => {
+                // A stalled peer waits for the next quorum, which the idle interval must not delay.
+                let next_round = self.view.dag.get_quorum_round() + 1;
+                if tips.iter().any(|tip| tip.round >= next_round) {
+                    self.active_until = self.active_until.max(next_round);
+                }
                 self.synchronizer.receive_tips(&self.view, &mut self.effects, sender, &tips)
             }
             ConsensusMessage::Equivocation(versions) => self.receive_proof(sender, &versions),
