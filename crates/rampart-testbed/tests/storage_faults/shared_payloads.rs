@@ -244,3 +244,20 @@ fn bytes_in_the_payload_store_make_a_snapshot_due() {
     model.append_blocks(&mut open_disk(&disk).unwrap());
     assert_eq!(list_files(&disk, "snapshot").len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue K22")]
+fn batches_that_are_never_ordered_leave_the_disk_after_their_rounds() {
+    let disk = create_disk();
+    let mut storage = open_disk(&disk).unwrap();
+    let batch = build_unordered_batch(16 << 10);
+    for round in 1..=200 {
+        storage.wal.write(&build_write(round, [batch.clone()])).unwrap();
+        while storage.maintenance.run_step().unwrap() {}
+    }
+    let batch_count = sum_lengths(&disk, "payload-") / batch.len() as u64;
+    assert!(
+        batch_count <= 4 * RETAINED_ROUND_COUNT,
+        "known issue K22: the payload store keeps {batch_count} of 200 batches that no entry refers to"
+    );
+}
