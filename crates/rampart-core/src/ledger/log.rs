@@ -299,6 +299,11 @@ impl Log {
             .unwrap_or(HaltReason::Fork { commit_index, position, proof: None })
     }
 
+    /// Returns whether [`Self::stop_execution`] has not been called.
+    pub fn is_executing(&self) -> bool {
+        self.is_executing
+    }
+
     /// Drops the commits without a certificate. No commit may be enqueued afterwards.
     pub fn stop_execution(&mut self) {
         self.is_executing = false;

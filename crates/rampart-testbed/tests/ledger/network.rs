@@ -292,6 +292,7 @@ impl Network {
                 process.served_blocks.push(served);
             }
             LedgerOutput::Status(status) => process.status = *status,
+            LedgerOutput::Report(LedgerReport::Downloaded { .. }) => {}
             LedgerOutput::Halted(reason) => process.halt_reason = Some(reason),
         }
     }

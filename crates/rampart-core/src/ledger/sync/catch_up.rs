@@ -191,8 +191,10 @@ impl CatchUp {
                     let events = block.entries.iter().filter_map(Entry::get_event);
                     let event_ids = events.map(Event::get_id).collect();
                     log.append_downloaded(block)?;
-                    let log_size = log.get_head().log_size;
-                    effects.send_report(LedgerReport::Downloaded { event_ids, log_size });
+                    if log.is_executing() {
+                        let log_size = log.get_head().log_size;
+                        effects.send_report(LedgerReport::Downloaded { event_ids, log_size });
+                    }
                 }
             }
             let Some(state) = download.verify_next_chunk(sources, effects) else { return Ok(()) };
