@@ -255,8 +255,9 @@ impl Config {
             config.round_interval * ConsensusConfig::DEFAULT_MAX_ROUND_INTERVAL_FACTOR,
             Duration::from_millis,
         );
-        config.upload_bytes_per_second =
-            self.upload_bytes_per_second.unwrap_or(config.upload_bytes_per_second);
+        if let Some(bytes_per_second) = self.upload_bytes_per_second {
+            config.set_upload_rate(committee, bytes_per_second);
+        }
         config.federation_link_bytes_per_second = self.federation_link_bytes_per_second;
         config.verification_job_count = self.get_worker_thread_count();
         let scale = config.verification_job_count.max(VERIFICATION_REFERENCE_CORE_COUNT);

@@ -9,7 +9,6 @@ use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 
 const SERVER_COUNTS: [usize; 12] = [4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 10];
-const DEFAULT_UPLOAD_BYTES_PER_SECOND: u64 = 25_000_000;
 const SLOW_UPLOAD_BYTES_PER_SECOND: [u64; 4] = [400_000, 625_000, 1_250_000, 2_500_000];
 
 /// A fault of at most `f` servers, which lasts for a whole [`Phase`].
@@ -100,17 +99,16 @@ impl Scenario {
             let round_interval =
                 if has_own_interval { draw_interval(random) } else { usual_interval };
             let is_slow = random.random_bool(slow_probability);
-            let config = ConsensusConfig {
+            let mut config = ConsensusConfig {
                 round_interval,
                 idle_round_interval: defaults.idle_round_interval.max(round_interval),
                 max_round_interval: round_interval * choose(random, &[0, 2, 2, 2]),
-                upload_bytes_per_second: match is_slow {
-                    true => slow_rate,
-                    false => DEFAULT_UPLOAD_BYTES_PER_SECOND,
-                },
                 federation_link_bytes_per_second: federation_rate,
                 ..defaults.clone()
             };
+            if is_slow {
+                config.set_upload_rate(self.committee, slow_rate);
+            }
             self.server_configs.insert(server, config);
         }
     }

@@ -1,10 +1,11 @@
-//! Admitted events leave their queue whatever their server waits for.
+//! Events and messages leave their queues whatever their server waits for, and whatever its settings.
 
 use crate::distance::create_nearby_scenario;
 use crate::support::*;
+use rampart_core::link::compute_wire_bytes;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, MessageClass, Simulation};
-use rampart_types::ServerIndex;
+use rampart_types::{ServerIndex, encode};
 use std::time::Duration;
 
 /// Server 0 exchanges no vertex, so it follows the log for the rest of the run.
@@ -65,4 +66,23 @@ fn an_event_does_not_wait_for_the_idle_interval_of_other_servers() -> TestResult
         assert!(latency < Duration::from_secs(2), "an event took {latency:?}");
     }
     Ok(())
+}
+
+#[test]
+fn peers_lengthen_their_rounds_until_the_traffic_of_a_slow_server_fits_its_uplink() -> TestResult {
+    let mut scenario = create_nearby_scenario(4, 0, &[]);
+    let mut config = scenario.consensus_config.clone();
+    config.set_upload_rate(scenario.committee, 100_000);
+    scenario.server_configs.insert(ServerIndex(0), config);
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(Duration::from_secs(3))?;
+    simulation.record_messages();
+    simulation.run_for(Duration::from_secs(5))?;
+    let messages = simulation.get_sent_messages().iter().filter(|it| it.sender == ServerIndex(0));
+    let control_bytes: usize = messages
+        .filter(|sent| !sent.message.is_bulk())
+        .map(|sent| compute_wire_bytes(encode(&sent.message).len()) * sent.recipients.len())
+        .sum();
+    assert!(control_bytes <= 5 * 45_000, "{control_bytes} bytes of control messages in 5 s");
+    save_event(&mut simulation, 0)
 }

@@ -5,7 +5,7 @@ use super::verification_job::{VerificationJob, VerificationResult};
 use crate::protocol::{
     ConsensusMessage, Envelope, Equivocation, LedgerReport, LedgerRequest, PendingWrite, WalRecord,
 };
-use crate::{LinkEvent, Timestamp};
+use crate::{LinkEvent, Timestamp, link::compute_min_round_interval};
 use rampart_types::{
     BatchHeader, CommitIndex, Committee, Round, ServerIndex, ServerSet, VerifiedEvent,
 };
@@ -24,6 +24,8 @@ pub struct ConsensusConfig {
     pub max_round_interval: Duration,
     /// The capacity of this server's uplink. Events that do not fit it are forwarded to peers.
     pub upload_bytes_per_second: u64,
+    /// The shortest round whose control messages fit that uplink. Peers are asked to allow for it (V4).
+    pub uplink_round_interval: Duration,
     /// The link rate from which the author rate follows, in place of the one that genesis implies.
     pub federation_link_bytes_per_second: Option<u64>,
     /// The number of verification jobs that the driver runs in parallel.
@@ -54,6 +56,7 @@ impl ConsensusConfig {
             idle_round_interval: round_interval.max(Duration::from_millis(200)),
             max_round_interval: round_interval * Self::DEFAULT_MAX_ROUND_INTERVAL_FACTOR,
             upload_bytes_per_second: 25_000_000,
+            uplink_round_interval: Duration::ZERO,
             federation_link_bytes_per_second: None,
             verification_job_count: 1,
             verification_load_percent: 50,
@@ -61,6 +64,13 @@ impl ConsensusConfig {
             write_ahead_bytes: 512 << 10,
             twin_limit_percent: 100,
         }
+    }
+
+    /// Sets [`Self::upload_bytes_per_second`], and the [`Self::uplink_round_interval`] that follows.
+    pub fn set_upload_rate(&mut self, committee: Committee, bytes_per_second: u64) {
+        self.upload_bytes_per_second = bytes_per_second;
+        self.uplink_round_interval =
+            compute_min_round_interval(committee.get_size() - 1, bytes_per_second);
     }
 
     /// Returns [`Self::twin_limit_percent`] of `byte_count`.

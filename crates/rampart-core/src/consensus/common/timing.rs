@@ -130,6 +130,12 @@ impl Timing {
             .min(MAX_DISTANCE_INTERVAL);
     }
 
+    /// Returns the delay for which [`Self::set_peer_delays`] of a peer selects rounds that fit this
+    /// server's uplink.
+    pub fn get_uplink_delay(&self) -> Duration {
+        self.config.uplink_round_interval * PENDING_WINDOW_ROUNDS as u32 / MIN_ROUND_TRIPS_IN_WINDOW
+    }
+
     /// Returns when the quorum round last increased.
     pub fn get_round_advanced_at(&self) -> Timestamp {
         self.round_advanced_at

@@ -24,8 +24,10 @@ impl SlowDisks {
     }
 
     /// Reports `write_duration` to all peers while it exceeds the configured round interval, and
-    /// zero once afterwards.
+    /// zero once afterwards. A slow uplink is reported as the duration that has the same effect.
     pub fn send_report(&mut self, view: &View, effects: &mut Effects, write_duration: Duration) {
+        let write_duration =
+            write_duration.max(view.timing.get_uplink_delay() / DELAYING_WRITE_COUNT);
         let is_slow = write_duration > view.timing.get_config().round_interval;
         if std::mem::replace(&mut self.has_reported, is_slow) || is_slow {
             let duration = if is_slow { write_duration } else { Duration::ZERO };

@@ -13,7 +13,7 @@ mod request_queue;
 mod tests;
 
 pub use lane::{Lane, MAX_CONTROL_MESSAGE_BYTES, OutgoingMessage, Segment};
-pub use pacer::{compute_wire_bytes, count_packets};
+pub use pacer::{compute_min_round_interval, compute_wire_bytes, count_packets};
 pub use request_queue::{MAX_BATCH_REQUEST_COUNT, MAX_QUEUED_REQUEST_COUNT};
 
 use super::TokenBucket;

@@ -11,6 +11,15 @@ const PACKET_PAYLOAD_BYTES: usize = 1448;
 const PACKET_OVERHEAD_BYTES: usize = 90;
 /// The uplink time of the largest burst, which bounds the wait of a vertex in a router's queue.
 pub(super) const MIN_BURST_DURATION: Duration = Duration::from_millis(25);
+/// The control messages of one round for one peer, with their packet headers: a vertex, a share, an
+/// aggregate and occasional requests.
+const CONTROL_BYTES_PER_ROUND: usize = 1024;
+
+/// Returns the shortest round whose control messages for `peer_count` peers fit half of the paced rate.
+pub fn compute_min_round_interval(peer_count: usize, upload_bytes_per_second: u64) -> Duration {
+    let bytes_per_second = upload_bytes_per_second.max(1) as f64 * PACED_SHARE_OF_UPLINK / 2.0;
+    Duration::from_secs_f64((peer_count * CONTROL_BYTES_PER_ROUND) as f64 / bytes_per_second)
+}
 
 /// Returns the number of packets that carry a write of `byte_count` bytes.
 pub fn count_packets(byte_count: usize) -> usize {

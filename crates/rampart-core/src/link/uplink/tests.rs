@@ -427,3 +427,19 @@ fn only_the_newest_certificate_request_of_a_peer_is_answered() {
     assert!(matches!(requests[..],
         [Message::Consensus(ConsensusMessage::CertificateRequest { certified_index })] if certified_index.0 == 100));
 }
+
+/// Peers lengthen their rounds for a slow uplink only up to [`ROUND_INTERVAL`].
+#[test]
+#[should_panic(expected = "known issue daemon/07")]
+fn the_vertices_of_the_longest_granted_rounds_stay_within_any_valid_uplink() {
+    let mut driver = Driver::with_rate(100_000);
+    for _ in 0..50 {
+        let vertices = [build_message(TrafficClass::Control, VERTEX_BYTES)];
+        driver.scheduler.push_messages(driver.now, build_set(1..400), &vertices);
+        driver.run_for(ROUND_INTERVAL);
+    }
+    let byte_count =
+        driver.writes.iter().map(|write| write.segments.len() * VERTEX_BYTES).sum::<usize>();
+    let bytes_per_second = byte_count as f64 / driver.now.as_secs_f64();
+    assert!(bytes_per_second <= 90_000.0, "known issue daemon/07: {bytes_per_second} B/s");
+}
