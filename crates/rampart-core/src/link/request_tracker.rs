@@ -38,14 +38,14 @@ pub struct RequestPolicy {
 
 impl RequestPolicy {
     /// Replies are late on a congested downlink, and every further request makes them later.
-    fn adapt_to_congestion(&self, peers: &PeerTable, server_count: usize) -> Self {
+    fn adapt_to_congestion(&self, peers: &PeerTable, max_count: usize) -> Self {
         if !peers.is_downlink_congested() {
             return self.clone();
         }
         Self {
             timeout: self.timeout + CONGESTION_DELAY,
             fan_out: 1..=1,
-            max_outstanding_count: self.max_outstanding_count.min(server_count / 4 + 1),
+            max_outstanding_count: self.max_outstanding_count.min(max_count),
             ..*self
         }
     }
@@ -82,6 +82,8 @@ pub struct RequestTracker<Key> {
     /// The items whose next attempt is due.
     ready_keys: BTreeSet<Key>,
     outstanding_count: usize,
+    /// The limit on `outstanding_count` while the downlink is congested.
+    max_congested_count: usize,
     sources: Vec<Source>,
     timeout_count: u64,
     /// The longest time for which an item without a free source is not examined, and the shortest
@@ -99,6 +101,7 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             deadlines: BTreeSet::new(),
             ready_keys: BTreeSet::new(),
             outstanding_count: 0,
+            max_congested_count: committee.get_size() / 4 + 1,
             sources: vec![source; committee.get_size()],
             timeout_count: 0,
             idle_factor: 1,
@@ -111,6 +114,11 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
     /// rarely asked again, because it has probably queued the request and would answer both.
     pub fn with_reported_sources(self) -> Self {
         Self { idle_factor: 16, ..self }
+    }
+
+    /// For small items: allows `factor` times as many outstanding attempts on a congested downlink.
+    pub fn with_congestion_factor(self, factor: usize) -> Self {
+        Self { max_congested_count: self.max_congested_count * factor, ..self }
     }
 
     /// Requests `key` from `due_at` on, until it is removed. For a tracked key, it only brings
@@ -211,7 +219,7 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         mut get_sources: impl FnMut(Key) -> ServerSet,
     ) -> Vec<(ServerIndex, Key)> {
         self.expire_deadlines(now);
-        let policy = &policy.adapt_to_congestion(peers, self.sources.len());
+        let policy = &policy.adapt_to_congestion(peers, self.max_congested_count);
         let (mut requests, mut costs) = (Vec::new(), None);
         let idle_duration = policy.timeout / 2 * self.idle_factor;
         while self.outstanding_count < policy.max_outstanding_count

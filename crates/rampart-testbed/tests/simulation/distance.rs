@@ -163,6 +163,35 @@ fn a_distant_server_leaves_the_download_after_a_pause() -> TestResult {
     Ok(())
 }
 
+/// Returns `scenario` after [`DISTANT_SERVER`] has been paused for several `gc_depth` and has returned.
+fn return_after_absence(mut scenario: Scenario, round_trip_ms: u64) -> TestResult<Simulation> {
+    scenario.load.events_per_second = 60.0;
+    let mut simulation = start_with_distance(scenario, round_trip_ms)?;
+    simulation.pause_server(DISTANT_SERVER);
+    simulation.run_for(Duration::from_secs(20))?;
+    simulation.resume_server(DISTANT_SERVER);
+    Ok(simulation)
+}
+
+#[test]
+fn a_distant_server_returns_while_every_quorum_contains_twins() -> TestResult {
+    for (server_count, liar_count, round_trip_ms) in [(4, 1, 100), (4, 1, 1000), (7, 2, 400)] {
+        let scenario = create_nearby_scenario(server_count, liar_count, &[Behaviour::Equivocate]);
+        let mut simulation = return_after_absence(scenario, round_trip_ms)?;
+        simulation.run_for(Duration::from_millis(round_trip_ms * 20))?;
+        assert_participation(&mut simulation, &format!("{round_trip_ms} ms"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_distant_server_returns_with_f_cut_links() -> TestResult {
+    let mut simulation = return_after_absence(create_nearby_scenario(7, 0, &[]), 400)?;
+    simulation.add_rule(LinkRule::new(build_set([0]), build_set(1..3), LinkEffect::Disconnect));
+    simulation.run_for(Duration::from_secs(8))?;
+    assert_participation(&mut simulation, "400 ms")
+}
+
 #[test]
 fn a_server_with_a_round_trip_of_a_second_participates() -> TestResult {
     let mut simulation = start_with_distance(create_nearby_scenario(4, 0, &[]), 1000)?;

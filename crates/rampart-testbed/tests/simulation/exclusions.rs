@@ -4,7 +4,9 @@ use crate::distance::{create_nearby_scenario, measure_longest_pause};
 use crate::support::*;
 use rampart_core::protocol::Message;
 use rampart_testbed::byzantine::Behaviour;
-use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
+use rampart_testbed::simulator::{
+    CrashKind, LinkEffect, LinkRule, Scenario, Simulation, run_scenario,
+};
 use rampart_types::ServerIndex;
 use std::time::Duration;
 
@@ -54,5 +56,12 @@ fn rounds_wait_only_once_for_a_frozen_server() -> TestResult {
     simulation.run_for(Duration::from_secs(6))?;
     let pause = measure_longest_pause(&mut simulation, 1, 10)?;
     assert!(pause < Duration::from_secs(1), "{pause:?}");
+    Ok(())
+}
+
+/// One liar equivocates, and another references its twins in every round.
+#[test]
+fn a_lagging_server_proposes_again_under_endless_twins() -> TestResult {
+    run_scenario(Scenario::draw(50_719_667, None))?;
     Ok(())
 }

@@ -430,8 +430,14 @@ impl Dag {
             return vertices.matches_first_versions(group);
         }
         substitutes.iter().all(|id| self.find_node(id).is_some())
-            && hash_parents(&vertices.collect_digests(&group.parents, substitutes))
-                == group.parents_digest
+            && self.matches_hash(round, group, substitutes)
+    }
+
+    /// Like [`Self::matches_group`] for a group whose authors all have a version, but `substitutes`
+    /// need not be accepted.
+    pub fn matches_hash(&self, round: Round, group: &EdgeGroup, substitutes: &[VertexId]) -> bool {
+        let digests = self.get_referenced_round(round).collect_digests(&group.parents, substitutes);
+        hash_parents(&digests) == group.parents_digest
     }
 
     /// Returns whether `node` was accepted only because the floor had passed an edge group that does

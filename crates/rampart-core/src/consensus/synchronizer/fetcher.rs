@@ -85,7 +85,10 @@ impl Fetcher {
     /// Starts without requests. `seed` is random.
     pub fn new(committee: Committee, seed: u64) -> Self {
         Self {
-            dependencies: RequestTracker::new(committee, seed).with_reported_sources(),
+            // A download counts as congestion, and ends only if the fetcher outruns the new rounds.
+            dependencies: RequestTracker::new(committee, seed)
+                .with_reported_sources()
+                .with_congestion_factor(PENDING_WINDOW_ROUNDS as usize),
             claims: BTreeMap::new(),
             rounds: RequestTracker::new(committee, !seed),
             overdue_due_at: Timestamp::ZERO,
@@ -206,9 +209,13 @@ impl Fetcher {
                     if let Some(mut ids) = list_missing_twins(view, pending_set, pending, depth) {
                         self.twin_requests.entry(peer).or_default().retain_new(view, &mut ids);
                         request_versions(effects, peer, class, &ids);
-                    } else if let Some(request) =
-                        build_request(&view.dag, &pending.vertex, depth, effects.random.next_u64())
-                    {
+                    } else if let Some(request) = build_request(
+                        view,
+                        pending_set,
+                        &pending.vertex,
+                        depth,
+                        effects.random.next_u64(),
+                    ) {
                         let request = ConsensusMessage::ParentsRequest(request.into());
                         send_request(effects, peer, class, request);
                     }
@@ -271,6 +278,11 @@ impl Fetcher {
                 }
             }
         }
+    }
+
+    /// Returns the peers whose pending vertices reference the slot of `id`.
+    pub fn get_claimants(&self, id: &VertexId) -> ServerSet {
+        self.claims.get(&id.round).map_or(ServerSet::EMPTY, |it| it.sources.get_column(id.author))
     }
 
     /// Selects the rounds that are fetched whole, because `f + 1` authors are in the much higher

@@ -1,7 +1,7 @@
 //! Verifies received vertices and decides which of them to keep (V2, V3, V8).
 
 use super::allowance::Allowances;
-use super::fetcher::{Dependency, Fetcher, request_versions};
+use super::fetcher::{Dependency, Fetcher, ROUND_FETCH_LAG, request_versions};
 use super::parents::verify_differences;
 use super::pending::{PendingSet, PendingVertex};
 use super::version_check::UncheckedSlots;
@@ -88,10 +88,11 @@ impl Synchronizer {
             && self.allowances.has_balance(view, sender)
             && let Some(pending) = self.pending.get(&id)
             && pending.mismatches.get(&depth) == Some(&None)
-            && let Some(ids) = verify_differences(&view.dag, &pending.vertex, depth, differences)
+            && let Some(ids) =
+                verify_differences(view, &self.pending, &pending.vertex, depth, differences)
         {
             self.allowances.charge_parents(sender, id.round, ids.len());
-            self.pending.set_twin_parents(&id, depth, ids);
+            self.pending.set_twin_parents(&id, depth, Some(ids));
             self.fetcher.remove_dependency(Dependency::Twins(id, depth));
         }
     }
@@ -193,6 +194,34 @@ impl Synchronizer {
     ) {
         self.fetcher.update_suspended(view, effects, &mut self.pending, avoided);
         self.fetcher.update_rounds(view, &self.pending, network_round);
+        if network_round >= view.get_base_round() + ROUND_FETCH_LAG
+            && !view.get_excluded().is_empty()
+        {
+            self.prefetch_twins(view);
+        }
+    }
+
+    /// Checks the strong edges to excluded authors before those parents are accepted. A server that
+    /// found the twins of one round after the other would need several round trips for each round.
+    fn prefetch_twins(&mut self, view: &View) {
+        let excluded = view.get_excluded();
+        let ids: Vec<_> = (self.pending.iter_from(view.get_base_round() + 2))
+            .filter(|it| !(it.vertex.get_strong_parents() & excluded).is_empty())
+            .map(|it| it.vertex.get_id())
+            .collect();
+        for id in ids {
+            self.pending.add_probable_sources(&id, self.fetcher.get_claimants(&id));
+            let Some(pending) = self.pending.get(&id).filter(|it| it.is_unchecked()) else {
+                continue;
+            };
+            let suppliers = self.allowances.filter_suppliers(view, pending.sources);
+            let Some(supplier) = suppliers.iter().next() else { continue };
+            let twin_parents = verify_differences(view, &self.pending, &pending.vertex, 1, &[]);
+            if let Some(ids) = &twin_parents {
+                self.allowances.charge_parents(supplier, id.round, ids.len());
+            }
+            self.pending.set_twin_parents(&id, 1, twin_parents);
+        }
     }
 
     /// Returns the peers that may supply no more twins.

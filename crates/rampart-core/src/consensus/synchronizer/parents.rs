@@ -1,8 +1,10 @@
-//! Resolves an edge hash that does not match this server's first versions (V1).
+//! Resolves an edge hash that does not match the versions that this server assumes (V1).
 //!
-//! The request has a fingerprint of each first version, and the reply names the parents that differ.
+//! The request has a fingerprint of each assumed version, and the reply names the parents that differ.
 //! The edge hash confirms the reply, so a false one has no effect.
 
+use super::pending::PendingSet;
+use crate::consensus::common::View;
 use crate::consensus::dag::Dag;
 use crate::protocol::ParentsRequest;
 use rampart_types::{Digest, EdgeGroup, Round, ServerIndex, Vertex, VertexId, hash_parents};
@@ -12,26 +14,54 @@ fn find_group<'a>(dag: &Dag, vertex: &'a Vertex, depth: u16) -> Option<(Round, &
     dag.get_live_groups(vertex).find(|(_, group)| group.depth == depth)
 }
 
-/// Returns the request for the group of `vertex` at `depth`, all of whose authors have a version.
-pub fn build_request(dag: &Dag, vertex: &Vertex, depth: u16, salt: u64) -> Option<ParentsRequest> {
-    let (round, group) = find_group(dag, vertex, depth)?;
-    let digests = dag.get_round(round)?.collect_digests(&group.parents, &[]);
-    Some(ParentsRequest::new(vertex.get_id(), depth, &digests, salt))
+/// Returns for each parent in `group` its first version, or else a pending one, or else a zero digest.
+fn assume_parents(
+    dag: &Dag,
+    pending_set: &PendingSet,
+    (round, group): (Round, &EdgeGroup),
+) -> Vec<VertexId> {
+    let assume_parent = |author| {
+        let find_pending = || Some(&pending_set.find_version(round, author)?.vertex);
+        let vertex = dag.get_first_version(round, author).or_else(find_pending);
+        VertexId { round, author, digest: vertex.map(|it| *it.get_digest()).unwrap_or_default() }
+    };
+    group.parents.iter().map(assume_parent).collect()
 }
 
-/// Returns the IDs of `differences`, if they make the group of `vertex` at `depth` match its hash.
+fn list_digests(ids: &[VertexId]) -> Vec<[u8; 32]> {
+    ids.iter().map(|id| id.digest.0).collect()
+}
+
+/// Returns the request for the group of `vertex` at `depth`.
+pub fn build_request(
+    view: &View,
+    pending_set: &PendingSet,
+    vertex: &Vertex,
+    depth: u16,
+    salt: u64,
+) -> Option<ParentsRequest> {
+    let parents = assume_parents(&view.dag, pending_set, find_group(&view.dag, vertex, depth)?);
+    Some(ParentsRequest::new(vertex.get_id(), depth, &list_digests(&parents), salt))
+}
+
+/// If `differences` make the group of `vertex` at `depth` match its hash, returns its parents that
+/// may not be first versions: those differences, and the pending versions of excluded authors.
 pub fn verify_differences(
-    dag: &Dag,
+    view: &View,
+    pending_set: &PendingSet,
     vertex: &Vertex,
     depth: u16,
     differences: &[(ServerIndex, Digest)],
 ) -> Option<Vec<VertexId>> {
-    let (round, group) = find_group(dag, vertex, depth)?;
-    let ids: Vec<_> =
-        differences.iter().map(|&(author, digest)| VertexId { round, author, digest }).collect();
-    let is_valid = ids.is_sorted_by(|first, second| first.author < second.author)
-        && ids.iter().all(|id| group.parents.contains(id.author))
-        && hash_parents(&dag.get_round(round)?.collect_digests(&group.parents, &ids))
-            == group.parents_digest;
-    is_valid.then_some(ids)
+    let (round, group) = find_group(&view.dag, vertex, depth)?;
+    let mut parents = assume_parents(&view.dag, pending_set, (round, group));
+    let mut authors = view.get_excluded() - view.dag.get_authors(round);
+    for (author, digest) in differences {
+        let index = parents.binary_search_by_key(author, |id| id.author).ok()?;
+        parents[index].digest = *digest;
+        authors.insert(*author);
+    }
+    let is_valid = hash_parents(&list_digests(&parents)) == group.parents_digest;
+    parents.retain(|id| authors.contains(id.author));
+    is_valid.then_some(parents)
 }

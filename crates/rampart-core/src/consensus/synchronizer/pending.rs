@@ -26,7 +26,7 @@ pub struct PendingVertex {
     pub was_fetched: bool,
     pub received_at: Timestamp,
     /// The depths of the edge groups whose hash is not that of the first versions, each with its
-    /// other parents once they are known.
+    /// other parents once they are known. For a group that is not hashed yet, both are assumptions.
     pub mismatches: BTreeMap<u16, Option<Vec<VertexId>>>,
     /// The number of leading edge groups that have been hashed.
     hashed_group_count: usize,
@@ -60,6 +60,11 @@ impl PendingSet {
     pub fn get_authors(&self, rounds: Range<Round>) -> ServerSet {
         let [start, end] = [rounds.start, rounds.end].map(|it| get_lowest_id(it, ServerIndex(0)));
         self.vertices.range(start..end).map(|(id, _)| id.author).collect()
+    }
+
+    /// Iterates over the pending vertices from `round` on.
+    pub fn iter_from(&self, round: Round) -> impl Iterator<Item = &PendingVertex> {
+        self.vertices.range(get_lowest_id(round, ServerIndex(0))..).map(|(_, pending)| &**pending)
     }
 
     /// Returns any pending version of (`round`, `author`).
@@ -109,10 +114,15 @@ impl PendingSet {
         }
     }
 
-    /// Sets the verified `twin_parents` of the mismatched group of `id` at `depth`.
-    pub fn set_twin_parents(&mut self, id: &VertexId, depth: u16, twin_parents: Vec<VertexId>) {
+    /// Sets the verified `twin_parents` of the group of `id` at `depth`. With `None`, they are requested.
+    pub fn set_twin_parents(
+        &mut self,
+        id: &VertexId,
+        depth: u16,
+        twin_parents: Option<Vec<VertexId>>,
+    ) {
         if let Some(pending) = self.vertices.get_mut(id) {
-            pending.mismatches.insert(depth, Some(twin_parents));
+            pending.mismatches.insert(depth, twin_parents);
             pending.has_changed = true;
             self.triggered_ids.insert(*id);
         }
@@ -186,12 +196,23 @@ impl PendingVertex {
         self.mismatches.values().flatten().flatten()
     }
 
+    /// Returns whether no edge group has been compared with any versions.
+    pub fn is_unchecked(&self) -> bool {
+        self.hashed_group_count == 0 && self.mismatches.is_empty()
+    }
+
     fn try_resolve(&mut self, dag: &Dag) -> Result<(), Trigger> {
         for (round, group) in dag.get_live_groups(&self.vertex).skip(self.hashed_group_count) {
             if let Some(author) = (group.parents - dag.get_authors(round)).iter().next() {
                 return Err((round, Some(author)));
             }
-            if !dag.matches_group(round, group, &[]) {
+            let assumed = self.mismatches.get_mut(&group.depth);
+            if dag.matches_group(round, group, &[]) {
+                assumed.into_iter().for_each(|ids| *ids = Some(Vec::new()));
+            } else if !assumed
+                .and_then(|it| it.as_ref())
+                .is_some_and(|ids| dag.matches_hash(round, group, ids))
+            {
                 self.mismatches.insert(group.depth, None);
                 self.has_changed = true;
             }
