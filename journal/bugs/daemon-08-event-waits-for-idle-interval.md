@@ -8,6 +8,6 @@
 
 **Test.** `an_event_does_not_wait_for_the_idle_interval_of_other_servers`, in which an event took 59 s before.
 
-**Rerun.** RERUN
+**Rerun.** The case holds (one run, on busy cores): the slowest of 347 posts took 1.5 s.
 
 **Cost.** Such an event still waits for up to a stall timeout. A server with a much shorter idle interval than its peers now shortens their idle rounds to its stall timeout. A faulty one could already do more with tiny batches.

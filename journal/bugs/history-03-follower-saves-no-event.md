@@ -11,6 +11,6 @@ A relay that times out without blame gets a new random rank, so that a retry can
 
 **Test.** `a_server_that_follows_the_log_gets_its_events_saved_and_then_stops_forwarding`.
 
-**Rerun.** RERUN
+**Rerun.** The case holds (one run): all 69 admitted events were saved.
 
 **Cost.** The ledger copies 32 B for each downloaded event. A server that is far behind may get an event ordered several times, which takes one position. Not measured.

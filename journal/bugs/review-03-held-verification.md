@@ -12,6 +12,6 @@ without the fix too: 12 seeds took 8 to 11 s or 17 to 23 s.
 
 **Test.** `a_batch_is_verified_although_every_proposal_comes_before_its_due_time`.
 
-**Rerun.** RERUN
+**Rerun.** The case holds (one run): the slowest of 42 posts took 1.75 s, and no batch expired.
 
 **Cost.** None in rounds that keep their pace. An overtaken server acknowledges up to two rounds late.
