@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >
     api.md explains the behaviour and limits, and formats.md defines the signed bytes and the binary
-    media types. Every reply has the headers Rampart-Position, Rampart-Day and Rampart-State.
+    media types. Every reply, except to invalid HTTP/2, has the headers Rampart-Position, Rampart-Day
+    and Rampart-State.
 servers:
   - url: http://127.0.0.1:7101
 security: []
@@ -38,6 +39,7 @@ paths:
         "429":
           $ref: "#/components/responses/Error"
           description: A queue, the share of writes or an account quota is full
+        "431": { $ref: "#/components/responses/Error" }
         "503": { $ref: "#/components/responses/Error" }
   /v1/events/{id}:
     get:
@@ -248,7 +250,7 @@ components:
       content:
         application/json: { schema: { $ref: "#/components/schemas/PendingReply" } }
     Error:
-      description: An error. Statuses 408, 429 and 503 have Retry-After
+      description: An error. Statuses 408, 429 and 503 have Retry-After. Status 431 has the code too_large
       headers:
         Rampart-Position: { $ref: "#/components/headers/Position" }
         Rampart-Day: { $ref: "#/components/headers/Day" }

@@ -1,6 +1,7 @@
 //! The loops that carry inputs and outputs between the two machines, the disk and the network.
 
 use crate::clock::CpuWaitMeter;
+use crate::handle::count_submitted_bytes;
 use crate::health::StallDetector;
 use crate::mailbox::Mailbox;
 use crate::network::{Network, QueuedInput};
@@ -11,12 +12,12 @@ use anyhow::{Context as _, Result, anyhow};
 use prometheus_client::metrics::histogram::Histogram;
 use rampart_core::consensus::{ConsensusInput, ConsensusOutput, VerificationJob};
 use rampart_core::ledger::{HaltReason, JobKind, LedgerInput, LedgerJob, LedgerOutput};
-use rampart_core::protocol::{PendingWrite, WalRecord};
+use rampart_core::protocol::{LedgerRequest, PendingWrite, WalRecord};
 use rampart_core::{Machine, Timestamp};
 use rampart_storage::{LogMaintenance, Wal};
 use rampart_types::ServerSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
 
 const MAINTENANCE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -122,6 +123,8 @@ impl Drivers {
                 deadline = Timestamp::MAX;
                 continue;
             }
+            let submitted_bytes =
+                inputs.iter().map(|it| count_submitted_bytes(it.get_input())).sum();
             inputs.push(ConsensusInput::CpuWait(cpu_wait).into());
             let (outputs, answered_peers) = run_step(&mut *machine, inputs, poll_seconds, detector);
             let (mut envelopes, mut requests) = (Vec::new(), Vec::new());
@@ -136,6 +139,9 @@ impl Drivers {
                     }
                     ConsensusOutput::Verify(job) => self.spawn_verification_job(job),
                     ConsensusOutput::Ledger(request) => {
+                        if let LedgerRequest::Execute(commit) = &request {
+                            self.handle.publish_commit(commit);
+                        }
                         requests.push(LedgerInput::Request(request).into());
                     }
                     ConsensusOutput::Status(status) => {
@@ -148,6 +154,7 @@ impl Drivers {
                     }
                 }
             }
+            shared.unprocessed_event_bytes.fetch_sub(submitted_bytes, SeqCst);
             self.network.send_with_answers(envelopes, answered_peers);
             shared.inboxes.ledger.extend(requests);
             deadline = machine.get_deadline();

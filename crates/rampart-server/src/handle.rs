@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rampart_core::consensus::{Admission, ConsensusInput, ConsensusStatus};
 use rampart_core::ledger::{CertifiedBlock, LedgerStatus, ServedBlock};
+use rampart_core::protocol::Commit;
 use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
 use rampart_types::api::{Label, ServerState};
-use rampart_types::{CommitCertificate, Federation, VerifiedEvent};
+use rampart_types::{Batch, CommitCertificate, CommitIndex, Federation, VerifiedEvent};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::sync::{broadcast, watch};
 
@@ -31,6 +33,13 @@ pub struct ServedHead {
     pub own_vertex_created_at: Option<Timestamp>,
     /// When this process last served a commit.
     pub served_at: Option<Timestamp>,
+}
+
+/// The batches of a commit that this server has ordered, with the events that take no position.
+#[derive(Clone)]
+pub(crate) struct OrderedBatches {
+    pub index: CommitIndex,
+    pub batches: Arc<[Arc<Batch>]>,
 }
 
 /// A label with the values that it was derived from, all read at one instant.
@@ -57,8 +66,11 @@ pub(crate) struct SharedState {
     pub consensus_status: Mutex<Arc<ConsensusStatus>>,
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
     pub health: Health,
+    /// The size of the submitted events that `consensus_status` does not account for yet.
+    pub unprocessed_event_bytes: AtomicUsize,
     head: watch::Sender<ServedHead>,
     blocks: broadcast::Sender<Arc<CertifiedBlock>>,
+    commits: broadcast::Sender<OrderedBatches>,
     registry: Mutex<Registry>,
 }
 
@@ -86,8 +98,10 @@ impl ServerHandle {
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,
+                unprocessed_event_bytes: AtomicUsize::new(0),
                 head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
                 blocks: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
+                commits: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
                 registry: Mutex::new(registry),
                 context,
                 config,
@@ -162,7 +176,14 @@ impl ServerHandle {
     /// Gives `events` to consensus. The caller checks [`Self::get_admission`] first. Each call
     /// wakes the consensus thread, so large batches are cheaper.
     pub fn submit(&self, events: Vec<VerifiedEvent>) {
-        self.0.inboxes.consensus.push(ConsensusInput::Submit(events).into());
+        let input = ConsensusInput::Submit(events);
+        self.0.unprocessed_event_bytes.fetch_add(count_submitted_bytes(&input), SeqCst);
+        self.0.inboxes.consensus.push(input.into());
+    }
+
+    /// Returns the size of the submitted events that [`Self::get_admission`] does not account for.
+    pub(crate) fn get_unprocessed_event_bytes(&self) -> usize {
+        self.0.unprocessed_event_bytes.load(SeqCst)
     }
 
     /// Returns a receiver that changes with every served commit, including empty ones.
@@ -174,6 +195,17 @@ impl ServerHandle {
     /// has reached it. After `RecvError::Lagged` the missed entries are in the log.
     pub fn subscribe_blocks(&self) -> broadcast::Receiver<Arc<CertifiedBlock>> {
         self.0.blocks.subscribe()
+    }
+
+    /// Returns a receiver of the commits that are ordered from now on, each before it is served.
+    pub(crate) fn subscribe_commits(&self) -> broadcast::Receiver<OrderedBatches> {
+        self.0.commits.subscribe()
+    }
+
+    /// Sends the batches of `commit` to the subscribers, if there are any.
+    pub(crate) fn publish_commit(&self, commit: &Commit) {
+        let batches = commit.batches.as_slice().into();
+        let _ = self.0.commits.send(OrderedBatches { index: commit.index, batches });
     }
 
     /// Returns the latest snapshot of consensus.
@@ -216,4 +248,10 @@ impl ServerHandle {
         // An error means that nobody subscribes.
         let _ = self.0.blocks.send(served.block);
     }
+}
+
+/// Returns the size of the events of clients in `input`.
+pub(crate) fn count_submitted_bytes(input: &ConsensusInput) -> usize {
+    let ConsensusInput::Submit(events) = input else { return 0 };
+    events.iter().map(|event| event.as_bytes().len()).sum()
 }

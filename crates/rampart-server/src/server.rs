@@ -1,6 +1,6 @@
 //! Starts and stops one server.
 
-use crate::api::{ApiListeners, bind_unix_listener};
+use crate::api::{ApiListeners, bind_unix_listener, build_stream_runtime};
 use crate::drivers::Drivers;
 use crate::health::{Health, monitor_disk_space, monitor_health};
 use crate::logging::LogOutput;
@@ -56,7 +56,11 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
         .enable_all()
         .build()
         .context("cannot start the asynchronous runtime")?;
-    let result = runtime.block_on(serve_until_signal(home, config, extensions, &log_output));
+    let stream_runtime = build_stream_runtime().context("cannot start the threads of streams")?;
+    let stream_handle = stream_runtime.handle().clone();
+    let result =
+        runtime.block_on(serve_until_signal(home, config, extensions, &log_output, stream_handle));
+    drop(stream_runtime);
     runtime.shutdown_background();
     if result.is_ok() {
         tracing::info!("stopped");
@@ -82,6 +86,7 @@ async fn serve_until_signal(
     config: Config,
     mut extensions: Extensions,
     log_output: &LogOutput,
+    stream_runtime: tokio::runtime::Handle,
 ) -> Result<()> {
     let mut stop_signal = pin!(supervision::handle_signals(log_output)?);
     let opening = spawn_blocking({
@@ -112,7 +117,7 @@ async fn serve_until_signal(
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
     let (drivers, threads) = start_threads(&handle, &secrets, storage, peer_listener, extensions)?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listeners, handle.clone(), api_descriptor_count) => {
+        result = crate::api::serve(api_listeners, handle.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
         }
         _ = join3(

@@ -4,6 +4,7 @@
 //! advances before a block is broadcast. So if the label has not moved between the two steps, the
 //! event's block comes after the registration; and if it has, the event is looked up again.
 
+use super::burst_limit::BurstLimit;
 use super::outcome_channel::OutcomeSender;
 use super::pending::{Outcome, SavedFields, Waiter};
 use super::{Api, convert_store_error, quotas::AccountAge, shares::Lease};
@@ -15,8 +16,9 @@ use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, Label, ServerState};
 use rampart_types::{Event, Position, VerifiedEvent};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use tokio::sync::broadcast;
+use tokio::sync::{OwnedSemaphorePermit, broadcast};
 
 /// The events of a job are divided among the workers in parts of at least this size, at which
 /// batch verification has nearly its full speed.
@@ -31,6 +33,20 @@ pub(super) struct Submission {
     pub events: Vec<Event>,
     pub outcomes: OutcomeSender,
     pub lease: Arc<Lease>,
+    /// The end of the request's `wait_ms`.
+    pub deadline: tokio::time::Instant,
+    pub claim: Claim,
+}
+
+/// Decides between a job that takes a queued submission and a request that withdraws it.
+#[derive(Clone, Default)]
+pub(super) struct Claim(Arc<AtomicBool>);
+
+impl Claim {
+    /// Returns whether this is the first call on any clone.
+    pub fn try_acquire(&self) -> bool {
+        !self.0.swap(true, Ordering::Relaxed)
+    }
 }
 
 /// The result of the checks of one event.
@@ -38,6 +54,20 @@ enum Check {
     Decided(Outcome),
     /// Valid, and not in the log at the job's label.
     Admissible(VerifiedEvent, AccountAge),
+}
+
+/// A submission with the result for each of its events.
+struct CheckedSubmission {
+    submission: Submission,
+    checks: Vec<Check>,
+}
+
+impl CheckedSubmission {
+    /// Returns whether the request must not, or need not, wait until consensus is available.
+    fn is_due(&self, now: tokio::time::Instant) -> bool {
+        now >= self.submission.deadline
+            || self.checks.iter().all(|check| matches!(check, Check::Decided(_)))
+    }
 }
 
 /// An event that waits for its checks.
@@ -54,11 +84,12 @@ pub(super) fn is_overloaded(api: &Api) -> bool {
 }
 
 /// Checks and registers the events of `submissions`. With `is_refusing`, new events are refused.
-/// Otherwise consensus gets them even if it has become overloaded since their arrival.
+/// Otherwise consensus gets them within [`BurstLimit`], also if it has become overloaded meanwhile.
 pub(super) async fn process_submissions(
     api: &Arc<Api>,
     submissions: Vec<Submission>,
     is_refusing: bool,
+    permit: OwnedSemaphorePermit,
 ) {
     let label = api.handle.get_label();
     let events = list_unchecked_events(api, &submissions);
@@ -75,17 +106,32 @@ pub(super) async fn process_submissions(
     let jobs: Vec<_> = (0..part_count)
         .map(|_| pool.run_job(build_job(events.by_ref().take(part_length).collect())))
         .collect();
-    let checks: Vec<_> = join_all(jobs).await.into_iter().flatten().collect();
-    let admission = match checks.iter().any(|check| matches!(check, Check::Admissible(..))) {
-        true => wait_for_admission(api).await,
-        false => api.handle.get_admission(),
+    let mut checks = join_all(jobs).await.into_iter().flatten();
+    let add_checks = |submission: Submission| {
+        let checks = checks.by_ref().take(submission.events.len()).collect();
+        CheckedSubmission { submission, checks }
     };
-    let registered_events = register_events(api, &submissions, checks, admission);
-    if api.handle.get_label().committed_position != label.committed_position {
-        recheck_events(api, pool, registered_events).await;
-    }
-    for submission in submissions {
-        submission.outcomes.complete_checks();
+    let mut held: Vec<_> = submissions.into_iter().map(add_checks).collect();
+    let (started_at, mut permit) = (tokio::time::Instant::now(), Some(permit));
+    loop {
+        let (admission, now) = (api.handle.get_admission(), tokio::time::Instant::now());
+        // A server whose threads were not scheduled for some rounds cannot propose until it has
+        // processed them. It holds new events meanwhile, and admits those whose `wait_ms` ends.
+        let is_holding = admission == Admission::Unavailable
+            && api.handle.get_label().state == ServerState::Current
+            && now < started_at + AVAILABILITY_TIMEOUT;
+        let mut due: Vec<_> = held.extract_if(.., |it| !is_holding || it.is_due(now)).collect();
+        let admission = if is_holding { Admission::Overloaded } else { admission };
+        let registered_events = register_events(api, &mut due, admission);
+        if api.handle.get_label().committed_position != label.committed_position {
+            recheck_events(api, pool, registered_events).await;
+        }
+        due.into_iter().for_each(|it| it.submission.outcomes.complete_checks());
+        if held.is_empty() {
+            return;
+        }
+        drop(permit.take());
+        tokio::time::sleep(AVAILABILITY_POLL_INTERVAL).await;
     }
 }
 
@@ -98,22 +144,6 @@ fn list_unchecked_events(api: &Api, submissions: &[Submission]) -> Vec<Unchecked
         }));
     }
     events
-}
-
-/// Returns the admission, but first waits while a `current` server is unavailable. A server whose
-/// threads were not scheduled for some rounds cannot propose until it has processed them.
-async fn wait_for_admission(api: &Api) -> Admission {
-    let started_at = Instant::now();
-    loop {
-        let admission = api.handle.get_admission();
-        if admission != Admission::Unavailable
-            || api.handle.get_label().state != ServerState::Current
-            || started_at.elapsed() >= AVAILABILITY_TIMEOUT
-        {
-            return admission;
-        }
-        tokio::time::sleep(AVAILABILITY_POLL_INTERVAL).await;
-    }
 }
 
 /// Checks each event against the log at `label`.
@@ -185,47 +215,46 @@ fn find_outcome(reader: &LogReader, event: &Event, position: Position) -> Option
 /// Returns the events whose waiters it has registered.
 fn register_events(
     api: &Api,
-    submissions: &[Submission],
-    checks: Vec<Check>,
+    submissions: &mut [CheckedSubmission],
     admission: Admission,
 ) -> Vec<Event> {
-    let waiters = submissions.iter().flat_map(|submission| {
-        (0..submission.events.len() as u16)
-            .map(|event_index| Waiter { event_index, sender: submission.outcomes.clone() })
-    });
     let (now, timestamp) = (Instant::now(), read_clock());
     let (mut registered_events, mut new_events) = (Vec::new(), Vec::new());
-    let is_queue_half_full = api.handle.get_consensus_status().is_queue_half_full;
+    let status = api.handle.get_consensus_status();
     let (mut pending, mut quotas) = (api.pending.lock(), api.quotas.lock());
-    for (waiter, check) in waiters.zip(checks) {
-        let (event, age) = match check {
-            Check::Admissible(event, age) => (event, age),
-            Check::Decided(outcome) => {
-                waiter.notify(outcome);
-                continue;
-            }
-        };
-        let is_new = pending.get_event(&event.get_id()).is_none();
-        if is_new && admission == Admission::Unavailable {
-            waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
-        } else if is_new && pending.is_full() {
-            waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
-        } else if is_new
-            && let Err(error) = quotas.admit_event(
-                &event,
-                age,
-                is_queue_half_full || pending.is_half_full(),
-                timestamp,
-            )
-        {
-            waiter.notify(Outcome::BeyondQuota(error));
-        } else {
-            pending.add_waiter(&event, waiter, now);
-            registered_events.push(Event::clone(&event));
-            if is_new
-                || admission == Admission::Open && pending.claim_resubmission(&event.get_id(), now)
+    let burst: &mut BurstLimit = &mut api.burst_limit.lock();
+    // In this order, the admission covers all bytes that are not counted as unprocessed.
+    let unprocessed_bytes = api.handle.get_unprocessed_event_bytes();
+    burst.observe_admission(api.handle.get_admission(), unprocessed_bytes);
+    for CheckedSubmission { submission, checks } in submissions {
+        let has_room = burst.has_room(status.admission_limit_bytes);
+        for (event_index, check) in (0..).zip(checks.drain(..)) {
+            let waiter = Waiter { event_index, sender: submission.outcomes.clone() };
+            let (event, age) = match check {
+                Check::Admissible(event, age) => (event, age),
+                Check::Decided(outcome) => {
+                    waiter.notify(outcome);
+                    continue;
+                }
+            };
+            let is_new = pending.get_event(&event.get_id()).is_none();
+            let is_congested = status.is_queue_half_full || pending.is_half_full();
+            if is_new && admission == Admission::Unavailable {
+                waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
+            } else if is_new && (pending.is_full() || !has_room) {
+                waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
+            } else if is_new
+                && let Err(error) = quotas.admit_event(&event, age, is_congested, timestamp)
             {
-                new_events.push(event);
+                waiter.notify(Outcome::BeyondQuota(error));
+            } else {
+                pending.add_waiter(&event, waiter, now);
+                registered_events.push(Event::clone(&event));
+                let is_open = admission == Admission::Open && has_room;
+                if is_new || is_open && pending.claim_resubmission(&event.get_id(), now) {
+                    burst.add_bytes(event.as_bytes().len());
+                    new_events.push(event);
+                }
             }
         }
     }

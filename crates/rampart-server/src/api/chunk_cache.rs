@@ -50,7 +50,7 @@ impl ChunkCache {
     pub async fn read_events(
         &self,
         api: &Api,
-        lease: &Lease,
+        lease: &Arc<Lease>,
         position: Position,
     ) -> Result<(Bytes, Position), ErrorReply> {
         let (chunks, class, chunk_bytes) = match api.live_window.lock().is_live(position) {

@@ -1,29 +1,35 @@
 //! `POST /v1/events` in JSON and in bulk, and `GET /v1/events/{id}`.
 
-use super::admission::Submission;
+use super::admission::{Claim, Submission};
 use super::outcome_channel::OutcomeChannel;
 use super::pending::{Outcome, SavedFields};
 use super::reply::{self, ApiResult, Reply};
 use super::request::{self, Request};
-use super::{Api, shares::Lease, snapshot::Snapshot, status};
+use super::shares::{Lease, RequestClass};
+use super::{Api, snapshot::Snapshot, status};
 use bytes::Bytes;
 use http::StatusCode;
 use rampart_storage::LogReader;
 use rampart_types::api::{
     BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes, DEFAULT_SUBMIT_WAIT_MS, ErrorCode,
-    ErrorReply, FieldError, JsonEntry, JsonEvent, MAX_BULK_EVENT_COUNT, PendingReply, Placement,
-    Receipt, ReceiptReply, SavedGroup, list_multiproof_ranges,
+    ErrorReply, FieldError, JsonEntry, JsonEvent, Label, MAX_BULK_EVENT_COUNT, PendingReply,
+    Placement, Receipt, ReceiptReply, SavedGroup, ServerState, list_multiproof_ranges,
 };
 use rampart_types::{
     CommitCertificate, Digest, Entry, EntryContent, Event, EventError, EventId, FederationId,
     Position, Signature,
 };
 use serde::Deserialize;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// The memory that an event of a bulk request needs beside its bytes, until its outcome is sent.
 const OUTCOME_BYTES: usize = 160;
+/// A submission may wait this long for its checks, also with a shorter `wait_ms`.
+const MIN_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The hashes of a proof that one job reads from disk, and the entries that it reads for them.
+const HASHES_PER_JOB: usize = 32;
+const ENTRIES_PER_JOB: usize = 512;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,7 +51,7 @@ pub(super) async fn submit_events(api: &Arc<Api>, request: &mut Request) -> ApiR
         })?;
         let signatures = events.iter().map(Event::get_signature).collect();
         let outcomes = OutcomeReceiver::submit(api, events, lease, deadline)?;
-        outcomes.channel.wait_for_checks().await;
+        outcomes.wait_for_checks().await;
         reply_in_bulk(api.clone(), outcomes, signatures)
     } else {
         let event = decode_json_event(federation_id, bytes)?;
@@ -99,6 +105,10 @@ fn get_error_code(error: &FieldError) -> ErrorCode {
 struct OutcomeReceiver {
     channel: OutcomeChannel,
     deadline: Instant,
+    /// When the submission is withdrawn if no job has taken it.
+    queue_deadline: Instant,
+    claim: Claim,
+    event_count: u16,
     lease: Arc<Lease>,
 }
 
@@ -110,20 +120,48 @@ impl OutcomeReceiver {
         lease: Arc<Lease>,
         deadline: Instant,
     ) -> Result<Self, ErrorReply> {
-        let channel = OutcomeChannel::new(events.len());
-        let submission =
-            Submission { events, outcomes: channel.create_sender(), lease: lease.clone() };
+        let receiver = Self::new(events.len() as u16, lease.clone(), deadline);
+        let (outcomes, claim) = (receiver.channel.create_sender(), receiver.claim.clone());
+        let submission = Submission { events, outcomes, lease, deadline, claim };
         api.submissions.send(submission).map_err(|_| ErrorCode::Unavailable)?;
-        Ok(Self { channel, deadline, lease })
+        Ok(receiver)
+    }
+
+    fn new(event_count: u16, lease: Arc<Lease>, deadline: Instant) -> Self {
+        let (channel, claim) = (OutcomeChannel::new(event_count.into()), Claim::default());
+        let queue_deadline = deadline.max(Instant::now() + MIN_QUEUE_TIMEOUT);
+        Self { channel, deadline, queue_deadline, claim, event_count, lease }
+    }
+
+    /// Waits until each event is pending or has its outcome. Refuses all if the submission is
+    /// still queued at `queue_deadline`.
+    async fn wait_for_checks(&self) {
+        if timeout_at(self.queue_deadline, self.channel.wait_for_checks()).await.is_err()
+            && self.claim.try_acquire()
+        {
+            let (sender, refusal) =
+                (self.channel.create_sender(), Outcome::Refused(ErrorCode::Overloaded));
+            (0..self.event_count).for_each(|index| sender.send_outcome(index, refusal));
+            sender.complete_checks();
+        }
+        self.channel.wait_for_checks().await;
     }
 
     /// Waits for further outcomes. Returns none once all have been returned, or at the deadline,
     /// but never before the checks have ended.
     async fn receive_outcomes(&self) -> Vec<(u16, Outcome)> {
         if timeout_at(self.deadline, self.channel.wait_for_outcomes()).await.is_err() {
-            self.channel.wait_for_checks().await;
+            self.wait_for_checks().await;
         }
         self.channel.take_outcomes()
+    }
+}
+
+/// Returns the code of a refusal in a reply with `label`, whose state is newer than the checks.
+fn reconcile_code(code: ErrorCode, label: Label) -> ErrorCode {
+    match code {
+        ErrorCode::ExpiryTooFar if label.state != ServerState::Current => ErrorCode::Unavailable,
+        _ => code,
     }
 }
 
@@ -131,9 +169,10 @@ async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Re
     let id = event.get_id();
     let outcome = outcomes.receive_outcomes().await.pop();
     let snapshot = Snapshot::capture(&api.handle);
+    let label = snapshot.get_label();
     let build_refusal = |code, message| {
         api.metrics.count_refusals(code, 1);
-        reply::build_error(snapshot.get_label(), ErrorReply { code, message, id: Some(id) })
+        reply::build_error(label, ErrorReply { code, message, id: Some(id) })
     };
     match outcome {
         Some((_, Outcome::Saved(SavedFields { position, day, verdict, signature }))) => {
@@ -147,7 +186,8 @@ async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Re
             }
         }
         Some((_, Outcome::Refused(code))) => {
-            build_refusal(code, describe_refusal(api, &snapshot, &event, code))
+            let code = reconcile_code(code, label);
+            build_refusal(code, describe_refusal(api, label, &event, code))
         }
         Some((_, Outcome::BeyondQuota(error))) => {
             build_refusal(ErrorCode::Overloaded, error.to_string())
@@ -156,9 +196,10 @@ async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Re
     }
 }
 
-fn describe_refusal(api: &Api, snapshot: &Snapshot, event: &Event, code: ErrorCode) -> String {
+fn describe_refusal(api: &Api, label: Label, event: &Event, code: ErrorCode) -> String {
     let description = code.get_description();
-    let (expiry_position, position) = (event.get_header().expiry_position, snapshot.position);
+    let (expiry_position, position) =
+        (event.get_header().expiry_position, label.committed_position);
     let positions =
         format!("expiry_position is {expiry_position}, committed_position is {position}");
     let replay_window = api.handle.get_federation().get_parameters().replay_window;
@@ -167,7 +208,7 @@ fn describe_refusal(api: &Api, snapshot: &Snapshot, event: &Event, code: ErrorCo
         ErrorCode::ExpiryTooFar => {
             format!("{description}: {positions}, replay_window is {replay_window}")
         }
-        ErrorCode::Unavailable => status::describe_state(api, snapshot.get_label().state),
+        ErrorCode::Unavailable => status::describe_state(api, label.state),
         _ => description.to_owned(),
     }
 }
@@ -183,14 +224,50 @@ fn get_certificate(snapshot: &Snapshot) -> CommitCertificate {
 
 async fn prove_inclusion(
     api: &Api,
-    lease: &Lease,
+    lease: &Arc<Lease>,
     position: Position,
     log_size: Position,
 ) -> Result<Vec<Digest>, ErrorReply> {
     match api.handle.get_log_reader().prove_recent_inclusion(position, log_size) {
         Some(proof) => Ok(proof),
-        None => api.read_log(lease, move |log| log.prove_inclusion(position, log_size)).await,
+        None => {
+            let prove = move |log: &LogReader| log.prove_inclusion(position, log_size);
+            api.read_entries(RequestClass::PointRead, lease, 0, prove).await
+        }
     }
+}
+
+/// Returns the multiproof of `placements`, which ascend by position.
+async fn prove_placements(
+    api: &Api,
+    lease: &Arc<Lease>,
+    placements: &[Placement],
+    log_size: Position,
+) -> Result<Vec<Digest>, ErrorReply> {
+    let leaf_indexes: Vec<_> =
+        placements.iter().map(|placement| placement.position.0 - 1).collect();
+    let ranges = list_multiproof_ranges(log_size.0, &leaf_indexes);
+    let reader = api.handle.get_log_reader();
+    let is_recent = reader.prove_recent_inclusion(placements[0].position, log_size).is_some();
+    let mut proof = Vec::new();
+    for (class, entry_count, ranges) in list_proof_jobs(&ranges, is_recent) {
+        let read = move |log: &LogReader| log.read_subtree_hashes(&ranges);
+        proof.extend(api.read_entries(class, lease, entry_count, read).await?);
+    }
+    Ok(proof)
+}
+
+/// Returns the class, the cost in entries and the ranges of each job of a multiproof. A proof that
+/// needs the disk is a series of short point reads, so it never delays the receipts of new events.
+fn list_proof_jobs(
+    ranges: &[Range<u64>],
+    is_recent: bool,
+) -> Vec<(RequestClass, usize, Vec<Range<u64>>)> {
+    if is_recent {
+        return vec![(RequestClass::Write, ranges.len() / HASHES_PER_JOB, ranges.to_vec())];
+    }
+    let build_job = |ranges: &[_]| (RequestClass::PointRead, ENTRIES_PER_JOB, ranges.to_vec());
+    ranges.chunks(HASHES_PER_JOB).map(build_job).collect()
 }
 
 fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Reply {
@@ -275,7 +352,7 @@ fn find_common_refusal(outcomes: &[(u16, Outcome)], event_count: usize) -> Optio
 /// Groups `outcomes` into frames. Saved events whose proof cannot be read get no frame here.
 async fn build_frames(
     api: &Api,
-    lease: &Lease,
+    lease: &Arc<Lease>,
     outcomes: Vec<(u16, Outcome)>,
     signatures: &[Signature],
 ) -> Vec<BulkFrame> {
@@ -301,19 +378,17 @@ async fn build_frames(
     let mut contents = Vec::new();
     if !placements.is_empty() {
         placements.sort_by_key(|placement| placement.position);
-        let leaf_indexes: Vec<_> =
-            placements.iter().map(|placement| placement.position.0 - 1).collect();
-        let ranges = list_multiproof_ranges(snapshot.position.0, &leaf_indexes);
-        if let Ok(proof) = api.read_log(lease, move |log| log.read_subtree_hashes(&ranges)).await {
+        if let Ok(proof) = prove_placements(api, lease, &placements, snapshot.position).await {
             let group = SavedGroup { certificate: get_certificate(&snapshot), placements, proof };
             contents.push(BulkOutcomes::Saved(Box::new(group)));
         }
     }
+    let label = snapshot.get_label();
     for (code, event_indexes) in refusals {
+        let code = reconcile_code(code, label);
         api.metrics.count_refusals(code, event_indexes.len());
         contents.push(BulkOutcomes::Refused { code, event_indexes });
     }
-    let label = snapshot.get_label();
     contents.into_iter().map(|outcomes| BulkFrame { label, outcomes }).collect()
 }
 
@@ -332,4 +407,42 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
         })
     };
     api.read_log(&request.lease, build_reply).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::shares::create_test_lease;
+
+    #[test]
+    fn only_a_reply_labelled_current_calls_an_expiry_too_far() {
+        let get_code = |state| {
+            let label = Label { committed_position: Position(0), day: Default::default(), state };
+            reconcile_code(ErrorCode::ExpiryTooFar, label)
+        };
+        assert_eq!(get_code(ServerState::Current), ErrorCode::ExpiryTooFar);
+        assert_eq!(get_code(ServerState::NoQuorum), ErrorCode::Unavailable);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_submission_that_no_job_takes_is_withdrawn_and_refused() {
+        let started_at = Instant::now();
+        let receiver = OutcomeReceiver::new(2, create_test_lease(RequestClass::Write), started_at);
+        let outcomes = receiver.receive_outcomes().await;
+        assert_eq!(find_common_refusal(&outcomes, 2), Some(ErrorCode::Overloaded));
+        assert_eq!(started_at.elapsed(), MIN_QUEUE_TIMEOUT);
+        assert!(!receiver.claim.try_acquire());
+    }
+
+    #[test]
+    fn only_proofs_from_memory_use_the_threads_of_new_receipts() {
+        let ranges = list_multiproof_ranges(1 << 20, &Vec::from_iter((0..1 << 20).step_by(1000)));
+        assert!(matches!(list_proof_jobs(&ranges, true)[..], [(RequestClass::Write, ..)]));
+        let jobs = list_proof_jobs(&ranges, false);
+        assert!(
+            jobs.iter()
+                .all(|job| job.0 == RequestClass::PointRead && job.2.len() <= HASHES_PER_JOB)
+        );
+        assert!(jobs.into_iter().flat_map(|job| job.2).eq(ranges));
+    }
 }

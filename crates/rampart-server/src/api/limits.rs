@@ -72,6 +72,15 @@ impl ApiLimits {
             RequestClass::Write | RequestClass::Health => 64,
             _ => 54,
         };
-        ShareLimit { amount, unit, reserved_connection_parts, shedding_connection_parts }
+        // The share of writes then suffices for a typical submission on each reserved connection.
+        let min_connection_amount =
+            if class == RequestClass::Write { 2 * WRITE_BYTES_PER_CONNECTION } else { 0 };
+        ShareLimit {
+            amount,
+            min_connection_amount,
+            unit,
+            reserved_connection_parts,
+            shedding_connection_parts,
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! Its tasks never verify a signature or read the disk. They share one thread on a small machine.
 
 mod admission;
+mod burst_limit;
 mod chunk_cache;
 mod dashboard;
 mod events;
@@ -28,7 +29,7 @@ mod submission_queue;
 mod transport;
 
 pub use limits::MIN_DESCRIPTOR_COUNT;
-pub use transport::{ApiListeners, bind_unix_listener};
+pub use transport::{ApiListeners, bind_unix_listener, build_stream_runtime};
 
 use crate::ServerHandle;
 use crate::pool::{Priority, WorkerPool};
@@ -49,6 +50,7 @@ struct Api {
     signature_checker: signature_check::SignatureChecker,
     metrics: metrics::ApiMetrics,
     pending: Mutex<pending::PendingTable>,
+    burst_limit: Mutex<burst_limit::BurstLimit>,
     /// Each queued submission holds a lease, which bounds the queue.
     submissions: mpsc::UnboundedSender<admission::Submission>,
     live_window: Mutex<live_window::LiveWindow>,
@@ -62,11 +64,13 @@ struct Api {
 }
 
 /// Serves the API on `listeners` until the future is dropped. It opens at most `descriptor_count`
-/// sockets, which must be at least [`MIN_DESCRIPTOR_COUNT`].
+/// sockets, which must be at least [`MIN_DESCRIPTOR_COUNT`]. `stream_runtime` is a handle of the
+/// result of [`build_stream_runtime`].
 pub async fn serve(
     listeners: ApiListeners,
     handle: ServerHandle,
     descriptor_count: usize,
+    stream_runtime: tokio::runtime::Handle,
 ) -> std::io::Result<()> {
     let (submissions, submission_receiver) = mpsc::unbounded_channel();
     let (config, server_count) =
@@ -79,6 +83,7 @@ pub async fn serve(
         signature_checker: signature_check::SignatureChecker::new(),
         metrics: metrics::ApiMetrics::register(&handle),
         pending: Mutex::new(pending::PendingTable::new(limits.max_pending_event_count)),
+        burst_limit: Mutex::default(),
         submissions,
         live_window: live_window::LiveWindow::new(handle.get_label().committed_position).into(),
         chunk_cache: Mutex::default(),
@@ -89,7 +94,7 @@ pub async fn serve(
         handle,
     });
     tokio::join!(
-        transport::accept_connections(listeners, &api),
+        transport::accept_connections(listeners, &api, stream_runtime),
         submission_queue::admit_submissions(&api, submission_receiver),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()),
         quotas::measure_log(&api, api.handle.subscribe_blocks()),
@@ -101,7 +106,7 @@ impl Api {
     /// Runs the lookup `read` on a thread of the class of `lease`.
     async fn read_log<T: Send + 'static>(
         &self,
-        lease: &Lease,
+        lease: &Arc<Lease>,
         read: impl FnOnce(&LogReader) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, ErrorReply> {
         self.read_entries(lease.class, lease, 0, read).await
@@ -111,14 +116,14 @@ impl Api {
     async fn read_entries<T: Send + 'static>(
         &self,
         class: shares::RequestClass,
-        lease: &Lease,
+        lease: &Arc<Lease>,
         entry_count: usize,
         read: impl FnOnce(&LogReader) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, ErrorReply> {
         let (pool, reader) =
             (self.read_pools.get_pool(class), self.handle.get_log_reader().clone());
         let job = move || read(&reader).map_err(convert_store_error);
-        pool.run_job(lease.connection_id, entry_count, job).await
+        pool.run_job(lease, entry_count, job).await
     }
 }
 

@@ -71,7 +71,10 @@ struct PendingEvent {
     event: VerifiedEvent,
     waiters: SmallVec<[Waiter; 1]>,
     admitted_at: Instant,
+    /// When the event last went to consensus.
     submitted_at: Instant,
+    /// When a client last submitted it.
+    requested_at: Instant,
 }
 
 /// The pending events by ID. Duplicates share one record.
@@ -113,8 +116,15 @@ impl PendingTable {
                 self.min_expiry_position.min(event.get_header().expiry_position);
             let waiters = SmallVec::new();
             let event = event.clone();
-            Box::new(PendingEvent { event, waiters, admitted_at: now, submitted_at: now })
+            Box::new(PendingEvent {
+                event,
+                waiters,
+                admitted_at: now,
+                submitted_at: now,
+                requested_at: now,
+            })
         });
+        pending.requested_at = now;
         pending.waiters.push(waiter);
     }
 
@@ -152,10 +162,42 @@ impl PendingTable {
             pending.waiters.retain(|waiter| !waiter.sender.is_closed());
             pending.waiters.shrink_to_fit();
             let is_kept =
-                !pending.waiters.is_empty() || now - pending.submitted_at < RETENTION_DURATION;
+                !pending.waiters.is_empty() || now - pending.requested_at < RETENTION_DURATION;
             self.byte_count -= if is_kept { 0 } else { pending.event.as_bytes().len() };
             is_kept
         });
         self.events.shrink_to(4 * self.events.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rampart_types::crypto::{
+        AccountSigner, FederationVerifier, deal_federation, verify_events,
+    };
+    use rampart_types::{EventKind, Federation, Nonce, Parameters};
+
+    #[test]
+    fn each_retry_restarts_the_retention() {
+        let (genesis, _) = deal_federation(1, Parameters::default(), None, &mut rand::rng());
+        let federation = Federation::new(genesis).unwrap();
+        let event = AccountSigner::for_test_account(0).sign_event(
+            &federation.id,
+            EventKind::Vote,
+            Position(1),
+            Nonce([0; 8]),
+            b"",
+        );
+        let verifier = FederationVerifier::new(federation.into()).unwrap();
+        let event = verify_events(&verifier, vec![event.unwrap()]).remove(0).unwrap();
+        let (mut table, started_at) = (PendingTable::new(1), Instant::now());
+        for now in [started_at, started_at + RETENTION_DURATION / 2] {
+            table.add_waiter(&event, Waiter { event_index: 0, sender: Default::default() }, now);
+        }
+        table.remove_abandoned(started_at + RETENTION_DURATION);
+        assert_eq!(table.get_event_count(), 1);
+        table.remove_abandoned(started_at + RETENTION_DURATION * 3 / 2);
+        assert_eq!(table.get_event_count(), 0);
     }
 }

@@ -1,17 +1,17 @@
 //! Bounds the bytes that young accounts, and that each account, add through all honest servers.
 //!
-//! Servers exchange nothing for this: each one measures in its log what all have admitted. A quota
+//! Servers exchange nothing for this: each one measures in its commits what all have admitted. A quota
 //! closes once the log shows more than its rate, and stays closed until the excess is made up.
 
-use super::Api;
-use crate::{Config, ServerHandle, read_clock};
+mod meter;
+
+pub(super) use meter::measure_log;
+
+use crate::{Config, ServerHandle};
 use rampart_core::Timestamp;
-use rampart_core::ledger::CertifiedBlock;
 use rampart_core::link::TokenBucket;
-use rampart_types::api::ServerState;
-use rampart_types::{AccountKey, Day, EntryContent, Event, MAX_EVENT_BYTES};
-use std::{collections::HashMap, sync::Arc, time::Duration};
-use tokio::sync::broadcast::{self, error::RecvError};
+use rampart_types::{AccountKey, Day, Event, MAX_EVENT_BYTES};
+use std::{collections::HashMap, time::Duration};
 
 /// 8,600 registrations a second.
 const DEFAULT_YOUNG_BYTES_PER_SECOND: u64 = 1_000_000;
@@ -25,14 +25,14 @@ const LONG_BODY_RATE_DIVISOR: f64 = 4.0;
 const BURST_SECONDS: f64 = 10.0;
 const MIN_BURST_BYTES: usize = 1 << 20;
 /// Exceeds what all honest servers can admit before the log shows it. Byzantine servers ignore
-/// quotas, and this limits how long their excess keeps one closed.
+/// quotas, and this limits how long their excess keeps that of young accounts closed.
 const MAX_EXCESS_BYTES: usize = 256 << 20;
+/// An account is heavy once it has exceeded its rate, divided by this, by [`MIN_BURST_BYTES`].
+const HEAVY_RATE_DIVISOR: f64 = 16.0;
 /// A server may always admit one byte of young accounts' short events for this many of aged ones.
 const AGED_BYTES_PER_EARNED_BYTE: usize = 32;
-/// Young accounts yield to aged ones for this long after the last event of an aged account.
+/// Young accounts yield to aged ones, and heavy to light ones, for this long after an event of those.
 const AGED_PRIORITY_DURATION: Duration = Duration::from_secs(10);
-/// The mean distance between the sampled bytes of the log. A sample costs an account lookup.
-const SAMPLE_INTERVAL_BYTES: usize = 16 << 10;
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether an account has reached the age from which it may post, and at least one day.
@@ -52,6 +52,10 @@ pub(super) enum QuotaError {
     YoungAccounts,
     #[error("this server's queue is half full, and the rest is reserved for aged accounts")]
     Priority,
+    #[error(
+        "this server's queue is half full, and the rest is reserved for accounts that add less"
+    )]
+    HeavyAccount,
 }
 
 /// One rate, applied to this server's admissions and to the log.
@@ -59,6 +63,13 @@ pub(super) enum QuotaError {
 struct Quota {
     admitted: TokenBucket,
     logged: TokenBucket,
+}
+
+#[derive(Clone, Copy)]
+struct AccountQuota {
+    quota: Quota,
+    /// An aged account's events, against the rate of [`HEAVY_RATE_DIVISOR`].
+    sustained: TokenBucket,
 }
 
 struct YoungQuota {
@@ -74,9 +85,11 @@ pub(super) struct Quotas {
     /// See [`AGED_BYTES_PER_EARNED_BYTE`].
     earned_bytes: usize,
     aged_priority_until: Timestamp,
-    /// The accounts whose quota is not full.
-    accounts: HashMap<AccountKey, Quota, foldhash::fast::RandomState>,
-    full_account_quota: Quota,
+    light_priority_until: Timestamp,
+    /// The accounts that have less room than `unused_account_quota`.
+    accounts: HashMap<AccountKey, AccountQuota, foldhash::fast::RandomState>,
+    /// The quota of an account that this process has not seen.
+    unused_account_quota: AccountQuota,
     max_exempt_body_bytes: Option<u64>,
     cleaned_at: Timestamp,
 }
@@ -92,9 +105,17 @@ impl AccountAge {
     }
 }
 
+fn get_burst_bytes(bucket: &TokenBucket, min_burst_bytes: usize) -> usize {
+    min_burst_bytes.max((bucket.get_bytes_per_second() * BURST_SECONDS) as usize)
+}
+
 fn get_balance(bucket: &TokenBucket, min_burst_bytes: usize, now: Timestamp) -> usize {
-    let burst_bytes = (bucket.get_bytes_per_second() * BURST_SECONDS) as usize;
-    bucket.get_balance(burst_bytes.max(min_burst_bytes), now)
+    bucket.get_balance(get_burst_bytes(bucket, min_burst_bytes), now)
+}
+
+/// Spends `byte_count` tokens, but only up to a debt of `max_debt_bytes`.
+fn spend_up_to(bucket: &mut TokenBucket, byte_count: usize, max_debt_bytes: usize, now: Timestamp) {
+    bucket.spend(byte_count.min(bucket.get_balance(max_debt_bytes, now)), now);
 }
 
 impl Quota {
@@ -108,12 +129,19 @@ impl Quota {
         buckets.iter().all(|bucket| get_balance(bucket, MIN_BURST_BYTES, now) >= byte_count)
     }
 
-    fn is_unused(&self, now: Timestamp) -> bool {
-        [&self.admitted, &self.logged].iter().all(|bucket| bucket.get_balance(1, now) == 1)
+    /// Assumes that the log has just grown by `byte_count` of this quota, but leaves room for one event.
+    fn assume_used(&mut self, byte_count: usize, now: Timestamp) {
+        let max_debt_bytes = get_burst_bytes(&self.logged, MIN_BURST_BYTES) - MAX_EVENT_BYTES;
+        spend_up_to(&mut self.logged, byte_count, byte_count.min(max_debt_bytes), now);
     }
+}
 
-    fn count_logged(&mut self, byte_count: usize, now: Timestamp) {
-        self.logged.spend(byte_count.min(self.logged.get_balance(MAX_EXCESS_BYTES, now)), now);
+impl AccountQuota {
+    /// Returns whether this quota has as much room as `unused`.
+    fn is_unused(&self, unused: &Self, now: Timestamp) -> bool {
+        let get_room = |account: &Self| get_balance(&account.quota.logged, MIN_BURST_BYTES, now);
+        get_room(self) >= get_room(unused)
+            && [&self.quota.admitted, &self.sustained].iter().all(|it| it.get_balance(1, now) == 1)
     }
 }
 
@@ -131,8 +159,12 @@ impl Quotas {
             }),
             earned_bytes: 0,
             aged_priority_until: Timestamp::ZERO,
+            light_priority_until: Timestamp::ZERO,
             accounts: HashMap::default(),
-            full_account_quota: Quota::new(account_rate),
+            unused_account_quota: AccountQuota {
+                quota: Quota::new(account_rate),
+                sustained: TokenBucket::new(account_rate / HEAVY_RATE_DIVISOR),
+            },
             max_exempt_body_bytes: config.api_quota_exempt_body_bytes,
             cleaned_at: Timestamp::ZERO,
         }
@@ -146,13 +178,13 @@ impl Quotas {
         &mut self.young[usize::from(event.get_body().len() > MAX_SHORT_BODY_BYTES)]
     }
 
-    fn get_account_quota(&mut self, event: &Event, now: Timestamp) -> &mut Quota {
+    fn get_account_quota(&mut self, event: &Event, now: Timestamp) -> &mut AccountQuota {
         if now >= self.cleaned_at + CLEANUP_INTERVAL {
             self.cleaned_at = now;
             self.accounts.shrink_to(2 * self.accounts.len());
-            self.accounts.retain(|_, quota| !quota.is_unused(now));
+            self.accounts.retain(|_, quota| !quota.is_unused(&self.unused_account_quota, now));
         }
-        self.accounts.entry(event.get_header().account).or_insert(self.full_account_quota)
+        self.accounts.entry(event.get_header().account).or_insert(self.unused_account_quota)
     }
 
     /// Charges a new event, whose signature is verified, to its quotas. `is_congested` states that
@@ -165,19 +197,35 @@ impl Quotas {
         now: Timestamp,
     ) -> Result<(), QuotaError> {
         let (byte_count, is_exempt) = (event.as_bytes().len(), self.is_exempt(event));
-        if !is_exempt && !self.get_account_quota(event, now).has_room(byte_count, now) {
-            return Err(QuotaError::Account);
+        let mut is_heavy = false;
+        if !is_exempt {
+            let account = *self.get_account_quota(event, now);
+            // A burst that may have been used before the start is not available to admissions either.
+            let burst_bytes =
+                get_balance(&self.unused_account_quota.quota.logged, MIN_BURST_BYTES, now);
+            if !account.quota.has_room(byte_count, now)
+                || account.quota.admitted.get_balance(burst_bytes, now) < byte_count
+            {
+                return Err(QuotaError::Account);
+            }
+            is_heavy = account.sustained.get_balance(MIN_BURST_BYTES, now) == 0;
+        }
+        if is_heavy && is_congested && now < self.light_priority_until {
+            return Err(QuotaError::HeavyAccount);
         }
         match age {
             AccountAge::Young => self.admit_young_event(event, is_congested, now)?,
             AccountAge::Aged => {
                 self.aged_priority_until = now + AGED_PRIORITY_DURATION;
+                if !is_heavy {
+                    self.light_priority_until = self.aged_priority_until;
+                }
                 self.earned_bytes += byte_count / AGED_BYTES_PER_EARNED_BYTE;
                 self.earned_bytes = self.earned_bytes.min(MIN_BURST_BYTES);
             }
         }
         if !is_exempt {
-            self.get_account_quota(event, now).admitted.spend(byte_count, now);
+            self.get_account_quota(event, now).quota.admitted.spend(byte_count, now);
         }
         Ok(())
     }
@@ -205,62 +253,38 @@ impl Quotas {
         Ok(())
     }
 
-    /// Counts `byte_count` bytes of the log against the quotas of `event`.
-    fn count_logged(&mut self, event: &Event, age: AccountAge, byte_count: usize, now: Timestamp) {
-        self.get_account_quota(event, now).count_logged(byte_count, now);
-        if age == AccountAge::Young {
-            self.get_young_quota(event).shared.count_logged(byte_count, now);
+    /// Assumes that any account may just have added the `byte_count` bytes of a log whose growth this
+    /// process has not watched. Otherwise each restart would renew all bursts.
+    fn assume_used(&mut self, byte_count: usize, now: Timestamp) {
+        self.unused_account_quota.quota.assume_used(byte_count, now);
+        self.young.iter_mut().for_each(|quota| quota.shared.assume_used(byte_count, now));
+    }
+
+    /// Counts `byte_count` bytes, ordered at or after `ordered_at`, against the account of `event`.
+    fn count_for_account(
+        &mut self,
+        (event, age): (&Event, AccountAge),
+        byte_count: usize,
+        ordered_at: Timestamp,
+        now: Timestamp,
+    ) {
+        let get_debt = |bucket: &TokenBucket| usize::MAX - bucket.get_balance(usize::MAX, now);
+        let assumed_debt = get_debt(&self.unused_account_quota.quota.logged);
+        let AccountQuota { quota, sustained } = self.get_account_quota(event, now);
+        // Only the account's own signatures cause this excess, so it needs no limit.
+        quota.logged.spend(byte_count, ordered_at);
+        // What other servers have admitted also shortens the burst of this one.
+        let logged_debt = get_debt(&quota.logged).saturating_sub(assumed_debt);
+        spend_up_to(&mut quota.admitted, logged_debt, logged_debt, now);
+        if age == AccountAge::Aged {
+            spend_up_to(sustained, byte_count, 2 * MIN_BURST_BYTES, ordered_at);
         }
     }
-}
 
-/// Selects bytes of the log at random distances, which no client can predict.
-#[derive(Default)]
-struct LogSampler {
-    bytes_until_sample: usize,
-}
-
-impl LogSampler {
-    /// Returns the number of bytes that `event` stands for. Its mean is the event's size.
-    fn draw_weight(&mut self, event: &Event) -> usize {
-        let (byte_count, mut weight) = (event.as_bytes().len(), 0);
-        while self.bytes_until_sample < byte_count {
-            self.bytes_until_sample += rand::random_range(1..2 * SAMPLE_INTERVAL_BYTES);
-            weight += SAMPLE_INTERVAL_BYTES;
-        }
-        self.bytes_until_sample -= byte_count;
-        weight
-    }
-}
-
-/// Counts samples of the served blocks against the quotas, until the server stops.
-pub(super) async fn measure_log(api: &Api, mut blocks: broadcast::Receiver<Arc<CertifiedBlock>>) {
-    let mut sampler = LogSampler::default();
-    loop {
-        let block = match blocks.recv().await {
-            Err(RecvError::Closed) => return,
-            Ok(block) if api.handle.get_label().state == ServerState::Current => block,
-            // A server that catches up serves old entries faster than they were admitted.
-            _ => continue,
-        };
-        let draw_sample = |entry: &rampart_types::Entry| {
-            let EntryContent::Event { event, .. } = &entry.content else { return None };
-            let weight = sampler.draw_weight(event);
-            (weight > 0 && !api.quotas.lock().is_exempt(event))
-                .then(|| (event.clone(), entry.day, weight))
-        };
-        let samples: Vec<_> = block.entries.iter().filter_map(draw_sample).collect();
-        if samples.is_empty() {
-            continue;
-        }
-        let (handle, quotas) = (api.handle.clone(), api.quotas.clone());
-        let count_samples = move || {
-            for (event, day, weight) in samples {
-                let age = AccountAge::look_up(&handle, &event, day);
-                quotas.lock().count_logged(&event, age, weight, read_clock());
-            }
-        };
-        api.handle.0.workers.spawn_job(count_samples);
+    /// Counts `byte_count` bytes, ordered at or after `ordered_at`, against all young accounts.
+    fn count_for_young(&mut self, event: &Event, byte_count: usize, ordered_at: Timestamp) {
+        let logged = &mut self.get_young_quota(event).shared.logged;
+        spend_up_to(logged, byte_count, MAX_EXCESS_BYTES, ordered_at);
     }
 }
 

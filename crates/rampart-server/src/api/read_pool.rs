@@ -4,7 +4,7 @@
 //! `journal/public-server.md`.
 
 use super::fair_queue::FairQueue;
-use super::shares::{ConnectionId, RequestClass};
+use super::shares::{Lease, RequestClass};
 use crate::pool::{Priority, WorkerPool};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -31,7 +31,10 @@ type Delivery = Box<dyn FnOnce() + Send>;
 
 struct Job {
     cost: usize,
+    /// Returns `None` if the caller has gone.
     run: Box<dyn FnOnce() -> Option<Delivery> + Send>,
+    /// Covers the job while it is queued, also after its request has ended.
+    lease: Arc<Lease>,
 }
 
 #[derive(Default)]
@@ -54,7 +57,8 @@ pub(super) struct ReadPool {
 /// history yields first, and then point reads.
 pub(super) struct ReadPools {
     proofs: ReadPool,
-    live: ReadPool,
+    streams: ReadPool,
+    live_pages: ReadPool,
     point_reads: ReadPool,
     history: ReadPool,
 }
@@ -73,7 +77,8 @@ impl ReadPools {
         let history_thread_count = (worker_count / WORKERS_PER_HISTORY_THREAD).max(1);
         Ok(Self {
             proofs: create_pool("api-proof", Priority::Normal, THREAD_COUNT)?,
-            live: create_pool("api-live", Priority::Normal, THREAD_COUNT)?,
+            streams: create_pool("api-chunk", Priority::Normal, THREAD_COUNT)?,
+            live_pages: create_pool("api-live", Priority::Normal, THREAD_COUNT)?,
             point_reads: create_pool("api-read", Priority::Low, THREAD_COUNT)?,
             history: create_pool("api-history", Priority::Background, history_thread_count)?,
         })
@@ -82,7 +87,8 @@ impl ReadPools {
     pub fn get_pool(&self, class: RequestClass) -> &ReadPool {
         match class {
             RequestClass::Write => &self.proofs,
-            RequestClass::Stream | RequestClass::LivePage => &self.live,
+            RequestClass::Stream => &self.streams,
+            RequestClass::LivePage => &self.live_pages,
             RequestClass::History => &self.history,
             _ => &self.point_reads,
         }
@@ -94,7 +100,7 @@ impl ReadPool {
     /// caller has gone by then.
     pub async fn run_job<T: Send + 'static>(
         &self,
-        connection_id: ConnectionId,
+        lease: &Arc<Lease>,
         entry_count: usize,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
@@ -103,7 +109,7 @@ impl ReadPool {
             let result = (!sender.is_closed()).then(job)?;
             Some(Box::new(move || drop(sender.send(result))))
         });
-        self.queue_job(connection_id, Job { cost: LOOKUP_COST + entry_count, run });
+        self.queue_job(Job { cost: LOOKUP_COST + entry_count, run, lease: lease.clone() });
         match receiver.await {
             Ok(result) => result,
             // The runtime drops deliveries while it shuts down.
@@ -111,9 +117,9 @@ impl ReadPool {
         }
     }
 
-    fn queue_job(&self, connection_id: ConnectionId, job: Job) {
+    fn queue_job(&self, job: Job) {
         let mut state = self.state.lock();
-        state.jobs.push(connection_id, job.cost, job);
+        state.jobs.push(job.lease.connection_id, job.cost, job);
         let batch_count = state.jobs.get_total_cost().div_ceil(BATCH_COST);
         if state.active_thread_count < batch_count.min(self.max_thread_count) {
             state.active_thread_count += 1;
@@ -156,15 +162,18 @@ fn pause_while_busy(runtime: &Handle) {
 }
 
 /// Runs the jobs of one batch, and returns their count. Returns `None` if none is queued.
+/// Cancelled jobs do not count, so no pause delays their removal.
 fn run_batch(state: &Mutex<PoolState>, runtime: &Handle) -> Option<usize> {
     let (mut deliveries, mut cost) = (Vec::new(), 0);
     while cost < BATCH_COST {
         let Some(job) = state.lock().jobs.pop_first() else { break };
-        cost += job.cost;
-        deliveries.push((job.run)());
+        if let Some(delivery) = (job.run)() {
+            cost += job.cost;
+            deliveries.push(delivery);
+        }
     }
     let job_count = Some(deliveries.len()).filter(|count| *count > 0)?;
-    let deliver_all = || deliveries.into_iter().flatten().for_each(|deliver| deliver());
+    let deliver_all = || deliveries.into_iter().for_each(|deliver| deliver());
     match job_count {
         // A stream's chunk is a batch of its own, and must not wait for the API's run queue.
         1 => deliver_all(),
@@ -176,6 +185,7 @@ fn run_batch(state: &Mutex<PoolState>, runtime: &Handle) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::api::shares::create_test_lease;
     use futures::{FutureExt, future::join_all};
     use std::sync::mpsc;
 
@@ -184,11 +194,10 @@ mod tests {
         let pools = ReadPools::new(1).unwrap();
         for (class, expected_count) in [(RequestClass::PointRead, 3), (RequestClass::History, 1)] {
             let (sender, receiver) = mpsc::channel();
-            let mut jobs = join_all((0..3).map(|index| {
+            let leases = [class; 3].map(create_test_lease);
+            let mut jobs = join_all(leases.iter().map(|lease| {
                 let sender = sender.clone();
-                pools
-                    .get_pool(class)
-                    .run_job(ConnectionId(index), BATCH_COST, move || sender.send(()))
+                pools.get_pool(class).run_job(lease, BATCH_COST, move || sender.send(()))
             }));
             let has_finished = (&mut jobs).now_or_never().is_some();
             // These calls block the API's thread.
@@ -198,5 +207,41 @@ mod tests {
                 jobs.await;
             }
         }
+    }
+
+    /// Occupies all threads of `pool` until the result is dropped.
+    fn block_pool(pool: &ReadPool) -> Vec<mpsc::Sender<()>> {
+        let block_thread = |_| {
+            let (start_sender, start_receiver) = mpsc::channel();
+            let (sender, receiver) = mpsc::channel();
+            pool.threads.spawn_job(move || {
+                start_sender.send(()).unwrap();
+                _ = receiver.recv();
+            });
+            start_receiver.recv().unwrap();
+            sender
+        };
+        (0..pool.max_thread_count).map(block_thread).collect()
+    }
+
+    #[tokio::test]
+    async fn a_cancelled_job_keeps_its_lease_until_it_leaves_the_queue() {
+        let (pools, lease) = (ReadPools::new(1).unwrap(), create_test_lease(RequestClass::History));
+        let blockers = block_pool(&pools.history);
+        for _ in 0..1000 {
+            assert!(pools.history.run_job(&lease, 0, || ()).now_or_never().is_none());
+        }
+        assert_eq!(Arc::strong_count(&lease), 1001);
+        assert_eq!(run_batch(&pools.history.state, &Handle::current()), None);
+        assert_eq!(Arc::strong_count(&lease), 1);
+        drop(blockers);
+    }
+
+    #[tokio::test]
+    async fn a_stream_does_not_wait_for_live_pages() {
+        let (pools, lease) = (ReadPools::new(1).unwrap(), create_test_lease(RequestClass::Stream));
+        let _blockers = block_pool(pools.get_pool(RequestClass::LivePage));
+        let job = pools.get_pool(RequestClass::Stream).run_job(&lease, 0, || ());
+        tokio::time::timeout(Duration::from_secs(60), job).await.unwrap();
     }
 }

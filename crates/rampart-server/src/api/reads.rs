@@ -11,14 +11,16 @@ use rampart_types::api::{
     MAX_PAGE_ENTRY_COUNT, UnlockDays, list_multiproof_ranges,
 };
 use rampart_types::day_proof::DayProof;
-use rampart_types::{AccountKey, Day, Entry, Position, encode};
+use rampart_types::{AccountKey, Day, Entry, MAX_EVENT_BYTES, MAX_JSON_INTEGER, Position, encode};
 use serde::Deserialize;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 const DEFAULT_PAGE_ENTRY_COUNT: u64 = 100;
-/// A page ends with the entry that reaches this size in the binary encoding.
+/// The size limit of a page's entries in the binary encoding.
 const MAX_PAGE_BYTES: usize = 4 << 20;
-/// Concurrent readers divide this size among their pages, so that each gets a turn soon.
+/// Exceeds the size of any entry. A read ends with the entry that reaches its size limit.
+const MAX_ENTRY_BYTES: usize = MAX_EVENT_BYTES + 1024;
+/// The requests that read or send a page divide this size, so that each gets a turn soon.
 const CONCURRENT_PAGE_BYTES: usize = 2 * MAX_PAGE_BYTES;
 /// That division leaves a page at least this size, which holds over 1,000 typical entries.
 const MIN_DIVIDED_PAGE_BYTES: usize = 256 << 10;
@@ -44,9 +46,9 @@ pub(super) fn is_live_page(api: &Api, head: &RequestHead) -> bool {
 }
 
 /// Returns the size limit of a page at which its reply fits `lease`.
-fn compute_page_bytes(api: &Api, lease: &Lease) -> usize {
-    (CONCURRENT_PAGE_BYTES / api.shares.get_holder_count(lease.class).max(1))
-        .clamp(MIN_DIVIDED_PAGE_BYTES, MAX_PAGE_BYTES)
+fn compute_page_bytes(lease: &Lease) -> usize {
+    (CONCURRENT_PAGE_BYTES / lease.get_page_count().max(1))
+        .clamp(MIN_DIVIDED_PAGE_BYTES, MAX_PAGE_BYTES - MAX_ENTRY_BYTES)
         .min(lease.get_available_amount() / MAX_JSON_EXPANSION)
 }
 
@@ -64,9 +66,10 @@ pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult 
     };
     let entry_count = (positions.end().0 + 1).saturating_sub(from.0) as usize;
     let lease = &request.lease;
-    let (job_api, job_lease) = (api.clone(), lease.clone());
+    lease.start_page();
+    let job_lease = lease.clone();
     let read_page = move |log: &LogReader| {
-        encode_page(log, &snapshot, positions, compute_page_bytes(&job_api, &job_lease))
+        encode_page(log, &snapshot, positions, compute_page_bytes(&job_lease))
     };
     let (label, bytes) = api.read_entries(lease.class, lease, entry_count, read_page).await?;
     Ok(reply::build_reply(label, media_type, bytes))
@@ -199,13 +202,15 @@ fn check_proof_range(
 }
 
 pub(super) async fn get_day(api: &Arc<Api>, request: &Request) -> ApiResult {
-    let day: u32 = request.head.parse_path_parameter("day")?;
-    let (day, snapshot) = (Day(day), Snapshot::capture(&api.handle));
-    if day >= snapshot.day {
+    let day = request.head.parse_path_parameter("day")?;
+    let day = request::check_range("day", day, 0..=MAX_JSON_INTEGER)?;
+    let snapshot = Snapshot::capture(&api.handle);
+    if day >= snapshot.day.0.into() {
         return Ok(
             snapshot.build_not_found(format!("day {day} has not ended in this server's log"))
         );
     }
+    let day = Day(day as u32);
     let read_day = move |log: &LogReader| {
         let entry = read_served_entry(log, log.get_day_end_position(day).unwrap_or_default())?;
         Ok((JsonEntry::from(&entry), log.read_day_record(DayRecordKey::Proof(day))?))
@@ -245,4 +250,19 @@ pub(super) async fn get_account(api: &Arc<Api>, request: &Request) -> ApiResult 
     let age = i64::from(snapshot.day.0) - registration_day;
     Ok(snapshot
         .build_json(AccountReply { account: Account { key, registration_day, age, unlock_days } }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::shares::{RequestClass, create_test_lease};
+
+    #[test]
+    fn waiting_long_polls_do_not_shorten_a_page_and_its_last_entry_fits_the_limit() {
+        let leases = [RequestClass::LivePage; 40].map(create_test_lease);
+        leases[0].start_page();
+        assert_eq!(compute_page_bytes(&leases[0]) + MAX_ENTRY_BYTES, MAX_PAGE_BYTES);
+        leases.iter().for_each(|lease| lease.start_page());
+        assert_eq!(compute_page_bytes(&leases[0]), MIN_DIVIDED_PAGE_BYTES);
+    }
 }

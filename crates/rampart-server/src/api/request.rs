@@ -8,8 +8,11 @@ use rampart_types::api::{
 use rampart_types::{MAX_JSON_INTEGER, Position};
 use serde::de::DeserializeOwned;
 use std::{fmt::Display, io, ops::RangeInclusive, str::FromStr, sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
 
+/// The time in which a body must end or grow by [`BODY_PROGRESS_BYTES`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const BODY_PROGRESS_BYTES: usize = 1024;
 /// The memory of a header beside its name and value.
 const HEADER_BYTES: usize = 64;
 
@@ -132,17 +135,51 @@ pub(super) async fn read_body(
         false => Ok(()),
     };
     let convert_error = |error| build_request_error(format!("request body is incomplete: {error}"));
-    let collect_parts = async {
-        check_length(body.get_min_length())?;
-        let (mut bytes, mut reserved_bytes) = (Vec::new(), 0);
-        while body.append_part(&mut bytes).await.map_err(convert_error)? {
-            check_length(bytes.len() as u64)?;
-            lease.reserve(bytes.len() - reserved_bytes)?;
-            reserved_bytes = bytes.len();
+    check_length(body.get_min_length())?;
+    let (mut bytes, mut progressed_at, mut progressed_bytes) = (Vec::new(), Instant::now(), 0);
+    loop {
+        let reserved_bytes = bytes.len();
+        let part = lease.wait_for_upload(progressed_at.into_std(), body.append_part(&mut bytes));
+        let result = timeout_at(progressed_at + BODY_TIMEOUT, part).await;
+        if !result.map_err(|_| ErrorCode::RequestTimeout)?.map_err(convert_error)? {
+            return Ok(bytes);
         }
-        Ok(bytes)
-    };
-    tokio::time::timeout(BODY_TIMEOUT, collect_parts)
-        .await
-        .map_err(|_| ErrorCode::RequestTimeout)?
+        check_length(bytes.len() as u64)?;
+        lease.reserve(bytes.len() - reserved_bytes)?;
+        if bytes.len() >= progressed_bytes + BODY_PROGRESS_BYTES {
+            (progressed_at, progressed_bytes) = (Instant::now(), bytes.len());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::shares::{RequestClass, create_test_lease};
+
+    /// A body of 100 parts, one in each second.
+    struct SlowBody {
+        part_bytes: usize,
+    }
+
+    impl RequestBody for SlowBody {
+        fn get_min_length(&self) -> u64 {
+            0
+        }
+
+        async fn append_part(&mut self, bytes: &mut Vec<u8>) -> io::Result<bool> {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            bytes.resize(bytes.len() + self.part_bytes, 0);
+            Ok(bytes.len() < 100 * self.part_bytes)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_times_out_only_without_sufficient_progress() {
+        let lease = create_test_lease(RequestClass::Write);
+        for (part_bytes, expected) in [(200, Ok(20_000)), (1, Err(ErrorCode::RequestTimeout))] {
+            let result = read_body(&lease, &mut SlowBody { part_bytes }, 1 << 20).await;
+            assert_eq!(result.map(|bytes| bytes.len()).map_err(|error| error.code), expected);
+        }
+    }
 }

@@ -1,11 +1,12 @@
 //! The API's paths, with the class and the handler of each.
 
-use super::reply::{self, ApiResult};
+use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
 use super::{Api, dashboard, events, metrics, reads, status, stream};
 use http::Method;
 use rampart_types::api::{ErrorCode, ErrorReply};
+use serde::Deserialize;
 use std::sync::Arc;
 
 /// What a request's method and path select.
@@ -32,6 +33,10 @@ pub(super) enum Route {
     UnknownPath,
     WrongMethod,
 }
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoParameters {}
 
 impl Route {
     pub fn select(head: &RequestHead) -> Self {
@@ -67,6 +72,15 @@ impl Route {
         }
     }
 
+    /// Returns whether the route is below `/v1/` and its handler reads no query string.
+    fn has_no_parameters(self) -> bool {
+        use Route::*;
+        matches!(
+            self,
+            Event | Checkpoint | CheckpointStream | Day | Account | Status | Diagnostics | Genesis
+        )
+    }
+
     pub fn select_class(self, api: &Api, head: &RequestHead) -> RequestClass {
         match self {
             Self::Submission => RequestClass::Write,
@@ -83,6 +97,9 @@ impl Route {
 
 /// Runs the handler of the route of `request`.
 pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiResult {
+    if request.route.has_no_parameters() {
+        request.head.parse_query::<NoParameters>()?;
+    }
     match request.route {
         Route::Submission => events::submit_events(api, request).await,
         Route::Event => events::get_event(api, request).await,
@@ -103,6 +120,13 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::Dashboard(file) => Ok(file.build_reply(api.handle.get_label())),
         Route::Preflight => Ok(reply::build_preflight_reply(api.handle.get_label())),
         Route::UnknownPath => Err(ErrorReply::new(ErrorCode::NotFound, "the API has no such path")),
-        Route::WrongMethod => Err(ErrorCode::MethodNotAllowed.into()),
+        Route::WrongMethod => {
+            let headers: Headers = match Route::select_by_path(request.head.uri.path()) {
+                Route::Submission => &[("Allow", "POST, OPTIONS")],
+                _ => &[("Allow", "GET, HEAD, OPTIONS")],
+            };
+            let error = ErrorCode::MethodNotAllowed.into();
+            Ok(Reply { headers, ..reply::build_error(api.handle.get_label(), error) })
+        }
     }
 }

@@ -4,12 +4,14 @@
 //! Each of `k` connections can always hold `1 / 2k` of a share. A connection gets more only while
 //! half of the share is free. If that guarantee needs memory that others hold, the connection that
 //! holds the most is closed. No rule uses client addresses, which a proxy hides.
+//!
+//! Only dropping a lease releases its amount, so work that outlives its connection stays charged.
 
 use parking_lot::Mutex;
 use rampart_types::api::{ErrorCode, ErrorReply};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
@@ -43,6 +45,8 @@ pub(super) type ConnectionMap<T> = HashMap<ConnectionId, T, foldhash::fast::Rand
 #[derive(Clone, Copy)]
 pub(super) struct ShareLimit {
     pub amount: usize,
+    /// What a connection may hold while the share has room, however many others use it.
+    pub min_connection_amount: usize,
     /// What `amount` counts, for error messages.
     pub unit: &'static str,
     /// The 64ths of the connection limit that no other class can take.
@@ -56,6 +60,13 @@ struct Share {
     used_amount: usize,
     /// The amount of each connection that holds any.
     holders: ConnectionMap<usize>,
+    /// What connections that were closed to make room have not released yet. It is not a part of
+    /// `used_amount`, and no further one is closed while it is half of the limit.
+    evicted_amount: usize,
+    /// The requests that wait for their body, by the time of their last progress.
+    uploads: BTreeSet<(Instant, ConnectionId)>,
+    /// The leases on which [`Lease::start_page`] was called.
+    page_count: usize,
 }
 
 struct Connection {
@@ -73,6 +84,8 @@ struct TableState {
     connections: ConnectionMap<Connection>,
     /// The connections without an admitted request, longest idle first.
     idle_connections: BTreeSet<(Instant, ConnectionId)>,
+    /// The accepted sockets that wait for another one to close.
+    waiting_socket_count: usize,
     last_id: ConnectionId,
 }
 
@@ -85,6 +98,7 @@ pub(super) struct Lease {
     pub class: RequestClass,
     pub connection_id: ConnectionId,
     amount: AtomicUsize,
+    has_page: AtomicBool,
 }
 
 impl RequestClass {
@@ -105,13 +119,20 @@ impl ShareTable {
         max_connection_count: usize,
         get_limit: impl Fn(RequestClass) -> ShareLimit,
     ) -> Arc<Self> {
-        let create_share =
-            |class| Share { limit: get_limit(class), used_amount: 0, holders: HashMap::default() };
+        let create_share = |class| Share {
+            limit: get_limit(class),
+            used_amount: 0,
+            holders: HashMap::default(),
+            evicted_amount: 0,
+            uploads: BTreeSet::new(),
+            page_count: 0,
+        };
         Arc::new(Self(Mutex::new(TableState {
             shares: RequestClass::ALL.map(create_share),
             max_connection_count,
             connections: HashMap::default(),
             idle_connections: BTreeSet::new(),
+            waiting_socket_count: 0,
             last_id: ConnectionId(0),
         })))
     }
@@ -129,16 +150,42 @@ impl ShareTable {
     }
 
     /// Closes the longest idle connection, if it has been idle for [`MIN_IDLE_DURATION`] at `now`.
-    pub fn close_idle_connection(&self, now: Instant) {
+    /// Returns whether it has closed one.
+    pub fn close_idle_connection(&self, now: Instant) -> bool {
         let mut state = self.0.lock();
-        if let Some(&(idle_since, id)) = state.idle_connections.first()
-            && now >= idle_since + MIN_IDLE_DURATION
-        {
-            state.remove_connection(id);
-        }
+        let longest_idle = state.idle_connections.first().copied();
+        state.close_if_idle(longest_idle, now)
     }
 
-    /// Removes a connection, and releases all that it holds.
+    /// Like [`Self::close_idle_connection`], among the connections `ids`.
+    pub fn close_idle_connection_among(
+        &self,
+        ids: impl Iterator<Item = ConnectionId>,
+        now: Instant,
+    ) -> bool {
+        let mut state = self.0.lock();
+        let get_key = |id| {
+            let connection = state.connections.get(&id)?;
+            (connection.lease_count == 0).then_some((connection.idle_since, id))
+        };
+        let longest_idle = ids.filter_map(get_key).min();
+        state.close_if_idle(longest_idle, now)
+    }
+
+    /// Awaits the `permit` of an accepted socket. Meanwhile no request restarts the idle time of its
+    /// connection, so frequent requests cannot keep all sockets.
+    pub async fn wait_for_socket<T>(&self, permit: impl Future<Output = T>) -> T {
+        self.0.lock().waiting_socket_count += 1;
+        let _guard = scopeguard::guard((), |()| self.0.lock().waiting_socket_count -= 1);
+        permit.await
+    }
+
+    /// Returns whether a call of [`Self::wait_for_socket`] is waiting.
+    pub fn is_socket_needed(&self) -> bool {
+        self.0.lock().waiting_socket_count > 0
+    }
+
+    /// Closes a connection. Its leases stay charged until they are dropped.
     pub fn remove_connection(&self, id: ConnectionId) {
         self.0.lock().remove_connection(id);
     }
@@ -158,7 +205,8 @@ impl ShareTable {
             connection.lease_count += 1;
             state.idle_connections.remove(&(connection.idle_since, connection_id));
         }
-        Ok(Arc::new(Lease { table: self.clone(), class, connection_id, amount: amount.into() }))
+        let (table, amount, has_page) = (self.clone(), amount.into(), false.into());
+        Ok(Arc::new(Lease { table, class, connection_id, amount, has_page }))
     }
 
     pub fn get_connection_count(&self) -> usize {
@@ -168,19 +216,18 @@ impl ShareTable {
     pub fn get_used_amount(&self, class: RequestClass) -> usize {
         self.0.lock().shares[class as usize].used_amount
     }
-
-    /// Returns the number of connections that hold a part of the share of `class`.
-    pub fn get_holder_count(&self, class: RequestClass) -> usize {
-        self.0.lock().shares[class as usize].holders.len()
-    }
 }
 
 impl Share {
     fn get_available_amount(&self, id: ConnectionId) -> usize {
         let Some(held_amount) = self.holders.get(&id) else { return 0 };
         let half = self.limit.amount / 2;
-        let guaranteed_amount = half / self.holders.len();
+        let guaranteed_amount = (half / self.holders.len()).max(self.limit.min_connection_amount);
         half.saturating_sub(self.used_amount).max(guaranteed_amount.saturating_sub(*held_amount))
+    }
+
+    fn may_evict(&self) -> bool {
+        self.evicted_amount < self.limit.amount / 2
     }
 
     fn build_refusal(&self) -> ErrorReply {
@@ -200,7 +247,10 @@ impl TableState {
         let share = &self.shares[class as usize];
         let new_amount = amount + share.holders.get(&id).unwrap_or(&0);
         if !share.holders.contains_key(&id) {
-            self.check_new_holder(class, id)?;
+            if self.check_new_holder(class, id).is_err() {
+                self.evict_stalled_upload(class, Instant::now());
+                self.check_new_holder(class, id)?;
+            }
         } else if amount > share.get_available_amount(id) {
             return Err(share.build_refusal());
         }
@@ -212,8 +262,10 @@ impl TableState {
                 return Ok(());
             }
             match share.holders.iter().max_by_key(|(_, held_amount)| **held_amount) {
-                Some((&largest_id, &held_amount)) if held_amount > new_amount => {
-                    self.remove_connection(largest_id)
+                Some((&largest_id, &held_amount))
+                    if held_amount > new_amount && share.may_evict() =>
+                {
+                    self.evict_holder(class, largest_id)
                 }
                 _ => return Err(share.build_refusal()),
             }
@@ -247,8 +299,31 @@ impl TableState {
     fn remove_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
         self.idle_connections.remove(&(connection.idle_since, id));
-        for share in &mut self.shares {
-            share.used_amount -= share.holders.remove(&id).unwrap_or(0);
+    }
+
+    fn close_if_idle(&mut self, candidate: Option<(Instant, ConnectionId)>, now: Instant) -> bool {
+        let candidate = candidate.filter(|(idle_since, _)| now >= *idle_since + MIN_IDLE_DURATION);
+        candidate.map(|(_, id)| self.remove_connection(id)).is_some()
+    }
+
+    /// Closes the connection `id`, and gives its part of the share of `class` to others at once.
+    fn evict_holder(&mut self, class: RequestClass, id: ConnectionId) {
+        self.remove_connection(id);
+        let share = &mut self.shares[class as usize];
+        let amount = share.holders.remove(&id).unwrap_or(0);
+        share.used_amount -= amount;
+        share.evicted_amount += amount;
+    }
+
+    /// Evicts the holder whose body has stalled longest, if for [`MIN_IDLE_DURATION`] at `now`.
+    fn evict_stalled_upload(&mut self, class: RequestClass, now: Instant) {
+        let share = &mut self.shares[class as usize];
+        if let Some(&(progressed_at, id)) = share.uploads.first()
+            && now >= progressed_at + MIN_IDLE_DURATION
+            && share.may_evict()
+        {
+            share.uploads.pop_first();
+            self.evict_holder(class, id);
         }
     }
 }
@@ -261,6 +336,32 @@ impl Lease {
         Ok(())
     }
 
+    /// Awaits a `part` of the request's body, which last made progress at `progressed_at`. Meanwhile
+    /// a new request may replace this one, if the class has no other connection left.
+    pub async fn wait_for_upload<T>(
+        &self,
+        progressed_at: Instant,
+        part: impl Future<Output = T>,
+    ) -> T {
+        let (index, key) = (self.class as usize, (progressed_at, self.connection_id));
+        self.table.0.lock().shares[index].uploads.insert(key);
+        let _guard = scopeguard::guard((), |()| {
+            self.table.0.lock().shares[index].uploads.remove(&key);
+        });
+        part.await
+    }
+
+    /// Counts the request among those that read or send a page, until the lease ends.
+    pub fn start_page(&self) {
+        let is_new = !self.has_page.swap(true, Relaxed);
+        self.table.0.lock().shares[self.class as usize].page_count += usize::from(is_new);
+    }
+
+    /// Returns the number of requests of this class that read or send a page.
+    pub fn get_page_count(&self) -> usize {
+        self.table.0.lock().shares[self.class as usize].page_count
+    }
+
     /// Returns the largest amount that [`Self::reserve`] grants now.
     pub fn get_available_amount(&self) -> usize {
         self.table.0.lock().shares[self.class as usize].get_available_amount(self.connection_id)
@@ -270,19 +371,25 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         let (state, id) = (&mut *self.table.0.lock(), self.connection_id);
-        let Some(connection) = state.connections.get_mut(&id) else { return };
         let (share, amount) = (&mut state.shares[self.class as usize], *self.amount.get_mut());
+        share.page_count -= usize::from(*self.has_page.get_mut());
+        let Some(held_amount) = share.holders.remove(&id) else {
+            share.evicted_amount -= amount;
+            return;
+        };
         share.used_amount -= amount;
-        let held_amount = share.holders.remove(&id).expect("a lease makes its connection a holder");
         if held_amount > amount {
             share.holders.insert(id, held_amount - amount);
         }
+        let Some(connection) = state.connections.get_mut(&id) else { return };
         if self.class == RequestClass::Refusal {
             return;
         }
         connection.lease_count -= 1;
         if connection.lease_count == 0 {
-            connection.idle_since = Instant::now();
+            if state.waiting_socket_count == 0 {
+                connection.idle_since = Instant::now();
+            }
             state.idle_connections.insert((connection.idle_since, id));
         }
     }
@@ -290,3 +397,5 @@ impl Drop for Lease {
 
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+pub(super) use tests::{create_default_table, create_test_lease};

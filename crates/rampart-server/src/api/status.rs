@@ -32,6 +32,8 @@ pub(super) fn get_status(api: &Api) -> Reply {
         .unwrap_or_default();
     let label = snapshot.get_label();
     let causes = handle.list_causes(label.state);
+    // The first agrees with `is_recovering`. The second may be newer, and covers stalls and halts.
+    let admissions = [consensus.admission, handle.get_admission()];
     let pending = api.pending.lock();
     let status = Status {
         version: get_version().to_owned(),
@@ -46,7 +48,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
         verified_day: ledger.verified_day.min(snapshot.day),
         staleness_ms: snapshot.get_staleness().map(|staleness| staleness.as_millis() as u64),
         suggested_expiry_position: snapshot.position + parameters.replay_window.div_ceil(2),
-        is_accepting_events: handle.get_admission() == Admission::Open && !pending.is_full(),
+        is_accepting_events: admissions == [Admission::Open; 2] && !pending.is_full(),
         is_recovering: consensus.is_recovering,
         catch_up_target: ledger.catch_up_target,
         halt_reason: handle.get_halt_reason().map(str::to_owned),

@@ -15,8 +15,8 @@ use rampart_types::api::{
 use rampart_types::{CommitIndex, MAX_JSON_INTEGER, Position};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{sync::watch, task::JoinHandle};
 
 /// Live entries leave once in this time for each subscriber. A write costs several microseconds,
 /// so one for each commit and subscriber would fill the thread that also sends the receipts.
@@ -25,15 +25,19 @@ const WRITE_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(40);
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What a stream sends next.
+#[derive(Clone)]
 enum Cursor {
     Entries { next_position: Position, cache: Arc<ChunkCache> },
     Checkpoints { last_index: Option<CommitIndex> },
 }
 
+type ReadResult = Result<Option<(Bytes, Cursor)>, ErrorReply>;
+
 struct Subscriber {
     api: Arc<Api>,
     /// `None` after a failure, which ends the stream.
     cursor: Option<Cursor>,
+    read: ResumableRead<ReadResult>,
     head: watch::Receiver<ServedHead>,
     heartbeat_deadline: Instant,
     lease: Arc<Lease>,
@@ -72,6 +76,7 @@ fn start_stream(api: &Arc<Api>, request: &Request, cursor: Cursor) -> Reply {
         head: api.handle.watch_head(),
         heartbeat_deadline: Instant::now(),
         cursor: Some(cursor),
+        read: ResumableRead(None),
         api: api.clone(),
     };
     let messages = futures::stream::unfold(subscriber, async |mut subscriber| {
@@ -84,7 +89,7 @@ impl Subscriber {
     /// Waits for the next heartbeat or items. Returns `None` once the stream has failed.
     async fn produce_messages(&mut self) -> Option<Bytes> {
         loop {
-            let cursor = self.cursor.as_mut()?;
+            let cursor = self.cursor.as_ref()?;
             let handle = &self.api.handle;
             if Instant::now() >= self.heartbeat_deadline {
                 self.heartbeat_deadline =
@@ -93,23 +98,53 @@ impl Subscriber {
                     serde_json::to_vec(&handle.get_label()).expect("a label has a JSON form");
                 return Some(encode_message(Some(HEARTBEAT_EVENT_NAME), &label));
             }
-            self.head.mark_unchanged();
-            match cursor.read_items(&self.api, &self.lease).await {
-                Ok(Some(items)) => return Some(items),
-                Ok(None) => {
+            let start_read = || {
+                self.head.mark_unchanged();
+                cursor.clone().read_items(self.api.clone(), self.lease.clone())
+            };
+            match self.read.run_until(self.heartbeat_deadline, start_read).await {
+                None => {}
+                Some(Ok(Some((items, next_cursor)))) => {
+                    self.cursor = Some(next_cursor);
+                    return Some(items);
+                }
+                Some(Ok(None)) => {
                     let has_changed =
                         timeout_at(self.heartbeat_deadline, self.head.changed()).await.is_ok();
                     if has_changed && matches!(cursor, Cursor::Entries { .. }) {
                         wait_for_write_time(&self.api).await;
                     }
                 }
-                Err(error) => {
+                Some(Err(error)) => {
                     self.cursor = None;
                     let data = reply::encode_json(handle.get_label(), error);
                     return Some(encode_message(Some(FAILURE_EVENT_NAME), &data));
                 }
             }
         }
+    }
+}
+
+/// A read that continues in a task of its own once a heartbeat interrupts it. Other streams may
+/// wait for its chunk, so a blocked write of that heartbeat must not suspend it.
+struct ResumableRead<T>(Option<JoinHandle<T>>);
+
+impl<T: Send + 'static> ResumableRead<T> {
+    /// Awaits the interrupted read, or else the result of `start_read`. Returns `None` at `deadline`.
+    async fn run_until<F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        deadline: Instant,
+        start_read: impl FnOnce() -> F,
+    ) -> Option<T> {
+        if let Some(task) = &mut self.0 {
+            let result = timeout_at(deadline, task).await.ok()?;
+            self.0 = None;
+            return result.ok();
+        }
+        let mut read = Box::pin(start_read());
+        let result = timeout_at(deadline, &mut read).await.ok();
+        self.0 = result.is_none().then(|| tokio::spawn(read));
+        result
     }
 }
 
@@ -124,23 +159,24 @@ async fn wait_for_write_time(api: &Api) {
 }
 
 impl Cursor {
-    /// Returns the next items and moves past them, or returns `None` at the end of the served log.
-    async fn read_items(&mut self, api: &Api, lease: &Lease) -> Result<Option<Bytes>, ErrorReply> {
+    /// Returns the next items and the cursor after them, or `None` at the end of the served log.
+    async fn read_items(self, api: Arc<Api>, lease: Arc<Lease>) -> ReadResult {
         let view = api.handle.get_view();
         match (self, view.certificate) {
             (Self::Entries { next_position, cache }, _)
-                if *next_position <= view.label.committed_position =>
+                if next_position <= view.label.committed_position =>
             {
-                let events;
-                (events, *next_position) = cache.read_events(api, lease, *next_position).await?;
-                Ok(Some(events))
+                let (events, next_position) =
+                    cache.read_events(&api, &lease, next_position).await?;
+                Ok(Some((events, Self::Entries { next_position, cache })))
             }
             (Self::Checkpoints { last_index }, Some(certificate))
-                if *last_index != Some(certificate.checkpoint.commit_index) =>
+                if last_index != Some(certificate.checkpoint.commit_index) =>
             {
-                *last_index = Some(certificate.checkpoint.commit_index);
+                let last_index = Some(certificate.checkpoint.commit_index);
                 let body = CheckpointReply { certificate: Arc::unwrap_or_clone(certificate) };
-                Ok(Some(encode_message(None, &reply::encode_json(view.label, body))))
+                let message = encode_message(None, &reply::encode_json(view.label, body));
+                Ok(Some((message, Self::Checkpoints { last_index })))
             }
             _ => Ok(None),
         }
@@ -150,4 +186,24 @@ impl Cursor {
 fn encode_message(name: Option<&str>, data: &[u8]) -> Bytes {
     let name_line = name.map(|name| format!("event: {name}\n")).unwrap_or_default();
     [name_line.as_bytes(), b"data: ", data, b"\n\n"].concat().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_read_yields_to_each_heartbeat_and_continues_meanwhile() {
+        let (mut read, started_at) = (ResumableRead(None), Instant::now());
+        let get_time = |seconds| started_at + Duration::from_secs(seconds);
+        let start_read = || async {
+            sleep(Duration::from_secs(5)).await;
+            Instant::now()
+        };
+        for seconds in [1, 2] {
+            assert_eq!(read.run_until(get_time(seconds), start_read).await, None);
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(read.run_until(get_time(99), start_read).await, Some(get_time(5)));
+    }
 }

@@ -23,7 +23,7 @@ const MAX_CONCURRENT_JOB_COUNT: usize = 4;
 /// longer a job waits for a core, the more signatures the next one verifies together.
 const SMALL_JOB_PERMIT_COUNT: u32 = MAX_CONCURRENT_JOB_COUNT as u32 / 2 + 1;
 /// The queue does not grow while more events than one of these counts are queued, the oldest for
-/// the time beside it. Consensus gets every queued event, also if it is overloaded by then.
+/// the time beside it.
 const BACKLOG_LIMITS: [(usize, Duration); 2] = [
     (JOB_EVENT_COUNT, Duration::from_millis(500)),
     (8 * JOB_EVENT_COUNT, Duration::from_millis(100)),
@@ -42,6 +42,8 @@ struct JobQueue {
     /// When each queued submission arrived, oldest first.
     arrival_times: BTreeMap<u64, Instant>,
     permits: Arc<Semaphore>,
+    /// Whether a job only answers, and so is useless once its request has ended.
+    drops_abandoned: bool,
     pooling_interval: Duration,
     next_job_at: Instant,
 }
@@ -52,6 +54,7 @@ impl JobQueue {
             submissions: FairQueue::default(),
             arrival_times: BTreeMap::new(),
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_JOB_COUNT)),
+            drops_abandoned: false,
             pooling_interval,
             next_job_at: Instant::now(),
         }
@@ -100,8 +103,11 @@ impl JobQueue {
             && let Some(item) = self.submissions.pop_first()
         {
             let submission = self.complete_removal(item);
-            event_count += submission.events.len();
-            submissions.push(submission);
+            let is_useless = self.drops_abandoned && submission.outcomes.is_closed();
+            if !is_useless && submission.claim.try_acquire() {
+                event_count += submission.events.len();
+                submissions.push(submission);
+            }
         }
         if event_count < JOB_EVENT_COUNT {
             self.next_job_at = Instant::now() + self.pooling_interval;
@@ -124,7 +130,7 @@ impl SubmissionQueues {
     fn new(pooling_interval: Duration) -> Self {
         Self {
             verifications: JobQueue::new(pooling_interval),
-            refusals: JobQueue::new(MIN_POOLING_INTERVAL),
+            refusals: JobQueue { drops_abandoned: true, ..JobQueue::new(MIN_POOLING_INTERVAL) },
             short_queue_until: Instant::now(),
             short_queue_count: JOB_EVENT_COUNT,
         }
@@ -174,26 +180,20 @@ pub(super) async fn admit_submissions(
             .clamp(1, JOB_EVENT_COUNT);
         queues.verifications.pooling_interval = (round_interval / POOLING_INTERVALS_PER_ROUND)
             .clamp(MIN_POOLING_INTERVAL, MAX_POOLING_INTERVAL);
-        let api = api.clone();
-        tokio::spawn(async move {
-            process_submissions(&api, submissions, is_refusing).await;
-            drop(permit);
-        });
+        if !submissions.is_empty() {
+            let api = api.clone();
+            tokio::spawn(async move {
+                process_submissions(&api, submissions, is_refusing, permit).await
+            });
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::limits::ApiLimits;
-    use crate::api::shares::{RequestClass::Write, ShareTable};
+    use crate::api::shares::{RequestClass::Write, create_test_lease};
     use rampart_types::{EventKind, FederationId, Nonce, Position, crypto::AccountSigner};
-    use std::sync::LazyLock;
-
-    static TABLE: LazyLock<Arc<ShareTable>> = LazyLock::new(|| {
-        let limits = ApiLimits::new(&crate::Config::default(), usize::MAX);
-        ShareTable::new(limits.max_connection_count, |class| limits.get_share_limit(class))
-    });
 
     /// Returns a submission of a new connection.
     fn build_submission(event_count: usize) -> Submission {
@@ -203,7 +203,9 @@ mod tests {
         Submission {
             events: vec![event; event_count],
             outcomes: Default::default(),
-            lease: TABLE.acquire_lease(Write, TABLE.add_connection().0, 1).unwrap(),
+            lease: create_test_lease(Write),
+            deadline: Instant::now(),
+            claim: Default::default(),
         }
     }
 
@@ -270,5 +272,18 @@ mod tests {
         queue.push(build_submission(JOB_EVENT_COUNT), now);
         assert!(queue.take_job(true).now_or_never().is_none());
         assert_eq!(queue.take_job(false).await.0.len(), 2);
+    }
+
+    #[tokio::test]
+    async fn no_job_takes_a_withdrawn_submission_or_the_refusal_of_an_ended_request() {
+        let (mut queues, now) = (SubmissionQueues::new(Duration::ZERO), Instant::now());
+        let withdrawn = build_submission(1);
+        assert!(withdrawn.claim.try_acquire());
+        queues.push(withdrawn, false, now);
+        queues.push(build_submission(2), false, now);
+        queues.push(build_submission(3), true, now);
+        let submissions = queues.verifications.take_job(false).await.0;
+        assert!(submissions.iter().map(|submission| submission.events.len()).eq([2]));
+        assert!(queues.refusals.take_job(false).await.0.is_empty());
     }
 }

@@ -88,7 +88,10 @@ fn invalid_paths_and_parameters_get_labelled_errors() {
         ("/v1/stream?from=-1", "from"),
         ("/v1/events/abc", "id is invalid"),
         ("/v1/accounts/%ff", "key"),
-        ("/v1/days/4294967296", "day is invalid"),
+        ("/v1/days/9007199254740992", "day is"),
+        ("/v1/days/0?wait_ms=1", "wait_ms"),
+        ("/v1/checkpoint/stream?from=1", "from"),
+        ("/v1/status?unknown", "unknown"),
         ("/v1/proofs/inclusion", "position"),
         ("/v1/proofs/inclusion?position=5&log_size=4", "position is 5"),
         ("/v1/proofs/consistency?old_size=0", "old_size is 0"),
@@ -99,6 +102,7 @@ fn invalid_paths_and_parameters_get_labelled_errors() {
     let absent_resources = [
         ("/v2/status", "path"),
         ("/v1/days/0", "has not ended"),
+        ("/v1/days/4294967296", "has not ended"),
         ("/v1/proofs/inclusion?position=1", "beyond"),
         ("/v1/proofs/consistency?old_size=1&new_size=2", "beyond"),
         (&format!("/v1/accounts/{}", "00".repeat(32)), "not registered"),
@@ -112,6 +116,7 @@ fn invalid_paths_and_parameters_get_labelled_errors() {
         "method_not_allowed",
         "method",
     );
+    assert_eq!(read_head(send_request("GET /v1/events", "")).headers["allow"], "POST, OPTIONS");
     let reply = read_json(send_request("GET /v1/stream", "Last-Event-ID: x\r\n"));
     reply.assert_error(400, "invalid_request", "Last-Event-ID");
     let preflight = read_head(send_request("OPTIONS /v1/events", ""));
@@ -130,7 +135,8 @@ fn clients_that_stall_in_a_request_are_disconnected() {
         stream.write_all(prefix.as_bytes()).unwrap();
         stream
     };
-    let without_headers = [send_prefix(""), send_prefix("GET /livez HTTP/1.1\r\nHo")];
+    let without_headers =
+        [send_prefix(""), send_prefix("PRI"), send_prefix("GET /livez HTTP/1.1\r\nHo")];
     let without_body = send_prefix("POST /v1/events HTTP/1.1\r\nContent-Length: 9\r\n\r\n{");
     read_json(without_body).assert_error(408, "request_timeout", "in time");
     for mut stream in without_headers {

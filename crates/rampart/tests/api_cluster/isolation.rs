@@ -8,15 +8,17 @@ use rampart_types::Event;
 use rampart_types::api::{
     BULK_EVENTS_MEDIA_TYPE, ErrorCode, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES,
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use std::io::{BufReader, Read, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{net::TcpStream, process::Command, sync::Arc, time::Instant};
 
+const DATA_FRAME: u8 = 0;
 const HEADERS_FRAME: u8 = 1;
 const RESET_FRAME: u8 = 3;
 const SETTINGS_FRAME: u8 = 4;
 const PING_FRAME: u8 = 6;
+const UNKNOWN_FRAME: u8 = 0xf0;
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// Kills its process when it is dropped.
@@ -36,6 +38,20 @@ fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> 
 fn encode_http2_request(path: &str, stream_id: u32) -> Vec<u8> {
     let header_block = [&[0x82, 0x86, 4, path.len() as u8], path.as_bytes(), b"\x01\x01x"].concat();
     encode_frame(HEADERS_FRAME, 5, stream_id, &header_block)
+}
+
+/// Returns the payload of the next frame of `kind`, or `None` if the connection ends.
+fn read_until_frame(mut stream: &TcpStream, kind: u8) -> Option<Vec<u8>> {
+    loop {
+        let mut header = [0; 9];
+        stream.read_exact(&mut header).ok()?;
+        let mut payload =
+            vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+        stream.read_exact(&mut payload).ok()?;
+        if header[3] == kind {
+            return Some(payload);
+        }
+    }
 }
 
 /// Sends HTTP/2 requests for `path` with a flow-control window of 0, so that no body can be sent.
@@ -107,11 +123,7 @@ fn cancelled_http2_requests_of_many_connections_take_bounded_memory() {
             // Ends at the reply to the ping, or when the server closes the connection.
             scope.spawn(move || {
                 _ = stream.write_all(bytes);
-                let mut header = [0; 9];
-                while stream.read_exact(&mut header).is_ok() && header[3] != PING_FRAME {
-                    let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
-                    _ = stream.read_exact(&mut vec![0; length as usize]);
-                }
+                read_until_frame(stream, PING_FRAME);
             });
         }
     });
@@ -121,6 +133,90 @@ fn cancelled_http2_requests_of_many_connections_take_bounded_memory() {
     let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
     let peak_kib: u64 = words.nth(1).unwrap().parse().unwrap();
     assert!(peak_kib < 768 << 10, "peak resident memory is {peak_kib} KiB");
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn the_unread_body_of_an_http2_request_takes_no_memory() {
+    let cluster = TestCluster::start(1, 0);
+    let mut bytes = [HTTP2_PREFACE, &encode_frame(SETTINGS_FRAME, 0, 0, &[])].concat();
+    for stream_id in [1, 3, 5, 7] {
+        let mut request = encode_http2_request("/v1/entries?from=99&wait_ms=60000", stream_id);
+        // Clears END_STREAM.
+        request[4] = 4;
+        // A buffered DATA frame keeps its read buffer, which the other frame fills.
+        let frames = [
+            encode_frame(DATA_FRAME, 0, stream_id, &[0; 256]),
+            encode_frame(UNKNOWN_FRAME, 0, 0, &[0; 8000]),
+        ];
+        bytes.extend([request, frames.concat().repeat(4000)].concat());
+    }
+    bytes.extend(encode_frame(PING_FRAME, 0, 0, &[0; 8]));
+    let initial_bytes = cluster.get_metric(0, "process_resident_bytes").await;
+    let mut stream = cluster.open_connection(0);
+    stream.write_all(&bytes).unwrap();
+    read_until_frame(&stream, PING_FRAME).unwrap();
+    let added_bytes = cluster.get_metric(0, "process_resident_bytes").await - initial_bytes;
+    assert!(added_bytes < f64::from(64 << 20), "added {added_bytes} bytes");
+}
+
+#[test]
+fn oversized_http2_headers_get_a_labelled_error() {
+    let cluster = TestCluster::start(1, 0);
+    // A field of 127 bytes that enters the HPACK table, and 150 references to it.
+    let field = [&[0x40, 1, b'x', 126][..], &[b'x'; 126], &[0xbe; 150]].concat();
+    let header_block = [&encode_http2_request("/livez", 1)[9..], &field].concat();
+    let frames =
+        [encode_frame(SETTINGS_FRAME, 0, 0, &[]), encode_frame(HEADERS_FRAME, 5, 1, &header_block)];
+    let mut stream = cluster.open_connection(0);
+    stream.write_all(&[HTTP2_PREFACE, &frames.concat()].concat()).unwrap();
+    let body: serde_json::Value =
+        serde_json::from_slice(&read_until_frame(&stream, DATA_FRAME).unwrap()).unwrap();
+    assert!(body["code"] == "too_large" && body["state"].is_string(), "{body}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_connection_that_pipelines_gets_one_request_in_each_turn() {
+    let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("worker_thread_count", 1));
+    let [mut pipelining, mut other] = [(); 2].map(|()| {
+        let mut stream = cluster.open_connection(0);
+        stream.write_all(b"HEAD /livez HTTP/1.1\r\n\r\n").unwrap();
+        read_head(stream).reader.into_inner()
+    });
+    cluster.pause(0);
+    let pid = ServerProcess::find(&cluster.get_home(0)).unwrap().unwrap().get_pid();
+    wait_until("the API's thread has stopped", || {
+        std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ")
+    });
+    let requests = "HEAD /livez HTTP/1.1\r\n\r\n".repeat(20) + "GET /metrics HTTP/1.0\r\n\r\n";
+    pipelining.write_all(requests.as_bytes()).unwrap();
+    other.write_all(b"GET /v1/stream HTTP/1.1\r\n\r\n").unwrap();
+    cluster.resume(0);
+    let mut replies = String::new();
+    pipelining.read_to_string(&mut replies).unwrap();
+    assert!(replies.contains("rampart_api_subscribers 1"), "the other connection had to wait");
+}
+
+/// Timers of a new stream belong to the API's runtime until the next commit, which needs a quorum.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_threads_of_streams_exist_from_the_start_and_stop_without_a_panic() {
+    let cluster = TestCluster::start(4, 0);
+    for index in 0..4 {
+        let mut process = ServerProcess::find(&cluster.get_home(index)).unwrap().unwrap();
+        let mut tasks = std::fs::read_dir(format!("/proc/{}/task", process.get_pid())).unwrap();
+        assert!(tasks.any(|task| {
+            let name = task.and_then(|task| std::fs::read_to_string(task.path().join("comm")));
+            name.is_ok_and(|name| name == "api-stream\n")
+        }));
+        let open_stream = |_| read_head(cluster.send_request(index, "GET /v1/stream", "", b""));
+        let _streams: Vec<_> = (0..20).map(open_stream).collect();
+        process.send_signal(Signal::TERM).unwrap();
+        wait_until("the server has stopped", || !process.is_running().unwrap());
+        let log = cluster.read_log(index);
+        assert!(log.ends_with("stopped\n") && !log.contains("panicked"), "{log}");
+    }
 }
 
 #[tokio::test]

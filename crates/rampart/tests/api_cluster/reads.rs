@@ -50,7 +50,7 @@ async fn pages_and_proofs_describe_the_certified_log() {
     entries.sort_by_key(|entry| entry.position);
 
     for (from, limit, expected_count) in
-        [(1, 1000, 1000), (777, 1, 1), (1500, u64::MAX, 1), (1501, 5, 0), (1201, 300, 255)]
+        [(1, 1000, 1000), (777, 1, 1), (1500, u64::MAX, 1), (1501, 5, 0), (1201, 300, 254)]
     {
         let expected = &entries[from as usize - 1..][..expected_count];
         let page = server.get_entries(Position(from), limit).await.unwrap().body;

@@ -1,5 +1,6 @@
 //! The quotas of 400 servers with a common log, in simulated time.
 
+use super::meter::{LogSampler, list_dropped_events};
 use super::{AccountAge::*, *};
 use rampart_types::{EventHeader, EventKind, FederationId, Nonce, Position, Signature};
 use std::collections::VecDeque;
@@ -14,6 +15,8 @@ struct Federation {
     sampler: LogSampler,
     /// The admitted events of each recent tick, newest last.
     unlogged_events: VecDeque<Vec<(Event, AccountAge)>>,
+    /// Whether ordered events take a position, or else have expired.
+    has_positions: bool,
     now: Timestamp,
 }
 
@@ -35,6 +38,7 @@ impl Federation {
             servers: (0..SERVER_COUNT).map(create_server).collect(),
             sampler: LogSampler::default(),
             unlogged_events: vec![Vec::new(); LATENCY_TICK_COUNT].into(),
+            has_positions: true,
             now: Timestamp::ZERO,
         }
     }
@@ -55,9 +59,11 @@ impl Federation {
             self.now += Duration::from_secs(1) / TICKS_PER_SECOND as u32;
             self.unlogged_events.push_back(Vec::new());
             for (event, age) in self.unlogged_events.pop_front().unwrap() {
-                let weight = self.sampler.draw_weight(&event);
-                for server in self.servers.iter_mut().filter(|_| weight > 0) {
-                    server.count_logged(&event, age, weight, self.now);
+                let Some(sample) = self.sampler.draw_sample(&event, self.has_positions) else {
+                    continue;
+                };
+                for server in &mut self.servers {
+                    sample.count_against(server, (age, self.has_positions), self.now, self.now);
                 }
             }
         }
@@ -93,9 +99,10 @@ fn one_account_adds_one_rate_through_all_servers_together() {
     let mut federation = Federation::new();
     let admitted_bytes = federation.flood_servers(600, &[build_event_of_new_key(16 << 10)], Aged);
     assert!((MIN_BURST_BYTES..MAX_INITIAL_BYTES).contains(&admitted_bytes), "{admitted_bytes}");
-    assert!(federation.submit_event(0, &build_event_of_new_key(16 << 10), Aged));
-    // Random sampling can charge that event several times its size, at 4 s for each sample.
-    federation.run_for(60, |_| {});
+    // This event is not logged, because random sampling could charge it several times its size.
+    let (event, now) = (build_event_of_new_key(16 << 10), federation.now);
+    assert_eq!(federation.servers[0].admit_event(&event, Aged, false, now), Ok(()));
+    federation.run_for(10, |_| {});
     assert!(federation.submit_event(0, &build_event_of_new_key(0), Aged));
     assert_eq!(federation.servers[0].accounts.len(), 2, "an unused quota was kept");
 }
@@ -144,4 +151,119 @@ fn a_congested_server_refuses_young_accounts_only_while_aged_ones_use_it() {
     assert_eq!(admit_event(Young, true, Timestamp::ZERO), Err(QuotaError::Priority));
     assert_eq!(admit_event(Young, false, Timestamp::ZERO), Ok(()));
     assert_eq!(admit_event(Young, true, AGED_PRIORITY_DURATION), Ok(()));
+}
+
+/// Returns the number of events of 16 KiB that `quotas` admits at `now` from the account of `event`.
+fn count_admitted(quotas: &mut Quotas, event: &Event, now: Timestamp) -> usize {
+    (0..1000).take_while(|_| quotas.admit_event(event, Aged, false, now).is_ok()).count()
+}
+
+#[test]
+fn expired_events_count_toward_the_quotas_of_young_accounts_and_of_their_own() {
+    let mut federation = Federation { has_positions: false, ..Federation::new() };
+    let events: Vec<_> = (0..2000).map(|_| build_event_of_new_key(16 << 10)).collect();
+    let admitted_bytes = federation.flood_servers(20, &events, Young);
+    assert!(admitted_bytes < 20 * 250_000 + MAX_INITIAL_BYTES, "{admitted_bytes}");
+    let account = AccountKey([1; 32]);
+    let events: Vec<_> = (0..300).map(|index| build_event(account, (16 << 10) - index)).collect();
+    let admitted_bytes = federation.flood_servers(20, &events, Aged);
+    assert!(admitted_bytes < MAX_INITIAL_BYTES, "{admitted_bytes}");
+}
+
+#[test]
+fn a_server_that_orders_events_again_cannot_close_the_quota_of_their_account() {
+    let (mut sampler, now) = (LogSampler::default(), Timestamp::ZERO);
+    for (is_saved, expected_count) in [(true, 63), (false, 62)] {
+        let (mut quotas, event) =
+            (Quotas::new(&Config::default(), 4), build_event_of_new_key(16 << 10));
+        for sample in (0..1000).filter_map(|_| sampler.draw_sample(&event, false)) {
+            sample.count_against(&mut quotas, (Aged, is_saved), now, now);
+        }
+        let logged = quotas.get_account_quota(&event, now).quota.logged;
+        assert_eq!(logged.get_balance(MIN_BURST_BYTES, now) / MAX_EVENT_BYTES, expected_count);
+    }
+}
+
+#[test]
+fn duplicates_and_expired_events_are_the_dropped_ones() {
+    let [saved, expired] = [0; 2].map(build_event_of_new_key);
+    let dropped = list_dropped_events([&saved, &expired, &saved].into_iter(), [&saved].into_iter());
+    assert!(dropped == [&expired, &saved]);
+}
+
+#[test]
+fn a_restart_renews_no_burst() {
+    for (log_bytes, expected_count) in [(0, 63), (500_000, 33), (1 << 40, 1)] {
+        let (mut quotas, event) =
+            (Quotas::new(&Config::default(), 4), build_event_of_new_key(16 << 10));
+        (0..2).for_each(|_| quotas.assume_used(log_bytes, Timestamp::ZERO));
+        assert_eq!(count_admitted(&mut quotas, &event, Timestamp::ZERO), expected_count);
+        assert_eq!(count_admitted(&mut quotas, &event, Duration::from_secs(300)), 63);
+    }
+}
+
+#[test]
+fn entries_of_a_catch_up_count_with_the_refill_of_the_absence() {
+    for (absence_seconds, expected_count) in [(6, 1), (300, 63)] {
+        let (mut quotas, event) =
+            (Quotas::new(&Config::default(), 4), build_event_of_new_key(16 << 10));
+        let now = Duration::from_secs(absence_seconds);
+        quotas.count_for_account((&event, Aged), MIN_BURST_BYTES, Timestamp::ZERO, now);
+        assert_eq!(count_admitted(&mut quotas, &event, now), expected_count);
+    }
+}
+
+/// Lets one account add `bytes_per_second` for 600 s, beside a light account. Returns whether a
+/// congested server then admits its event.
+fn is_admitted_in_congestion(bytes_per_second: usize) -> bool {
+    let (mut quotas, event) = (Quotas::new(&Config::default(), 4), build_event_of_new_key(100));
+    for now in (0..600).map(Duration::from_secs) {
+        quotas.count_for_account((&event, Aged), bytes_per_second, now, now);
+    }
+    let now = Duration::from_secs(599);
+    assert_eq!(quotas.admit_event(&event, Aged, false, now), Ok(()));
+    assert_eq!(quotas.admit_event(&build_event_of_new_key(100), Aged, true, now), Ok(()));
+    quotas.admit_event(&event, Aged, true, now).is_ok()
+}
+
+#[test]
+fn accounts_that_use_their_whole_rate_yield_to_others_in_congestion() {
+    assert!(!is_admitted_in_congestion(DEFAULT_ACCOUNT_BYTES_PER_SECOND as usize));
+}
+
+/// 60,000 accounts at this rate fill the capacity of 400 servers.
+#[test]
+#[should_panic(expected = "known issue K18")]
+fn many_accounts_at_a_low_rate_yield_to_others_in_congestion() {
+    assert!(!is_admitted_in_congestion(250), "known issue K18: they look like ordinary accounts");
+}
+
+#[test]
+#[should_panic(expected = "known issue K19")]
+fn one_sender_of_registrations_leaves_room_for_others() {
+    let mut quotas = Quotas::new(&Config::default(), SERVER_COUNT);
+    let mut register_key =
+        || quotas.admit_event(&build_event_of_new_key(1000), Young, false, Timestamp::ZERO);
+    while register_key().is_ok() {}
+    assert!(register_key().is_ok(), "known issue K19: new keys do not reveal their sender");
+}
+
+#[test]
+fn the_record_of_a_sampled_account_ends_when_all_its_rates_have_refilled() {
+    let (mut quotas, event) = (Quotas::new(&Config::default(), 4), build_event_of_new_key(0));
+    quotas.count_for_account((&event, Aged), 16_000, Timestamp::ZERO, Timestamp::ZERO);
+    for (seconds, expected) in [(60, true), (65, false)] {
+        quotas.get_account_quota(&build_event_of_new_key(0), Duration::from_secs(seconds));
+        assert_eq!(quotas.accounts.contains_key(&event.get_header().account), expected);
+    }
+}
+
+#[test]
+fn a_sample_after_a_restart_costs_only_its_own_size() {
+    let (mut quotas, event) =
+        (Quotas::new(&Config::default(), 4), build_event_of_new_key(16 << 10));
+    quotas.assume_used(1 << 40, Timestamp::ZERO);
+    let now = Duration::from_secs(100);
+    quotas.count_for_account((&event, Aged), MAX_EVENT_BYTES, now, now);
+    assert_eq!(count_admitted(&mut quotas, &event, now), 400_000 / MAX_EVENT_BYTES);
 }

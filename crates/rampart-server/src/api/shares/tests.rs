@@ -1,15 +1,31 @@
 use super::{RequestClass::*, *};
+use crate::api::limits::ApiLimits;
+use futures::FutureExt;
+use std::{future::pending, sync::LazyLock};
 use tokio::sync::oneshot::error::TryRecvError;
 
 const SHARE_AMOUNT: usize = 1200;
 
+static DEFAULT_TABLE: LazyLock<Arc<ShareTable>> = LazyLock::new(create_default_table);
+
 fn create_table(max_connection_count: usize) -> Arc<ShareTable> {
     ShareTable::new(max_connection_count, |class| ShareLimit {
         amount: SHARE_AMOUNT,
+        min_connection_amount: 0,
         unit: "bytes",
         reserved_connection_parts: 4,
         shedding_connection_parts: if class == History { 32 } else { 64 },
     })
+}
+
+/// Returns a lease of a new connection, in a table with the default limits.
+pub(in crate::api) fn create_test_lease(class: RequestClass) -> Arc<Lease> {
+    DEFAULT_TABLE.acquire_lease(class, DEFAULT_TABLE.add_connection().0, 1).unwrap()
+}
+
+pub(in crate::api) fn create_default_table() -> Arc<ShareTable> {
+    let limits = ApiLimits::new(&crate::Config::default(), usize::MAX);
+    ShareTable::new(limits.max_connection_count, |class| limits.get_share_limit(class))
 }
 
 fn is_closed(close_signal: &mut oneshot::Receiver<()>) -> bool {
@@ -35,9 +51,13 @@ fn each_connection_gets_its_guarantee_whatever_earlier_ones_hold() {
         connections.push((close_signal, leases));
         // The first three hold 1/2, 1/4 and 1/6, so the fourth's 1/8 is the first not to fit.
         assert_eq!(is_closed(&mut connections[0].0), connection_count >= 4);
+        for (close_signal, leases) in &mut connections {
+            leases.retain(|_| !is_closed(close_signal));
+        }
     }
     drop(connections);
-    assert_eq!((table.get_used_amount(Write), table.get_holder_count(Write)), (0, 0));
+    let share = &table.0.lock().shares[Write as usize];
+    assert_eq!((share.used_amount, share.evicted_amount, share.holders.len()), (0, 0, 0));
 }
 
 #[test]
@@ -63,4 +83,82 @@ fn the_longest_idle_connection_is_closed_unless_it_is_new() {
     table.close_idle_connection(Instant::now() + MIN_IDLE_DURATION);
     assert_eq!([&mut busy.1, &mut reused.1, &mut refused.1].map(is_closed), [false, false, true]);
     assert!(table.acquire_lease(Write, refused.0, 1).is_err());
+}
+
+#[test]
+fn leases_of_closed_and_evicted_connections_stay_charged() {
+    let table = create_table(1024);
+    let acquire_and_close = |amount| {
+        let id = table.add_connection().0;
+        let lease = table.acquire_lease(Write, id, amount).ok();
+        table.remove_connection(id);
+        lease
+    };
+    let mut leases: Vec<_> = [100; 50].into_iter().filter_map(acquire_and_close).collect();
+    assert_eq!(leases.len(), SHARE_AMOUNT / 100);
+    leases.extend([10; 500].into_iter().filter_map(acquire_and_close));
+    let total_amount: usize = leases.iter().map(|lease| lease.amount.load(Relaxed)).sum();
+    assert_eq!(total_amount, SHARE_AMOUNT * 3 / 2);
+    drop(leases);
+    assert!(acquire_and_close(SHARE_AMOUNT).is_some());
+}
+
+#[test]
+fn each_reserved_connection_can_hold_a_submission_of_a_browser() {
+    let table = create_default_table();
+    let submit_event = |_| {
+        let lease = table.acquire_lease(Write, table.add_connection().0, 6000).unwrap();
+        lease.reserve(2000).map(|()| lease)
+    };
+    let leases: Result<Vec<_>, _> = (0..16_384).map(submit_event).collect();
+    assert!(leases.is_ok());
+}
+
+#[test]
+fn requests_do_not_restart_the_idle_time_while_a_socket_is_needed() {
+    let table = create_table(64);
+    let (id, mut close_signal) = table.add_connection();
+    let closable_at = Instant::now() + MIN_IDLE_DURATION;
+    let mut wait = Box::pin(table.wait_for_socket(pending::<()>()));
+    assert!((&mut wait).now_or_never().is_none() && table.is_socket_needed());
+    std::thread::sleep(Duration::from_millis(1));
+    drop(table.acquire_lease(PointRead, id, 1).unwrap());
+    assert!(table.close_idle_connection(closable_at) && is_closed(&mut close_signal));
+    drop(wait);
+    assert!(!table.is_socket_needed());
+}
+
+#[test]
+fn a_new_submission_replaces_a_stalled_upload_but_not_a_progressing_one() {
+    for is_replaced in [true, false] {
+        let table = create_table(64);
+        let leases = fill_connections(&table, Write);
+        let progressed_at = match is_replaced {
+            true => Instant::now() - MIN_IDLE_DURATION,
+            false => Instant::now() + Duration::from_secs(3600),
+        };
+        let mut upload = Box::pin(leases[0].wait_for_upload(progressed_at, pending::<()>()));
+        assert!((&mut upload).now_or_never().is_none());
+        assert_eq!(fill_connections(&table, Write).len(), usize::from(is_replaced));
+    }
+}
+
+#[test]
+fn only_requests_that_have_started_a_page_count_as_readers() {
+    let table = create_table(64);
+    let mut leases = fill_connections(&table, LivePage);
+    leases[..2].iter().for_each(|lease| lease.start_page());
+    assert_eq!(leases[2].get_page_count(), 2);
+    leases.remove(0);
+    assert_eq!(leases[2].get_page_count(), 1);
+}
+
+/// No rule can tell the connections of one client from those of many.
+#[test]
+#[should_panic(expected = "known issue K17")]
+fn long_polls_of_one_client_leave_a_connection_of_their_class() {
+    let table = create_table(64);
+    let _leases = fill_connections(&table, LivePage);
+    let result = table.acquire_lease(LivePage, table.add_connection().0, 1);
+    assert!(result.is_ok(), "known issue K17: complete requests that wait fill their class");
 }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{pin::pin, time::Duration};
 use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// The time for which input is discarded before a close. A close with unread input resets the
 /// connection, and the client might not see the last reply.
@@ -31,10 +31,11 @@ pub(super) async fn serve_connection(
     api: &Arc<Api>,
     id: ConnectionId,
     mut reader: Http1Reader<impl Socket>,
+    first_header_deadline: Instant,
     has_stream: &AtomicBool,
 ) -> io::Result<()> {
     // Postponing a timer costs less than registering one.
-    let mut header_timer = pin!(sleep(HEADER_TIMEOUT));
+    let mut header_timer = pin!(sleep_until(first_header_deadline));
     loop {
         let result = tokio::select! {
             biased;
@@ -51,6 +52,8 @@ pub(super) async fn serve_connection(
             return Ok(timeout(DISCARD_TIMEOUT, reader.discard_input()).await?);
         }
         header_timer.as_mut().reset(Instant::now() + HEADER_TIMEOUT);
+        // A client that pipelines gets one request in each turn of the event loop, like any other.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -78,10 +81,13 @@ async fn serve_request(
         }
         Err(error) => service::build_refusal(api, id, error).map_err(io::Error::other)?,
     };
+    if api.shares.is_socket_needed() {
+        reader.end_persistence();
+    }
     write_reply(reader, reply, has_body).await
 }
 
-fn build_head_refusal(api: &Api, error: HeadError) -> Reply {
+pub(super) fn build_head_refusal(api: &Api, error: HeadError) -> Reply {
     let (code, status) = match error {
         HeadError::TooLarge => (ErrorCode::TooLarge, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE),
         _ => (ErrorCode::InvalidRequest, StatusCode::BAD_REQUEST),

@@ -68,7 +68,7 @@ impl<S: Socket> Http1Reader<S> {
 
     /// Returns whether the input starts with `prefix`, and leaves it unread.
     pub async fn starts_with(&mut self, prefix: &[u8]) -> io::Result<bool> {
-        while self.get_input().len() < prefix.len() {
+        while self.get_input().len() < prefix.len() && prefix.starts_with(self.get_input()) {
             self.fill_buffer().await?;
         }
         Ok(self.get_input().starts_with(prefix))
@@ -85,6 +85,11 @@ impl<S: Socket> Http1Reader<S> {
             }
             self.fill_buffer().await?;
         }
+    }
+
+    /// Makes the current request the last one.
+    pub fn end_persistence(&mut self) {
+        self.framing.is_persistent = false;
     }
 
     /// Skips the rest of the body if it has arrived. Returns whether another request may follow.

@@ -1,42 +1,61 @@
 //! Serves a connection of cleartext HTTP/2 with `hyper`.
 
-use super::http2_executor::Http2Executor;
+use super::http1::build_head_refusal;
+use super::http1_reader::HeadError;
+use super::http2_executor::{Http2Executor, StreamCharges};
+use super::http2_socket::{MonitoredSocket, SocketMonitor};
 use super::{MAX_BUFFER_BYTES, Socket, WRITE_TIMEOUT};
 use crate::api::reply::{Reply, ReplyBody};
 use crate::api::request::{RequestBody, RequestHead};
-use crate::api::shares::{ConnectionId, Lease};
-use crate::api::{Api, service};
-use bytes::{Buf, Bytes};
+use crate::api::shares::{ConnectionId, Lease, ShareTable};
+use crate::api::{Api, route::Route, service};
+use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{Either, ready};
-use http::{HeaderName, HeaderValue, Method, Response};
+use http::{HeaderName, HeaderValue, Method, Response, Uri};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use rampart_types::api::ErrorReply;
-use std::io::{self, IoSlice};
+use rampart_types::api::{ErrorCode, ErrorReply, MAX_WAIT_MS};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
-use std::{convert::Infallible, future::poll_fn, pin::Pin};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::{sync::Semaphore, time::sleep};
+use std::time::{Duration, Instant};
+use std::{convert::Infallible, future::poll_fn, io, pin::Pin};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// An HTTP/2 connection has much larger buffers than an HTTP/1 connection.
 const MAX_CONNECTION_COUNT: usize = 4096;
 const MAX_STREAM_COUNT: u32 = 16_384;
 /// Covers a 200 Mbit/s upload with a round trip of 300 ms.
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// What all connections together read before their requests run and charge it to their leases.
+const SHARED_READ_BYTES: usize = MAX_CONNECTION_COUNT * MAX_BUFFER_BYTES;
+/// Up to this size, oversized headers get a labelled reply. Beyond it, `h2` refuses them.
+const MAX_DECODED_HEADER_BYTES: u32 = 64 << 10;
+/// The silence after GOAWAY that closes a connection. A request that has crossed it may wait.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS + 15_000);
 
 /// The limits that all HTTP/2 connections share.
 pub(super) struct Http2Server {
     connections: Semaphore,
-    stream_count: Arc<AtomicUsize>,
+    charges: Arc<StreamCharges>,
 }
 
 impl Http2Server {
-    pub fn new() -> Self {
-        Self { connections: Semaphore::new(MAX_CONNECTION_COUNT), stream_count: Arc::default() }
+    pub fn new(shares: Arc<ShareTable>) -> Self {
+        let connections = Semaphore::new(MAX_CONNECTION_COUNT);
+        Self { connections, charges: StreamCharges::new(shares) }
+    }
+
+    /// Returns a permit of `connections`. At the limit, it closes an idle connection for that.
+    async fn reserve_connection(&self, now: Instant) -> anyhow::Result<SemaphorePermit<'_>> {
+        match self.connections.try_acquire() {
+            Err(_) if self.charges.close_idle_connection(now) => {
+                Ok(self.connections.acquire().await?)
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Serves `socket`, from which `prefix` has been read.
@@ -47,31 +66,36 @@ impl Http2Server {
         socket: impl Socket,
         prefix: Bytes,
     ) -> anyhow::Result<()> {
-        let _permit = self.connections.try_acquire()?;
-        let has_written = Arc::new(AtomicBool::new(true));
-        let socket = MonitoredSocket { socket, prefix, has_written: has_written.clone() };
-        let executor = Http2Executor::new(self.stream_count.clone());
-        let connection = Builder::new(executor.clone())
+        let _permit = self.reserve_connection(Instant::now()).await?;
+        let monitor = SocketMonitor::new();
+        let socket = MonitoredSocket { socket, prefix, monitor: monitor.clone() };
+        let executor = Http2Executor::new(self.charges.clone(), id);
+        let mut connection = Builder::new(executor.clone())
             .max_concurrent_streams(MAX_STREAM_COUNT)
             // After a pause of this process, many requests arrive already cancelled. The default
             // of 20 would close the connection, and with it every open submission.
             .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_header_list_size(MAX_DECODED_HEADER_BYTES)
             .max_send_buf_size(MAX_BUFFER_BYTES)
             .serve_connection(
                 TokioIo::new(socket),
                 service_fn(|request| handle_request(api, id, request)),
             );
-        let wait_for_stall = async {
-            while has_written.swap(false, Ordering::Relaxed) {
-                sleep(WRITE_TIMEOUT).await;
+        for silence_timeout in [WRITE_TIMEOUT, SHUTDOWN_TIMEOUT] {
+            let poll_connection = poll_fn(|context| {
+                let open_count = MAX_CONNECTION_COUNT - self.connections.available_permits();
+                monitor.set_read_budget(SHARED_READ_BYTES / open_count);
+                connection.poll_unpin(context)
+            });
+            tokio::select! {
+                biased;
+                result = executor.run_connection(poll_connection) => return Ok(result?),
+                () = monitor.wait_for_silence(silence_timeout) => {}
             }
-        };
-        tokio::select! {
-            biased;
-            result = executor.run_connection(connection) => Ok(result?),
-            () = wait_for_stall => Ok(()),
+            Pin::new(&mut connection).graceful_shutdown();
         }
+        Ok(())
     }
 }
 
@@ -82,16 +106,33 @@ fn handle_request(
     id: ConnectionId,
     request: http::Request<Incoming>,
 ) -> impl Future<Output = Result<Response<Leased<ReplyBody>>, ErrorReply>> + use<> {
-    let (parts, mut body) = request.into_parts();
+    let (parts, body) = request.into_parts();
     let has_body = parts.method != Method::HEAD;
-    let mut head = RequestHead::new(parts.method, parts.uri);
-    parts.headers.iter().for_each(|(name, value)| head.add_header(name.as_str(), value.as_bytes()));
+    // A slice of the decoded target would keep a whole read buffer in memory.
+    let target = parts.uri.path_and_query().and_then(|it| Uri::try_from(it.as_str()).ok());
+    let mut head = RequestHead::new(parts.method, target.unwrap_or_default());
+    let mut header_bytes =
+        head.byte_count + parts.uri.authority().map_or(0, |it| it.as_str().len());
+    for (name, value) in &parts.headers {
+        head.add_header(name.as_str(), value.as_bytes());
+        header_bytes += name.as_str().len() + value.len();
+    }
     let convert = move |(reply, lease)| convert_reply(reply, lease, has_body);
+    if header_bytes > MAX_BUFFER_BYTES {
+        let refusal = service::build_refusal(api, id, ErrorCode::TooLarge.into());
+        let refusal =
+            refusal.map(|(_, lease)| (build_head_refusal(api, HeadError::TooLarge), lease));
+        return Either::Right(ready(refusal.map(convert)));
+    }
     match service::admit_request(api, id, head) {
         Ok(mut request) => {
+            // `h2` buffers the unread data of a body until that body is dropped.
+            let body = matches!(request.route, Route::Submission).then_some(body);
             let api = api.clone();
             Either::Left(Box::pin(async move {
-                service::receive_body(&mut request, &mut body).await;
+                if let Some(mut body) = body {
+                    service::receive_body(&mut request, &mut body).await;
+                }
                 Ok(convert((service::answer_request(&api, &mut request).await, request.lease)))
             }))
         }
@@ -158,59 +199,42 @@ impl Body for Leased<ReplyBody> {
     }
 }
 
-/// A socket that records whether writes make progress. It reads nothing while writes are blocked,
-/// so a client that does not read cannot make replies accumulate.
-struct MonitoredSocket<S> {
-    socket: S,
-    /// The bytes that were read to select the HTTP version.
-    prefix: Bytes,
-    has_written: Arc<AtomicBool>,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::shares::{RequestClass, create_default_table};
 
-impl<S: Socket> AsyncRead for MonitoredSocket<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.prefix.has_remaining() {
-            let length = self.prefix.len().min(buffer.remaining());
-            buffer.put_slice(&self.prefix.split_to(length));
-            return Poll::Ready(Ok(()));
+    /// Opens the most connections, with a request on each if `has_requests`. Returns whether a
+    /// further connection is served one minute later.
+    async fn try_open_beyond_limit(has_requests: bool) -> bool {
+        let shares = create_default_table();
+        let server = Http2Server::new(shares.clone());
+        let open_connection = |_| {
+            let (id, close_signal) = shares.add_connection();
+            let lease = has_requests.then(|| shares.acquire_lease(RequestClass::LivePage, id, 1));
+            let executor = Http2Executor::new(server.charges.clone(), id);
+            let resources = (server.connections.try_acquire().unwrap(), executor, lease);
+            close_signal.map(|_| drop(resources))
+        };
+        let mut connections =
+            futures::future::join_all((0..MAX_CONNECTION_COUNT).map(open_connection));
+        tokio::select! {
+            result = server.reserve_connection(Instant::now() + Duration::from_secs(60)) => result.is_ok(),
+            _ = &mut connections => unreachable!("only one connection is closed"),
         }
-        std::task::ready!(self.socket.poll_write_ready(context))?;
-        Pin::new(&mut self.socket).poll_read(context, buffer)
-    }
-}
-
-impl<S: Socket> AsyncWrite for MonitoredSocket<S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(buffer)])
     }
 
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffers: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.socket).poll_write_vectored(context, buffers);
-        self.has_written.fetch_or(result.is_ready(), Ordering::Relaxed);
-        result
+    #[tokio::test]
+    async fn a_new_connection_replaces_an_idle_one() {
+        assert!(try_open_beyond_limit(false).await);
     }
 
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+    #[tokio::test]
+    #[should_panic(expected = "known issue K16")]
+    async fn long_polls_leave_a_connection_for_another_client() {
+        assert!(
+            try_open_beyond_limit(true).await,
+            "known issue K16: all connections have requests"
+        );
     }
 }

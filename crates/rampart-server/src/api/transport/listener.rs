@@ -9,16 +9,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 /// The delay after a failed accept, or while no socket can be closed for a new one.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The limit on a socket's unsent bytes in the kernel, whose TCP memory the peer links need too.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 << 10;
-/// The start of the preface of HTTP/2, and of no method of the API.
-const HTTP2_PREFIX: &[u8] = b"PRI";
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// The sockets on which clients connect.
 pub struct ApiListeners {
@@ -30,12 +30,18 @@ struct HttpServer {
     api: Arc<Api>,
     sockets: Arc<Semaphore>,
     http2: Http2Server,
+    stream_runtime: Handle,
 }
 
 /// Serves each connection in a task of its own. Client addresses are discarded here.
-pub(in crate::api) async fn accept_connections(listeners: ApiListeners, api: &Arc<Api>) {
+pub(in crate::api) async fn accept_connections(
+    listeners: ApiListeners,
+    api: &Arc<Api>,
+    stream_runtime: Handle,
+) {
     let sockets = Arc::new(Semaphore::new(api.limits.get_max_socket_count()));
-    let server = Arc::new(HttpServer { api: api.clone(), sockets, http2: Http2Server::new() });
+    let http2 = Http2Server::new(api.shares.clone());
+    let server = Arc::new(HttpServer { api: api.clone(), sockets, http2, stream_runtime });
     let accept_tcp = async {
         loop {
             let result = listeners.tcp.accept().await;
@@ -82,17 +88,23 @@ impl HttpServer {
             drop(permit);
         };
         let has_stream = move || has_stream.load(Ordering::Relaxed);
-        tokio::spawn(stream_threads::run_connection(Box::pin(connection), has_stream));
+        tokio::spawn(stream_threads::run_connection(
+            Box::pin(connection),
+            has_stream,
+            self.stream_runtime.clone(),
+        ));
     }
 
-    /// Waits for a permit of `sockets`. At the limit, it closes an idle connection for that.
+    /// Waits for a permit of `sockets`. At the limit, it closes an idle connection for that. While
+    /// none is idle for long enough, each reply of HTTP/1 closes its connection.
     async fn reserve_socket(&self) -> OwnedSemaphorePermit {
+        let shares = &self.api.shares;
         loop {
-            if self.sockets.available_permits() == 0 {
-                self.api.shares.close_idle_connection(Instant::now());
-            }
-            let permit = self.sockets.clone().acquire_owned();
-            if let Ok(Ok(permit)) = timeout(ACCEPT_RETRY_DELAY, permit).await {
+            let has_room = self.sockets.available_permits() > 0
+                || shares.close_idle_connection(Instant::now());
+            let permit = timeout(ACCEPT_RETRY_DELAY, self.sockets.clone().acquire_owned());
+            let result = if has_room { permit.await } else { shares.wait_for_socket(permit).await };
+            if let Ok(Ok(permit)) = result {
                 return permit;
             }
         }
@@ -106,10 +118,11 @@ impl HttpServer {
         has_stream: &AtomicBool,
     ) -> anyhow::Result<()> {
         let mut reader = Http1Reader::new(socket);
-        if timeout(HEADER_TIMEOUT, reader.starts_with(HTTP2_PREFIX)).await?? {
+        let header_deadline = tokio::time::Instant::now() + HEADER_TIMEOUT;
+        if timeout_at(header_deadline, reader.starts_with(HTTP2_PREFACE)).await?? {
             let (socket, prefix) = reader.into_parts();
             return Box::pin(self.http2.serve_connection(&self.api, id, socket, prefix)).await;
         }
-        Ok(http1::serve_connection(&self.api, id, reader, has_stream).await?)
+        Ok(http1::serve_connection(&self.api, id, reader, header_deadline, has_stream).await?)
     }
 }

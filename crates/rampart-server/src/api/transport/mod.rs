@@ -4,12 +4,14 @@ mod http1;
 mod http1_reader;
 mod http2;
 mod http2_executor;
+mod http2_socket;
 mod listener;
 mod stream_threads;
 mod unix_listener;
 
 pub use listener::ApiListeners;
 pub(super) use listener::accept_connections;
+pub use stream_threads::build_stream_runtime;
 pub use unix_listener::bind_unix_listener;
 
 use std::task::{Context, Poll};
@@ -19,7 +21,7 @@ use tokio::net::{TcpStream, UnixStream};
 
 /// The time that a client gets to send a request's headers, and so the idle timeout of HTTP/1.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
-/// A connection is closed after this long without a written byte. It exceeds `MAX_WAIT_MS`.
+/// A connection is closed after this long without a written byte.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(90);
 /// The size limit of a request's headers, and of the unsent data of one reply over HTTP/2.
 const MAX_BUFFER_BYTES: usize = 16 << 10;

@@ -4,22 +4,23 @@
 //! requests a turn takes 50 ms or more, and a subscriber got a tenth of the peak feed.
 
 use crate::server::count_api_threads;
-use std::sync::LazyLock;
-use std::{future::poll_fn, pin::Pin, task::Poll, thread};
-use tokio::runtime::{Builder, Runtime};
+use std::{future::poll_fn, io, pin::Pin, task::Poll, thread};
+use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Sockets stay registered with the API's runtime, which polls them many times in a turn.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+/// Starts the threads of streams. Drop the result before the API's runtime stops: the sockets and
+/// timers of a moved connection stay registered with that runtime, and its timers then panic.
+pub fn build_stream_runtime() -> io::Result<Runtime> {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(count_api_threads(core_count)).thread_name("api-stream").enable_time();
-    builder.build().expect("cannot start the threads of streams")
-});
+    builder.build()
+}
 
-/// Runs `connection` in the calling task until `has_stream` holds, and then on a stream thread.
+/// Runs `connection` in the calling task until `has_stream` holds, and then on `stream_runtime`.
 pub(super) async fn run_connection(
     mut connection: Pin<Box<impl Future<Output = ()> + Send + 'static>>,
     has_stream: impl Fn() -> bool,
+    stream_runtime: Handle,
 ) {
     let is_open = poll_fn(|context| match connection.as_mut().poll(context) {
         Poll::Ready(()) => Poll::Ready(false),
@@ -27,7 +28,7 @@ pub(super) async fn run_connection(
         Poll::Pending => Poll::Pending,
     });
     if is_open.await {
-        RUNTIME.spawn(connection);
+        stream_runtime.spawn(connection);
     }
 }
 
@@ -38,14 +39,16 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_connection_with_a_stream_leaves_the_calling_thread() {
+        let runtime = build_stream_runtime().unwrap();
         for has_stream in [false, true] {
             let (sender, receiver) = mpsc::channel();
             let connection = async move {
                 tokio::task::yield_now().await;
                 sender.send(thread::current().id()).unwrap();
             };
-            run_connection(Box::pin(connection), || has_stream).await;
+            run_connection(Box::pin(connection), || has_stream, runtime.handle().clone()).await;
             assert_eq!(receiver.recv().unwrap() != thread::current().id(), has_stream);
         }
+        runtime.shutdown_background();
     }
 }

@@ -1,0 +1,52 @@
+//! Bounds the bytes that consensus gets after its last decision to admit events.
+//!
+//! That decision is read when a request arrives, so all simultaneous requests pass it.
+
+use rampart_core::consensus::Admission;
+
+/// The bound, in multiples of the admission limit, which is about one second of throughput.
+const ADMISSION_LIMIT_FACTOR: usize = 2;
+
+/// The bytes of events that the latest [`Admission::Open`] does not account for.
+#[derive(Default)]
+pub(super) struct BurstLimit {
+    byte_count: usize,
+}
+
+impl BurstLimit {
+    /// Notes an `admission` that accounts for all but `unprocessed_bytes`.
+    pub fn observe_admission(&mut self, admission: Admission, unprocessed_bytes: usize) {
+        if admission == Admission::Open {
+            self.byte_count = unprocessed_bytes;
+        }
+    }
+
+    /// Returns whether one more request may be admitted.
+    pub fn has_room(&self, admission_limit_bytes: usize) -> bool {
+        self.byte_count <= ADMISSION_LIMIT_FACTOR * admission_limit_bytes
+    }
+
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.byte_count += byte_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn simultaneous_requests_are_bounded_until_consensus_has_room_for_them() {
+        let mut limit = BurstLimit::default();
+        let mut count_admitted = |admission, unprocessed_bytes| {
+            limit.observe_admission(admission, unprocessed_bytes);
+            (0..100)
+                .filter(|_| limit.has_room(1000).then(|| limit.add_bytes(900)).is_some())
+                .count()
+        };
+        assert_eq!(count_admitted(Admission::Open, 0), 3);
+        assert_eq!(count_admitted(Admission::Open, 2700), 0);
+        assert_eq!(count_admitted(Admission::Overloaded, 0), 0);
+        assert_eq!(count_admitted(Admission::Open, 900), 2);
+    }
+}

@@ -1,0 +1,209 @@
+//! Counts samples of the ordered events against the quotas.
+//!
+//! An event that is ordered without a position, as a duplicate or after its expiry, uses capacity
+//! too. It counts toward the quota of young accounts. It counts toward its own account only if it
+//! is not in the log, and only once, because a Byzantine server can order any event again.
+
+use super::{AccountAge, Quotas};
+use crate::api::Api;
+use crate::handle::OrderedBatches;
+use crate::{ServerHandle, read_clock};
+use foldhash::fast::RandomState;
+use parking_lot::Mutex;
+use rampart_core::Timestamp;
+use rampart_core::ledger::CertifiedBlock;
+use rampart_types::api::ServerState;
+use rampart_types::{CommitIndex, Day, Entry, EntryContent, Event, EventId, MAX_EVENT_BYTES};
+use std::collections::HashSet;
+use std::{hash::BuildHasher, sync::Arc};
+use tokio::sync::broadcast::{self, error::RecvError, error::TryRecvError};
+
+/// The mean distance between the sampled bytes of the log. A sample costs an account lookup.
+const SAMPLE_INTERVAL_BYTES: usize = 16 << 10;
+/// The sampled events without a position that are remembered. They stand for 1 GiB or more.
+const MAX_DROPPED_ID_COUNT: usize = 1 << 16;
+
+/// Selects bytes of the log at random distances, which no client can predict.
+#[derive(Default)]
+pub(super) struct LogSampler {
+    bytes_until_sample: usize,
+    /// Selects events by a secret hash of their ID, so that repeating one does not select it.
+    id_hasher: RandomState,
+    dropped_ids: HashSet<EventId, RandomState>,
+}
+
+/// An ordered event, with the bytes that it stands for in each quota.
+pub(super) struct Sample {
+    event: Event,
+    has_position: bool,
+    account_bytes: usize,
+    young_bytes: usize,
+}
+
+impl LogSampler {
+    /// Returns the number of bytes that `event` stands for. Its mean is the event's size.
+    fn draw_weight(&mut self, event: &Event) -> usize {
+        let (byte_count, mut weight) = (event.as_bytes().len(), 0);
+        while self.bytes_until_sample < byte_count {
+            self.bytes_until_sample += rand::random_range(1..2 * SAMPLE_INTERVAL_BYTES);
+            weight += SAMPLE_INTERVAL_BYTES;
+        }
+        self.bytes_until_sample -= byte_count;
+        weight
+    }
+
+    /// Like [`Self::draw_weight`], but 0 for an event that has been drawn before.
+    fn draw_weight_once(&mut self, event: &Event) -> usize {
+        if self.dropped_ids.len() == MAX_DROPPED_ID_COUNT {
+            self.dropped_ids.clear();
+        }
+        let (id, byte_count) = (event.get_id(), event.as_bytes().len());
+        let is_drawn = (self.id_hasher.hash_one(id) as usize) % SAMPLE_INTERVAL_BYTES < byte_count;
+        if is_drawn && self.dropped_ids.insert(id) {
+            byte_count.max(SAMPLE_INTERVAL_BYTES)
+        } else {
+            0
+        }
+    }
+
+    /// Returns the sample of an ordered `event`, if it is selected.
+    pub fn draw_sample(&mut self, event: &Event, has_position: bool) -> Option<Sample> {
+        let young_bytes = self.draw_weight(event);
+        let account_bytes = if has_position { young_bytes } else { self.draw_weight_once(event) };
+        (account_bytes + young_bytes > 0).then(|| Sample {
+            event: event.clone(),
+            has_position,
+            account_bytes,
+            young_bytes,
+        })
+    }
+}
+
+impl Sample {
+    /// Counts an event that was ordered at or after `ordered_at`. `is_saved` states whether the log
+    /// holds the event, possibly from an earlier commit.
+    pub fn count_against(
+        &self,
+        quotas: &mut Quotas,
+        (age, is_saved): (AccountAge, bool),
+        ordered_at: Timestamp,
+        now: Timestamp,
+    ) {
+        if self.account_bytes > 0 && (self.has_position || !is_saved) {
+            quotas.count_for_account((&self.event, age), self.account_bytes, ordered_at, now);
+        }
+        if age == AccountAge::Young {
+            quotas.count_for_young(&self.event, self.young_bytes, ordered_at);
+        }
+    }
+}
+
+/// Returns the `ordered` events that have taken none of the positions of `saved`.
+pub(super) fn list_dropped_events<'a>(
+    ordered: impl Iterator<Item = &'a Event> + Clone,
+    saved: impl Iterator<Item = &'a Event> + Clone,
+) -> Vec<&'a Event> {
+    if ordered.clone().count() == saved.clone().count() {
+        return Vec::new();
+    }
+    let mut saved_ids: HashSet<_, RandomState> = saved.map(Event::get_id).collect();
+    ordered.filter(|event| !saved_ids.remove(&event.get_id())).collect()
+}
+
+/// The commits that this server has ordered itself, and not yet served.
+struct CommitReader {
+    receiver: broadcast::Receiver<OrderedBatches>,
+    next_commit: Option<OrderedBatches>,
+    served_index: CommitIndex,
+}
+
+impl CommitReader {
+    /// Returns the known commits of the block that ends at `index` and follows the previous call's.
+    fn take_commits(&mut self, index: CommitIndex) -> Vec<OrderedBatches> {
+        let (previous_index, mut commits) =
+            (std::mem::replace(&mut self.served_index, index), Vec::new());
+        loop {
+            match self.next_commit.take().map_or_else(|| self.receiver.try_recv(), Ok) {
+                Ok(commit) if commit.index > index => {
+                    self.next_commit = Some(commit);
+                    return commits;
+                }
+                Ok(commit) if commit.index > previous_index => commits.push(commit),
+                Ok(_) | Err(TryRecvError::Lagged(_)) => {}
+                Err(_) => return commits,
+            }
+        }
+    }
+}
+
+fn get_event(entry: &Entry) -> Option<&Event> {
+    let EntryContent::Event { event, .. } = &entry.content else { return None };
+    Some(event)
+}
+
+/// Counts samples of the served commits against the quotas, until the server stops.
+pub(in crate::api) async fn measure_log(
+    api: &Api,
+    mut blocks: broadcast::Receiver<Arc<CertifiedBlock>>,
+) {
+    let (handle, mut sampler) = (&api.handle, LogSampler::default());
+    let (receiver, served_index) = (handle.subscribe_commits(), CommitIndex::default());
+    let mut commit_reader = CommitReader { receiver, next_commit: None, served_index };
+    let (mut current_at, mut has_missed_block) = (None, false);
+    loop {
+        if current_at.is_none() {
+            let reader = handle.get_log_reader();
+            let max_bytes = reader.get_log_size().0.saturating_mul(MAX_EVENT_BYTES as u64);
+            let byte_count = max_bytes.min(reader.estimate_stored_bytes()) as usize;
+            api.quotas.lock().assume_used(byte_count, read_clock());
+        }
+        let block = match blocks.recv().await {
+            Ok(block) => block,
+            Err(RecvError::Closed) => return,
+            Err(RecvError::Lagged(_)) => {
+                has_missed_block = true;
+                continue;
+            }
+        };
+        let checkpoint = &block.state.certificate.checkpoint;
+        let mut commits = commit_reader.take_commits(checkpoint.commit_index);
+        if std::mem::take(&mut has_missed_block) {
+            commits.clear();
+        }
+        if handle.get_label().state == ServerState::Current {
+            current_at = Some(read_clock());
+        }
+        // A server that catches up serves entries faster than they were admitted. They count from
+        // the last time at which it was current, so all the refill since then is credited.
+        let Some(ordered_at) = current_at else { continue };
+        let saved = block.entries.iter().filter_map(get_event);
+        let batches = commits.iter().flat_map(|commit| commit.batches.iter());
+        let dropped = list_dropped_events(batches.flat_map(|batch| &batch.events), saved.clone());
+        let events =
+            saved.map(|event| (event, true)).chain(dropped.into_iter().map(|event| (event, false)));
+        let samples: Vec<_> = events
+            .filter_map(|(event, has_position)| sampler.draw_sample(event, has_position))
+            .filter(|sample| !api.quotas.lock().is_exempt(&sample.event))
+            .collect();
+        if !samples.is_empty() {
+            let (job_handle, quotas, day) = (handle.clone(), api.quotas.clone(), checkpoint.day);
+            let count = move || count_samples(&job_handle, &quotas, &samples, day, ordered_at);
+            handle.0.workers.spawn_job(count);
+        }
+    }
+}
+
+fn count_samples(
+    handle: &ServerHandle,
+    quotas: &Mutex<Quotas>,
+    samples: &[Sample],
+    day: Day,
+    ordered_at: Timestamp,
+) {
+    for sample in samples {
+        let age = AccountAge::look_up(handle, &sample.event, day);
+        let is_saved = sample.has_position
+            || !matches!(handle.get_log_reader().find_event(&sample.event), Ok(None));
+        sample.count_against(&mut quotas.lock(), (age, is_saved), ordered_at, read_clock());
+    }
+}
