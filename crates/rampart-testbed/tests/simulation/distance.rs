@@ -206,3 +206,29 @@ fn a_server_with_a_slow_disk_participates() -> TestResult {
     let mut simulation = start_with_distance(scenario, 0)?;
     assert_participation(&mut simulation, "group commits of 300 ms")
 }
+
+/// The mechanism on four servers: the round trip stands for the time in which all of 400 servers
+/// fetch the hidden vertices from their only holder.
+#[test]
+#[should_panic(expected = "known issue K23")]
+fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
+    // The seed selects that server.
+    let scenario = Scenario { seed: 0, ..create_nearby_scenario(4, 1, &[Behaviour::RevealToOne]) };
+    let mut simulation = start_with_distance(scenario, 600).unwrap();
+    simulation.run_for(Duration::from_secs(6)).unwrap();
+    let first_round = get_view(&simulation, 1).consensus.round;
+    simulation.run_for(Duration::from_secs(12)).unwrap();
+    // Without the liar, a round takes half a round trip.
+    let round_count = (get_view(&simulation, 1).consensus.round - first_round.0).0;
+    assert!(round_count > 30, "known issue K23: {round_count} rounds in 20 round trips");
+}
+
+/// The requests for the batches of the cut peers barely keep pace, so the server keeps falling back to the download.
+#[test]
+#[should_panic(expected = "known issue stalls/01")]
+fn a_server_with_a_round_trip_of_a_second_returns_with_f_cut_links() {
+    let mut simulation = return_after_absence(create_nearby_scenario(7, 0, &[]), 1000).unwrap();
+    simulation.add_rule(LinkRule::new(build_set([0]), build_set(1..3), LinkEffect::Disconnect));
+    simulation.run_for(Duration::from_secs(20)).unwrap();
+    assert_participation(&mut simulation, "known issue stalls/01").unwrap();
+}

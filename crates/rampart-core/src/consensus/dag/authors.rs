@@ -157,6 +157,15 @@ impl Authors {
         (count, version.round + compute_exclusion_rounds(count))
     }
 
+    /// Forgets the proofs that are far ahead, whose exclusions would not end. A joiner keeps them,
+    /// because it does not know the network round yet.
+    pub fn forget_future_proofs(&mut self) {
+        let max_round = self.network_round + MAX_LEAD_ROUNDS;
+        if self.equivocations.extract_if(.., |_, it| it.first.round > max_round).count() > 0 {
+            self.cached_exclusion.set(None);
+        }
+    }
+
     /// Keeps a stored proof.
     pub fn restore_equivocation(&mut self, equivocation: Equivocation) {
         self.equivocations.insert(equivocation.first.author, equivocation);

@@ -22,7 +22,7 @@ impl Consensus {
         now: Timestamp,
     ) -> Self {
         let committee = context.federation.committee;
-        let authors = restore_authors(committee, &wal.records);
+        let authors = restore_authors(&context, &wal.records);
         let own_vertex = authors.get_latest_vertex(context.own_index).map(|vertex| vertex.get_id());
         let mut random = ChaCha8Rng::from_seed(seed);
         let effects = Effects::new(random.next_u64());
@@ -124,7 +124,22 @@ impl Consensus {
 }
 
 /// Returns the authors' state in `records`.
-fn restore_authors(committee: Committee, records: &[WalRecord]) -> Authors {
+fn restore_authors(context: &Context, records: &[WalRecord]) -> Authors {
+    let all = replay_authors(context.federation.committee, records.iter());
+    // Release 0.2.0 stored a peer's latest vertex whatever its round.
+    let is_kept = |record: &&WalRecord| match record {
+        WalRecord::LatestVertex(it) => {
+            it.author == context.own_index || !all.is_far_ahead(it.round)
+        }
+        _ => true,
+    };
+    replay_authors(context.federation.committee, records.iter().filter(is_kept))
+}
+
+fn replay_authors<'a>(
+    committee: Committee,
+    records: impl Iterator<Item = &'a WalRecord>,
+) -> Authors {
     let mut authors = Authors::new(committee);
     for record in records {
         match record {

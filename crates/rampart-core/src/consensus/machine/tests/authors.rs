@@ -1,6 +1,7 @@
 //! The records that outlive garbage collection: latest vertices (R2) and exclusions (V8).
 
 use super::equivocation::sign_twin;
+use super::parent_selection::finish_recovery;
 use super::synchronization::receive_broadcasts;
 use super::*;
 use crate::consensus::dag::Authors;
@@ -72,4 +73,21 @@ fn far_vertices_of_f_plus_one_authors_raise_the_network_round() {
     }
     let latest_rounds = [1, 2, 3].map(|it| server.view.authors.get_latest_round(ServerIndex(it)).0);
     assert_eq!(latest_rounds, [0, 9000, 9001]);
+}
+
+#[test]
+fn stored_records_of_future_rounds_are_forgotten() {
+    let fixture = Fixture::new();
+    let first = sign_vertex_in(&fixture, 3, 1 << 40);
+    let proof = Authors::new(Committee::new(4).unwrap()).report_equivocation(
+        &first,
+        &sign_twin(&fixture, &first, 1),
+        Round(0),
+    );
+    let mut server = fixture.start_server(vec![WalRecord::LatestVertex(first), proof.unwrap()]);
+    assert_eq!(server.view.authors.get_latest_round(ServerIndex(3)), Round(0));
+    assert_eq!(server.view.get_excluded().len(), 1);
+    finish_recovery(&mut server);
+    server.poll_outputs(Timestamp::ZERO);
+    assert_eq!(server.view.get_excluded(), ServerSet::EMPTY);
 }

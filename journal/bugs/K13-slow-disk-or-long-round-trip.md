@@ -1,0 +1,19 @@
+# K13: A server with a round trip of 1 s, or fsyncs of 300 ms, never joined the DAG
+
+Known from the documents' caveats, and shown on processes by independent tests of history and of stalls, by models.
+
+**Cause.** Pacing followed a round trip only up to 400 ms, and a disk not at all. Three nearby servers ran `gc_depth` rounds within one fsync of the fourth.
+
+**Fix.** The limit is now on the pacing interval: 200 ms, the default of 400 servers, which covers a delay of 1 s. A server whose group commits outlast `round_interval_ms` reports their mean duration,
+and peers add two of them to its round trip.
+
+**Failed attempt.** With the report alone, a server fell behind after its first writes, made no more during its download, and kept reporting a small mean. It now makes a group commit in each stall timeout while its download advances.
+An estimate that jumps to the slowest write was rejected on paper, because one slow fsync would then slow all servers. So was pacing by the lateness of a peer's vertices, because such a server sends none.
+
+**Tests.** `distance::a_server_with_a_slow_disk_participates`, which failed before, and `a_server_with_a_round_trip_of_a_second_participates`.
+
+**Rerun.** RERUN13
+
+**Cost.** A new peer message, `WriteDuration`. One slow or lying peer can lengthen rounds to 200 ms instead of 60, which is a commit latency of about 1.4 s by calculation. From 400 servers on nothing changes.
+
+**What remains.** With a delay well above 1 s, a server follows the log by downloads and is not `current`.
