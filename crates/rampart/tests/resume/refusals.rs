@@ -142,15 +142,20 @@ fn an_absent_server_reattaches_no_voided_block() {
     federation.expect_complete_logs();
 }
 
-#[test]
-fn a_return_to_a_voided_log_takes_a_new_epoch() {
+/// Returns a federation whose epoch 1 has voided entries of server 0, with that server's receipts.
+fn void_receipts_of_server_0() -> LocalFederation {
     let mut federation = lose_two_disks(40);
     let receipts = federation.receipts.clone();
     federation.download_log(&[1, 2, 3]);
     resume_discarding(&mut federation, &[1, 2, 3], Position(1));
     federation.save_events(&[1, 2, 3], 2);
-
     federation.receipts = receipts;
+    federation
+}
+
+#[test]
+fn a_return_to_a_voided_log_takes_a_new_epoch() {
+    let mut federation = void_receipts_of_server_0();
     for index in 1..4 {
         federation.wipe(index);
         federation.follow_epoch(index, Epoch(0)).unwrap();
@@ -163,13 +168,7 @@ fn a_return_to_a_voided_log_takes_a_new_epoch() {
 
 #[test]
 fn finish_refuses_the_log_of_another_plan_of_its_epoch() {
-    let mut federation = lose_two_disks(40);
-    let receipts = federation.receipts.clone();
-    federation.download_log(&[1, 2, 3]);
-    resume_discarding(&mut federation, &[1, 2, 3], Position(1));
-    federation.save_events(&[1, 2, 3], 2);
-
-    federation.receipts = receipts;
+    let mut federation = void_receipts_of_server_0();
     for index in [1, 2] {
         federation.wipe(index);
         let home = &federation.homes[index];
