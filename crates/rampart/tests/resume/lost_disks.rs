@@ -11,16 +11,24 @@ fn start_on_old_copies() -> (TestCluster, Value) {
     cluster.save_vote(0);
     cluster.kill(2);
     cluster.back_up_data(&[0, 1]);
+    // Even empty commits of the copies are a fork once they reach the index of the receipt.
+    wait_for_commits(&cluster, 100);
     let receipt = cluster.save_vote(3);
-    let last_index = receipt["certificate"]["checkpoint"]["commit_index"].as_u64().unwrap() + 60;
-    wait_until("commits pass", || {
-        cluster.fetch_status(3)["commit_index"].as_u64() > Some(last_index)
-    });
+    wait_for_commits(&cluster, 60);
     cluster.pause(3);
     (0..2).for_each(|index| cluster.restore_data(index));
     (0..3).for_each(|index| cluster.restart(index));
     cluster.wait_until_current(&[0]);
     (cluster, receipt)
+}
+
+/// Waits until server 3 has stored more than `commit_count` further commits.
+fn wait_for_commits(cluster: &TestCluster, commit_count: u64) {
+    let mut first_index = None;
+    wait_until("commits pass", || {
+        let index = cluster.fetch_status(3)["commit_index"].as_u64();
+        index.is_some_and(|index| index > *first_index.get_or_insert(index) + commit_count)
+    });
 }
 
 fn expect_stop(cluster: &TestCluster, receipt: &Value) {
@@ -147,9 +155,7 @@ fn a_server_that_lacks_only_empty_commits_plans_no_log_without_the_later_ones() 
     });
     while cluster.save_vote(0)["certificate"]["checkpoint"]["gc_round"] == 0 {}
     cluster.kill(0);
-    let fetch_index = || cluster.fetch_status(3)["commit_index"].as_u64().unwrap_or_default();
-    let last_index = fetch_index() + 10;
-    wait_until("commits pass", || fetch_index() > last_index);
+    wait_for_commits(&cluster, 10);
     let segment = cluster.get_home(3).join(format!("data/log-{:020}", 0));
     let stored_log = fs::read(&segment).unwrap();
     let receipt = cluster.save_vote(1);
