@@ -8,7 +8,7 @@ use super::log::Log;
 use super::sync::{CatchUp, Repair, Serving, Sources};
 use super::{
     Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
-    LedgerStore, StoreError,
+    LedgerStore, SalvagedEntries, StoreError,
 };
 use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
@@ -75,7 +75,7 @@ impl Ledger {
             past_days: PastDays::new(day_iterations, max_job_count, verified_day),
             progress_recorder,
             sources: Sources::new(federation.committee, &config, source_seed),
-            repair: Repair::default(),
+            repair: Repair::new(federation.id, &config, source_seed),
             fork_detector: ForkDetector::new(context.clone()),
             serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
@@ -167,9 +167,9 @@ impl Ledger {
             LedgerMessage::Entries { range, chunk } => {
                 self.catch_up.handle_chunk(sender, range, chunk, effects);
             }
-            LedgerMessage::UnverifiedEntries { range, entries } => {
-                let id = &self.context.federation.id;
-                self.repair.handle_entries(id, sender, range, &entries, sources, effects);
+            LedgerMessage::UnverifiedEntries { range, entries, is_intact } => {
+                let entries = SalvagedEntries { bytes: entries.0, is_intact };
+                self.repair.handle_entries(sender, range, entries, sources, effects);
             }
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);

@@ -25,6 +25,14 @@ pub struct CertifiedBlock {
     pub state: CertifiedState,
 }
 
+/// Encoded entries that nothing has verified against a certificate.
+#[derive(Debug)]
+pub struct SalvagedEntries {
+    pub bytes: Bytes,
+    /// If `false`, the entries are well-formed, but their frame fails its checksum.
+    pub is_intact: bool,
+}
+
 /// Small values that the ledger stores beside the log, in its own encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DayRecordKey {
@@ -117,6 +125,15 @@ pub trait LedgerStore: Send {
 
     /// Returns the first intact state that an earlier process has stored behind a damaged block.
     fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError>;
+
+    /// Returns a non-empty prefix of `positions` from a corrupt frame, or from one behind a damaged
+    /// block. It is only for a repair, which verifies it.
+    fn salvage_entries(
+        &self,
+        _positions: RangeInclusive<Position>,
+    ) -> Result<Option<SalvagedEntries>, StoreError> {
+        Ok(None)
+    }
 
     /// Returns the ranges that any reader has found corrupt and that are not repaired yet.
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>>;

@@ -10,7 +10,9 @@ use std::ops::RangeInclusive;
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
 
 /// The positions from `first` to `last`, both included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct PositionRange {
     pub first: Position,
     pub last: Position,
@@ -77,8 +79,9 @@ pub enum LedgerMessage {
     PrefixProof(Box<PrefixProof>),
     /// Halts the recipient, which passes it on.
     ForkProof(Box<ForkProof>),
-    /// Answers [`DataRequest::UnverifiedEntries`] with a non-empty prefix of `range`.
-    UnverifiedEntries { range: PositionRange, entries: Payload },
+    /// Answers [`DataRequest::UnverifiedEntries`] with a non-empty prefix of `range`. Unless
+    /// `is_intact`, some of the entries may be corrupt.
+    UnverifiedEntries { range: PositionRange, entries: Payload, is_intact: bool },
 }
 
 impl LedgerMessage {

@@ -50,20 +50,23 @@ impl LogStore {
 
     /// Returns the first or the last state beyond the log of each file that has one.
     fn read_detached_states(&self, is_first: bool) -> io::Result<Vec<CertifiedState>> {
-        let (log, end_offset) = (&*self.log, self.tip.end_offset);
         let mut states = Vec::new();
-        for result in self.detached_files.iter_scanners(log) {
+        for result in self.iter_detached_scanners() {
             let (scanner, offset) = result?;
             states.extend(self.scan_states(&scanner, offset, is_first)?);
         }
-        if self.has_unused_tail {
-            for offset in [end_offset].into_iter().chain(log.segments.list_starts_after(end_offset))
-            {
-                let scanner = log.segments.create_scanner(offset, log.salt)?;
-                states.extend(self.scan_states(&scanner, offset, is_first)?);
-            }
-        }
         Ok(states)
+    }
+
+    /// Iterates over the files with frames beyond the log, each with the offset of the first one.
+    pub(super) fn iter_detached_scanners(
+        &self,
+    ) -> impl Iterator<Item = io::Result<(FrameScanner, u64)>> {
+        let (log, end_offset) = (&*self.log, self.tip.end_offset);
+        let tail_offsets = (self.has_unused_tail.then_some(end_offset).into_iter())
+            .flat_map(|offset| [offset].into_iter().chain(log.segments.list_starts_after(offset)));
+        (tail_offsets.map(|offset| Ok((log.segments.create_scanner(offset, log.salt)?, offset))))
+            .chain(self.detached_files.iter_scanners(log))
     }
 
     fn scan_states(

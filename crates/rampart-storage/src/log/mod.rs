@@ -18,6 +18,7 @@ mod record_file;
 mod recovery;
 mod replay;
 mod run;
+mod salvage;
 mod segments;
 mod shared_frame;
 mod snapshot;

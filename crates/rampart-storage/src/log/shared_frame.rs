@@ -94,22 +94,29 @@ impl EventRun {
 impl SharedFrame {
     /// Returns the payload of the equivalent ordinary frame, or `None` if an event is damaged.
     fn expand(&self, payloads: &PayloadStore) -> io::Result<Option<Bytes>> {
+        let events = self.read_events(payloads)?;
+        let events = events.filter(|events| compute_checksum(events, 0) == self.checksum);
+        Ok(events.and_then(|events| self.build_payload(&events)))
+    }
+
+    fn read_events(&self, payloads: &PayloadStore) -> io::Result<Option<Vec<u8>>> {
         let mut events = Vec::new();
         for runs in self.runs.chunk_by(|left, right| left.get_end_offset() == right.offset) {
             let range = runs[0].offset..runs[runs.len() - 1].get_end_offset();
             let Some(bytes) = payloads.read_cached_range(range)? else { return Ok(None) };
             events.extend_from_slice(&bytes);
         }
-        if compute_checksum(&events, 0) != self.checksum {
-            return Ok(None);
-        }
+        Ok(Some(events))
+    }
+
+    fn build_payload(&self, events: &[u8]) -> Option<Bytes> {
         let (mut payload, mut entry_offsets) = (Vec::with_capacity(events.len() * 9 / 8), vec![]);
-        let mut remaining_events = &events[..];
+        let mut remaining_events = events;
         for run in &self.runs {
             let mut run_bytes;
             (run_bytes, remaining_events) = remaining_events.split_at(run.length as usize);
             while !run_bytes.is_empty() {
-                let Ok(length) = Event::get_encoded_length(run_bytes) else { return Ok(None) };
+                let length = Event::get_encoded_length(run_bytes).ok()?;
                 entry_offsets.push((payload.len() as u16).to_le_bytes());
                 payload.extend(run.day.0.to_le_bytes());
                 payload.push(run.verdict);
@@ -118,7 +125,7 @@ impl SharedFrame {
             }
         }
         payload.extend_from_slice(entry_offsets.as_flattened());
-        Ok(Some(payload.into()))
+        Some(payload.into())
     }
 }
 
@@ -180,6 +187,16 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    /// Expands an intact shared `frame` whose events fail their checksum. The result is empty if
+    /// their lengths are damaged.
+    pub(super) fn expand_damaged_events(&self, frame: &Frame) -> io::Result<Bytes> {
+        let Ok(shared) = borsh::from_slice::<SharedFrame>(&frame.payload) else {
+            return Ok(Bytes::new());
+        };
+        let events = shared.read_events(&self.payloads)?;
+        Ok(events.and_then(|events| shared.build_payload(&events)).unwrap_or_default())
     }
 
     /// Durably replaces the frame of `header` by `payload`, that of an ordinary frame.

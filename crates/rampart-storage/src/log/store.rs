@@ -11,7 +11,9 @@ use super::{
 use crate::{checksum::write_sealed_file, file_disk::MAX_FOLIO_BYTES};
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore, PendingSync, StoreError};
+use rampart_core::ledger::{
+    CertifiedBlock, DayRecordKey, LedgerStore, PendingSync, SalvagedEntries, StoreError,
+};
 use rampart_types::{
     AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EntryContent, Event, EventKind,
     Position, merkle::MerkleFrontier,
@@ -377,6 +379,13 @@ impl LedgerStore for LogStore {
 
     fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError> {
         self.find_first_detached_state()
+    }
+
+    fn salvage_entries(
+        &self,
+        positions: RangeInclusive<Position>,
+    ) -> Result<Option<SalvagedEntries>, StoreError> {
+        Ok(self.salvage_frame(positions)?)
     }
 
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>> {

@@ -6,7 +6,7 @@ use super::{CrashKind, Fault, FaultKind, ROUND_INTERVAL, Scenario, Simulation};
 use crate::forged_frames::{forge_group_headers, forge_state_header};
 use crate::memory_disk::MemoryDisk;
 use rampart_storage::Disk;
-use rampart_types::{ServerIndex, ServerSet};
+use rampart_types::{Entry, ServerIndex, ServerSet};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::io;
@@ -37,7 +37,16 @@ pub(super) fn draw_log_faults(scenario: &Scenario) -> Vec<Fault> {
 impl Simulation {
     /// Cuts the power of `servers` and damages their logs. No protocol restores an entry of which
     /// no copy is left, so one honest server stays intact, as does each server that is ahead of it.
+    ///
+    /// In half of the runs whose only such fault hits all servers, it damages different entries instead.
     pub fn damage_logs(&mut self, servers: ServerSet) {
+        let is_damage = |fault: &&Fault| matches!(fault.kind, FaultKind::DamagedLogs(_));
+        if self.scenario.seed % 2 == 1
+            && self.scenario.faults.iter().filter(is_damage).count() == 1
+            && servers == self.scenario.get_honest_set()
+        {
+            return self.damage_different_entries(servers);
+        }
         let get_index = |server| self.checker.get_served_index(server);
         let candidates = self.scenario.committee.to_set()
             - self.checker.get_faulty_servers()
@@ -58,6 +67,31 @@ impl Simulation {
         }
     }
 
+    /// Cuts the power of `servers`, and flips a bit of a different event in the log of each. The
+    /// events are adjacent, so they often share a frame, and a quorum has served each of them.
+    pub fn damage_different_entries(&mut self, servers: ServerSet) {
+        let intact_servers = self.scenario.get_honest_set()
+            - self.checker.get_faulty_servers()
+            - self.checker.corrupted_servers
+            - self.scenario.stopped_servers;
+        let is_replicated = |entry: &&Entry| {
+            let has_served =
+                |server: &_| self.checker.find_serving_time(*server, entry.position).is_some();
+            intact_servers.iter().filter(has_served).count() >= self.scenario.committee.get_quorum()
+        };
+        let entries = self.checker.get_entries().iter().take_while(is_replicated);
+        let signatures: Vec<_> =
+            entries.filter_map(|it| Some(it.get_event()?.get_signature().0)).collect();
+        let first_index =
+            self.random.random_range(0..=signatures.len().saturating_sub(servers.len()));
+        servers.iter().for_each(|server| self.crash_server(server, CrashKind::PowerLoss));
+        for (server, signature) in servers.iter().zip(&signatures[first_index..]) {
+            self.modify_disk(server, |disk, random| corrupt_bytes(disk, signature, random));
+            self.checker.corrupted_servers.insert(server);
+            self.report_log_loss(server);
+        }
+    }
+
     /// Cuts the power of `servers` while they write an event whose author knows the offsets of its
     /// body in both logs. The body reaches the disk, and the headers before it do not.
     pub fn tear_forged_writes(&mut self, servers: ServerSet) {
@@ -70,7 +104,7 @@ impl Simulation {
     fn modify_disk(
         &mut self,
         server: ServerIndex,
-        modify: fn(&MemoryDisk, &mut ChaCha8Rng) -> io::Result<()>,
+        modify: impl FnOnce(&MemoryDisk, &mut ChaCha8Rng) -> io::Result<()>,
     ) {
         if let Err(error) = modify(&self.get_disk(server), &mut self.random) {
             // A partial write to an unreadable page fails too.
@@ -97,6 +131,23 @@ fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
         disk.remove_file("snapshot")?;
     }
     file.sync().and(disk.sync_directory())
+}
+
+/// Flips a bit of `bytes` where the log or its payload store holds them.
+fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8], random: &mut ChaCha8Rng) -> io::Result<()> {
+    let files = disk.list_files()?;
+    for (name, length) in
+        files.iter().filter(|it| it.0.starts_with("log-") || it.0.starts_with("payload-"))
+    {
+        let contents = disk.open_file(name)?.read_at(0, *length as usize)?;
+        if let Some(offset) = contents.windows(bytes.len()).position(|window| window == bytes) {
+            disk.flip_bit(name, 8 * offset as u64);
+        }
+    }
+    if files.contains_key("snapshot") && random.random() {
+        disk.remove_file("snapshot")?;
+    }
+    disk.sync_directory()
 }
 
 fn append_forged_bodies(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {

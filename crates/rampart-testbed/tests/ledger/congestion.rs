@@ -111,3 +111,25 @@ fn a_link_that_needs_seconds_for_one_chunk_carries_few_duplicates() {
         network.run_for(Duration::from_secs(60));
     }
 }
+
+#[test]
+fn download_uses_all_sources_that_each_have_a_small_share_of_their_uplink() {
+    const BYTES_PER_SECOND: u64 = 12_000;
+    const SOURCE_COUNT: usize = 9;
+    let mut federation = TestFederation::start(SOURCE_COUNT + 1, 1);
+    federation.commit_votes(100, 200);
+    let network = &mut federation.network;
+    network.stop(0);
+    for server in 0..=SOURCE_COUNT {
+        network.servers[server].config = LedgerConfig::default();
+        if server < SOURCE_COUNT {
+            network.servers[server].disk = network.servers[0].disk.copy();
+            network.uplinks.insert(server, Bottleneck::new(BYTES_PER_SECOND));
+        }
+    }
+    (0..=SOURCE_COUNT).for_each(|server| network.start(server));
+    federation.set_target(SOURCE_COUNT);
+    let seconds = federation.wait_for_catch_up(SOURCE_COUNT).as_secs_f64();
+    let ideal_seconds = 20_000.0 * 125.0 / (BYTES_PER_SECOND as f64 * SOURCE_COUNT as f64);
+    assert!(seconds < 1.5 * ideal_seconds, "{seconds} s for {ideal_seconds} s");
+}

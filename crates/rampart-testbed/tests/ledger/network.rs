@@ -73,6 +73,8 @@ pub struct Network {
     pub accounts: AccountFile,
     pub link_model: LinkModel,
     pub bottleneck: Option<Bottleneck>,
+    /// Replaces `bottleneck` for the messages of a sender.
+    pub uplinks: BTreeMap<usize, Bottleneck>,
     /// The time that the log's fsync takes. Zero completes it within the poll's step.
     pub sync_duration: Duration,
     /// The time that one job of proof verification or recomputation takes.
@@ -90,6 +92,7 @@ impl Network {
             accounts,
             link_model: Box::new(|_, _, _| Some(Duration::from_millis(10))),
             bottleneck: None,
+            uplinks: BTreeMap::new(),
             sync_duration: Duration::ZERO,
             verification_duration: Duration::from_millis(1),
             inputs: BTreeMap::new(),
@@ -211,7 +214,7 @@ impl Network {
         let byte_count = rampart_types::encode(&message).len();
         assert!(byte_count <= 2 << 20);
         let Some(delay) = (self.link_model)(sender, recipient, &mut message) else { return };
-        let queue_delay = match &mut self.bottleneck {
+        let queue_delay = match self.uplinks.get_mut(&sender).or(self.bottleneck.as_mut()) {
             Some(bottleneck) if message.is_bulk() => bottleneck.transmit(self.now, byte_count),
             _ => Some(Duration::ZERO),
         };

@@ -2,8 +2,9 @@
 
 use crate::federation::TestFederation;
 use crate::network::Network;
-use crate::serving::corrupt_event;
+use crate::serving::{corrupt_event, locate_signature};
 use rampart_core::protocol::LedgerMessage;
+use rampart_storage::Disk;
 use rampart_types::{Entry, Event, Position};
 use std::time::Duration;
 
@@ -61,7 +62,9 @@ fn a_repair_leaves_a_source_that_sends_one_entry_at_a_time() {
             corrupt_event(&network.servers[0].disk, &events[index]);
         }
         network.link_model = Box::new(move |sender, _, message| match message {
-            LedgerMessage::UnverifiedEntries { range, entries } if sender == trickling_source => {
+            LedgerMessage::UnverifiedEntries { range, entries, .. }
+                if sender == trickling_source =>
+            {
                 let decoded = Entry::decode_all(&id, range.first, entries.0.clone()).unwrap();
                 let mut bytes = Vec::new();
                 decoded[0].encode_into(&mut bytes);
@@ -76,4 +79,76 @@ fn a_repair_leaves_a_source_that_sends_one_entry_at_a_time() {
         network.run_for(Duration::from_secs(3));
         assert!([71, 121, 171].into_iter().all(|position| is_readable(network, 0, position)));
     }
+}
+
+/// Flips a bit at each server's offset from the signature of its event in a block of 30 votes,
+/// and expects all logs to become complete. Without `has_snapshot` the start finds the damage.
+fn damage_one_block(damage: [(usize, i64); 4], has_snapshot: bool) {
+    let mut federation = TestFederation::start(4, 4);
+    federation.commit_votes(1, 5);
+    let votes = federation.create_votes(30);
+    federation.commit(&votes);
+    federation.commit_votes(3, 40);
+    let (expected, network) = (federation.read_log(0), &mut federation.network);
+    for (server, (index, byte_offset)) in damage.into_iter().enumerate() {
+        network.stop(server);
+        let disk = &network.servers[server].disk;
+        let (name, offset) = locate_signature(disk, &votes[index]);
+        disk.flip_bit(&name, 8 * offset.strict_add_signed(byte_offset));
+        if !has_snapshot {
+            disk.remove_file("snapshot").unwrap();
+        }
+    }
+    (0..4).for_each(|server| network.start(server));
+    network.run_until(|network| {
+        let positions = Position(1)..=Position(expected.len() as u64);
+        let read_log = |it| network.get_process(it).log.read_entries(positions.clone(), usize::MAX);
+        (0..4).all(|server| read_log(server).is_ok_and(|entries| entries == expected))
+    });
+    assert!((0..4).all(|it| network.get_process(it).status.counters.invalid_reply_count == 0));
+}
+
+#[test]
+fn different_entries_of_one_block_are_repaired_on_all_servers() {
+    const VERDICT: i64 = -53;
+    const BODY_LENGTH: i64 = -2;
+    const FRAME_HEADER: i64 = -80;
+    for has_snapshot in [false, true] {
+        // A frame holds nine votes.
+        damage_one_block([(0, 0), (9, 0), (18, 0), (27, 0)], has_snapshot);
+        damage_one_block([(1, 0), (2, 0), (3, 0), (4, 0)], has_snapshot);
+        damage_one_block(
+            [(1, VERDICT), (2, BODY_LENGTH), (3, VERDICT), (5, BODY_LENGTH)],
+            has_snapshot,
+        );
+        damage_one_block([0, 9, 18, 27].map(|index| (index, FRAME_HEADER)), has_snapshot);
+        damage_one_block([(9, FRAME_HEADER); 4], has_snapshot);
+    }
+}
+
+#[test]
+fn the_only_copy_of_a_corrupt_frame_may_lie_behind_a_damaged_block() {
+    let (mut federation, events) = create_stopped_federation();
+    let network = &mut federation.network;
+    corrupt_event(&network.servers[0].disk, &events[24]);
+    corrupt_event(&network.servers[1].disk, &events[12]);
+    network.servers[1].disk.remove_file("snapshot").unwrap();
+    (0..2).for_each(|server| network.start(server));
+    network.run_until(|network| {
+        is_readable(network, 0, 25) && network.get_process(1).log.get_log_size() == Position(460)
+    });
+}
+
+#[test]
+fn an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_requests() {
+    let (mut federation, events) = create_stopped_federation();
+    let network = &mut federation.network;
+    (0..4).for_each(|server| corrupt_event(&network.servers[server].disk, &events[14]));
+    network.servers[1].disk.remove_file("snapshot").unwrap();
+    (0..4).for_each(|server| network.start(server));
+    network.run_for(Duration::from_secs(100));
+    assert!(!is_readable(network, 0, 15));
+    assert_eq!(network.get_process(1).log.get_log_size(), Position(12));
+    let served_bytes = network.get_process(0).status.counters.served_bytes;
+    assert!(served_bytes < 200_000, "{served_bytes} B");
 }

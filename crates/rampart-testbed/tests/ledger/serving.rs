@@ -12,13 +12,19 @@ const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
 
 /// Flips a bit of the stored copy of `event`.
 pub fn corrupt_event(disk: &MemoryDisk, event: &Event) {
+    let (name, offset) = locate_signature(disk, event);
+    disk.flip_bit(&name, 8 * offset);
+}
+
+/// Returns the file and the offset of the stored signature of `event`.
+pub fn locate_signature(disk: &MemoryDisk, event: &Event) -> (String, u64) {
     let signature = event.get_signature().0;
     let location = disk.list_files().unwrap().into_iter().find_map(|(name, length)| {
         let bytes = disk.open_file(&name).unwrap().read_at(0, length as usize).unwrap();
         Some((name, bytes.windows(signature.len()).position(|window| window == signature)?))
     });
     let (name, offset) = location.expect("the event is stored");
-    disk.flip_bit(&name, 8 * offset as u64);
+    (name, offset as u64)
 }
 
 fn send_request(federation: &mut TestFederation, sender: u16, request: DataRequest) {

@@ -25,6 +25,12 @@ fn damaged_logs_are_restored_from_one_intact_copy() -> TestResult {
 }
 
 #[test]
+fn different_damaged_entries_on_all_servers_are_restored() -> TestResult {
+    let fault = Simulation::damage_different_entries;
+    (0..24).into_par_iter().try_for_each(|seed| run_fault(seed, fault))
+}
+
+#[test]
 fn forged_frames_in_torn_writes_are_torn_tails() -> TestResult {
     run_fault(0, Simulation::tear_forged_writes)
 }

@@ -1,16 +1,23 @@
-//! Replaces corrupt stored entries with copies from peers (R1).
+//! Replaces corrupt stored entries, and completes a damaged block, with copies from peers (R1).
 
 use super::Sources;
-use super::chunk::decode_entries;
+use super::chunk::{ReplyError, decode_entries};
 use crate::Timestamp;
-use crate::ledger::HaltReason;
 use crate::ledger::effects::Effects;
-use crate::ledger::log::Log;
+use crate::ledger::log::{Log, LogHead, ignore_read_error};
+use crate::ledger::{CertifiedBlock, HaltReason, LedgerConfig, SalvagedEntries};
+use crate::link::Backoff;
 use crate::protocol::{DataRequest, Payload, PositionRange};
-use rampart_types::{Entry, FederationId, ServerIndex, ServerSet};
+use rampart_types::{CertifiedState, CommitIndex, Entry, FederationId, ServerIndex, ServerSet};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// The time for which neither the log nor its download advances before a damaged block is repaired.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first pause after an attempt whose entries were wrong.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time without progress after which a repair yields to a range that has had no turn.
 const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(3);
 /// That timeout doubles with each turn of the waiting range, up to this many times.
@@ -19,12 +26,23 @@ const MAX_TURN_COUNT: u32 = 5;
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
 
 /// The download of one range. Only the whole range can be verified.
+///
+/// If every copy is damaged, each attempt joins random parts of different copies. It succeeds if
+/// no part is corrupt.
+#[derive(Default)]
 struct RangeRepair {
     range: PositionRange,
     entries: Vec<Entry>,
+    byte_count: usize,
+    /// Whether a peer has sent a damaged copy, so that a wrong result shows no lie.
+    has_damaged_copies: bool,
+    /// Whether the own disk has had its chance to supply the next entries.
+    is_own_copy_used: bool,
     /// The senders of short or wrong replies, which are not asked before `avoided_until`.
     avoided_peers: ServerSet,
     avoided_until: Timestamp,
+    backoff: Backoff,
+    paused_until: Timestamp,
     /// The highest length of `entries` in any attempt, and when it was reached.
     progress: (usize, Timestamp),
 }
@@ -33,37 +51,85 @@ impl RangeRepair {
     fn get_missing_range(&self) -> PositionRange {
         PositionRange { first: self.range.first + self.entries.len() as u64, ..self.range }
     }
+
+    fn add_entries(
+        &mut self,
+        federation_id: &FederationId,
+        SalvagedEntries { bytes, is_intact }: SalvagedEntries,
+        random: &mut ChaCha8Rng,
+        now: Timestamp,
+    ) -> Result<(), ReplyError> {
+        let byte_count = bytes.len();
+        let mut entries = decode_entries(federation_id, self.get_missing_range(), &Payload(bytes))?;
+        if !is_intact {
+            entries.truncate(random.random_range(1..=entries.len()));
+        }
+        self.entries.extend(entries);
+        self.byte_count += byte_count;
+        self.is_own_copy_used = false;
+        if self.entries.len() > self.progress.0 {
+            self.progress = (self.entries.len(), now);
+        }
+        Ok(())
+    }
+
+    /// Ends the attempt, and returns its entries.
+    fn take_entries(&mut self, now: Timestamp) -> Vec<Entry> {
+        self.byte_count = 0;
+        self.paused_until = now + self.backoff.take_delay(RETRY_DELAY);
+        std::mem::take(&mut self.entries)
+    }
 }
 
 /// Repairs one range at a time. The ranges take turns, because no peer may have one of them.
-#[derive(Default)]
 pub(in crate::ledger) struct Repair {
+    federation_id: FederationId,
+    /// The limit on the size of a block that is completed in memory.
+    max_block_bytes: usize,
+    random: ChaCha8Rng,
     current: Option<RangeRepair>,
     /// The number of each range's turns, and the start of its last one.
     turns: BTreeMap<PositionRange, (u32, Timestamp)>,
+    /// The head and the downloaded bytes, as last seen.
+    log_progress: (CommitIndex, u64),
+    /// When the store is searched for a damaged block, unless `log_progress` changes first.
+    search_at: Option<Timestamp>,
+    /// The state at the end of the damaged block that follows the log.
+    block_end: Option<CertifiedState>,
 }
 
 impl Repair {
+    pub fn new(federation_id: FederationId, config: &LedgerConfig, seed: u64) -> Self {
+        Self {
+            federation_id,
+            max_block_bytes: 2 * config.download_window_bytes,
+            random: ChaCha8Rng::seed_from_u64(seed),
+            current: None,
+            turns: BTreeMap::new(),
+            log_progress: (CommitIndex(0), u64::MAX),
+            search_at: None,
+            block_end: None,
+        }
+    }
+
     /// Takes a solicited reply to a request for `range`.
     pub fn handle_entries(
         &mut self,
-        federation_id: &FederationId,
         sender: ServerIndex,
         range: PositionRange,
-        encoded_entries: &Payload,
+        entries: SalvagedEntries,
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
         let repair = self.current.as_mut().filter(|it| it.get_missing_range() == range);
         let Some(repair) = repair else { return };
-        match decode_entries(federation_id, range, encoded_entries) {
-            Ok(entries) => repair.entries.extend(entries),
-            Err(error) => return sources.exclude_peer(sender, &error, effects),
-        }
+        repair.has_damaged_copies |= !entries.is_intact;
         repair.avoided_peers.insert(sender);
         repair.avoided_until = effects.now + AVOIDANCE_DURATION;
-        if repair.entries.len() > repair.progress.0 {
-            repair.progress = (repair.entries.len(), effects.now);
+        if let Err(error) =
+            repair.add_entries(&self.federation_id, entries, &mut self.random, effects.now)
+        {
+            sources.exclude_peer(sender, &error, effects);
         }
     }
 
@@ -74,35 +140,88 @@ impl Repair {
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
-        if let Some(repair) = &mut self.current
-            && repair.get_missing_range().get_entry_count() == 0
+        self.find_damaged_block(log, effects);
+        self.select_range(log, effects);
+        let Some(repair) = &mut self.current else { return Ok(()) };
+        let missing_range = repair.get_missing_range();
+        if missing_range.get_entry_count() == 0 {
+            effects.schedule_poll(effects.now);
+            return self.complete_attempt(log, effects);
+        }
+        if repair.range.first > log.get_head().log_size && repair.byte_count > self.max_block_bytes
         {
-            let entries = std::mem::take(&mut repair.entries);
-            if log.store.repair_entries(&entries)? {
-                let (last_position, entry_count) = (repair.range.last, entries.len());
-                tracing::info!(%last_position, entry_count, "repaired corrupt entries from peers");
-                effects.counters.repaired_range_count += 1;
-                effects.schedule_poll(effects.now);
-            } else {
-                effects.counters.invalid_reply_count += 1;
-            }
+            self.block_end = None;
+            return Ok(());
         }
-        let ranges = log.store.get_corrupt_ranges().into_iter().map(PositionRange::from);
-        self.select_range(ranges.collect(), effects);
-        if let Some(repair) = &mut self.current {
-            if sources.get_reachable().is_subset(&repair.avoided_peers)
-                || effects.check_deadline(repair.avoided_until)
+        if !effects.check_deadline(repair.paused_until) {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut repair.is_own_copy_used, true) {
+            let positions = missing_range.first..=missing_range.last;
+            if let Some(entries) = ignore_read_error(log.store.salvage_entries(positions)).flatten()
+                && (entries.is_intact || repair.has_damaged_copies && self.random.random())
+                && repair
+                    .add_entries(&self.federation_id, entries, &mut self.random, effects.now)
+                    .is_ok()
             {
-                repair.avoided_peers = ServerSet::EMPTY;
+                effects.schedule_poll(effects.now);
+                return Ok(());
             }
-            let request = DataRequest::UnverifiedEntries(repair.get_missing_range());
-            sources.request_data_avoiding(request, repair.avoided_peers);
         }
+        if sources.get_reachable().is_subset(&repair.avoided_peers)
+            || effects.check_deadline(repair.avoided_until)
+        {
+            repair.avoided_peers = ServerSet::EMPTY;
+        }
+        let request = DataRequest::UnverifiedEntries(missing_range);
+        sources.request_data_avoiding(request, repair.avoided_peers);
         Ok(())
     }
 
+    /// Stores the entries of the current range if they are the certified ones.
+    fn complete_attempt(&mut self, log: &mut Log, effects: &mut Effects) -> Result<(), HaltReason> {
+        let Some(repair) = &mut self.current else { return Ok(()) };
+        let (PositionRange { first, last }, entries) =
+            (repair.range, repair.take_entries(effects.now));
+        if let Some(state) = self.block_end.clone().filter(|_| first > log.get_head().log_size) {
+            let (leaf_hashes, mut frontier) =
+                (Entry::compute_leaf_hashes(&entries), log.read_stored_frontier()?);
+            frontier.extend(&leaf_hashes);
+            if frontier.compute_root() != state.certificate.checkpoint.log_root {
+                return Ok(());
+            }
+            log.append_downloaded(CertifiedBlock { entries, leaf_hashes, state })?;
+        } else if !log.store.repair_entries(&entries)? {
+            effects.counters.invalid_reply_count += u64::from(!repair.has_damaged_copies);
+            return Ok(());
+        }
+        tracing::info!(first_position = %first, last_position = %last, "repaired corrupt entries from peers");
+        effects.counters.repaired_range_count += 1;
+        Ok(())
+    }
+
+    /// Looks for a damaged block after the log once that has stalled. The download cannot get a
+    /// block that no server has whole.
+    fn find_damaged_block(&mut self, log: &Log, effects: &mut Effects) {
+        let progress = (log.get_head().commit_index, effects.counters.downloaded_bytes);
+        if std::mem::replace(&mut self.log_progress, progress) != progress {
+            (self.search_at, self.block_end) = (Some(effects.now + STALL_TIMEOUT), None);
+        }
+        if self.search_at.take_if(|time| effects.check_deadline(*time)).is_some() {
+            match ignore_read_error(log.store.find_detached_state()) {
+                Some(state) => self.block_end = state,
+                None => self.search_at = Some(effects.now + STALL_TIMEOUT),
+            }
+        }
+    }
+
     /// Gives the turn to the range with the fewest turns, once the current one makes no progress.
-    fn select_range(&mut self, ranges: BTreeSet<PositionRange>, effects: &mut Effects) {
+    fn select_range(&mut self, log: &Log, effects: &mut Effects) {
+        let block_range = (self.block_end.as_ref().map(LogHead::from))
+            .map(|end| log.get_head().log_size + 1..=end.log_size)
+            .filter(|range| !range.is_empty());
+        let ranges = log.store.get_corrupt_ranges().into_iter().chain(block_range);
+        let ranges: BTreeSet<_> = ranges.map(PositionRange::from).collect();
         self.turns.retain(|range, _| ranges.contains(range));
         self.current.take_if(|repair| !ranges.contains(&repair.range));
         let current = self.current.as_ref();
@@ -113,13 +232,8 @@ impl Repair {
         let timeout = FIRST_TURN_TIMEOUT * (1 << turn_count);
         if current.is_none_or(|repair| effects.check_deadline(repair.progress.1 + timeout)) {
             self.turns.insert(range, (MAX_TURN_COUNT.min(turn_count + 1), effects.now));
-            self.current = Some(RangeRepair {
-                range,
-                entries: Vec::new(),
-                avoided_peers: ServerSet::EMPTY,
-                avoided_until: Timestamp::ZERO,
-                progress: (0, effects.now),
-            });
+            let progress = (0, effects.now);
+            self.current = Some(RangeRepair { range, progress, ..RangeRepair::default() });
         }
     }
 }

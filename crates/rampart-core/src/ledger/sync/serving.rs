@@ -3,7 +3,7 @@
 use crate::ledger::effects::Effects;
 use crate::ledger::fork_detector::prove_prefix;
 use crate::ledger::log::{Log, ignore_read_error};
-use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
+use crate::ledger::{DayRecordKey, LedgerConfig, SalvagedEntries, StoreError};
 use crate::protocol::{
     DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange,
 };
@@ -46,7 +46,11 @@ fn read_reply(
         // A resume may have voided these. The requester checks entries against its own log.
         DataRequest::Head | DataRequest::DayProof(_) if !log.has_reached_epoch() => None,
         DataRequest::UnverifiedEntries(range) => read_unverified_entries(log, range, chunk_bytes)?
-            .map(|entries| LedgerMessage::UnverifiedEntries { range, entries }),
+            .map(|SalvagedEntries { bytes, is_intact }| LedgerMessage::UnverifiedEntries {
+                range,
+                entries: Payload(bytes),
+                is_intact,
+            }),
         DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
         DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
@@ -56,13 +60,13 @@ fn read_reply(
     })
 }
 
-/// Returns the stored entries of `range` up to the first corrupt one.
+/// Returns the stored entries of `range` up to the first corrupt frame, or else what is left of them.
 fn read_unverified_entries(
     log: &Log,
     PositionRange { first, last }: PositionRange,
     chunk_bytes: usize,
-) -> Result<Option<Payload>, StoreError> {
-    if first == Position(0) {
+) -> Result<Option<SalvagedEntries>, StoreError> {
+    if first == Position(0) || first > last {
         return Ok(None);
     }
     let (bytes, entry_count) = match log.store.read_encoded_entries(first..=last, chunk_bytes) {
@@ -71,7 +75,10 @@ fn read_unverified_entries(
         }
         result => result?,
     };
-    Ok((entry_count > 0).then_some(Payload(bytes)))
+    match entry_count {
+        0 => log.store.salvage_entries(first..=last),
+        _ => Ok(Some(SalvagedEntries { bytes, is_intact: true })),
+    }
 }
 
 fn read_chunk(

@@ -57,6 +57,8 @@ pub(in crate::ledger) struct Sources {
     /// The requests of the current poll by class, each with the peers that it avoids.
     needed: [BTreeMap<DataRequest, ServerSet>; 3],
     reply_delays: ReplyDelays,
+    /// Whether replies take longer than a period, so that the window holds too few of them.
+    are_replies_slow: bool,
     /// The arrival times and sizes of the replies in the window.
     recent_replies: VecDeque<(Timestamp, usize)>,
     newly_excluded_peers: ServerSet,
@@ -74,6 +76,7 @@ impl Sources {
             trackers: [!seed, seed, seed ^ 1].map(|seed| RequestTracker::new(committee, seed)),
             needed: Default::default(),
             reply_delays: ReplyDelays::default(),
+            are_replies_slow: false,
             recent_replies: VecDeque::new(),
             newly_excluded_peers: ServerSet::EMPTY,
         }
@@ -192,7 +195,13 @@ impl Sources {
                     RequestClass::Download => self.compute_request_limit(),
                     RequestClass::Repair | RequestClass::DayProof => MIN_REQUEST_COUNT,
                 },
-                max_requests_per_source: MAX_REQUESTS_PER_SOURCE,
+                max_requests_per_source: match self.are_replies_slow {
+                    true => self
+                        .compute_request_limit()
+                        .div_ceil(responsive_peers.len().max(1))
+                        .min(MAX_REQUESTS_PER_SOURCE),
+                    false => MAX_REQUESTS_PER_SOURCE,
+                },
             };
             let needed = std::mem::take(&mut self.needed[class as usize]);
             let tracker = &mut self.trackers[class as usize];
@@ -220,6 +229,7 @@ impl Sources {
             return (2 * period, reachable);
         }
         let delay = self.reply_delays.estimate_delay(reachable, self.max_faulty_count, now);
+        self.are_replies_slow = delay > period;
         let timeout = 2 * period.max(delay);
         let silent_peers = self
             .reply_delays
@@ -232,8 +242,12 @@ impl Sources {
     }
 
     fn compute_request_limit(&self) -> usize {
+        let source_count = self.peers.get_reachable().len();
+        // Each busy source has only a small share of its uplink for this server.
+        let min_count =
+            if self.are_replies_slow { source_count.min(MIN_CHUNKS_PER_WINDOW) } else { 0 };
         (MIN_REQUEST_COUNT + self.count_window_bytes() / self.compute_chunk_bytes())
-            .min(self.peers.get_reachable().len() * MAX_REQUESTS_PER_SOURCE)
+            .clamp(min_count, source_count * MAX_REQUESTS_PER_SOURCE)
     }
 
     fn count_window_bytes(&self) -> usize {
