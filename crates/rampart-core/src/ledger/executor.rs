@@ -1,6 +1,6 @@
 //! Gives ordered events their positions, days and verdicts (L2, L3).
 
-use super::replay_set::ReplaySet;
+use super::replay_set::{ReplayKey, ReplaySet};
 use super::{Application, RegistrationLookup, StoreError};
 use foldhash::quality::FixedState;
 use rampart_types::{
@@ -118,6 +118,11 @@ impl Executor {
                 self.replay_set.insert(event);
             }
         }
+    }
+
+    /// Like [`Self::record_certified`], for the stored keys of entries.
+    pub(super) fn record_keys(&mut self, keys: Vec<ReplayKey>) {
+        keys.into_iter().for_each(|key| _ = self.replay_set.insert_key(key));
     }
 
     /// Drops the registrations up to `stored_size`, which the caller's lookup sees from now on.

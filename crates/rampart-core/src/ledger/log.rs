@@ -3,6 +3,7 @@
 use super::effects::Effects;
 use super::executor::PREFETCHED_EVENT_COUNT;
 use super::job::Work;
+use super::replay_keys::{CompleteSpan, SpanCollector, Spans};
 use super::{
     Application, CertifiedBlock, EventOutcome, Executor, HaltReason, LedgerOutput, LedgerStore,
     ServedBlock, StoreError,
@@ -65,6 +66,10 @@ pub(super) struct Log {
     syncing_blocks: Vec<ServedBlock>,
     /// Covers the stored entries that the replay set lacks since the start or a download.
     unread_range: PositionRange,
+    spans: Spans,
+    /// One for the appended entries, and one for those of `unread_range`.
+    span_collectors: [SpanCollector; 2],
+    unstored_spans: Vec<CompleteSpan>,
     /// The log size at which the running download ends, or 0.
     pub download_end: Position,
     /// Whether the last poll has left detached blocks for the next one.
@@ -84,6 +89,9 @@ impl Log {
         executor.advance_to(head.log_size, head.day);
         Ok(Self {
             committee_digest: context.federation.compute_committee_digest(),
+            spans: Spans::new(context.federation.get_parameters().replay_window),
+            span_collectors: Default::default(),
+            unstored_spans: Vec::new(),
             context,
             frontier: read_frontier(&*store, head.log_size)?,
             store,
@@ -147,15 +155,30 @@ impl Log {
             return Ok(());
         }
         let PositionRange { first, last } = self.unread_range;
+        let span_end = self.spans.get_end(first);
+        if span_end <= last
+            && let Some(keys) = self.spans.read_keys(&*self.store, span_end)
+        {
+            self.executor.record_keys(keys);
+            self.unread_range.first = span_end + 1;
+            effects.schedule_poll(effects.now);
+            return Ok(());
+        }
         // A corrupt range is read again at a later poll, after its repair.
-        let result = self.store.read_encoded_entries(first..=last, MAX_CHUNK_BYTES);
+        let result = self.store.read_encoded_entries(first..=last.min(span_end), MAX_CHUNK_BYTES);
         let Some((bytes, _)) = ignore_corruption(result)? else { return Ok(()) };
         let entries = Entry::decode_all(&federation.id, first, bytes)
             .map_err(|error| StoreError::Io(format!("stored {error}")))?;
         self.executor.record_certified(&entries);
+        self.unstored_spans.extend(self.span_collectors[1].add_entries(self.spans, &entries));
         self.unread_range.first = first + entries.len() as u64;
         effects.schedule_poll(effects.now);
         Ok(())
+    }
+
+    /// Stores the keys of the spans of large entries that have been appended or read.
+    pub fn store_replay_keys(&mut self) -> Result<(), StoreError> {
+        self.unstored_spans.drain(..).try_for_each(|it| self.spans.write_keys(&mut *self.store, it))
     }
 
     /// Returns whether all events up to `position` have expired when the download ends. The replay
@@ -361,6 +384,10 @@ impl Log {
         self.store.append(&block)?;
         self.head = LogHead::from(&block.state);
         self.executor.remove_stored_registrations(self.head.log_size);
+        if !self.expires_during_download(self.head.log_size) {
+            let spans = self.span_collectors[0].add_entries(self.spans, &block.entries);
+            self.unstored_spans.extend(spans);
+        }
         self.unsynced_blocks.push(ServedBlock { block: Arc::new(block), own_vertex_created_at });
         Ok(())
     }
@@ -397,9 +424,9 @@ pub(super) fn ignore_corruption<T>(result: Result<T, StoreError>) -> Result<Opti
     }
 }
 
-/// Turns any error into `None`. A read for a peer must not halt this server.
+/// Turns any error into `None`, for a read without which this server can continue.
 pub(super) fn ignore_read_error<T>(result: Result<T, StoreError>) -> Option<T> {
-    result.inspect_err(|error| tracing::debug!(%error, "a read for a peer has failed")).ok()
+    result.inspect_err(|error| tracing::debug!(%error, "an optional read has failed")).ok()
 }
 
 fn count_events(commit: &Commit) -> usize {

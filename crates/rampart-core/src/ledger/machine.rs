@@ -207,6 +207,7 @@ impl Ledger {
         self.repair.poll(log, sources, effects)?;
         log.rebuild_replay_set(effects)?;
         log.execute_commits(effects)?;
+        log.store_replay_keys()?;
         self.missing_proofs.poll(log, sources, effects)?;
         self.past_days.poll(&*log.store, &self.missing_proofs, effects)?;
         // A reply that contradicts this log may be valid on another branch.

@@ -12,6 +12,7 @@ mod interface;
 mod job;
 mod log;
 mod machine;
+mod replay_keys;
 mod replay_set;
 mod store;
 mod sync;

@@ -1,5 +1,6 @@
 //! The IDs of ordered events that have not expired (L2).
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::FixedState;
 use rampart_types::{Event, Position};
 use std::{collections::VecDeque, hash::BuildHasher, hint::black_box};
@@ -10,6 +11,19 @@ const BUCKET_COUNT: u64 = 64;
 const MAX_INITIAL_SLOT_COUNT: u64 = 1 << 17;
 /// The value of an unused slot.
 const EMPTY_KEY: u128 = 0;
+
+/// All that the set needs of an event.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct ReplayKey {
+    key: u128,
+    expiry_position: Position,
+}
+
+impl From<&Event> for ReplayKey {
+    fn from(event: &Event) -> Self {
+        Self { key: compute_key(event), expiry_position: event.get_header().expiry_position }
+    }
+}
 
 /// A hash set with linear probing. An insertion costs one cache miss, which can be prefetched.
 #[derive(Default)]
@@ -74,7 +88,12 @@ impl ReplaySet {
     /// Adds `event` and returns whether it was absent. An event of a dropped bucket is not kept.
     /// Its expiry position must be at most one replay window beyond the next position.
     pub fn insert(&mut self, event: &Event) -> bool {
-        let Some(offset) = self.get_bucket_offset(event) else { return true };
+        self.insert_key(event.into())
+    }
+
+    /// Like [`Self::insert`].
+    pub fn insert_key(&mut self, ReplayKey { key, expiry_position }: ReplayKey) -> bool {
+        let Some(offset) = self.get_bucket_offset(expiry_position) else { return true };
         if self.buckets.len() <= offset {
             self.buckets.resize_with(offset + 1, KeyTable::default);
         }
@@ -82,14 +101,15 @@ impl ReplaySet {
         let initial_slot_count = (self.bucket_span * 8 / 5).clamp(8, MAX_INITIAL_SLOT_COUNT);
         let table = &mut self.buckets[offset];
         table.reserve_slot(initial_slot_count as usize, &self.hasher);
-        table.insert(compute_key(event), &self.hasher)
+        table.insert(key, &self.hasher)
     }
 
     /// Loads into the CPU cache what [`Self::insert`] reads for `events`. The loads of the second
     /// pass are independent, so the CPU overlaps their cache misses.
     pub fn prefetch_slots<'a>(&self, events: impl Iterator<Item = &'a Event>) {
-        let find_slot = |event| {
-            let table = self.buckets.get(self.get_bucket_offset(event)?)?;
+        let find_slot = |event: &Event| {
+            let table =
+                self.buckets.get(self.get_bucket_offset(event.get_header().expiry_position)?)?;
             table.slots.get(table.get_first_index(compute_key(event), &self.hasher)..)
         };
         let probes: Vec<_> = events.filter_map(find_slot).collect();
@@ -98,8 +118,8 @@ impl ReplaySet {
         black_box(probes.into_iter().map(read_slots).fold(0, u128::wrapping_add));
     }
 
-    fn get_bucket_offset(&self, event: &Event) -> Option<usize> {
-        let bucket_index = event.get_header().expiry_position.0 / self.bucket_span;
+    fn get_bucket_offset(&self, expiry_position: Position) -> Option<usize> {
+        let bucket_index = expiry_position.0 / self.bucket_span;
         Some(bucket_index.checked_sub(self.first_bucket_index)? as usize)
     }
 

@@ -42,6 +42,8 @@ pub enum DayRecordKey {
     Proof(Day),
     /// The reason of a halt that outlasts the process.
     Halt,
+    /// The keys of a span of large entries in the replay window, by its index in a ring.
+    ReplayKeys(u64),
 }
 
 /// An fsync of the log that has not run yet.

@@ -11,4 +11,5 @@ mod federation;
 mod halting;
 mod network;
 mod repair;
+mod replay_keys;
 mod serving;
