@@ -1,0 +1,15 @@
+# K12: under overload on slow uplinks, a returned server never became `current`
+
+**Known from** the project's own caveats. An independent test of stalls, by a model, showed it on ten processes, with and without flooders.
+
+**Causes.** The duplicates of daemon/09. With those fixed the download only kept pace (3,186 of 3,294 new entries): a saturated source gives a requester a small share,
+the window held too few replies to grow beyond about four requests, and the ranking put those on the sources that it knew. Once at the DAG, the server met stalls/02.
+
+**Fix.** While replies take longer than a period, at least one request for each source is outstanding, up to 24, and they are spread evenly. The uplink scheduler is unchanged.
+
+**Test.** `download_uses_all_sources_that_each_have_a_small_share_of_their_uplink`.
+
+**Result.** Without flooders the case held in both runs. With flooders the server reached the DAG and was `current` for 65% of the time, below the case's 70%. After the
+fix of stalls/02 was merged it was 100%, in one run.
+
+**Cost.** On a slow downlink, up to 24 chunks queue instead of about four. Not measured.
