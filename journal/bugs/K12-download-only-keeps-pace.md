@@ -7,9 +7,9 @@ the window held too few replies to grow beyond about four requests, and the rank
 
 **Fix.** While replies take longer than a period, at least one request for each source is outstanding, up to 24, and they are spread evenly. The uplink scheduler is unchanged.
 
-**Test.** `download_uses_all_sources_that_each_have_a_small_share_of_their_uplink`.
+**Test.** `download_uses_all_sources_that_each_have_a_small_share_of_their_uplink`, which takes 86 s without the fix and allows 35 s.
 
-**Result.** Without flooders the case held in both runs. With flooders the server reached the DAG and was `current` for 65% of the time, below the case's 70%. After the
+**Result.** Without flooders the case held in two runs of two. With flooders the server reached the DAG and was `current` for 65% of the time, below the case's 70%. After the
 fix of stalls/02 was merged it was 100%, in one run.
 
 **Cost.** On a slow downlink, up to 24 chunks queue instead of about four. Not measured.

@@ -16,7 +16,7 @@ documented resume needs the kept log on a quorum. The delay before the halt is d
 **Rejected.** Closing the links after a longer delay misses every server that connects later. A mode of consensus that signs nothing would
 need a guard at each signature, whereas a stopped machine needs none.
 
-**Tests.** `tests/ledger/halting.rs`, of which five failed before, and `a_fork_halts_both_sides_until_operators_resume_one`, which now expects
+**Tests.** `tests/ledger/halting.rs`, whose five tests of forks failed before, and `a_fork_halts_both_sides_until_operators_resume_one`, which now expects
 the halt on all four servers and after a restart. Cases 04, 04b and 04c hold.
 
 **Cost.** Peer protocol 6. One new file in `data/`, which earlier releases ignore. About 200 B more on each new link.
