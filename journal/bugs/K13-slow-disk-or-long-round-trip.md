@@ -12,8 +12,9 @@ An estimate that jumps to the slowest write was rejected on paper, because one s
 
 **Tests.** `distance::a_server_with_a_slow_disk_participates`, which failed before, and `a_server_with_a_round_trip_of_a_second_participates`.
 
-**Rerun.** RERUN13
+**Rerun.** K13 has no case of its own. Four processes at 100 events/s kept the slow server `current`, with a round trip of 1 s and with fsyncs of 300 ms. On that busy machine `3138a72` did too, so those runs show no gain.
+Only the simulation of the slow disk failed before. That of the round trip passed at `3138a72` without another fault; the limit of 400 ms gave it 16.7 rounds a round trip, against a window of 16.
 
-**Cost.** A new peer message, `WriteDuration`. One slow or lying peer can lengthen rounds to 200 ms instead of 60, which is a commit latency of about 1.4 s by calculation. From 400 servers on nothing changes.
+**Cost.** A new peer message, `WriteDuration`. One slow or lying peer can lengthen rounds to 200 ms instead of 60. In those single runs the median rose from 0.82 to 1.43 s, and from 0.72 to 1.08 s. From 400 servers on nothing changes.
 
 **What remains.** With a delay well above 1 s, a server follows the log by downloads and is not `current`.

@@ -8,6 +8,6 @@ Found by an independent test of client histories, by a model: a server that had 
 
 **Tests.** `authors::an_exclusion_counts_from_the_round_of_its_proof` and `only_twins_after_an_exclusion_are_a_second_offence`.
 
-**Rerun.** RERUNH6
+**Rerun.** The server kept saving events, in two of two runs.
 
 **Cost.** None. The stored record is unchanged.

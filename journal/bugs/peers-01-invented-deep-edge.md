@@ -10,6 +10,6 @@ Found by an independent test of peer links, by a model: beside one such member, 
 
 **Test.** `parent_selection::holds_a_vertex_with_an_invented_edge_until_the_floor_is_far_above_it`.
 
-**Rerun.** RERUNP1
+**Rerun.** The slow server proposed 102 vertices in 258 rounds, downloaded nothing and was always `current`. The pacing of K13 also applies in that case, and was not separated.
 
 **Cost.** An honest vertex with a deep edge that its peers could not fetch in time gets its edges up to `gc_depth / 4` rounds later.

@@ -9,6 +9,6 @@ A server that proposes ignores proofs of such rounds, and every server ignores t
 
 **Tests.** `authors::a_vertex_far_above_the_network_round_is_not_kept`, `far_vertices_of_f_plus_one_authors_raise_the_network_round`, `stored_records_of_future_rounds_are_forgotten`, `a_proof_whose_round_json_cannot_hold_is_ignored` and `parent_selection::a_proof_of_a_future_round_excludes_nobody`.
 
-**Rerun.** RERUNP5
+**Rerun.** Peers reported round 67 for the member, which was `current` again.
 
 **Cost.** A server that is over 256 rounds behind and still proposes ignores new proofs until it has caught up. Peers send them again if it references those authors.

@@ -9,6 +9,6 @@ Found by an independent test of stalls, by a model: with a round trip of 300 ms,
 **Tests.** `batch_pauses::a_download_continues_after_a_pause_until_it_covers_the_omitted_batches`, and `distance::a_distant_server_leaves_the_download_after_a_pause`, which failed at `3138a72`.
 The slower pacing of stalls/01 alone already made that simulation and one run of each real case pass, so this change is the margin and not the only cause of the result.
 
-**Rerun.** RERUN02
+**Rerun.** After a pause and after a restart, the server downloaded none of 30,000 new entries and always accepted events. The case is a race, and ran twice in each variant, once without this change.
 
 **Cost.** The link carries the download beside live batches for those commits. Their bytes were fetched as batches before.

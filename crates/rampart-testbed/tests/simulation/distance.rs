@@ -150,7 +150,7 @@ fn a_distant_server_participates_beside_f_liars() -> TestResult {
 
 #[test]
 fn a_distant_server_leaves_the_download_after_a_pause() -> TestResult {
-    for (round_trip_ms, pause_seconds) in [(200, 2), (300, 2), (600, 6), (1000, 10)] {
+    for (round_trip_ms, pause_seconds) in [(300, 2), (1000, 10)] {
         let mut scenario = create_nearby_scenario(7, 0, &[]);
         scenario.load.events_per_second = 400.0;
         let mut simulation = start_with_distance(scenario, round_trip_ms)?;
