@@ -5,7 +5,8 @@
 use rampart_core::consensus::Admission;
 
 /// The bound, in multiples of the admission limit, which is about one second of throughput.
-const ADMISSION_LIMIT_FACTOR: usize = 2;
+/// It covers the requests that collect during a pause of 2 s.
+const ADMISSION_LIMIT_FACTOR: usize = 3;
 
 /// The bytes of events that the latest [`Admission::Open`] does not account for.
 #[derive(Default)]
@@ -44,9 +45,9 @@ mod tests {
                 .filter(|_| limit.has_room(1000).then(|| limit.add_bytes(900)).is_some())
                 .count()
         };
-        assert_eq!(count_admitted(Admission::Open, 0), 3);
-        assert_eq!(count_admitted(Admission::Open, 2700), 0);
+        assert_eq!(count_admitted(Admission::Open, 0), 4);
+        assert_eq!(count_admitted(Admission::Open, 3600), 0);
         assert_eq!(count_admitted(Admission::Overloaded, 0), 0);
-        assert_eq!(count_admitted(Admission::Open, 900), 2);
+        assert_eq!(count_admitted(Admission::Open, 900), 3);
     }
 }

@@ -139,7 +139,11 @@ fn cancelled_http2_requests_of_many_connections_take_bounded_memory() {
 #[cfg(target_os = "linux")]
 async fn the_unread_body_of_an_http2_request_takes_no_memory() {
     let cluster = TestCluster::start(1, 0);
-    let mut bytes = [HTTP2_PREFACE, &encode_frame(SETTINGS_FRAME, 0, 0, &[])].concat();
+    let mut stream = cluster.open_connection(0);
+    stream.write_all(&[HTTP2_PREFACE, &encode_frame(SETTINGS_FRAME, 0, 0, &[])].concat()).unwrap();
+    read_until_frame(&stream, SETTINGS_FRAME).unwrap();
+    // The acknowledgement puts the server's stream window into effect.
+    let mut bytes = encode_frame(SETTINGS_FRAME, 1, 0, &[]);
     for stream_id in [1, 3, 5, 7] {
         let mut request = encode_http2_request("/v1/entries?from=99&wait_ms=60000", stream_id);
         // Clears END_STREAM.
@@ -153,7 +157,6 @@ async fn the_unread_body_of_an_http2_request_takes_no_memory() {
     }
     bytes.extend(encode_frame(PING_FRAME, 0, 0, &[0; 8]));
     let initial_bytes = cluster.get_metric(0, "process_resident_bytes").await;
-    let mut stream = cluster.open_connection(0);
     stream.write_all(&bytes).unwrap();
     read_until_frame(&stream, PING_FRAME).unwrap();
     let added_bytes = cluster.get_metric(0, "process_resident_bytes").await - initial_bytes;
