@@ -1,0 +1,18 @@
+# K19: one sender keeps the young accounts' quota closed (open)
+
+**Found by** the project's own journal.
+
+**Symptom.** A flood from new keys gets other registrations refused.
+
+**Cause.** All young accounts share one quota, because keys are free.
+
+**Fix.** None. A registration holds only a new key, a nonce and a signature, so one sender's flood has the same distribution as a wave of real
+sign-ups. A rule that bounds the growth of the log must refuse both in the same proportion.
+
+**Considered.** A reserve for registrations, or for short ones: the sender switches to those, and other young events lose half of their burst. A limit
+on requests at the proxy: one bulk request a second exceeds the quota. Proof of work or invitations would separate the two, and change the event
+format and every client. The one byte in 32 that aged accounts earn goes to whoever asks first.
+
+**Tests.** `one_sender_of_registrations_leaves_room_for_others` is expected to fail. The case still gets 15 of 400 registrations refused.
+
+**Cost.** None.
