@@ -1,10 +1,10 @@
 //! Accepts and dials connections. Either end of a pair dials while the pair has no live link.
 
-use super::dial::{DialTarget, dial_peer, resolve_address};
+use super::dial::{DialTarget, create_resolver, dial_peer, resolve_address};
 use super::handshake::{Connection, HandshakeError, Identity};
 use super::unauthenticated::{Source, UnauthenticatedConnections};
 use super::{Command, LinkSettings, Network, NetworkCounters, NetworkSetup, PeerTable};
-use crate::pool::{Priority, WorkerPool};
+use crate::pool::WorkerPool;
 use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
@@ -37,7 +37,6 @@ struct Connector {
     network: Network,
     dial_slots: Semaphore,
     link_budgets: Mutex<Vec<TokenBucket>>,
-    /// Has a thread for each peer, so that no lookup waits for that of another peer's name.
     resolver: Arc<WorkerPool>,
     /// The last resolved addresses of each peer.
     listed_sources: Mutex<Vec<Vec<Source>>>,
@@ -69,7 +68,7 @@ pub(super) fn spawn_tasks(
         network,
         dial_slots: Semaphore::new(DIAL_SLOT_COUNT),
         link_budgets: Mutex::new(vec![link_budget; server_count]),
-        resolver: WorkerPool::new("resolver", Priority::Normal, server_count)?,
+        resolver: create_resolver(server_count)?,
         listed_sources: Mutex::new(vec![Vec::new(); server_count]),
     });
     let mut tasks = JoinSet::new();
