@@ -144,7 +144,9 @@ impl ServerHandle {
             ServerState::Halted
         } else if self.0.peers.get_responsive_count() + 1 < quorum {
             ServerState::NoQuorum
-        } else if staleness.is_some_and(|age| age <= self.0.config.get_freshness_bound()) {
+        } else if staleness.is_some_and(|age| age <= self.0.config.get_freshness_bound())
+            && !self.may_lack_batches(certificate.as_deref())
+        {
             ServerState::Current
         } else {
             ServerState::CatchingUp
@@ -154,6 +156,13 @@ impl ServerHandle {
             .map(|certificate| (certificate.checkpoint.log_size, certificate.checkpoint.day))
             .unwrap_or_default();
         ServerView { label: Label { committed_position, day, state }, certificate, staleness }
+    }
+
+    /// Returns whether a commit after `certificate` can still order a batch that this server has
+    /// acknowledged and then lost with its disk. Until then it counts toward `f`.
+    pub(crate) fn may_lack_batches(&self, certificate: Option<&CommitCertificate>) -> bool {
+        let gc_round = certificate.map(|it| it.checkpoint.gc_round).unwrap_or_default();
+        gc_round < self.0.consensus_status.lock().signing_floor
     }
 
     /// Returns why the server is halted, if it is.

@@ -6,9 +6,11 @@
 //! | `genesis.json` | the federation's keys and parameters |
 //! | `accounts.bin` | the imported accounts, if the genesis file names any |
 //! | `epoch.json` | [`EpochState`], after a resume |
+//! | `stamp.json` | the generation that `data/` has reached |
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
+use crate::data_stamp::DataStamp;
 use crate::{Config, EpochState, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_storage::atomic_file::{create_directory, replace_file};
@@ -40,6 +42,7 @@ impl Home {
         let context = || format!("cannot create a home in {}", home.directory.display());
         FileDisk::open(&home.get_data_directory())
             .and_then(|disk| initialize_data_directory(&disk))
+            .and_then(|()| DataStamp::create(&home))
             .with_context(context)?;
         create_directory(&home.get_keys_directory(), 0o700).with_context(context)?;
         home.write_config(config)?;

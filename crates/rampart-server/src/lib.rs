@@ -6,6 +6,7 @@
 pub mod api;
 mod clock;
 mod config;
+mod data_stamp;
 mod drivers;
 mod epoch_state;
 mod extensions;
@@ -26,6 +27,7 @@ mod version;
 
 pub use clock::read_clock;
 pub use config::*;
+pub use data_stamp::STAMP_FILE_NAME;
 pub use epoch_state::{EpochState, PlanSummary};
 pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};

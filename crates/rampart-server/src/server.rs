@@ -1,6 +1,7 @@
 //! Starts and stops one server.
 
 use crate::api::{ApiListeners, bind_unix_listener, build_stream_runtime};
+use crate::data_stamp::DataStamp;
 use crate::drivers::Drivers;
 use crate::health::{Health, monitor_disk_space, monitor_health};
 use crate::logging::LogOutput;
@@ -10,7 +11,7 @@ use crate::{
     get_version, read_clock, supervision,
 };
 use anyhow::{Context as _, Result, anyhow};
-use futures::future::join3;
+use futures::future::join4;
 use rampart_core::Context;
 use rampart_core::consensus::{Consensus, ConsensusConfig};
 use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
@@ -78,6 +79,7 @@ struct OpenedHome {
     context: Context,
     secrets: ServerSecrets,
     storage: Storage,
+    stamp: DataStamp,
     api_descriptor_count: usize,
 }
 
@@ -93,7 +95,7 @@ async fn serve_until_signal(
         let (home, config) = (home.clone(), config.clone());
         move || open_home(&home, &config)
     });
-    let OpenedHome { mut context, secrets, storage, api_descriptor_count } = tokio::select! {
+    let OpenedHome { mut context, secrets, storage, stamp, api_descriptor_count } = tokio::select! {
         result = opening => result??,
         () = &mut stop_signal => return Ok(()),
     };
@@ -115,12 +117,14 @@ async fn serve_until_signal(
 
     let health = Health::new(log_output.stall_detector.clone());
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
-    let (drivers, threads) = start_threads(&handle, &secrets, storage, peer_listener, extensions)?;
+    let (drivers, threads) =
+        start_threads(&handle, &secrets, storage, stamp.is_copy, peer_listener, extensions)?;
     let result = tokio::select! {
         result = crate::api::serve(api_listeners, handle.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
         }
-        _ = join3(
+        _ = join4(
+            stamp.renew_regularly(handle.clone()),
             monitor_health(handle.clone()),
             monitor_disk_space(handle.clone(), home.get_data_directory()),
             supervision::notify_systemd(handle),
@@ -150,7 +154,8 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
     let storage = home.open_server_storage(&federation, &secrets, config)?;
-    Ok(OpenedHome { context, secrets, storage, api_descriptor_count })
+    let stamp = DataStamp::open(home, home.read_epoch_state(federation.id)?.epoch);
+    Ok(OpenedHome { context, secrets, storage, stamp, api_descriptor_count })
 }
 
 /// Returns the index, signer and verifier of the member that has `secrets`.
@@ -209,6 +214,7 @@ fn start_threads(
     handle: &ServerHandle,
     secrets: &ServerSecrets,
     storage: Storage,
+    is_disk_copy: bool,
     peer_listener: TcpListener,
     extensions: Extensions,
 ) -> Result<(Arc<Drivers>, Vec<JoinHandle<()>>)> {
@@ -238,8 +244,11 @@ fn start_threads(
     let run_consensus = move |drivers: &Drivers| {
         let (context, config) = (consensus_context, consensus_config);
         let seed = generate_seed()?;
-        let consensus =
+        let mut consensus =
             Consensus::new(context.clone(), config.clone(), wal_contents, head, seed, read_clock());
+        if is_disk_copy {
+            consensus.mark_disk_as_copy();
+        }
         let machine: ConsensusMachine = match wrap_consensus {
             Some(wrap) => wrap(consensus, &context, &config),
             None => Box::new(consensus),

@@ -101,6 +101,17 @@ impl Diagnosis<'_> {
             let message = "data/ was missing, stale or damaged; this server signs nothing until \
                            a quorum of peers has reported what it may have signed";
             self.add_cause(CauseCode::RecoveringDisk, message);
+        } else if status.is_unconfirmed_copy {
+            let message = "data/ is a copy, and may be old; this server signs nothing until all \
+                           peers, or a quorum that signs, have answered; see \"Backup and \
+                           failures\" in docs/operations.md";
+            self.add_cause(CauseCode::RecoveringDisk, message);
+        } else if self.handle.may_lack_batches(self.handle.get_view().certificate.as_deref()) {
+            let message = format!(
+                "this server lost its data, and counts as faulty until commits ignore round {}",
+                status.signing_floor
+            );
+            self.add_cause(CauseCode::RecoveringDisk, message);
         }
         if self.handle.get_admission() == Admission::Overloaded {
             let queued_bytes = status.queued_event_bytes;
@@ -223,6 +234,7 @@ impl Diagnosis<'_> {
                     format!("the log is at position {position} of {target}"),
                 )
             }
+            _ if self.messages.contains_key(&CauseCode::RecoveringDisk) => return,
             // Freshness lapses a commit latency before the last commit is as old as the bound.
             _ if commit_age > bound / 2 => {
                 let seconds = commit_age.as_secs();

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 
-/// What one server needs for one vertex of its DAG; see `journal/bugs/K30-thousand-servers.md`.
+/// What one server needs for one vertex of its DAG; see `journal/bugs/K30-cluster-memory.md`.
 const BYTES_PER_VERTEX: u64 = 2200;
 /// The rounds in memory beyond two `gc_depth`.
 const EXTRA_ROUND_COUNT: u64 = 10;

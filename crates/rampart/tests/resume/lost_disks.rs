@@ -73,6 +73,48 @@ fn resume_with_options(
 }
 
 #[test]
+fn restored_files_sign_nothing_until_the_newer_server_answers() {
+    let mut cluster = TestCluster::start(4, 1);
+    cluster.save_vote(0);
+    cluster.kill(2);
+    cluster.back_up_data(&[0, 1]);
+    let receipt = cluster.save_vote(3);
+    cluster.pause(3);
+    (0..2).for_each(|index| cluster.restore_copied_files(index));
+    (0..3).for_each(|index| cluster.restart(index));
+    (0..2).for_each(|index| cluster.wait_for_cause(index, "recovering_disk"));
+    wait_for_cause_age(&cluster, 0, 2 * rampart_core::consensus::RECOVERY_GRACE_PERIOD);
+    assert_eq!(cluster.fetch_status(0)["is_accepting_events"], false);
+    cluster.resume(3);
+    (0..4).for_each(|index| cluster.expect_entry(index, &receipt));
+    cluster.wait_for_cause(3, "too_many_lost_disks");
+}
+
+/// Waits until a server has reported `recovering_disk` for `age`.
+fn wait_for_cause_age(cluster: &TestCluster, index: usize, age: std::time::Duration) {
+    wait_until("recovering_disk lasts", || {
+        let status = cluster.fetch_status(index);
+        let mut causes = status["causes"].as_array().into_iter().flatten();
+        causes.any(|it| {
+            it["code"] == "recovering_disk" && it["age_ms"].as_u64() > Some(age.as_millis() as u64)
+        })
+    });
+}
+
+#[test]
+fn a_wiped_server_is_current_only_after_its_lost_acknowledgements_have_expired() {
+    let mut cluster = TestCluster::start(4, 1);
+    cluster.save_vote(0);
+    let lost_round = cluster.fetch_status(0)["round"].as_u64().unwrap();
+    cluster.wipe(0);
+    cluster.restart(0);
+    cluster.wait_until_current(&[0]);
+    let receipt = cluster.save_vote(0);
+    let gc_round = receipt["certificate"]["checkpoint"]["gc_round"].as_u64().unwrap();
+    assert!(gc_round >= lost_round, "gc_round is {gc_round}; expected at least {lost_round}");
+}
+
+#[test]
 fn old_copies_stop_signing_and_catch_up_on_a_late_reply() {
     let (mut cluster, receipt) = start_on_old_copies();
     cluster.resume(3);

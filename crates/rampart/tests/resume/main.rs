@@ -90,8 +90,16 @@ impl TestCluster {
         indexes.iter().for_each(|index| self.resume(*index));
     }
 
-    /// Kills a server and replaces its data directory with the copy.
+    /// Restores the copy so that the server cannot detect it, as a snapshot of the machine does.
     fn restore_data(&mut self, index: usize) {
+        self.restore_copied_files(index);
+        for directory in [self.get_home(index), self.get_home(index).join("data")] {
+            fs::remove_file(directory.join(rampart_server::STAMP_FILE_NAME)).unwrap();
+        }
+    }
+
+    /// Kills a server and replaces its data directory with the copy.
+    fn restore_copied_files(&mut self, index: usize) {
         self.wipe(index);
         copy_directory(&self.get_home(index).join("backup"), &self.get_home(index).join("data"));
     }

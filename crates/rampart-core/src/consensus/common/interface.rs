@@ -198,6 +198,10 @@ pub struct ConsensusStatus {
     pub admission: Admission,
     /// Whether the server is rebuilding a lost or stale disk, and therefore signs nothing.
     pub is_recovering: bool,
+    /// Whether the disk is a copy that peers have yet to confirm, so that the server signs nothing.
+    pub is_unconfirmed_copy: bool,
+    /// The vertices that a disk loss may have taken are at or below this round.
+    pub signing_floor: Round,
     pub resume_cause: Option<ResumeCause>,
     /// The highest round with a quorum of accepted vertices.
     pub round: Round,

@@ -5,6 +5,12 @@ use crate::protocol::{ConsensusMessage, RecoveryReply};
 use rampart_types::ServerIndex;
 
 impl Consensus {
+    /// Declares, before the first input, that the disk is a copy. The server then signs only after
+    /// replies of all peers, or of `q - 1` that are signing.
+    pub fn mark_disk_as_copy(&mut self) {
+        self.recovery.mark_disk_as_copy();
+    }
+
     /// Returns whether the state of this server's disk lets it handle `message`.
     pub(super) fn can_handle(&self, message: &ConsensusMessage) -> bool {
         use ConsensusMessage::{Certificate, CertificateRequest, DiskLost};

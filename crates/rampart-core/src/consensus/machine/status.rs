@@ -44,6 +44,8 @@ impl Consensus {
         let status = ConsensusStatus {
             admission,
             is_recovering: self.recovery.is_recovering(),
+            is_unconfirmed_copy: self.recovery.is_unconfirmed_copy(),
+            signing_floor: self.recovery.get_signing_floor(),
             resume_cause: self.recovery.find_resume_cause(&self.view),
             round: dag.get_quorum_round(),
             round_advanced_at: self.view.timing.get_round_advanced_at(),

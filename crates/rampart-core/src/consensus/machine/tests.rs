@@ -16,6 +16,7 @@ mod authors;
 mod availability;
 mod batch_pauses;
 mod coins;
+mod disk_copies;
 mod equivocation;
 mod mempool;
 mod parent_selection;

@@ -28,6 +28,8 @@ pub struct Recovery {
     /// forbids signing (R6).
     is_suspended: bool,
     phase: Phase,
+    /// Whether the disk is a copy, which may be old although it looks intact.
+    is_disk_copy: bool,
     /// No vertex is signed at or below this round.
     signing_floor: Round,
     /// This server's latest vertex in the write-ahead log at start.
@@ -57,6 +59,7 @@ impl Recovery {
                 || wal.is_legacy(),
             federation,
             phase: if is_recovering { Phase::Recovering } else { probing },
+            is_disk_copy: false,
             signing_floor,
             stored_vertex,
             nonce,
@@ -84,6 +87,24 @@ impl Recovery {
     /// Returns whether the disk is known to be stale.
     pub fn is_recovering(&self) -> bool {
         self.phase == Phase::Recovering
+    }
+
+    /// Records that the disk is a copy. Copies must not confirm each other by a timeout.
+    pub fn mark_disk_as_copy(&mut self) {
+        self.is_disk_copy = true;
+    }
+
+    /// Returns whether the disk is a copy that peers have yet to confirm.
+    pub fn is_unconfirmed_copy(&self) -> bool {
+        self.is_disk_copy && !self.is_suspended && matches!(self.phase, Phase::Probing { .. })
+    }
+
+    /// Returns the peers whose replies are final. A copy asks again until a peer signs.
+    fn get_answered_peers(&self) -> ServerSet {
+        match self.is_unconfirmed_copy() {
+            true => self.signing_reporters,
+            false => self.reported_rounds.keys().copied().collect(),
+        }
     }
 
     /// Returns the highest round in which this server must not sign.
@@ -161,7 +182,7 @@ impl Recovery {
             effects.multicast(peers, vec![ConsensusMessage::DiskLost]);
         }
         if !self.is_suspended {
-            let recipients = peers - self.reported_rounds.keys().copied().collect();
+            let recipients = peers - self.get_answered_peers();
             let request = ConsensusMessage::RecoveryRequest { nonce: self.nonce };
             effects.multicast(recipients, vec![request]);
         }
@@ -202,7 +223,7 @@ impl Recovery {
 
     /// Returns whether a reply of `sender` with `nonce` is awaited.
     pub fn expects_reply(&self, sender: ServerIndex, nonce: u64) -> bool {
-        nonce == self.nonce && !self.reported_rounds.contains_key(&sender)
+        nonce == self.nonce && !self.get_answered_peers().contains(sender)
     }
 
     /// Records the round of the last proposal of `sender`, and whether it `is_signing`.
@@ -223,20 +244,21 @@ impl Recovery {
     }
 
     /// Servers that start together may all be old copies, so they wait for the other peers. A
-    /// server that joins `q - 1` signing ones does not.
+    /// server that joins `q - 1` signing ones does not. A known copy waits without a deadline.
     fn try_finish_probing(&mut self, view: &View, grace_deadline: Option<Timestamp>) {
         let (committee, confirmed_count) = (view.get_committee(), self.reported_rounds.len() + 1);
         if confirmed_count >= committee.get_quorum() {
             let deadline = grace_deadline.unwrap_or(view.now + RECOVERY_GRACE_PERIOD);
+            let grace_deadline = (!self.is_disk_copy).then_some(deadline);
             let signing_peers = self.reported_rounds.iter().filter(|(peer, round)| {
                 self.signing_reporters.contains(**peer)
                     || view.authors.get_latest_round(**peer) > **round
             });
-            let is_finished = view.now >= deadline
+            let is_finished = grace_deadline.is_some_and(|deadline| view.now >= deadline)
                 || confirmed_count == committee.get_size()
                 || signing_peers.count() + 1 >= committee.get_quorum();
-            let probing = Phase::Probing { grace_deadline: Some(deadline) };
-            self.phase = if is_finished { Phase::Signing } else { probing };
+            self.phase =
+                if is_finished { Phase::Signing } else { Phase::Probing { grace_deadline } };
         }
     }
 
