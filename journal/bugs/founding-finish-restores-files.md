@@ -1,4 +1,4 @@
-# `genesis finish` did not restore a lost `config.toml` or `accounts.bin`
+# ops-09: `genesis finish` did not restore a lost `config.toml` or `accounts.bin`
 
 - **Found by:** an independent test of the operator's tools, by a model.
 - **How it showed:** with only `keys/operator.json` and the ceremony directory, `finish` failed, against O6. It also reported success without a lost `accounts.bin`.
