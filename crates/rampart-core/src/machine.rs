@@ -44,3 +44,23 @@ pub enum LinkEvent {
     /// The smallest recent round-trip time.
     RoundTrip(Duration),
 }
+
+/// Returns the contexts of all servers of a federation whose keys are the same in each call.
+#[cfg(test)]
+pub(crate) fn create_test_contexts(
+    server_count: usize,
+    parameters: rampart_types::Parameters,
+) -> Vec<Context> {
+    use rampart_types::crypto::{FederationVerifier, ServerSigner, deal_federation};
+    use rand::SeedableRng;
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let (genesis, secrets) = deal_federation(server_count, parameters, None, &mut random);
+    let federation = Arc::new(Federation::new(genesis).unwrap());
+    let verifier = Arc::new(FederationVerifier::new(federation.clone()).unwrap());
+    let contexts = secrets.iter().map(|secrets| {
+        let signer = Arc::new(ServerSigner::new(&federation, secrets).unwrap());
+        let own_index = signer.get_server_index();
+        Context { federation: federation.clone(), own_index, signer, verifier: verifier.clone() }
+    });
+    contexts.collect()
+}

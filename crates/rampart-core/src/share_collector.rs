@@ -3,7 +3,7 @@
 use crate::Context;
 use rampart_types::{QuorumSignature, ServerIndex, ServerSet, SignatureShare, Statement};
 
-/// The first share of each server on one statement. Shares are not checked on arrival.
+/// The latest share of each server on one statement. Shares are not checked on arrival.
 #[derive(Default)]
 pub struct ShareCollector {
     senders: ServerSet,
@@ -11,24 +11,28 @@ pub struct ShareCollector {
 }
 
 impl ShareCollector {
-    /// Stores `share` unless `sender` has sent one already.
+    /// Stores `share` in place of any earlier share of `sender`.
     pub fn insert(&mut self, sender: ServerIndex, share: SignatureShare) {
         if self.senders.insert(sender) {
             self.shares.push((sender, share));
+        } else if let Some(entry) = self.shares.iter_mut().find(|entry| entry.0 == sender) {
+            entry.1 = share;
         }
     }
 
-    /// Returns the servers that have sent a share, valid or not.
+    /// Returns the servers whose share is stored. It may be invalid.
     pub fn get_senders(&self) -> ServerSet {
         self.senders
     }
 
     /// Returns the quorum signature once `q` valid shares are stored.
     ///
-    /// Shares of `invalid_signers` are ignored, and senders of invalid shares are added to it, so
-    /// each faulty server causes at most one failed aggregation.
+    /// Invalid shares are removed, and their senders are added to `invalid_signers`, whose shares are
+    /// skipped. Each faulty server therefore causes at most one failed aggregation until the caller
+    /// clears that set. The caller must do so when a signature is overdue: a sender may have been
+    /// repaired, and a quorum may need its share.
     pub fn try_aggregate(
-        &self,
+        &mut self,
         context: &Context,
         statement: &Statement,
         invalid_signers: &mut ServerSet,
@@ -41,7 +45,9 @@ impl ShareCollector {
             match context.verifier.aggregate_shares(statement, &shares) {
                 Ok(signature) => return Some(signature),
                 Err(error) => {
-                    tracing::warn!(%error, "ignoring further certificate shares of these servers");
+                    tracing::warn!(%error, "skipping certificate shares of these servers");
+                    self.shares.retain(|(sender, _)| !error.0.contains(*sender));
+                    self.senders -= *error.0;
                     *invalid_signers |= *error.0;
                 }
             }

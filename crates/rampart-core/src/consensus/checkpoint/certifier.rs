@@ -17,6 +17,9 @@ use std::{collections::BTreeMap, time::Duration};
 const SHARE_WINDOW_GC_DEPTHS: u64 = 2;
 /// Each aggregator costs every server two packets a commit; see `journal/share-aggregators.md`.
 const MAX_AGGREGATOR_COUNT: usize = 12;
+/// The minimum time between two resets of `invalid_signers`. After each one, every faulty server can
+/// cause one more failed verification.
+const SIGNER_RESET_INTERVAL: Duration = Duration::from_secs(5);
 
 /// This server's signature of a checkpoint, on its way to disk and to peers.
 #[derive(Clone, Copy)]
@@ -52,8 +55,9 @@ pub struct Certifier {
     collectors: BTreeMap<CommitIndex, ShareCollector>,
     /// The first aggregate of each peer, which is verified once its commit is executed.
     aggregates: BTreeMap<CommitIndex, BTreeMap<ServerIndex, QuorumSignature>>,
-    /// The senders of an invalid share or aggregate.
+    /// The senders of an invalid share or aggregate. The set is reset when a certificate is overdue.
     invalid_signers: ServerSet,
+    next_signer_reset_at: Timestamp,
     /// The highest verified certificate.
     highest: Option<CommitCertificate>,
     /// When the ledger last executed a commit.
@@ -250,13 +254,20 @@ impl Certifier {
 
     /// Gives the ledger the highest certificate that it can store.
     pub fn certify_checkpoints(&mut self, view: &View, effects: &mut Effects) {
+        if !self.invalid_signers.is_empty()
+            && self.is_overdue(view)
+            && view.now >= self.next_signer_reset_at
+        {
+            self.invalid_signers = ServerSet::EMPTY;
+            self.next_signer_reset_at = view.now + SIGNER_RESET_INTERVAL;
+        }
         let aggregated = self.executed.iter().rev().find_map(|(index, commit)| {
             let (context, statement) = (&view.context, Statement::Checkpoint(commit.checkpoint));
             let aggregates = self.aggregates.remove(index).unwrap_or_default();
             let quorum =
                 find_valid_aggregate(context, &statement, aggregates, &mut self.invalid_signers)
                     .or_else(|| {
-                        self.collectors.get(index)?.try_aggregate(
+                        self.collectors.get_mut(index)?.try_aggregate(
                             context,
                             &statement,
                             &mut self.invalid_signers,
@@ -281,12 +292,8 @@ impl Certifier {
     /// Asks a nearby peer for its certificate while this server's own is overdue, or while it
     /// `is_lagging` behind the other servers' rounds.
     pub fn request_overdue(&mut self, view: &View, effects: &mut Effects, is_lagging: bool) {
-        let round_duration = view.timing.get_round_duration();
-        let is_overdue = self
-            .get_oldest_execution()
-            .is_some_and(|executed_at| executed_at + round_duration * 5 / 2 <= view.now);
-        if (is_overdue || is_lagging) && view.now >= self.next_request_at {
-            self.next_request_at = view.now + round_duration / 2;
+        if (self.is_overdue(view) || is_lagging) && view.now >= self.next_request_at {
+            self.next_request_at = view.now + view.timing.get_round_duration() / 2;
             if let Some(peer) =
                 view.peers.draw_nearby(view.get_other_servers(), &mut effects.random)
             {
@@ -314,6 +321,11 @@ impl Certifier {
         effects.multicast(recipients, vec![message]);
     }
 
+    fn is_overdue(&self, view: &View) -> bool {
+        let timeout = view.timing.get_round_duration() * 5 / 2;
+        self.get_oldest_execution().is_some_and(|executed_at| executed_at + timeout <= view.now)
+    }
+
     fn is_in_window(&self, view: &View, index: CommitIndex) -> bool {
         let window = SHARE_WINDOW_GC_DEPTHS * view.get_parameters().gc_depth;
         index > self.certified_index && index <= self.certified_index + window
@@ -325,7 +337,7 @@ impl Certifier {
 }
 
 /// Returns the first of `aggregates` that signs `statement`. The senders of the others are added to
-/// `invalid_signers`, so each faulty server causes at most one failed verification.
+/// `invalid_signers`, so each faulty server causes at most one failed verification until its reset.
 fn find_valid_aggregate(
     context: &Context,
     statement: &Statement,
@@ -339,7 +351,7 @@ fn find_valid_aggregate(
         match context.verifier.verify_quorum(statement, &quorum) {
             Ok(()) => return Some(quorum),
             Err(error) => {
-                tracing::warn!(%sender, %error, "ignoring further shares and aggregates of this server");
+                tracing::warn!(%sender, %error, "skipping shares and aggregates of this server");
                 invalid_signers.insert(sender);
             }
         }

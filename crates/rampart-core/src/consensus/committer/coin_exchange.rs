@@ -27,8 +27,10 @@ const LOOKAHEAD_ROUNDS: u64 = 4;
 /// The threshold signatures that come from peers and go to them.
 #[derive(Default)]
 pub struct CoinExchange {
-    /// The senders of an invalid share or signature.
+    /// The senders of an invalid share or signature. The set is reset when a coin needs their shares.
     invalid_signers: ServerSet,
+    /// The authors of the invalid shares in each round. No share fails verification twice.
+    invalid_shares: BTreeMap<Round, ServerSet>,
     /// The first unverified signature of each round, with its sender.
     received: BTreeMap<Round, (ServerIndex, BlsSignature)>,
     /// The highest round whose signature arrived before its quorum.
@@ -66,7 +68,7 @@ impl CoinExchange {
                 self.supplied_count += 1;
                 return Some(derive_coin(&signature));
             }
-            tracing::warn!(%sender, %round, "ignoring further coins and coin shares of this server");
+            tracing::warn!(%sender, %round, "skipping coins and coin shares of this server");
             self.invalid_signers.insert(sender);
         }
         let has_exchange = context.federation.committee.get_size() >= MIN_EXCHANGING_SERVER_COUNT;
@@ -100,21 +102,31 @@ impl CoinExchange {
 
     /// Returns the signature of `round` once `f + 1` of its shares are valid.
     fn try_combine(&mut self, context: &Context, dag: &Dag, round: Round) -> Option<BlsSignature> {
-        let committee = context.federation.committee;
-        let authors = dag.get_authors(round);
-        while (authors - self.invalid_signers).len() >= committee.get_weak_quorum() {
-            let signers = (authors - self.invalid_signers).iter().take(committee.get_weak_quorum());
+        let weak_quorum = context.federation.committee.get_weak_quorum();
+        self.invalid_shares.retain(|round, _| *round >= dag.get_floor());
+        loop {
+            let invalid_authors = self.invalid_shares.get(&round).copied().unwrap_or_default();
+            let authors = dag.get_authors(round) - invalid_authors;
+            if (authors - self.invalid_signers).len() < weak_quorum {
+                if authors.len() < weak_quorum || round > dag.get_quorum_round() {
+                    return None;
+                }
+                // The round may get no further vertex. More than `f` servers have sent invalid shares
+                // since the last reset, so some have been repaired; `f` servers cannot cause this.
+                self.invalid_signers = ServerSet::EMPTY;
+            }
+            let signers = (authors - self.invalid_signers).iter().take(weak_quorum);
             let get_share =
                 |signer| Some((signer, dag.get_first_version(round, signer)?.coin_share));
             let shares: Vec<_> = signers.filter_map(get_share).collect();
             match context.verifier.combine_coin(round, &shares) {
                 Ok(signature) => return Some(signature),
                 Err(error) => {
-                    tracing::warn!(%error, "ignoring further coin shares of these servers");
+                    tracing::warn!(%error, "skipping coin shares of these servers");
                     self.invalid_signers |= *error.0;
+                    *self.invalid_shares.entry(round).or_default() |= *error.0;
                 }
             }
         }
-        None
     }
 }

@@ -4,17 +4,15 @@ use super::Consensus;
 use crate::consensus::common::{ConsensusConfig, ConsensusInput, ConsensusOutput};
 use crate::protocol::{ConsensusMessage, Message, WalContents, WalRecord};
 use crate::{Context, LinkEvent, Machine, Timestamp};
-use rampart_types::crypto::{
-    AccountSigner, FederationVerifier, ServerSigner, deal_federation, verify_events,
-};
+use rampart_types::crypto::{AccountSigner, verify_events};
 use rampart_types::*;
-use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
 mod attestation;
 mod authors;
 mod availability;
 mod batch_pauses;
+mod checkpoint_shares;
 mod coins;
 mod disk_copies;
 mod equivocation;
@@ -39,21 +37,7 @@ impl Fixture {
     }
 
     fn with_parameters(server_count: usize, parameters: Parameters) -> Self {
-        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (genesis, secrets) = deal_federation(server_count, parameters, None, &mut random);
-        let federation = Arc::new(Federation::new(genesis).unwrap());
-        let verifier = Arc::new(FederationVerifier::new(federation.clone()).unwrap());
-        let contexts = secrets.iter().map(|secrets| {
-            let signer = Arc::new(ServerSigner::new(&federation, secrets).unwrap());
-            let own_index = signer.get_server_index();
-            Context {
-                federation: federation.clone(),
-                own_index,
-                signer,
-                verifier: verifier.clone(),
-            }
-        });
-        Self { contexts: contexts.collect() }
+        Self { contexts: crate::create_test_contexts(server_count, parameters) }
     }
 
     /// Starts server 0 from `records`, with a link to every peer.

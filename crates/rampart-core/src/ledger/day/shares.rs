@@ -18,6 +18,7 @@ pub(in crate::ledger) struct DayShares {
     shares: ShareCollector,
     /// Shares of `day + 1`. Those of later days are dropped and requested when needed.
     early_shares: ShareCollector,
+    /// The senders of an invalid share of `day` since the last retry.
     invalid_signers: ServerSet,
     own_share: Option<SignatureShare>,
     is_certified: bool,
@@ -46,7 +47,7 @@ impl DayShares {
     }
 
     pub fn get_share_count(&self) -> usize {
-        self.shares.get_senders().len()
+        (self.shares.get_senders() - self.invalid_signers).len()
     }
 
     pub fn start_day(&mut self, day: Day, effects: &mut Effects) {
@@ -57,10 +58,6 @@ impl DayShares {
         }
         if day == previous.day + 1 {
             self.shares = previous.early_shares;
-        }
-        // More than `f` invalid signers mean that this server's own proof was wrong.
-        if previous.invalid_signers.len() <= self.context.federation.committee.get_max_faulty() {
-            self.invalid_signers = previous.invalid_signers;
         }
     }
 
@@ -102,6 +99,9 @@ impl DayShares {
             self.send_own_share(members, false, effects);
             self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
         }
+        if effects.now >= self.retry_at {
+            self.invalid_signers = ServerSet::EMPTY;
+        }
         let quorum =
             self.shares.try_aggregate(&self.context, &statement, &mut self.invalid_signers);
         if let Some(quorum) = quorum {
@@ -126,5 +126,54 @@ impl DayShares {
             let message = LedgerMessage::DayShare { day: self.day, share, is_reply_requested };
             effects.multicast(peers, message);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::create_test_contexts;
+
+    const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+    /// Gives `shares` a share of each of `senders`, which is invalid if it is of `liar`.
+    fn receive_shares(shares: &mut DayShares, effects: &mut Effects, senders: &[u16], liar: u16) {
+        let (contexts, day) = (create_test_contexts(4, Default::default()), shares.day);
+        for &sender in senders {
+            let proof_digest = Digest([u8::from(sender == liar); 32]);
+            let signer = &contexts[usize::from(sender)].signer;
+            let share = signer.sign_statement(&Statement::DayEnd { day, proof_digest });
+            shares.handle_share(ServerIndex(sender), day, share, false, effects);
+        }
+        shares.sign_and_collect(Digest([0; 32]), effects);
+    }
+
+    /// Returns server 0 after a valid share of server 1 and an invalid one of server 2.
+    fn reject_share() -> (DayShares, Effects) {
+        let context = create_test_contexts(4, Default::default()).remove(0);
+        let mut shares = DayShares::new(context, REQUEST_TIMEOUT, Day(0));
+        let mut effects = Effects::default();
+        receive_shares(&mut shares, &mut effects, &[1, 2], 2);
+        assert_eq!((shares.is_certified, shares.get_share_count()), (false, 2));
+        (shares, effects)
+    }
+
+    #[test]
+    fn an_invalid_share_has_no_effect_on_the_next_day() {
+        let (mut shares, mut effects) = reject_share();
+        shares.start_day(Day(1), &mut effects);
+        receive_shares(&mut shares, &mut effects, &[1, 2], 3);
+        assert!(shares.is_certified);
+    }
+
+    #[test]
+    fn a_valid_share_replaces_an_invalid_one_at_the_next_retry() {
+        let (mut shares, mut effects) = reject_share();
+        receive_shares(&mut shares, &mut effects, &[2], 2);
+        receive_shares(&mut shares, &mut effects, &[2], 3);
+        assert!(!shares.is_certified, "server 2 caused a second aggregation before the retry");
+        effects.now = shares.retry_at;
+        receive_shares(&mut shares, &mut effects, &[], 3);
+        assert!(shares.is_certified);
     }
 }

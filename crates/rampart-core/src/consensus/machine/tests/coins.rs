@@ -95,3 +95,18 @@ fn a_combiner_passes_on_the_coin_of_a_weak_quorum() {
         .collect();
     assert_eq!(coins, [(round, combine_shares(&fixture, &vertices))]);
 }
+
+#[test]
+fn combines_the_valid_shares_of_servers_that_sent_invalid_ones_in_earlier_rounds() {
+    let fixture = Fixture::new();
+    let (mut server, mut vertices) = (fixture.start_server(Vec::new()), Vec::new());
+    for (round, liar) in (1..).map(Round).zip([1, 2, 3, 1, 2]) {
+        let sign_vertex = |author: u16| {
+            let signer = &fixture.contexts[usize::from(author)].signer;
+            let share = signer.sign_coin_share(round + u64::from(author == liar));
+            fixture.sign_vertex(author, &vertices, |body| body.coin_share = share)
+        };
+        vertices = (1..4).map(sign_vertex).collect();
+        assert!(insert_and_find_coin(&mut server, round, &vertices).is_some(), "round {round}");
+    }
+}

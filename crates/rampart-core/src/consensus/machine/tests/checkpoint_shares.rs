@@ -1,0 +1,29 @@
+//! Checkpoint shares of a server that has sent an invalid one.
+
+use super::*;
+
+#[test]
+fn an_overdue_certificate_uses_the_share_of_a_repaired_server_after_the_reset_interval() {
+    let fixture = Fixture::new();
+    let Consensus { view, effects, certifier, .. } = &mut fixture.start_server(Vec::new());
+    let checkpoint = fixture.certify_commit(1, Round(0)).certificate.checkpoint;
+    certifier.add_checkpoint(view, checkpoint);
+    // (seconds, whether the share of server 1 is valid, whether a certificate is expected)
+    for (seconds, is_valid, expected) in [
+        (0, false, false),
+        (0, true, false),
+        (60, false, false),
+        (64, true, false),
+        (65, true, true),
+    ] {
+        view.now = Duration::from_secs(seconds);
+        for Context { own_index, signer, .. } in &fixture.contexts[1..] {
+            let day = Day((own_index.0 == 1 && !is_valid).into());
+            let share =
+                signer.sign_statement(&Statement::Checkpoint(Checkpoint { day, ..checkpoint }));
+            certifier.add_share(view, *own_index, checkpoint.commit_index, share);
+        }
+        certifier.certify_checkpoints(view, effects);
+        assert_eq!(certifier.get_highest().is_some(), expected, "after {seconds} s");
+    }
+}
