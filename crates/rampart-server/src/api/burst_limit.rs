@@ -50,4 +50,19 @@ mod tests {
         assert_eq!(count_admitted(Admission::Overloaded, 0), 0);
         assert_eq!(count_admitted(Admission::Open, 900), 3);
     }
+
+    /// Admission calls `has_room` once for each request, and then adds all of its events.
+    #[test]
+    #[should_panic(expected = "known issue api/14")]
+    fn a_slow_server_admits_at_most_five_seconds_of_its_throughput() {
+        const BYTES_PER_SECOND: usize = 100_000;
+        let mut limit = BurstLimit::default();
+        if limit.has_room(BYTES_PER_SECOND) {
+            limit.add_bytes(rampart_types::api::MAX_BULK_REQUEST_BYTES);
+        }
+        assert!(
+            limit.byte_count <= 5 * BYTES_PER_SECOND,
+            "known issue api/14: the decision ignores the size of the request"
+        );
+    }
 }

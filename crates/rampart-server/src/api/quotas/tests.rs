@@ -267,3 +267,32 @@ fn a_sample_after_a_restart_costs_only_its_own_size() {
     quotas.count_for_account((&event, Aged), MAX_EVENT_BYTES, now, now);
     assert_eq!(count_admitted(&mut quotas, &event, now), 400_000 / MAX_EVENT_BYTES);
 }
+
+#[test]
+#[should_panic(expected = "known issue api/15")]
+fn copies_of_an_event_that_all_servers_admit_count_toward_the_quota_of_its_account() {
+    let (mut federation, event) = (Federation::new(), build_event_of_new_key(16 << 10));
+    assert!((0..SERVER_COUNT).all(|index| federation.submit_event(index, &event, Aged)));
+    // One copy takes a position. The others are ordered as duplicates, 6.6 MB in all.
+    let (quotas, now) = (&mut federation.servers[0], federation.now);
+    quotas.count_for_account((&event, Aged), MAX_EVENT_BYTES, now, now);
+    for sample in (1..SERVER_COUNT).filter_map(|_| federation.sampler.draw_sample(&event, false)) {
+        sample.count_against(quotas, (Aged, true), now, now);
+    }
+    let admitted_count = count_admitted(quotas, &event, now);
+    assert!(admitted_count == 0, "known issue api/15: {admitted_count} more events were admitted");
+}
+
+#[test]
+#[should_panic(expected = "known issue api/16")]
+fn a_restart_keeps_the_excess_of_an_account() {
+    const LOGGED_BYTES: usize = 32 << 20;
+    let event = build_event_of_new_key(16 << 10);
+    let [mut running, mut restarted] = [(); 2].map(|()| Quotas::new(&Config::default(), 4));
+    running.count_for_account((&event, Aged), LOGGED_BYTES, Timestamp::ZERO, Timestamp::ZERO);
+    restarted.assume_used(LOGGED_BYTES, Timestamp::ZERO);
+    let now = Duration::from_secs(300);
+    assert_eq!(count_admitted(&mut running, &event, now), 0);
+    let admitted_count = count_admitted(&mut restarted, &event, now);
+    assert!(admitted_count == 0, "known issue api/16: {admitted_count} events were admitted");
+}
