@@ -178,3 +178,28 @@ test("dashboard shows whole values and the newest rounds on a phone", TEST_OPTIO
   }
   assert.equal(await page.locator("td.body").evaluate((cell) => getComputedStyle(cell).direction), "rtl");
 });
+
+test("dashboard repeats an open lookup, dims it, and keeps the focus in the entries", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const page = await openPage(context);
+  await page.route("**/v1/accounts/*", (route) => route.fulfill({ status: 503, json: { message: "the disk fails" } }));
+  await page.goto(`${cluster.urls[0]}/#1`);
+  await readLookup(page, /^No entry has this position/);
+  const post = await submitEvent(cluster, 0, "post", "a");
+  assert.equal((await readLookup(page, /^Entry/)).ID, post.id);
+  await submitLookup(page, "1,2");
+  await readLookup(page, /expected a position from 1/);
+  await submitLookup(page, post.id);
+  assert.equal((await readLookup(page, /^Entry/)).Position, "1");
+
+  await page.keyboard.press("Tab");
+  await page.locator("#entries .position a").focus();
+  await submitEvent(cluster, 0, "post", "b");
+  await page.locator("#entries .position a", { hasText: "2" }).waitFor();
+  assert.deepEqual(await page.locator("#entries .position").allTextContents(), ["2", "1"]);
+  assert.equal(await page.evaluate(() => document.activeElement?.textContent), "1");
+
+  await page.locator("#lookup-output:not(.stale)").waitFor();
+  cluster.sendSignal(0, "SIGKILL");
+  await page.locator("#lookup-output.stale").waitFor();
+});

@@ -42,7 +42,18 @@ function createRow({ position, day, kind, id, event, verdict = "" }) {
   return row;
 }
 
-/** Renders `entries`, newest first. */
+/** Renders `entries`, newest first. A row with a keyboard-focused link stays in the table, after any newer rows. */
 export function renderEntries(entries) {
-  getElement("entries").replaceChildren(...entries.toReversed().map(createRow));
+  const table = getElement("entries");
+  const focusedRow = table.querySelector("a:focus-visible")?.closest("tr");
+  const focusedPosition = focusedRow ? Number(focusedRow.querySelector("a").title) : 0;
+  const createRows = (isIncluded) => entries.filter(isIncluded).toReversed().map(createRow);
+  [...table.children].filter((row) => row !== focusedRow).forEach((row) => row.remove());
+  table.prepend(...createRows(({ position }) => position > focusedPosition));
+  table.append(...createRows(({ position }) => position < focusedPosition));
+}
+
+/** Returns whether a link is pressed. Replacing its row would lose the click. */
+export function isEntryLinkPressed() {
+  return getElement("entries").querySelector("a:active") !== null;
 }

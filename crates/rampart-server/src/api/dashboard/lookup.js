@@ -3,9 +3,12 @@
 import { fetchJson } from "./api.js";
 import { createElement, formatNumber, getElement, setText } from "./dom.js";
 import { createLookupLink, decodeBody } from "./entries.js";
+import { Poller } from "./poller.js";
 
-/** Identifies the latest lookup, so that a slow earlier one cannot replace its result. */
-let lookupCount = 0;
+/** Repeats the open lookup. It is undefined without a query. */
+let poller;
+/** The JSON of the displayed fields. Unchanged fields keep their elements, and so the selection and the focus. */
+let displayedFields;
 
 function listEntryFields({ position, day, kind, id, event, verdict, day_end: dayEnd }) {
   const fields = { Position: formatNumber(position), Day: formatNumber(day), Kind: kind, ID: id };
@@ -51,8 +54,9 @@ function fetchOptional(path) {
 /** Returns a summary, the reply whose label it holds for, and the fields of the result. */
 async function resolveQuery(query) {
   if (/^[0-9a-f]{64}$/.test(query)) {
-    const [event, account] = await Promise.all([fetchOptional(`v1/events/${query}`), fetchOptional(`v1/accounts/${query}`)]);
+    const event = await fetchOptional(`v1/events/${query}`);
     if (event.receipt) return ["Entry", event, listEntryFields(event.receipt.entry)];
+    const account = await fetchOptional(`v1/accounts/${query}`);
     if (account.account) return ["Account", account, listAccountFields(account)];
     return [event.code ? "No event has this ID, and no account has this key" : "The event is pending on this server", event, {}];
   }
@@ -63,32 +67,66 @@ async function resolveQuery(query) {
   return page.entries.length > 0 ? ["Entry", page, listEntryFields(page.entries[0])] : ["No entry has this position", page, {}];
 }
 
+/** A screen reader announces `summary`, but not `labelText`, which changes every second. */
+function renderSummary(summary, labelText = "") {
+  setText("lookup-status", summary);
+  setText("lookup-label", labelText);
+}
+
+function renderFields(fields) {
+  const json = JSON.stringify(fields, (_, value) => (value instanceof Node ? value.textContent : value));
+  if (json === displayedFields) return;
+  displayedFields = json;
+  const createField = ([name, value]) => [createElement("dt", {}, [name]), createElement("dd", { dir: "auto" }, [value])];
+  getElement("lookup-result").replaceChildren(...Object.entries(fields).flatMap(createField));
+}
+
 async function showLookup() {
-  const [query, lookupIndex] = [location.hash.slice(1), ++lookupCount];
-  const showResult = (summary, fields = {}) => {
-    if (lookupIndex !== lookupCount) return;
-    setText("lookup-summary", summary);
-    const createField = ([name, value]) => [createElement("dt", {}, [name]), createElement("dd", { dir: "auto" }, [value])];
-    getElement("lookup-result").replaceChildren(...Object.entries(fields).flatMap(createField));
-    if (query) getElement("lookup").scrollIntoView({ block: "nearest" });
+  const query = location.hash.slice(1);
+  const handleResult = (result) => {
+    // A slow earlier lookup must not replace the result of a later one.
+    if (poller !== queryPoller) return;
+    if (result) {
+      const [summary, label, fields] = result;
+      renderSummary(summary, `, read at position ${formatNumber(label.committed_position)} in state ${label.state}.`);
+      renderFields(fields);
+    } else {
+      renderSummary(`The lookup failed: ${poller.error.message}.`);
+    }
+    renderLookupFreshness();
   };
+  const queryPoller = query ? new Poller(() => resolveQuery(query.toLowerCase()), handleResult) : undefined;
+  poller = queryPoller;
   getElement("query").value = query;
-  showResult(query && "Searching…");
+  renderSummary(query && "Searching…");
+  renderFields({});
   if (!query) return;
-  try {
-    const [summary, label, fields] = await resolveQuery(query.toLowerCase());
-    showResult(`${summary}, read at position ${formatNumber(label.committed_position)} in state ${label.state}.`, fields);
-  } catch (error) {
-    showResult(`The lookup failed: ${error.message}.`);
-  }
+  getElement("lookup").scrollIntoView({ block: "nearest" });
+  await poller.pollServer();
+  if (poller === queryPoller) getElement("lookup").scrollIntoView({ block: "nearest" });
+}
+
+export function pollLookup() {
+  poller?.pollServer();
+}
+
+/** Dims the result if its reply is outdated. */
+export function renderLookupFreshness() {
+  getElement("lookup-output").classList.toggle("stale", Boolean(poller?.reply) && !poller.isFresh());
 }
 
 export function installLookup() {
   getElement("lookup-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    history.pushState(null, "", `#${getElement("query").value.replace(/[\s,]/g, "")}`);
+    const text = getElement("query").value.trim();
+    const hasThousandsSeparators = /^\d{1,3}([\s,]\d{3})+$/.test(text);
+    history.pushState(null, "", `#${hasThousandsSeparators ? text.replace(/\D/g, "") : text}`);
     showLookup();
   });
   window.addEventListener("hashchange", showLookup);
+  // A link to the open query causes no `hashchange`.
+  document.addEventListener("click", (event) => {
+    if (event.target.closest("a")?.href === location.href) showLookup();
+  });
   showLookup();
 }

@@ -3,8 +3,8 @@
 import { fetchJson } from "./api.js";
 import { renderDag } from "./dag.js";
 import { formatDuration, getElement, setText } from "./dom.js";
-import { renderEntries } from "./entries.js";
-import { installLookup } from "./lookup.js";
+import { isEntryLinkPressed, renderEntries } from "./entries.js";
+import { installLookup, pollLookup, renderLookupFreshness } from "./lookup.js";
 import { renderEquivocations, renderPeers, renderState, renderStatus } from "./panels.js";
 import { Poller } from "./poller.js";
 
@@ -24,6 +24,7 @@ const status = new Poller(
       renderStatus(reply, diagnostics.reply, entriesPerSecond);
       diagnostics.pollServer();
       entries.pollServer();
+      pollLookup();
     }
     previous = sample;
     renderFreshness();
@@ -47,6 +48,7 @@ const entries = new Poller(
     const position = status.reply.committed_position;
     if (entries.reply?.next === position + 1) return entries.reply;
     const reply = await fetchJson(`v1/entries?from=${Math.max(1, position - ENTRY_COUNT + 1)}&limit=${ENTRY_COUNT}`);
+    while (isEntryLinkPressed()) await new Promise((resolve) => setTimeout(resolve, FRESHNESS_CHECK_INTERVAL_MS));
     renderEntries(reply.entries);
     return reply;
   },
@@ -66,6 +68,7 @@ function renderFreshness() {
     setText(`${name}-alert`, isExplained ? "" : describeFailure(`v1/${name}`, poller));
     document.querySelectorAll(`[data-source=${name}]`).forEach((panel) => panel.classList.toggle("stale", !isFresh));
   }
+  renderLookupFreshness();
   if (status.isFresh()) renderState(status.reply);
   else renderState({ state: status.error && !status.error.reply ? "unreachable" : "unknown", causes: [] });
 }
