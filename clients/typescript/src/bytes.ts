@@ -4,7 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import * as portable from "@noble/hashes/utils.js";
 
 // An import statement would make browsers and bundlers resolve the modules.
-const nodeProcess = (globalThis as { process?: Partial<NodeJS.Process> }).process;
+export const nodeProcess = (globalThis as { process?: Partial<NodeJS.Process> }).process;
 const nativeHash = nodeProcess?.getBuiltinModule?.("node:crypto").hash;
 const NativeBuffer = nodeProcess?.getBuiltinModule?.("node:buffer").Buffer;
 

@@ -1,7 +1,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ByteWriter, computeHash } from "./bytes.js";
-import { parseObject, U8, U64 } from "./codec.js";
+import { parseObject, TEXT, U8, U64 } from "./codec.js";
 import { requireCondition } from "./errors.js";
 import { type Certificate, CHECKPOINT, GENESIS, type Genesis, type Quorum, SERVERS } from "./formats.js";
 import { runSteps, type Steps } from "./steps.js";
@@ -10,6 +10,7 @@ type PublicKey = InstanceType<typeof bls12_381.G2.Point>;
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const EPOCH = 0;
+const MAX_CACHED_SIGNATURE_COUNT = 256;
 const LABEL_FIELD_NAMES = ["committed_position", "day", "state"];
 
 /** A federation's keys and parameters: all that verification trusts. */
@@ -21,6 +22,8 @@ export class Federation {
   readonly maxFaultyCount: number;
   /** Filled on first use, because decoding a key takes milliseconds. */
   private readonly certificateKeys: PublicKey[] = [];
+  /** The hashes of the latest valid quorum signatures with their signers and messages, oldest first. */
+  private readonly validSignatures = new Set<string>();
 
   /** Takes the parsed JSON of a genesis file, or of a reply of `GET /v1/genesis`. */
   constructor(genesis: unknown) {
@@ -58,8 +61,12 @@ export class Federation {
     const signerIndexes = this.decodeSigners(hexToBytes(quorum.signers));
     const prefix = U8.encode(new ByteWriter(), tag.length).writeAscii(tag).writeHex(this.id);
     const message = U64.encode(prefix, EPOCH).writeBytes(content).getBytes();
+    const cacheKey = computeHash((writer) => TEXT.encode(writer, `${quorum.signers}/${quorum.signature}`).writeBytes(message));
+    if (this.validSignatures.has(cacheKey)) return;
     const isValid = yield* this.checkSignature(hexToBytes(quorum.signature), message, signerIndexes);
     requireCondition(isValid, "certificate_signature", "the aggregate signature is invalid");
+    const [oldestKey] = this.validSignatures.add(cacheKey);
+    if (this.validSignatures.size > MAX_CACHED_SIGNATURE_COUNT) this.validSignatures.delete(oldestKey!);
   }
 
   private decodeSigners(bitmap: Uint8Array): number[] {

@@ -3,11 +3,22 @@
 import { ByteWriter } from "./bytes.js";
 import { parseObject } from "./codec.js";
 import { ApiError } from "./errors.js";
+import { type HttpRequest, type HttpResponse, openResponse } from "./transport.js";
 
-/** The time that a reply may take beyond its request's `wait_ms`. */
+/** The time that a server may send nothing, beyond its request's `wait_ms`. */
 export const REPLY_TIMEOUT_MS = 5000;
-/** The size limit of a reply. A binary page has at most 4 MiB of entries. */
-const MAX_REPLY_BYTES = 8 << 20;
+/** The size limit of JSON replies, which are parsed in one step. The largest receipt has about 40 KB. */
+export const MAX_JSON_BYTES = 64 << 10;
+
+export interface RequestOptions extends HttpRequest {
+  /** Limits the total duration: the request itself only times out when no byte arrives. */
+  signal: AbortSignal;
+  /** The `wait_ms` of the URL. */
+  waitMs?: number;
+  /** The size limit of a successful reply. */
+  maxBytes?: number;
+  onHeaders?: () => void;
+}
 
 export interface Reply {
   status: number;
@@ -15,22 +26,32 @@ export interface Reply {
   body: Uint8Array;
 }
 
-/** Returns a successful reply. Throws an `ApiError` for any other, and what `fetch` throws. */
-export async function sendRequest(url: string, timeoutMs: number, init: RequestInit = {}): Promise<Reply> {
+/** Returns a successful reply. Throws an `ApiError` for any other, and the errors of the connection. */
+export async function sendRequest(url: string, options: RequestOptions): Promise<Reply> {
+  const { signal, waitMs = 0, maxBytes = MAX_JSON_BYTES, onHeaders, ...request } = options;
+  signal.throwIfAborted();
   const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(new Error(`no reply within ${timeoutMs} ms`)), timeoutMs);
-  const forwardAbort = () => controller.abort(init.signal?.reason);
-  init.signal?.addEventListener("abort", forwardAbort);
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const restartTimer = (timeoutMs: number) => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(new Error(`no reply within ${timeoutMs} ms`)), timeoutMs);
+  };
+  const forwardAbort = () => controller.abort(signal.reason);
+  signal.addEventListener("abort", forwardAbort);
   try {
-    init.signal?.throwIfAborted();
-    // A lying server must not send the client to another host.
-    const response = await fetch(url, { ...init, redirect: "error", signal: controller.signal });
-    const body = await readBody(response);
-    if (!response.ok) throw buildApiError(response, body);
-    return { status: response.status, isCurrent: response.headers.get("Rampart-State") === "current", body };
+    restartTimer(waitMs + REPLY_TIMEOUT_MS);
+    const response = await openResponse(url, request, controller.signal);
+    onHeaders?.();
+    const isSuccess = response.status >= 200 && response.status < 300;
+    const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, () => restartTimer(REPLY_TIMEOUT_MS));
+    if (!isSuccess) throw buildApiError(response, body);
+    return { status: response.status, isCurrent: response.getHeader("Rampart-State") === "current", body };
+  } catch (error) {
+    controller.abort(error);
+    throw controller.signal.reason;
   } finally {
     clearTimeout(timer);
-    init.signal?.removeEventListener("abort", forwardAbort);
+    signal.removeEventListener("abort", forwardAbort);
   }
 }
 
@@ -39,22 +60,22 @@ export function parseReply(body: Uint8Array): Record<string, unknown> {
   return parseObject(JSON.parse(new TextDecoder().decode(body)), "reply");
 }
 
-async function readBody(response: Response): Promise<Uint8Array> {
-  const reader = response.body?.getReader();
+async function readBody(response: HttpResponse, maxBytes: number, onProgress: () => void): Promise<Uint8Array> {
   const body = new ByteWriter();
-  for (let byteCount = 0; byteCount <= MAX_REPLY_BYTES; ) {
-    const chunk = (await reader?.read())?.value;
+  for (let byteCount = 0; byteCount <= maxBytes; ) {
+    onProgress();
+    const chunk = await response.readChunk();
     if (chunk === undefined) return body.getBytes();
     body.writeBytes(chunk);
     byteCount += chunk.length;
   }
-  await reader?.cancel();
-  throw new ApiError(response.status, undefined, `the reply exceeds ${MAX_REPLY_BYTES} bytes`);
+  throw new ApiError(response.status, undefined, `the reply exceeds ${maxBytes} bytes`);
 }
 
-function buildApiError({ status, headers }: Response, body: Uint8Array): ApiError {
+function buildApiError(response: HttpResponse, body: Uint8Array): ApiError {
+  const { status } = response;
   // A proxy's error has no label, and does not tell whether the server got the request.
-  if (!headers.has("Rampart-State")) return new ApiError(status, undefined, `HTTP status ${status} without a label`);
+  if (!response.getHeader("Rampart-State")) return new ApiError(status, undefined, `HTTP status ${status} without a label`);
   const { code, message } = parseReply(body);
-  return new ApiError(status, String(code), String(message), 1000 * (Number(headers.get("Retry-After")) || 0));
+  return new ApiError(status, String(code), String(message), 1000 * (Number(response.getHeader("Retry-After")) || 0));
 }

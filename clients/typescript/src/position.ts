@@ -4,60 +4,117 @@ import { ApiError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate } from "./formats.js";
 import { parseReply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
-import { TimeSlicer } from "./steps.js";
+import type { ServerList } from "./servers.js";
+import { type Steps, timeSlicer } from "./steps.js";
+import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 
-/** The time that further servers get after the first reply of a `current` server. */
-const FURTHER_REPLY_TIMEOUT_MS = 1000;
+/** The limit on a query in which no server replies as `current`, and some server keeps sending bytes. */
+const QUERY_TIMEOUT_MS = 30_000;
+/** After the first `current` reply, the time for a server that is unresponsive or not needed for `f + 1` replies. */
+const OPTIONAL_REPLY_TIMEOUT_MS = 1000;
+/** The time for which a server counts as unresponsive after it has missed the full `REPLY_TIMEOUT_MS`. */
+const UNRESPONSIVE_DURATION_MS = 30_000;
 
-/**
- * Returns the highest position that a server proves with a certificate, and the servers that replied as `current`.
- * No server can raise the position, and `f + 1` replies of `current` servers include a recent one.
- */
-export async function fetchCertifiedPosition(federation: Federation, urls: string[]) {
-  const controller = new AbortController();
-  const currentUrls: string[] = [];
-  const errors: unknown[] = [];
-  let position: number | undefined;
-  let hasPreferredReplied = false;
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  // Updates run one at a time: verification takes tens of milliseconds, and a certificate that is no higher needs none.
-  let lastUpdate = Promise.resolve();
-  const raisePosition = async (certificate?: Certificate) => {
-    const logSize = certificate?.checkpoint.log_size ?? 0;
-    if (logSize <= (position ?? -1)) return;
-    if (certificate) await new TimeSlicer().runSteps(federation.verifyCertificateInSteps(certificate));
-    position = logSize;
-  };
-  const askServer = async (url: string) => {
-    try {
-      const { certificate, isCurrent } = await fetchCheckpoint(url, controller.signal);
-      lastUpdate = Promise.allSettled([lastUpdate]).then(() => raisePosition(certificate));
-      await lastUpdate;
-      if (isCurrent) {
-        currentUrls.push(url);
-        timer ??= setTimeout(() => controller.abort(), FURTHER_REPLY_TIMEOUT_MS);
-      }
-    } catch (error) {
-      errors.push(error);
-    }
-    hasPreferredReplied ||= url === urls[0];
-    if (hasPreferredReplied && currentUrls.length > federation.maxFaultyCount) controller.abort();
-  };
-  await Promise.all(urls.map(askServer));
-  clearTimeout(timer);
-  if (position === undefined) {
-    throw new AggregateError(errors, `no server gave a certificate of this federation: ${String(errors[0])}`);
+/** Knows the highest log size that a certificate has proved. No server can raise or lower it. */
+export class PositionTracker {
+  position = 0;
+  private query?: Promise<number>;
+  private readonly unresponsiveDeadlines = new Map<string, number>();
+
+  constructor(
+    private readonly federation: Federation,
+    private readonly servers: ServerList,
+  ) {}
+
+  /** Asks all servers: `f + 1` replies of `current` servers include a recent one. Concurrent calls share one query. */
+  fetchPosition(): Promise<number> {
+    return (this.query ??= this.queryServers().finally(() => (this.query = undefined)));
   }
-  return { position, currentUrls };
+
+  /** Raises `position` to the log size of `certificate`. Only a higher certificate is verified. */
+  *raisePosition(certificate: Certificate): Steps<void> {
+    if (certificate.checkpoint.log_size <= this.position) return;
+    yield* this.federation.verifyCertificateInSteps(certificate);
+    this.position = certificate.checkpoint.log_size;
+  }
+
+  private async queryServers(): Promise<number> {
+    const { urls } = this.servers;
+    const controller = createSharedController();
+    const { signal } = controller;
+    const retryDeadline = performance.now() + REPLY_TIMEOUT_MS;
+    const [pendingUrls, currentUrls] = [new Set(urls), new Set<string>()];
+    const errors = new Map<string, unknown>();
+    let isOptionalTimeoutOver = false;
+    const isResponsive = (url: string) => performance.now() >= (this.unresponsiveDeadlines.get(url) ?? 0);
+    const checkCompletion = () => {
+      const isComplete =
+        currentUrls.size > this.federation.maxFaultyCount
+          ? isOptionalTimeoutOver || !pendingUrls.has(urls[0]!)
+          : isOptionalTimeoutOver && ![...pendingUrls].some(isResponsive);
+      if (isComplete) controller.abort();
+    };
+    const limitFurtherReplies = async () => {
+      await sleepFor(OPTIONAL_REPLY_TIMEOUT_MS, signal);
+      isOptionalTimeoutOver = true;
+      checkCompletion();
+      await sleepFor(REPLY_TIMEOUT_MS - OPTIONAL_REPLY_TIMEOUT_MS, signal);
+      controller.abort();
+    };
+    const askServer = async (url: string) => {
+      try {
+        while (!(await this.readPosition(url, signal))) {
+          errors.set(url, new ApiError(503, "unavailable", `${url} is not in state current`));
+          if (currentUrls.size > 0 || performance.now() >= retryDeadline) return;
+          await sleepFor(RETRY_DELAY_MS, signal);
+        }
+        if (currentUrls.add(url).size === 1) void limitFurtherReplies();
+        this.unresponsiveDeadlines.delete(url);
+      } catch (error) {
+        errors.set(url, error);
+        const hasTimedOut = performance.now() >= retryDeadline - RETRY_DELAY_MS;
+        if (hasTimedOut) this.unresponsiveDeadlines.set(url, performance.now() + UNRESPONSIVE_DURATION_MS);
+      } finally {
+        pendingUrls.delete(url);
+        checkCompletion();
+      }
+    };
+    void sleepFor(QUERY_TIMEOUT_MS, signal).then(() => controller.abort(new Error(`no reply within ${QUERY_TIMEOUT_MS} ms`)));
+    await Promise.all(urls.map(askServer));
+    controller.abort();
+    if (currentUrls.size === 0) {
+      const [firstError] = errors.values();
+      throw new AggregateError(errors.values(), `no current server gave a certificate of this federation: ${String(firstError)}`);
+    }
+    urls.filter((url) => !currentUrls.has(url)).forEach((url) => this.servers.demoteServer(url));
+    return this.position;
+  }
+
+  /** Raises `position` to that of one server, and returns whether the server is `current`. */
+  private async readPosition(url: string, signal: AbortSignal): Promise<boolean> {
+    try {
+      const { certificate, isCurrent } = await fetchCheckpoint(url, signal);
+      this.federation.checkCommittee(certificate);
+      await timeSlicer.runSteps(this.raisePosition(certificate));
+      return isCurrent;
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+      // A server has no certificate before the first commit, but a wrong path gives the same error.
+      const status = await fetchStatus(this.federation, url, signal);
+      return status.state === "current" && status.committed_position === 0;
+    }
+  }
 }
 
-/** Returns a server's unverified certificate, which it lacks before the first commit. */
-async function fetchCheckpoint(url: string, signal: AbortSignal): Promise<{ certificate?: Certificate; isCurrent: boolean }> {
-  try {
-    const { body, isCurrent } = await sendRequest(`${url}/v1/checkpoint`, REPLY_TIMEOUT_MS, { signal });
-    return { certificate: CERTIFICATE.parse(parseReply(body).certificate, "certificate"), isCurrent };
-  } catch (error) {
-    if (error instanceof ApiError && error.code === "not_found") return { isCurrent: false };
-    throw error;
-  }
+/** Returns a server's unverified certificate. */
+export async function fetchCheckpoint(url: string, signal: AbortSignal) {
+  const { body, isCurrent } = await sendRequest(`${url}/v1/checkpoint`, { signal });
+  return { certificate: CERTIFICATE.parse(parseReply(body).certificate, "certificate"), isCurrent };
+}
+
+/** Returns a server's unverified status. Throws if it names another federation. */
+export async function fetchStatus(federation: Federation, url: string, signal: AbortSignal) {
+  const status = parseReply((await sendRequest(`${url}/v1/status`, { signal })).body);
+  if (status.federation_id !== federation.id) throw new Error(`${url} belongs to another federation`);
+  return status;
 }

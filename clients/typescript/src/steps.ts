@@ -13,16 +13,34 @@ export function runSteps<T>(steps: Steps<T>): T {
   }
 }
 
-/** Divides one caller's computation into time slices. */
-export class TimeSlicer {
-  private deadline = performance.now() + TIME_SLICE_MS;
+/** Divides the computations of all callers into time slices, one for each turn of the event loop. */
+class TimeSlicer {
+  private deadline = 0;
+  private nextSlice?: Promise<void>;
+  private lastComputation: Promise<unknown> = Promise.resolve();
 
-  async runSteps<T>(steps: Steps<T>): Promise<T> {
-    for (;;) {
-      const step = steps.next();
-      if (this.isSliceOver()) await this.waitForNextSlice();
-      if (step.done) return step.value;
-    }
+  /** Runs `steps` after all earlier computations, whose cached results it can use. `signal` cancels it. */
+  runSteps<T>(steps: Steps<T>, signal?: AbortSignal): Promise<T> {
+    const computation = this.lastComputation.then(async () => {
+      for (;;) {
+        if (this.isSliceOver()) await this.waitForNextSlice();
+        signal?.throwIfAborted();
+        const step = steps.next();
+        if (step.done) return step.value;
+      }
+    });
+    this.lastComputation = computation.then(() => undefined, () => undefined);
+    return computation;
+  }
+
+  /** Runs `compute` as one step. */
+  runStep<T>(compute: () => T): Promise<T> {
+    return this.runSteps(
+      (function* () {
+        yield;
+        return compute();
+      })(),
+    );
   }
 
   isSliceOver(): boolean {
@@ -30,13 +48,17 @@ export class TimeSlicer {
   }
 
   /** Uses a message, because browsers delay the timers of a hidden tab by a second or more. */
-  async waitForNextSlice(): Promise<void> {
-    const { port1, port2 } = new MessageChannel();
-    await new Promise((resolve) => {
-      port1.onmessage = resolve;
+  waitForNextSlice(): Promise<void> {
+    return (this.nextSlice ??= new Promise((resolve) => {
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = () => {
+        port1.close();
+        [this.nextSlice, this.deadline] = [undefined, performance.now() + TIME_SLICE_MS];
+        resolve();
+      };
       port2.postMessage(null);
-    });
-    port1.close();
-    this.deadline = performance.now() + TIME_SLICE_MS;
+    }));
   }
 }
+
+export const timeSlicer = new TimeSlicer();

@@ -139,15 +139,19 @@ test("the client works in a browser, from another origin", TEST_OPTIONS, async (
   const page = await openPage(context);
   await page.goto(siteUrl);
   const { genesisText, urls } = cluster;
-  const [result, feedEntry] = await page.evaluate(
+  const [result, feedEntry, cacheModes] = await page.evaluate(
     async ({ moduleName, genesisText, urls, options }) => {
       const rampart = (await import(moduleName)) as typeof import("../src/index.js");
+      const [cacheModes, nativeFetch] = [new Set<unknown>(), fetch];
+      window.fetch = (url, init) => (cacheModes.add(init?.cache), nativeFetch(url, init));
       const client = new rampart.Client(new rampart.Federation(JSON.parse(genesisText)), urls);
       const event = await client.signEvent(new rampart.Account(), { kind: "registration" });
-      return [await client.submitEvent(event, options), (await client.followFeed().next()).value] as const;
+      return [await client.submitEvent(event, options), (await client.followFeed().next()).value, [...cacheModes]] as const;
     },
     { moduleName: "rampart-client", genesisText, urls, options: SUBMIT_OPTIONS },
   );
   assert.ok(result.outcome === "saved");
   assert.deepEqual(verifyReceipt(new Federation(JSON.parse(genesisText)), result.receipt).entry, feedEntry);
+  // With any other mode, the long polls of several tabs run in sequence.
+  assert.deepEqual(cacheModes, ["no-store"]);
 });

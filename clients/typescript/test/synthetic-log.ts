@@ -5,6 +5,8 @@ import { readFileSync } from "node:fs";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { join } from "node:path";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { ByteReader } from "../src/codec.js";
+import { CERTIFICATE } from "../src/formats.js";
 import { Federation, type Genesis } from "../src/index.js";
 import { REPOSITORY_DIRECTORY } from "./support.js";
 
@@ -40,6 +42,11 @@ export class SyntheticLog {
     const limit = Number(query.get("limit"));
     response.setHeader("Rampart-State", "current").end(this.buildPage(Number(query.get("from")), limit));
     return limit;
+  }
+
+  /** Returns the reply of `GET /v1/checkpoint`. */
+  buildCheckpointReply(): string {
+    return JSON.stringify({ certificate: CERTIFICATE.decode(new ByteReader(this.certificate)) });
   }
 
   buildPage(firstPosition: number, limit: number): Buffer {

@@ -1,0 +1,201 @@
+// Reads pages from one server, and changes to another that proves a longer log than the first delivers.
+
+import type { Federation } from "./federation.js";
+import type { Certificate, Entry } from "./formats.js";
+import { MAX_JSON_BYTES, type Reply, sendRequest } from "./http.js";
+import { fetchCheckpoint } from "./position.js";
+import type { ServerList } from "./servers.js";
+import { timeSlicer } from "./steps.js";
+import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
+import { verifyPageInSteps } from "./verify.js";
+
+const FEED_WAIT_MS = 2000;
+/** The interval at which `f` other servers are asked for their checkpoints. */
+const PROBE_INTERVAL_MS = 1500;
+/** The time that the preferred server gets to deliver an entry that another server has proved. */
+const MAX_LAG_MS = 1500;
+/** The longest use of a server whose pages are full while the feed is behind. */
+const ROTATION_INTERVAL_MS = 30_000;
+/** Each page costs one certificate check, so pages grow while they are full and their bodies arrive within this time. */
+const PAGE_GROWTH_TIMEOUT_MS = 750;
+const INITIAL_PAGE_ENTRY_COUNT = 1000;
+const MAX_PAGE_ENTRY_COUNT = 10_000;
+/** A page has at most 4 MiB of entries. */
+const MAX_PAGE_BYTES = 8 << 20;
+const MAX_ENTRY_BYTES = 17 << 10;
+const PAGE_HEADERS = { Accept: "application/vnd.rampart.entries.v1" };
+
+/** Times are values of `FeedReader.readClock`. */
+interface PageRequest {
+  limit: number;
+  startTime: number;
+  headersTime?: number;
+  result?: { reply: Reply; transferMs: number } | { error: unknown };
+}
+
+export class FeedReader {
+  private readonly controller = createSharedController();
+  private limit = INITIAL_PAGE_ENTRY_COUNT;
+  /** For each server, its first certificate that covers `position`. It is verified only if it causes a change. */
+  private readonly offers = new Map<string, { certificate: Certificate; time: number }>();
+  /** The servers that have an open probe, or have sent a false certificate. */
+  private readonly excludedProbeUrls = new Set<string>();
+  private probeCount = 0;
+  private nextProbeTime = 0;
+  private changeTime = 0;
+  /** The time of the last change of server, or of the last page that was full and fast. */
+  private progressTime = 0;
+  private pauseStartTime = performance.now();
+  private pausedMs = this.pauseStartTime;
+  /** Ends the current sleep of `waitForPage`. */
+  private wakeController = new AbortController();
+
+  constructor(
+    private readonly federation: Federation,
+    private readonly servers: ServerList,
+    private position: number,
+    private readonly onError?: (error: Error, url: string) => void,
+  ) {}
+
+  closeRequests(): void {
+    this.controller.abort();
+    this.wakeController.abort();
+  }
+
+  /** Returns the next verified entries, or none after `closeRequests`. */
+  async readEntries(): Promise<Entry[]> {
+    const pageController = createSharedController();
+    this.pausedMs += performance.now() - this.pauseStartTime;
+    try {
+      const entries = await this.waitForPage(pageController.signal);
+      this.position += entries.length;
+      for (const [url, { certificate }] of this.offers) {
+        if (certificate.checkpoint.log_size < this.position) this.offers.delete(url);
+      }
+      return entries;
+    } finally {
+      pageController.abort();
+      this.pauseStartTime = performance.now();
+    }
+  }
+
+  /** Returns the time spent in `readEntries`, so that a slow consumer does not count against a server. */
+  private readClock(): number {
+    return performance.now() - this.pausedMs;
+  }
+
+  /** A request stays open after a change of server, so a slow link completes one of them. */
+  private async waitForPage(signal: AbortSignal): Promise<Entry[]> {
+    const requests = new Map<string, PageRequest>();
+    let nextRequestTime = 0;
+    while (!this.controller.signal.aborted) {
+      this.wakeController = new AbortController();
+      for (const [url, request] of requests) {
+        if (!request.result) continue;
+        requests.delete(url);
+        const entries = await this.processResult(url, request, request.result);
+        if (entries.length > 0) return entries;
+      }
+      const openRequest = requests.get(this.servers.urls[0]!);
+      if (!openRequest || this.readClock() >= openRequest.startTime + MAX_LAG_MS) {
+        const hasChanged = await this.replaceLaggingServer();
+        const isTransferring = openRequest?.headersTime !== undefined;
+        if (hasChanged && isTransferring) this.limit = Math.ceil(this.limit / 4);
+      }
+      const url = this.servers.urls[0]!;
+      if (!requests.has(url) && this.readClock() >= nextRequestTime) {
+        requests.set(url, this.requestPage(url, signal));
+        // Servers that fail at once must not cause a busy loop.
+        nextRequestTime = this.readClock() + RETRY_DELAY_MS;
+      }
+      if (this.readClock() >= this.nextProbeTime) this.probeServers();
+      await sleepFor(RETRY_DELAY_MS, this.wakeController.signal);
+    }
+    return [];
+  }
+
+  private requestPage(url: string, signal: AbortSignal): PageRequest {
+    const request: PageRequest = { limit: this.limit, startTime: this.readClock() };
+    void sendRequest(`${url}/v1/entries?from=${this.position}&limit=${this.limit}&wait_ms=${FEED_WAIT_MS}`, {
+      signal,
+      headers: PAGE_HEADERS,
+      waitMs: FEED_WAIT_MS,
+      maxBytes: Math.min(MAX_PAGE_BYTES, MAX_JSON_BYTES + this.limit * MAX_ENTRY_BYTES),
+      onHeaders: () => (request.headersTime = this.readClock()),
+    })
+      .then(
+        (reply) => (request.result = { reply, transferMs: this.readClock() - request.headersTime! }),
+        (error: unknown) => (request.result = { error }),
+      )
+      .then(() => this.wakeController.abort());
+    return request;
+  }
+
+  /** Returns the verified entries of a finished request. */
+  private async processResult(url: string, { limit }: PageRequest, result: NonNullable<PageRequest["result"]>) {
+    const { signal } = this.controller;
+    try {
+      if ("error" in result) throw result.error;
+      const { body, isCurrent } = result.reply;
+      const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, this.position), signal);
+      if (entries.length === limit && result.transferMs < PAGE_GROWTH_TIMEOUT_MS) {
+        this.limit = Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT);
+        this.progressTime = Math.min(this.readClock(), this.changeTime + ROTATION_INTERVAL_MS);
+      }
+      if (!isCurrent) this.replaceServer(url);
+      return entries;
+    } catch (error) {
+      if (signal.aborted) return [];
+      this.replaceServer(url);
+      this.onError?.(error as Error, url);
+      return [];
+    }
+  }
+
+  /** Demotes `url`. Its successor is the least recently used server that offers the next entry, if any does. */
+  private replaceServer(url: string): void {
+    const isPreferred = url === this.servers.urls[0];
+    this.offers.delete(url);
+    this.servers.demoteServer(url);
+    if (!isPreferred) return;
+    this.servers.promoteServer(this.servers.urls.find((otherUrl) => this.offers.has(otherUrl)) ?? this.servers.urls[0]!);
+    this.changeTime = this.progressTime = this.readClock();
+  }
+
+  /** Returns whether the preferred server was replaced. */
+  private async replaceLaggingServer(): Promise<boolean> {
+    const preferredUrl = this.servers.urls[0]!;
+    for (const [url, { certificate, time }] of this.offers) {
+      if (url === preferredUrl || this.readClock() < Math.max(time, this.progressTime) + MAX_LAG_MS) continue;
+      try {
+        await timeSlicer.runSteps(this.federation.verifyCertificateInSteps(certificate));
+        this.replaceServer(preferredUrl);
+        return true;
+      } catch {
+        this.offers.delete(url);
+        this.excludedProbeUrls.add(url);
+      }
+    }
+    return false;
+  }
+
+  /** Asks `f` other servers in rotation. If the preferred server is faulty, one of them is not. */
+  private probeServers(): void {
+    this.nextProbeTime = this.readClock() + PROBE_INTERVAL_MS;
+    const urls = this.servers.urls.slice(1).filter((url) => !this.excludedProbeUrls.has(url));
+    const serverCount = Math.min(urls.length, Math.max(1, this.federation.maxFaultyCount));
+    for (let index = 0; index < serverCount; index++) void this.probeServer(urls[this.probeCount++ % urls.length]!);
+  }
+
+  private async probeServer(url: string): Promise<void> {
+    this.excludedProbeUrls.add(url);
+    try {
+      const { certificate } = await fetchCheckpoint(url, this.controller.signal);
+      const isNewOffer = certificate.checkpoint.log_size >= this.position && !this.offers.has(url);
+      if (isNewOffer) this.offers.set(url, { certificate, time: this.readClock() });
+    } catch {
+      this.offers.delete(url);
+    }
+    this.excludedProbeUrls.delete(url);
+  }
+}

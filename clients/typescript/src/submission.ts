@@ -1,0 +1,157 @@
+// One call of `submitEvent`: concurrent requests to a growing number of servers, of which the first receipt wins.
+
+import { U16 } from "./codec.js";
+import { ApiError, requireCondition } from "./errors.js";
+import { computeEventId } from "./event.js";
+import type { Federation } from "./federation.js";
+import type { EventEntry, Receipt, SignedEvent } from "./formats.js";
+import { parseReply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
+import { fetchCheckpoint, fetchStatus, type PositionTracker } from "./position.js";
+import type { ServerList } from "./servers.js";
+import { timeSlicer } from "./steps.js";
+import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
+import { verifyReceiptInSteps } from "./verify.js";
+
+const SUBMIT_WAIT_MS = 5000;
+/** The time that the servers asked so far get to save an event before further ones are asked too. */
+const HEDGE_DELAY_MS = 4000;
+/** Each hedge asks this many times more servers, and at most `f`, because each one may propose a duplicate. */
+const HEDGE_GROWTH_FACTOR = 8;
+/** The limit on `Retry-After`. */
+const MAX_RETRY_DELAY_MS = 2000;
+
+export type SubmitOutcome =
+  /** The event has a position, and the receipt is verified. The entry's verdict may be a rejection. */
+  | { outcome: "saved"; receipt: Receipt<EventEntry> }
+  /** The log has reached the expiry position, and `f + 1` servers say that it lacks the event: sign it anew. */
+  | { outcome: "expired" }
+  /** Every request of this call was refused. An earlier call may still save the event. */
+  | { outcome: "refused"; error: Error }
+  /** The event may still be saved. Submit the same event again, and never sign it anew. */
+  | { outcome: "unknown"; error: Error };
+
+/** Returns the number of further servers that a submission asks after `delayCount` delays. */
+export function computeHedgeSize(delayCount: number, maxFaultyCount: number): number {
+  return Math.max(1, Math.min(HEDGE_GROWTH_FACTOR ** delayCount, maxFaultyCount));
+}
+
+export class Submission {
+  private readonly controller = createSharedController();
+  private readonly signal = this.controller.signal;
+  private readonly unusedUrls: string[];
+  /** The servers that may still give a receipt. */
+  private readonly activeUrls = new Set<string>();
+  /** The servers with an open submission. */
+  private readonly pendingUrls = new Set<string>();
+  /** The servers that said "expired", by index, so that two URLs of one server count once. */
+  private readonly expiryWitnesses = new Set<number>();
+  private mayBeAdmitted = false;
+  private receipt?: Receipt<EventEntry>;
+  private error?: Error;
+
+  constructor(
+    private readonly federation: Federation,
+    private readonly servers: ServerList,
+    private readonly positionTracker: PositionTracker,
+    private readonly event: SignedEvent,
+    private readonly deadline: number,
+  ) {
+    this.unusedUrls = [...servers.urls];
+  }
+
+  /** `timeoutMs` is the duration that ends at `deadline`. */
+  async waitForOutcome(timeoutMs: number): Promise<SubmitOutcome> {
+    void this.hedgeRequests(Math.min(HEDGE_DELAY_MS, timeoutMs / 4));
+    await sleepFor(this.deadline - performance.now(), this.signal);
+    this.controller.abort();
+    if (this.receipt) return { outcome: "saved", receipt: this.receipt };
+    this.pendingUrls.forEach((url) => this.servers.demoteServer(url));
+    if (this.hasExpiryQuorum()) return { outcome: "expired" };
+    const error = this.error ?? new Error(`no receipt within ${timeoutMs} ms`);
+    return { outcome: this.mayBeAdmitted || this.pendingUrls.size > 0 ? "unknown" : "refused", error };
+  }
+
+  private hasExpiryQuorum(): boolean {
+    return this.expiryWitnesses.size > this.federation.maxFaultyCount;
+  }
+
+  private async hedgeRequests(delayMs: number): Promise<void> {
+    for (let delayCount = 0; !this.signal.aborted && this.unusedUrls.length > 0; delayCount++) {
+      this.addServers(computeHedgeSize(delayCount, this.federation.maxFaultyCount));
+      await sleepFor(delayMs, this.signal);
+    }
+  }
+
+  private addServers(serverCount: number): void {
+    for (const url of this.unusedUrls.splice(0, serverCount)) void this.submitToServer(url);
+  }
+
+  /** Repeats the request until the server's answer is final. Its first failure adds another server. */
+  private async submitToServer(url: string): Promise<void> {
+    this.activeUrls.add(url);
+    for (let failureCount = 0; !this.signal.aborted; ) {
+      let retryDelayMs: number | undefined = RETRY_DELAY_MS;
+      try {
+        await this.postEvent(url);
+      } catch (error) {
+        if (this.signal.aborted) return;
+        this.servers.demoteServer(url);
+        if (failureCount++ === 0) this.addServers(1);
+        retryDelayMs = await this.recordFailure(url, error as Error);
+      }
+      // A request that the deadline interrupts would turn `refused` into `unknown`.
+      if (retryDelayMs === undefined || performance.now() + retryDelayMs + RETRY_DELAY_MS >= this.deadline) break;
+      await sleepFor(retryDelayMs, this.signal);
+    }
+    this.activeUrls.delete(url);
+    if (this.activeUrls.size === 0) this.addServers(1);
+    if (this.activeUrls.size === 0) this.controller.abort();
+  }
+
+  private async postEvent(url: string): Promise<void> {
+    const { federation, event, signal } = this;
+    const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(event) };
+    this.pendingUrls.add(url);
+    try {
+      const reply = await sendRequest(`${url}/v1/events?wait_ms=${SUBMIT_WAIT_MS}`, { ...request, waitMs: SUBMIT_WAIT_MS, signal });
+      this.mayBeAdmitted = true;
+      if (reply.status === 202) return;
+      const receipt = await timeSlicer.runSteps(verifyReceiptInSteps(federation, parseReply(reply.body).receipt), signal);
+      requireCondition(receipt.entry.id === computeEventId(federation, event), "id", "the receipt is for another entry");
+      this.receipt = receipt as Receipt<EventEntry>;
+      this.positionTracker.position = Math.max(this.positionTracker.position, receipt.certificate.checkpoint.log_size);
+      this.servers.promoteServer(url);
+      this.controller.abort();
+    } finally {
+      if (!signal.aborted) this.pendingUrls.delete(url);
+    }
+  }
+
+  /** Returns the delay before the next request to `url`, or undefined if there is none. */
+  private async recordFailure(url: string, error: Error): Promise<number | undefined> {
+    this.error = error;
+    if (!(error instanceof ApiError) || error.code === undefined) {
+      // A browser does not tell a refused connection from one that broke after the request.
+      this.mayBeAdmitted = true;
+      return this.hasExpiryQuorum() ? undefined : RETRY_DELAY_MS;
+    }
+    if (error.status === 410) return this.recordExpiry(url).then(() => undefined, () => MAX_RETRY_DELAY_MS);
+    if (error.status === 400 || error.status === 413) return undefined;
+    return Math.max(RETRY_DELAY_MS, Math.min(error.retryAfterMs, MAX_RETRY_DELAY_MS));
+  }
+
+  /** Counts the server as a witness if a certificate proves that the log has reached the expiry position. */
+  private async recordExpiry(url: string): Promise<void> {
+    const { federation, event, positionTracker, signal } = this;
+    const serverIndex = U16.parse((await fetchStatus(federation, url, signal)).server_index, "server_index");
+    if (positionTracker.position < event.expiry_position) {
+      await timeSlicer.runSteps(positionTracker.raisePosition((await fetchCheckpoint(url, signal)).certificate), signal);
+    }
+    if (serverIndex >= federation.genesis.servers.length || positionTracker.position < event.expiry_position) return;
+    this.expiryWitnesses.add(serverIndex);
+    if (!this.hasExpiryQuorum()) return;
+    // A liar can give a different index at each of its URLs, so every other server may still show a receipt.
+    this.addServers(Infinity);
+    void sleepFor(REPLY_TIMEOUT_MS, signal).then(() => this.controller.abort());
+  }
+}
