@@ -320,6 +320,39 @@ async fn requests_wait_for_their_turn_and_an_overflow_is_refused() {
 }
 
 #[tokio::test]
+async fn exactly_the_requests_before_an_overflow_are_answered() {
+    let fixture = Fixture::new(2);
+    let (server, requester) = fixture.start_pair().await;
+    let build_request = |nonce| Message::Consensus(ConsensusMessage::RecoveryRequest { nonce });
+    let mut nonces = Vec::new();
+    let mut take_turn = |is_answered: bool| {
+        for input in server.inboxes.consensus.take_all(Duration::ZERO).unwrap() {
+            let peers = input.answered_peer.filter(|_| is_answered);
+            server.network.send_with_answers([], peers.into_iter().collect());
+            if let ConsensusInput::Message {
+                message: ConsensusMessage::RecoveryRequest { nonce },
+                ..
+            } = input.into_input()
+            {
+                nonces.push(nonce);
+            }
+        }
+        nonces.last().copied()
+    };
+    // The turn of request 0 stays open, so no other request leaves the queue of 64.
+    requester.send(&[0], vec![build_request(0)]);
+    wait_until(|| take_turn(false) == Some(0)).await;
+    let received_count = server.counters.received_messages.get();
+    requester.send(&[0], (1..100).map(build_request).collect());
+    wait_until(|| server.counters.received_messages.get() == received_count + 99).await;
+    server.network.send_with_answers([], [ServerIndex(1)].into_iter().collect());
+    wait_until(|| take_turn(true) >= Some(64)).await;
+    requester.send(&[0], vec![build_request(100)]);
+    wait_until(|| take_turn(true) == Some(100)).await;
+    assert_eq!(nonces, Vec::from_iter((0..=64).chain([100])));
+}
+
+#[tokio::test]
 async fn the_fragments_of_a_reply_and_of_an_own_batch_interleave() {
     let fixture = Fixture::new(2);
     let (sender, mut receiver) = fixture.start_pair().await;
@@ -623,4 +656,35 @@ async fn idle_unauthenticated_connections_are_evicted() {
     wait_until(|| server.counters.failed_handshakes.get() >= 10).await;
     let _member = fixture.dial(&fixture.build_setup(1)).await.unwrap();
     wait_until(|| server.peers.has_link(ServerIndex(1))).await;
+}
+
+#[test]
+#[should_panic(expected = "known issue K21")]
+fn decoded_vertices_of_one_peer_stay_within_twice_its_queue_limit() {
+    use rampart_types::{Committee, EdgeGroup, Round, Vertex, VertexBody};
+    let (peer, parents) = (ServerIndex(1), ServerSet::from_iter([ServerIndex(0)]));
+    let build_group = |depth| EdgeGroup {
+        depth,
+        parents,
+        unacknowledged: ServerSet::EMPTY,
+        parents_digest: Default::default(),
+    };
+    let body = VertexBody {
+        round: Round(2000),
+        author: peer,
+        edges: (1..=1000).map(build_group).collect(),
+        suspected: ServerSet::EMPTY,
+        batch: None,
+        coin_share: Default::default(),
+        day_certificate: None,
+    };
+    let vertex = Arc::new(Vertex::new(body, |_| Default::default()));
+    let encoded = encode(&Message::Consensus(ConsensusMessage::Vertex(vertex.clone())));
+    let mut inbound = inbound::Inbound::new(Inboxes::default(), Committee::new(4).unwrap());
+    let mut decoded_bytes = 0;
+    while inbound.has_capacity(peer) {
+        inbound.push_message(peer, borsh::from_slice(&encoded).unwrap(), encoded.len());
+        decoded_bytes += size_of_val(&vertex.edges[..]);
+    }
+    assert!(decoded_bytes < 2 * inbound::MAX_QUEUED_BYTES, "known issue K21: {decoded_bytes} B");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 /// With these, batches have the sizes that they have at 400 servers and 200 Mbit/s, where the peak
 /// load corresponds to `--rate 900`.
 const COMMON_ARGUMENTS: &str = "--servers 13 --round-interval-ms 200 --uplink-mbit 6 --seconds 5";
-const MAX_LATENCY: Duration = Duration::from_secs(5);
+pub const MAX_LATENCY: Duration = Duration::from_secs(5);
 
 pub fn run_model(arguments: &str) -> LatencyReport {
     let options = format!("{COMMON_ARGUMENTS} {arguments}");
@@ -42,6 +42,18 @@ fn commits_take_under_5_seconds_while_liars_flood_a_server_with_a_slow_downlink(
     let report = run_model(&format!("{SLOW_DOWNLINK_ARGUMENTS} --slow-downlink-percent 65"));
     assert_refused_percent(&report, 5);
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K27")]
+fn commits_take_under_5_seconds_while_liars_flood_a_server_with_half_a_downlink() {
+    for seed in 1..4 {
+        let report = run_model(&format!(
+            "{SLOW_DOWNLINK_ARGUMENTS} --slow-downlink-percent 50 --seed {seed}"
+        ));
+        assert_refused_percent(&report, 50);
+        assert!(report.quantiles[1] < MAX_LATENCY, "known issue K27: {report:?}");
+    }
 }
 
 #[test]
@@ -96,12 +108,20 @@ fn a_backlog_on_the_links_causes_few_requests() {
     assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }
 
+const LATE_START_ARGUMENTS: &str = "--servers 49 --uplink-mbit 8 --rate 20 --poll-delay-ms 50 \
+    --behaviour equivocate --onset-round 12 --late-start-ms 3500 --seed 8";
+
+/// The measurement starts 2.5 s after the last honest server.
+#[test]
+fn nothing_is_refused_when_all_liars_equivocate_after_honest_servers_have_caught_up() {
+    let report = run_model(&format!("{LATE_START_ARGUMENTS} --warm-up-seconds 6 --seconds 4"));
+    assert_refused_percent(&report, 0);
+    assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
+
 #[test]
 fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_catch_up() {
-    let report = run_model(
-        "--servers 49 --uplink-mbit 8 --rate 20 --warm-up-seconds 2 --seconds 8 --poll-delay-ms 50 \
-         --behaviour equivocate --onset-round 12 --late-start-ms 3500 --seed 8",
-    );
+    let report = run_model(&format!("{LATE_START_ARGUMENTS} --warm-up-seconds 2 --seconds 8"));
     // No quorum runs in the first 1.5 s of the measurement, and the late servers then catch up.
     assert_refused_percent(&report, 50);
     assert!(report.last_refusal_time < Duration::from_secs(4), "{report:?}");
@@ -118,6 +138,16 @@ fn bursts_above_the_link_capacity_cause_no_refusal() {
 #[test]
 fn bursts_above_the_default_author_rates_cause_no_refusal() {
     assert_no_refusal("--rate 1830 --burst-factor 2 --seconds 20");
+}
+
+/// The links carry this mean load, but it is 109% of the default author rates.
+#[test]
+#[should_panic(expected = "known issue X4")]
+fn bursts_above_the_link_capacity_cause_no_refusal_with_the_default_genesis() {
+    for report in run_seeds("--rate 2400 --burst-factor 2 --seconds 3") {
+        assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+        assert!(report.refused_count == 0, "known issue X4: {report:?}");
+    }
 }
 
 fn assert_no_refusal(arguments: &str) {

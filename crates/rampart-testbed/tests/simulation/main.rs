@@ -9,6 +9,7 @@ mod distance;
 mod exclusions;
 mod forks;
 mod heavy_histories;
+mod latency_limits;
 mod lies;
 mod log_damage;
 mod lost_disks;

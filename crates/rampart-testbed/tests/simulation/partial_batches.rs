@@ -4,14 +4,18 @@
 use crate::{bandwidth::run_model, support::*};
 use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::Behaviour;
-use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL};
+use rampart_testbed::simulator::{LatencyReport, LinkEffect, LinkRule, ROUND_INTERVAL};
 use std::time::Duration;
 
 /// Runs 19 servers at the equivalent of the peak load. The attack starts within the measurement.
-fn check_latency(behaviours: &str, limit_ms: u64) {
-    let report = run_model(&format!(
+fn run_attack(behaviours: &str) -> LatencyReport {
+    run_model(&format!(
         "--servers 19 --uplink-mbit 9.5 --rate 1400 --seconds 6 --behaviour {behaviours}"
-    ));
+    ))
+}
+
+fn check_latency(behaviours: &str, limit_ms: u64) {
+    let report = run_attack(behaviours);
     assert!(report.worst_server_p99 < Duration::from_millis(limit_ms), "{report:?}");
     assert!(report.refused_count < report.admitted_count as u64 / 50, "{report:?}");
 }
@@ -56,6 +60,18 @@ fn old_batches_for_two_honest_servers_delay_commits_only_while_they_fill_those_l
     for seed in 0..4 {
         let behaviours = "batch-for-two,delay-acks,delay-batches --seconds 9";
         check_latency(&format!("{behaviours} --seed {seed}"), 3500);
+    }
+}
+
+/// About half of all seeds exceed the limit, so the test runs until the first of them.
+#[test]
+#[should_panic(expected = "known issue X2")]
+fn commits_take_under_3_seconds_while_two_honest_servers_get_old_batches() {
+    for seed in 0..20 {
+        let report = run_attack(&format!(
+            "batch-for-two,delay-acks,delay-batches --seconds 9 --seed {seed}"
+        ));
+        assert!(report.worst_server_p99 < Duration::from_secs(3), "known issue X2: {report:?}");
     }
 }
 

@@ -226,57 +226,82 @@ fn an_anchor_decides_a_chain_of_waves_above_gc_depth_after_a_power_loss() -> Tes
     Ok(())
 }
 
-/// Splits the votes on the liar's slot of `round`. Returns its withheld vertices of the next two
-/// rounds, of which the second is the only one that certifies that slot. `withheld` are those of the
-/// previous wave, which no other vertex of `round` reaches.
+/// Splits the votes on the liar's slot of `round`. Returns its withheld vertices of the last two
+/// rounds of the wave, of which the second is the only one that certifies that slot. `withheld` are
+/// those of the previous wave, which no other vertex of `round` reaches.
 fn split_votes_on_liar(
     simulation: &mut Simulation,
     liars: &mut ScriptedLiars,
-    round: Round,
+    (round, wave_length): (Round, u64),
     mut withheld: Vec<Arc<Vertex>>,
 ) -> TestResult<Vec<Arc<Vertex>>> {
     let (honest, voters) = (build_set(0..3), build_set(0..2));
+    let voting_round = round + (wave_length - 2);
     let rule = LinkRule::new(build_set([2]), voters, LinkEffect::Hold).with_selector(move |message| {
-        matches!(message, Message::Consensus(ConsensusMessage::Vertex(vertex)) if vertex.round > round)
+        matches!(message, Message::Consensus(ConsensusMessage::Vertex(vertex)) if vertex.round + 1 >= voting_round)
     });
     let rule = simulation.add_rule(rule);
-    for round in [round, round + 1] {
+    for round in (round.0..voting_round.0).map(Round) {
         let authors = if withheld.is_empty() { honest } else { voters };
         withheld.push(sign_next_vertex(simulation, liars, round, authors, withheld.last())?);
     }
     simulation
-        .run_until("one server abstains", |it| have_proposed(it, build_set([2]), round + 2))?;
+        .run_until("one server abstains", |it| have_proposed(it, build_set([2]), voting_round))?;
     withheld.iter().try_for_each(|vertex| liars.send_vertex(simulation, vertex, voters))?;
-    let vote = sign_next_vertex(simulation, liars, round + 2, voters, withheld.last())?;
-    simulation.run_until("all have voted", |it| have_proposed(it, honest, round + 2))?;
+    let vote = sign_next_vertex(simulation, liars, voting_round, voters, withheld.last())?;
+    simulation.run_until("all have voted", |it| have_proposed(it, honest, voting_round))?;
     simulation.remove_rule(rule);
-    let certifier = sign_next_vertex(simulation, liars, round + 3, voters, Some(&vote))?;
+    let certifier = sign_next_vertex(simulation, liars, voting_round + 1, voters, Some(&vote))?;
     Ok(vec![vote, certifier])
 }
 
 #[test]
 fn a_fallback_anchor_decides_a_chain_of_short_waves_after_a_power_loss() -> TestResult {
+    decide_chain_after_power_loss(&[(0, 4), (4, 4), (8, 4)])
+}
+
+#[test]
+fn a_later_fallback_anchor_decides_a_chain_above_gc_depth_after_a_power_loss() -> TestResult {
+    decide_chain_after_power_loss(&[(0, 4), (4, 4), (8, 4), (12, 6), (18, 6)])
+}
+
+/// `waves` has the distance from the first round and the length of each undecided wave.
+fn decide_chain_after_power_loss(waves: &[(u64, u64)]) -> TestResult {
+    // Each slot of the liar would commit the previous one, and the next author's would skip it.
+    let list_chain = |first_round: u64| {
+        waves.iter().map(move |(distance, length)| (Round(first_round + distance), *length))
+    };
     let mut scenario = create_liar_scenario(4, &[]);
     (scenario.parameters.wave_length, scenario.parameters.leader_slot_count) = (4, 1);
-    let mut simulation = start_simulation(scenario)?;
-    // Each slot of the liar would commit the previous one, and the next author's would skip it.
-    let list_chain = |first_round: u64| [0, 4, 8].map(|distance| Round(first_round + distance));
-    let first_round = (get_view(&simulation, 0).proposed_round.0 + 8..).find(|first_round| {
-        list_chain(*first_round).iter().all(|round| predict_leader(&simulation, *round) == LIAR)
-    });
-    let (first_round, honest) = (first_round.unwrap(), build_set(0..3));
+    // The seed determines the coins, which must select the liar in every wave of an early chain.
+    let (mut simulation, first_round) = loop {
+        let simulation = start_simulation(scenario.clone())?;
+        let first_round =
+            (get_view(&simulation, 0).proposed_round.0 + 8..500).find(|first_round| {
+                // A fallback wave has the coin of the short wave three rounds later.
+                list_chain(*first_round).all(|(round, length)| {
+                    predict_leader(&simulation, if length == 6 { round + 3 } else { round }) == LIAR
+                })
+            });
+        match first_round {
+            Some(first_round) => break (simulation, first_round),
+            None => scenario.seed += 1,
+        }
+    };
+    let honest = build_set(0..3);
     // The liar follows the protocol until then, so that C7 does not demote it.
     simulation
         .run_until("the chain is next", |it| have_proposed(it, honest, Round(first_round - 2)))?;
     let (mut liars, mut withheld) = (ScriptedLiars::take_over(&mut simulation), Vec::new());
     let event_id = simulation.submit_event(ServerIndex(0)).unwrap().get_id();
-    for round in list_chain(first_round) {
-        withheld = split_votes_on_liar(&mut simulation, &mut liars, round, withheld)?;
+    for wave in list_chain(first_round) {
+        withheld = split_votes_on_liar(&mut simulation, &mut liars, wave, withheld)?;
     }
     liars.stop_liars(&mut simulation);
 
     let gc_depth = simulation.get_scenario().parameters.gc_depth;
-    for (round, is_power_lost) in [(first_round + 13, true), (first_round + 16, false)] {
+    let anchor_round = first_round + waves.iter().map(|(_, length)| length).sum::<u64>();
+    for (round, is_power_lost) in [(anchor_round + 1, true), (anchor_round + 4, false)] {
         simulation.run_until("the wave continues", |it| have_proposed(it, honest, Round(round)))?;
         let checkpoint = simulation.get_checker().get_latest_checkpoint().unwrap();
         assert_eq!(checkpoint.gc_round + gc_depth, Round(first_round - 1), "in round {round}");
@@ -288,7 +313,9 @@ fn a_fallback_anchor_decides_a_chain_of_short_waves_after_a_power_loss() -> Test
     simulation.run_until("the event of the chain is saved", |it| {
         it.get_checker().find_position(&event_id).is_some()
     })?;
-    assert!(get_view(&simulation, 0).consensus.counters.indirect_decision_count >= 3);
+    assert!(
+        get_view(&simulation, 0).consensus.counters.indirect_decision_count >= waves.len() as u64
+    );
     simulation.converge()?;
     Ok(())
 }

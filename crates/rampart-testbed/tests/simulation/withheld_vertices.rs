@@ -27,6 +27,16 @@ fn slots_are_decided_directly_while_liars_cut_off_f_servers() {
 }
 
 #[test]
+#[should_panic(expected = "known issue X3")]
+fn slots_are_decided_directly_from_the_first_round_while_liars_cut_off_f_servers() {
+    for seed in [3, 87] {
+        let arguments = "--servers 61 --seconds 5 --behaviour withhold-from-some";
+        let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments} --seed {seed}"));
+        assert!(report.counters["indirect_decision_count"] == 0, "known issue X3: {report:?}");
+    }
+}
+
+#[test]
 fn liars_that_have_made_honest_authors_avoided_cannot_stretch_every_round() {
     let report = run_model(
         "--servers 61 --uplink-mbit 30 --rate 4500 --seconds 10 --onset-round 10 \
@@ -50,18 +60,25 @@ fn events_at_relays_that_become_avoided_are_retried_at_once() {
     }
 }
 
-/// Below 32 servers there are no version checks, so the honest vertices reference the twins. On these
-/// links, repeated requests and new edges to the equivocators would stop commits permanently.
+/// Below 32 servers there are no version checks, so the honest vertices reference the twins.
+const REFERENCED_TWIN_ARGUMENTS: &str = "--servers 31 --uplink-mbit 0.6 --rate 5 \
+    --warm-up-seconds 6 --onset-round 15 --behaviour equivocate-per-server,wide-vertices";
+
+/// On these links, repeated requests and new edges to the equivocators would stop commits permanently.
 #[test]
 fn commits_resume_after_every_honest_server_has_referenced_its_own_wide_twins() {
     for seed in 0..3 {
-        let report = run_model(&format!(
-            "--servers 31 --uplink-mbit 0.6 --rate 5 --warm-up-seconds 6 --onset-round 15 \
-             --behaviour equivocate-per-server,wide-vertices --seed {seed}"
-        ));
+        let report = run_model(&format!("{REFERENCED_TWIN_ARGUMENTS} --seed {seed}"));
         assert!(report.admitted_count > 0, "{report:?}");
         assert!(report.quantiles[3] < Duration::from_secs(20), "{report:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue X7")]
+fn commits_take_under_5_seconds_after_every_honest_server_has_referenced_its_own_wide_twins() {
+    let report = run_model(REFERENCED_TWIN_ARGUMENTS);
+    assert!(report.quantiles[1] < Duration::from_secs(5), "known issue X7: {report:?}");
 }
 
 #[test]

@@ -156,6 +156,19 @@ fn a_fallback_anchor_ends_a_chain_of_undecided_short_waves() {
 }
 
 #[test]
+fn the_third_fallback_wave_decides_a_chain_with_two_undecided_fallback_waves() {
+    let (isolated, votes) = ("A<ABC B<ABC C<ABC D<ABD", "A<ABD B<ABD C<ABC D<ABD");
+    let mut chain: String = [1, 5, 9].map(write_lone_certifier).concat();
+    for round in 13..=24 {
+        // The waves of rounds 13 and 19 have their votes four rounds later.
+        chain += &format!("{round}: {}\n", if round % 6 == 5 { votes } else { isolated });
+    }
+    assert_eq!(commit_text("D", &format!("{chain} 25-29: A B C D")).0, "");
+    let (leaders, indirect_count) = commit_text("D", &format!("{chain} 25-30: A B C D"));
+    assert!(leaders.starts_with("1D") && indirect_count >= 5, "{leaders}, {indirect_count}");
+}
+
+#[test]
 fn a_commit_takes_the_day_certificates_of_f_plus_one_parents() {
     let count_certificates = |first_round: &str| {
         let federation = create_federation(4, 4, 1);

@@ -317,6 +317,28 @@ fn a_sponsor_supplies_only_its_reserve_and_is_refunded_for_one_version_of_each_s
 }
 
 #[test]
+#[should_panic(expected = "known issue K15")]
+fn a_restart_does_not_renew_the_reserve_of_a_sponsor() {
+    let mut forest = Forest::new();
+    let tip = [forest.supply_tree(1, 10)];
+    let mut harness = forest.harness;
+    let supply_twins = |harness: &mut Harness| {
+        receive_broadcasts(&mut harness.server, harness.now, &tip);
+        harness.run(|peer, _| (peer == 1).then_some(SPONSOR));
+        count_twins(harness)
+    };
+    let twin_count = supply_twins(&mut harness);
+    harness.server.effects.schedule_write(harness.now);
+    assert_eq!(supply_twins(&mut harness), twin_count, "the reserve is not used up");
+
+    let supplied = harness.supplied;
+    let mut harness = Harness { supplied, ..Harness::start(harness.fixture, harness.records) };
+    assert_eq!(count_twins(&harness), twin_count, "the restart has lost twins");
+    let later_count = supply_twins(&mut harness);
+    assert!(later_count <= twin_count, "known issue K15: {twin_count} twins, then {later_count}");
+}
+
+#[test]
 fn sponsors_its_parents_across_a_restart_until_a_quorum_references_them() {
     let (mut harness, first_round) = start_after_first_round();
     harness.enable_signing();

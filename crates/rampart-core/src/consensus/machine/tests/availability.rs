@@ -340,14 +340,27 @@ fn the_batch_of_a_fetched_vertex_is_requested_as_soon_as_a_majority_acknowledges
     }
 }
 
-#[test]
-fn a_backlog_of_urgent_batches_is_not_hedged_and_gets_longer_timeouts() {
+/// Returns the number of requests in 6 s for 12 urgent batches that no holder supplies.
+fn count_backlog_requests() -> usize {
     let mut harness = Harness::new(|_| {});
     (0..12).for_each(|seed| _ = harness.add_round(Some(&harness.sign_batch(seed)), 5));
     harness.add_round(None, 5);
-    // Four holders need 1.4 s for these batches. A fixed timeout gives over 300 requests.
     (0..60).for_each(|_| harness.advance_time(100));
-    assert!((2 * 12..=4 * 12).contains(&harness.requests.len()), "{}", harness.requests.len());
+    harness.requests.len()
+}
+
+#[test]
+fn a_backlog_of_urgent_batches_is_not_hedged_and_gets_longer_timeouts() {
+    // Four holders need 1.4 s for these batches. A fixed timeout gives over 300 requests.
+    let request_count = count_backlog_requests();
+    assert!((2 * 12..=4 * 12).contains(&request_count), "{request_count}");
+}
+
+#[test]
+#[should_panic(expected = "known issue X6")]
+fn a_backlog_of_urgent_batches_is_requested_twice_in_6_seconds() {
+    let request_count = count_backlog_requests();
+    assert!(request_count == 2 * 12, "known issue X6: {request_count} requests");
 }
 
 #[test]

@@ -1,0 +1,111 @@
+//! Open bugs in which commits take over 5 s, or submissions are refused, although a quorum runs.
+//!
+//! Most were measured on 400 or 1,000 servers. These tests show their mechanisms in a small
+//! committee with scaled resources, each after a control that passes.
+
+use crate::bandwidth::{MAX_LATENCY, run_model};
+use crate::support::*;
+use rampart_testbed::byzantine::Behaviour;
+use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL};
+use rampart_types::Parameters;
+
+/// The batch sizes of 400 servers at the peak load.
+const PEAK_ARGUMENTS: &str =
+    "--servers 31 --uplink-mbit 15 --rate 2250 --burst-factor 2 --seconds 8";
+
+/// Asserts a p99 under 5 s with `control_arguments`, and then with `issue_arguments`.
+fn assert_latency(issue_id: &str, arguments: &str, control_arguments: &str, issue_arguments: &str) {
+    let report = run_model(&format!("{arguments} {control_arguments}"));
+    assert!(report.admitted_count > 0 && report.quantiles[1] < MAX_LATENCY, "control: {report:?}");
+    let report = run_model(&format!("{arguments} {issue_arguments}"));
+    assert!(report.quantiles[1] < MAX_LATENCY, "known issue {issue_id}: {report:?}");
+}
+
+/// Compares `behaviours` with the crash of the same number of servers, at the peak load.
+fn assert_attack_latency(issue_id: &str, machine_packet_rate: u32, behaviours: &str) {
+    let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate {machine_packet_rate}");
+    let attack = format!("--behaviour {behaviours}");
+    assert_latency(issue_id, &arguments, "--crashed-percent 33", &attack);
+}
+
+/// Returns the round intervals until an event of server 1 is saved, while the messages of server 0
+/// take three `gc_depth`.
+fn measure_rounds_beside_slow_server(behaviours: &[Behaviour]) -> TestResult<f64> {
+    let mut scenario = create_liar_scenario(4, behaviours);
+    scenario.parameters.gc_depth = Parameters::default().gc_depth;
+    let effect = LinkEffect::Delay(ROUND_INTERVAL * 3 * scenario.parameters.gc_depth as u32);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.add_rule(LinkRule::new(build_set([0]), build_set(1..4), effect));
+    run_rounds(&mut simulation, 5)?;
+    let started_at = simulation.get_time();
+    save_event(&mut simulation, 1)?;
+    Ok((simulation.get_time() - started_at).div_duration_f64(ROUND_INTERVAL))
+}
+
+/// At 400 servers, 5 s are 25 round intervals.
+#[test]
+#[should_panic(expected = "known issue K14")]
+fn commits_take_under_25_rounds_with_a_slow_server_beside_a_liar_that_acknowledges_nothing() {
+    let round_count = measure_rounds_beside_slow_server(&[]).unwrap();
+    assert!(round_count < 25.0, "control: {round_count} round intervals");
+    let round_count = measure_rounds_beside_slow_server(&[Behaviour::NoAcks]).unwrap();
+    assert!(round_count < 25.0, "known issue K14: {round_count} round intervals");
+}
+
+#[test]
+#[should_panic(expected = "known issue K24")]
+fn commits_take_under_5_seconds_while_liars_with_faster_links_flood() {
+    let arguments = "--rate 900 --seconds 10 --byzantine-link-factor 10";
+    let attack = "--behaviour flood,flood-forwards,bad-shares";
+    assert_latency("K24", arguments, "--crashed-percent 33", attack);
+}
+
+#[test]
+#[should_panic(expected = "known issue K25")]
+fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
+    assert_attack_latency("K25", 1400, "wide-vertices,no-acks,drop-retries");
+}
+
+#[test]
+#[should_panic(expected = "known issue K26")]
+fn commits_take_under_5_seconds_while_liars_equivocate_in_turn_and_acknowledge_nothing() {
+    assert_attack_latency("K26", 1400, "equivocate-in-turn,no-acks,drop-retries");
+}
+
+/// The uplink falls with the square of the committee size, from 200 Mbit/s at 400 servers.
+#[test]
+#[should_panic(expected = "known issue K26")]
+fn commits_take_under_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
+    let arguments = "--servers 31 --uplink-mbit 1.2 --rate 5 --warm-up-seconds 6 --seconds 10";
+    assert_latency("K26", arguments, "--crashed-percent 33", "--behaviour equivocate-in-turn");
+}
+
+#[test]
+#[should_panic(expected = "known issue K28")]
+fn a_new_hot_server_refuses_nothing_while_liars_forward_fresh_events() {
+    let arguments =
+        "--rate 1500 --behaviour drop-forwards --warm-up-rate 10 --warm-up-seconds 10 --seconds 10";
+    let report = run_model(arguments);
+    assert!(report.admitted_count > 0 && report.refused_count == 0, "control: {report:?}");
+    let report = run_model(&format!("{arguments} --liar-load-factor 5"));
+    assert!(report.refused_count == 0, "known issue K28: {report:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K29")]
+fn servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds() {
+    assert_latency("K29", "--rate 5000", "", "--cpu-percent 3");
+}
+
+/// A server's packets grow with the committee, so 31 servers with 31/400 and 31/1,000 of a
+/// machine's 26,000 packets a second stand for those sizes. The uplink and the rate scale alike.
+#[test]
+#[should_panic(expected = "known issue K30")]
+fn commits_take_under_5_seconds_with_the_resources_for_each_peer_of_1000_servers() {
+    assert_latency(
+        "K30",
+        "--servers 31 --seconds 8",
+        "--uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
+        "--uplink-mbit 6 --rate 930 --machine-packet-rate 800",
+    );
+}
