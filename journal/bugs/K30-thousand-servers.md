@@ -1,0 +1,7 @@
+# K30: 1,000 servers do not commit the peak load in 5 s
+
+Open. Seen in the benchmarks, with a median of 25 s. The memory of `cluster up` is [the other half of this ID](K30-cluster-memory.md).
+
+**Cause.** Not isolated on real servers. Each server's packets grow with the committee.
+
+**Test.** `latency_limits::…with_the_resources_for_each_peer_of_1000_servers` is expected to fail. It tests that mechanism on 31 modelled servers with the uplink, load and packet rate for each peer of 1,000: a p99 of 7.4 s. With those of 400 it passes. No test runs 1,000 servers or compares their feeds. Figures of the wide-area model are predictions, from one seed unless stated.

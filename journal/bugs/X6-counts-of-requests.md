@@ -1,0 +1,9 @@
+# X6: three tests lost their exact limits
+
+Two are restored, and one is open. Found by a model's reading of the commits since `920c0be`.
+
+**Cause.** `16dc92f` loosened two tests that failed at random. `e92c292` halved the timeout of urgent batches on purpose.
+
+**Test.** `one_account_adds_one_rate…` waits 10 s again, and its last event is not sampled; its flood is still unseeded.
+`network::tests::exactly_the_requests_before_an_overflow_are_answered` checks the exact answers, and holds the first turn open so that there is no race.
+`availability::a_backlog_of_urgent_batches_is_requested_twice_in_6_seconds` has the original count of 24, and is expected to fail with 47.
