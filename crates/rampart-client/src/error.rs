@@ -5,6 +5,25 @@ use rampart_types::api::{ErrorCode, ErrorReply, Label, ReceiptError};
 use rampart_types::crypto::GenesisKeyError;
 use std::time::Duration;
 
+/// The number of characters of a server's text that an error displays.
+const MAX_DISPLAYED_CHARACTER_COUNT: usize = 1000;
+
+/// Escapes the unprintable characters of `text`, so that it cannot control a terminal.
+pub fn escape_text(text: &str) -> String {
+    let mut escaped = String::new();
+    for character in text.chars() {
+        match character {
+            '"' | '\'' | '\\' => escaped.push(character),
+            _ => escaped.extend(character.escape_debug()),
+        }
+    }
+    escaped
+}
+
+fn format_server_text(text: impl ToString) -> String {
+    escape_text(&text.to_string().chars().take(MAX_DISPLAYED_CHARACTER_COUNT).collect::<String>())
+}
+
 /// The reason that a call failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -25,22 +44,22 @@ pub enum ClientError {
 #[derive(Debug, thiserror::Error)]
 pub enum ErrorCause {
     /// The request was never sent.
-    #[error("cannot connect: {0}")]
+    #[error("cannot connect: {}", format_server_text(.0))]
     Connect(String),
     /// The server may have received the request.
     #[error("no reply before the timeout")]
     Timeout,
     /// The server may have received the request.
-    #[error("connection failed: {0}")]
+    #[error("connection failed: {}", format_server_text(.0))]
     Transport(String),
     /// The server answered with an error.
-    #[error("{}", .0.error)]
+    #[error("{}", format_server_text(&.0.error))]
     Refused(Box<RefusedReply>),
     /// The reply is not in the API's format, as when a proxy answers.
-    #[error("invalid reply: {0}")]
+    #[error("invalid reply: {}", format_server_text(.0))]
     InvalidReply(String),
     /// The reply's proof or certificate is false.
-    #[error("reply fails verification: {0}")]
+    #[error("reply fails verification: {}", format_server_text(.0))]
     InvalidProof(Box<ReceiptError>),
 }
 

@@ -1,13 +1,14 @@
 //! The client that trusts no single server.
 
 use crate::submission::{Submission, split_requests};
+use crate::transport::MAX_TIMEOUT;
 use crate::{ClientError, ErrorCause, Feed, ServerClient, SubmitOutcome};
 use futures::StreamExt;
 use rampart_types::api::{Labelled, ReceiptVerifier, Status};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Event, EventKind, Federation, Nonce, Position};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{collections::HashSet, time::Duration};
 
 /// The limit on the requests that one bulk submission has in flight.
@@ -18,7 +19,8 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
 pub struct RetryConfig {
     /// The time after which a submission returns, whatever its outcome.
     pub submit_timeout: Duration,
-    /// The time that one server gets to save an event before the next is tried too.
+    /// The time that one server gets to save an event before `f` more are tried too. A full
+    /// bulk request gets twice as long, and none gets more than a third of `submit_timeout`.
     pub attempt_timeout: Duration,
     /// The delay after all servers were tried, unless `Retry-After` asks for a longer one.
     pub retry_delay: Duration,
@@ -39,13 +41,15 @@ impl Default for RetryConfig {
 
 /// A client of several servers of one federation. Clones share connections and caches.
 ///
-/// It uses the first server until that one fails, and then the next.
+/// It uses the first server until that one fails or another saves an event sooner.
 #[derive(Clone)]
 pub struct FederationClient {
     pub(crate) servers: Arc<[ServerClient]>,
     pub(crate) retry_config: RetryConfig,
     verifier: Arc<ReceiptVerifier>,
     preferred_index: Arc<AtomicUsize>,
+    /// Whether the last submission ended without any receipt while a request was in flight.
+    pub(crate) is_stalled: Arc<AtomicBool>,
 }
 
 impl FederationClient {
@@ -70,12 +74,26 @@ impl FederationClient {
         if servers.is_empty() {
             return Err(ClientError::NoServers);
         }
-        Ok(Self {
+        let client = Self {
             servers: servers.into(),
             retry_config,
             verifier,
             preferred_index: Arc::default(),
-        })
+            is_stalled: Arc::default(),
+        };
+        Ok(client.with_retry_config(retry_config))
+    }
+
+    /// Returns this client with `retry_config`. Durations above ten years count as ten years.
+    #[must_use]
+    pub fn with_retry_config(mut self, retry_config: RetryConfig) -> Self {
+        self.retry_config = RetryConfig {
+            submit_timeout: retry_config.submit_timeout.min(MAX_TIMEOUT),
+            attempt_timeout: retry_config.attempt_timeout.min(MAX_TIMEOUT),
+            retry_delay: retry_config.retry_delay.min(MAX_TIMEOUT),
+            ..retry_config
+        };
+        self
     }
 
     /// Returns the federation.
@@ -89,10 +107,10 @@ impl FederationClient {
     }
 
     /// Returns an expiry position for events that are signed now: half a replay window after
-    /// [`Self::fetch_certified_position`]. A server's own suggestion would let it fail every event.
+    /// [`Self::fetch_current_position`]. A server's own suggestion would let it fail every event.
     pub async fn fetch_expiry_position(&self) -> Result<Position, ClientError> {
         let replay_window = self.get_federation().get_parameters().replay_window;
-        Ok(self.fetch_certified_position().await? + replay_window.div_ceil(2))
+        Ok(self.fetch_current_position().await? + replay_window.div_ceil(2))
     }
 
     /// Signs an event with a random nonce and a fresh expiry position.
@@ -135,6 +153,11 @@ impl FederationClient {
     pub(crate) fn list_server_indexes(&self) -> impl Iterator<Item = usize> + use<> {
         let first_index = self.get_preferred_index();
         (first_index..self.servers.len()).chain(0..first_index)
+    }
+
+    /// Returns `f + 1`, the number of servers that includes an honest one.
+    pub(crate) fn get_weak_quorum(&self) -> usize {
+        self.get_federation().committee.get_weak_quorum()
     }
 
     pub(crate) fn get_preferred_index(&self) -> usize {

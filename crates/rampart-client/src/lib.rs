@@ -8,6 +8,7 @@
 #![doc = include_str!("../examples/submit_and_follow.rs")]
 //! ```
 
+mod attempt;
 mod error;
 mod federation;
 mod feed;
@@ -17,7 +18,7 @@ mod stream;
 mod submission;
 mod transport;
 
-pub use error::{ClientError, ErrorCause, RefusedReply};
+pub use error::{ClientError, ErrorCause, RefusedReply, escape_text};
 pub use federation::{FederationClient, RetryConfig};
 pub use feed::Feed;
 pub use server::{EventStatus, ServerClient};

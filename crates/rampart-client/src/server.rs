@@ -1,6 +1,9 @@
 //! The typed HTTP API of one server.
 
-use crate::transport::{build_http_client, check_response, parse_base_url, parse_json, read_body};
+use crate::transport::{
+    MAX_PAGE_BYTES, MAX_REPLY_BYTES, MAX_SMALL_REPLY_BYTES, MAX_TIMEOUT, build_http_client,
+    check_response, parse_base_url, parse_json, read_body,
+};
 use crate::{BulkReply, ClientError, ErrorCause, MessageStream, TransportConfig};
 use rampart_types::api::{
     Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, CheckpointReply,
@@ -12,6 +15,7 @@ use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 type Reply<T> = Result<Labelled<T>, ClientError>;
 
@@ -29,7 +33,10 @@ pub enum EventStatus {
 pub struct ServerClient {
     url: Arc<str>,
     http: reqwest::Client,
-    reply_timeout: Duration,
+    /// The longest silence of a stream.
+    pub(crate) reply_timeout: Duration,
+    /// The time that a request may take beyond its `wait`, with the handshakes of its connection.
+    request_timeout: Duration,
 }
 
 impl ServerClient {
@@ -46,7 +53,10 @@ impl ServerClient {
         let http =
             build_http_client(&base_url, config).map_err(|error| build_error(error.to_string()))?;
         let url = base_url.as_str().trim_end_matches('/').into();
-        Ok(Self { url, http, reply_timeout: config.reply_timeout })
+        let reply_timeout = config.reply_timeout.min(MAX_TIMEOUT);
+        let request_timeout =
+            reply_timeout + config.compute_handshake_timeout(&base_url).unwrap_or_default();
+        Ok(Self { url, http, reply_timeout, request_timeout })
     }
 
     /// Returns the normalized base URL.
@@ -61,20 +71,20 @@ impl ServerClient {
 
     /// Returns the server's view of its peers and the DAG.
     pub async fn get_diagnostics(&self) -> Reply<Diagnostics> {
-        self.get_json("/v1/diagnostics").await
+        self.get_limited_json("/v1/diagnostics", MAX_REPLY_BYTES).await
     }
 
     /// Returns the federation that the server claims. Only a genesis from a trusted source makes
     /// receipts trustworthy.
     pub async fn get_federation(&self) -> Reply<Federation> {
-        let Labelled { label, body } = self.get_text("/v1/genesis").await?;
+        let Labelled { label, body } = self.get_text("/v1/genesis", MAX_REPLY_BYTES).await?;
         let federation = Federation::from_json(&body).map_err(ErrorCause::from_invalid_reply);
         Ok(Labelled { label, body: self.attribute_error(federation)? })
     }
 
     /// Returns the Prometheus metrics.
     pub async fn get_metrics(&self) -> Reply<String> {
-        self.get_text("/metrics").await
+        self.get_text("/metrics", MAX_REPLY_BYTES).await
     }
 
     /// Returns the latest certificate. The code is `not_found` before the first commit.
@@ -91,7 +101,11 @@ impl ServerClient {
         log_size: Option<Position>,
     ) -> Reply<InclusionReply> {
         let size_parameter = log_size.map(|size| format!("&log_size={size}")).unwrap_or_default();
-        self.get_json(&format!("/v1/proofs/inclusion?position={position}{size_parameter}")).await
+        self.get_limited_json(
+            &format!("/v1/proofs/inclusion?position={position}{size_parameter}"),
+            MAX_REPLY_BYTES,
+        )
+        .await
     }
 
     /// Returns the proof that the log of `old_size` is a prefix of the log of `new_size`.
@@ -106,7 +120,7 @@ impl ServerClient {
 
     /// Returns the proof and certificate of a day that has ended.
     pub async fn get_day(&self, day: Day) -> Reply<DayReply> {
-        self.get_json(&format!("/v1/days/{day}")).await
+        self.get_limited_json(&format!("/v1/days/{day}"), MAX_REPLY_BYTES).await
     }
 
     /// Returns an account, or `None` if it is not registered at the label's position.
@@ -119,13 +133,14 @@ impl ServerClient {
 
     /// Returns an event's status, or `None` if it is neither saved nor pending on this server.
     pub async fn get_event(&self, id: &EventId) -> Reply<Option<EventStatus>> {
-        let request = self.build_get(&format!("/v1/events/{id}")).timeout(self.reply_timeout);
+        let request = self.build_get(&format!("/v1/events/{id}")).timeout(self.request_timeout);
         convert_not_found(self.attribute_error(fetch_event_status(request).await))
     }
 
     /// Returns at most `limit` entries from position `from`, in JSON.
     pub async fn get_entries(&self, from: Position, limit: u64) -> Reply<EntriesReply> {
-        self.get_json(&format!("/v1/entries?from={from}&limit={limit}")).await
+        self.get_limited_json(&format!("/v1/entries?from={from}&limit={limit}"), MAX_REPLY_BYTES)
+            .await
     }
 
     /// Returns at most `limit` entries from position `from`, in binary and with their proof.
@@ -134,8 +149,9 @@ impl ServerClient {
         let path = format!("/v1/entries?from={from}&limit={limit}&wait_ms={}", wait.as_millis());
         let request = self.build_get(&path).header(ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
         let fetch_page = async {
-            let (label, response) = send(request.timeout(wait + self.reply_timeout)).await?;
-            let page: EntryPage = borsh::from_slice(&read_body(response).await?)
+            let (label, response) =
+                send(request.timeout(wait.saturating_add(self.request_timeout))).await?;
+            let page: EntryPage = borsh::from_slice(&read_body(response, MAX_PAGE_BYTES).await?)
                 .map_err(ErrorCause::from_invalid_reply)?;
             if page.first_position != from {
                 let reason = format!("page starts at {}; expected {from}", page.first_position);
@@ -192,29 +208,40 @@ impl ServerClient {
             .map_err(|cause| ClientError::Server { url: self.url.to_string(), cause: cause.into() })
     }
 
-    /// Runs one step of a stream within the reply timeout.
+    /// Runs one step of a stream until `deadline`.
     pub(crate) async fn limit_duration<T>(
         &self,
+        deadline: Instant,
         step: impl Future<Output = Result<T, ErrorCause>>,
     ) -> Result<T, ClientError> {
-        let result = tokio::time::timeout(self.reply_timeout, step).await;
+        let result = tokio::time::timeout_at(deadline, step).await;
         self.attribute_error(result.unwrap_or(Err(ErrorCause::Timeout)))
     }
 
     async fn open_stream<T>(&self, path: &str) -> Result<MessageStream<T>, ClientError> {
-        let (_, response) = self.limit_duration(send(self.build_get(path))).await?;
+        let deadline = Instant::now() + self.request_timeout;
+        let (_, response) = self.limit_duration(deadline, send(self.build_get(path))).await?;
         Ok(MessageStream::new(self.clone(), response))
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Reply<T> {
-        let Labelled { label, body } = self.get_text(path).await?;
+        self.get_limited_json(path, MAX_SMALL_REPLY_BYTES).await
+    }
+
+    async fn get_limited_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        max_bytes: usize,
+    ) -> Reply<T> {
+        let Labelled { label, body } = self.get_text(path, max_bytes).await?;
         Ok(Labelled { label, body: self.attribute_error(parse_json(body.as_bytes()))? })
     }
 
-    async fn get_text(&self, path: &str) -> Reply<String> {
+    async fn get_text(&self, path: &str, max_bytes: usize) -> Reply<String> {
         let fetch_text = async {
-            let (label, response) = send(self.build_get(path).timeout(self.reply_timeout)).await?;
-            let text = String::from_utf8(read_body(response).await?.into());
+            let (label, response) =
+                send(self.build_get(path).timeout(self.request_timeout)).await?;
+            let text = String::from_utf8(read_body(response, max_bytes).await?.into());
             Ok::<_, ErrorCause>(Labelled {
                 label,
                 body: text.map_err(ErrorCause::from_invalid_reply)?,
@@ -231,7 +258,7 @@ impl ServerClient {
         self.http
             .post(format!("{}/v1/events?wait_ms={}", self.url, wait.as_millis()))
             .header(CONTENT_TYPE, media_type)
-            .timeout(wait + self.reply_timeout)
+            .timeout(wait.saturating_add(self.request_timeout))
             .body(body)
     }
 }
@@ -243,7 +270,7 @@ async fn send(request: RequestBuilder) -> Result<(Label, Response), ErrorCause> 
 async fn fetch_event_status(request: RequestBuilder) -> Result<Labelled<EventStatus>, ErrorCause> {
     let (label, response) = send(request).await?;
     let is_pending = response.status() == StatusCode::ACCEPTED;
-    let bytes = read_body(response).await?;
+    let bytes = read_body(response, MAX_SMALL_REPLY_BYTES).await?;
     let body = match is_pending {
         true => EventStatus::Pending,
         false => EventStatus::Saved(Box::new(parse_json::<ReceiptReply>(&bytes)?.receipt)),

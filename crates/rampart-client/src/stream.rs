@@ -1,6 +1,6 @@
 //! Replies that arrive in parts: bulk frames and server-sent events.
 
-use crate::transport::{parse_json, read_chunk};
+use crate::transport::{MAX_REPLY_BYTES, MAX_SMALL_REPLY_BYTES, parse_json, read_chunk};
 use crate::{ClientError, ErrorCause, RefusedReply, ServerClient};
 use bytes::BytesMut;
 use rampart_types::api::{
@@ -9,6 +9,10 @@ use rampart_types::api::{
 use reqwest::Response;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
+use tokio::time::Instant;
+
+/// The bytes that one event can add to a bulk reply: a frame with a certificate and an audit path.
+const MAX_OUTCOME_BYTES: usize = 4 << 10;
 
 /// The reply to a bulk submission.
 pub struct BulkReply {
@@ -48,8 +52,9 @@ impl BulkReply {
                 self.record_outcomes(&frame)?;
                 return Ok(Some(frame));
             }
+            let max_bytes = MAX_SMALL_REPLY_BYTES + MAX_OUTCOME_BYTES * self.remaining_count;
             // Reading to the end of the body returns an HTTP/1 connection to the pool.
-            if !read_chunk(&mut self.response, &mut self.buffer).await? {
+            if !read_chunk(&mut self.response, &mut self.buffer, max_bytes).await? {
                 return match self.remaining_count {
                     0 => Ok(None),
                     count => Err(ErrorCause::Transport(format!("{count} events have no outcome"))),
@@ -89,6 +94,8 @@ pub enum StreamMessage<T> {
 pub struct MessageStream<T> {
     server: ServerClient,
     parser: EventParser,
+    /// The deadline of the next message. It outlives a cancelled read.
+    deadline: Option<Instant>,
     item_type: PhantomData<fn() -> T>,
 }
 
@@ -96,7 +103,7 @@ impl<T> MessageStream<T> {
     pub(crate) fn new(server: ServerClient, response: Response) -> Self {
         let parser =
             EventParser { response, buffer: BytesMut::new(), name: BytesMut::new(), data: None };
-        Self { server, parser, item_type: PhantomData }
+        Self { server, parser, deadline: None, item_type: PhantomData }
     }
 }
 
@@ -104,7 +111,10 @@ impl<T: DeserializeOwned> MessageStream<T> {
     /// Returns the next message. A stream never ends by itself, so its end is an error, and so is
     /// a silence longer than the reply timeout. Cancelling this future loses no message.
     pub async fn read_message(&mut self) -> Result<StreamMessage<T>, ClientError> {
-        self.server.limit_duration(self.parser.parse_message()).await
+        let deadline = *self.deadline.get_or_insert(Instant::now() + self.server.reply_timeout);
+        let result = self.server.limit_duration(deadline, self.parser.parse_message()).await;
+        self.deadline = None;
+        result
     }
 }
 
@@ -152,7 +162,7 @@ impl EventParser {
                 return Ok(line);
             }
             scanned_length = self.buffer.len();
-            if !read_chunk(&mut self.response, &mut self.buffer).await? {
+            if !read_chunk(&mut self.response, &mut self.buffer, MAX_REPLY_BYTES).await? {
                 return Err(ErrorCause::Transport("the server ended the stream".to_owned()));
             }
         }

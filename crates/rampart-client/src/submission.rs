@@ -1,25 +1,33 @@
 //! The failover and retries of one request's events.
 
-use crate::{BulkReply, ClientError, FederationClient};
+use crate::attempt::Attempt;
+use crate::{ClientError, FederationClient};
+use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::{
-    BulkOutcomes, ErrorCode, IncludedGroup, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES,
-    MAX_WAIT_MS, Receipt,
+    BulkFrame, BulkOutcomes, ErrorCode, IncludedGroup, MAX_BULK_EVENT_COUNT,
+    MAX_BULK_REQUEST_BYTES, MAX_WAIT_MS, Receipt,
 };
 use rampart_types::{CommitCertificate, Entry, Event, ServerIndex};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::time::Instant;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// The limit on a server's `Retry-After`, so that a liar cannot suspend the retries on others.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The time by which the last reply may exceed the submit timeout.
 const FINAL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time from the last outcome of a reply to the end of its body.
+const BODY_END_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What became of a submitted event.
 #[derive(Clone, Debug)]
 pub enum SubmitOutcome {
     /// The event has a position. Its proof and certificate are verified.
     Saved(SavedEvent),
-    /// `f + 1` servers say that the event is not saved and never will be. It is safe to sign it anew.
+    /// `f + 1` servers say that the event is not saved and never will be, each proves that the log
+    /// has reached its expiry position, and no listed server has a receipt. It is safe to sign it
+    /// anew, provided that no lying server is listed under two URLs.
     Expired,
     /// No server has admitted the event in this call. An earlier call may still save it.
     Refused(Refusal),
@@ -88,12 +96,15 @@ struct EventProgress {
     refusing_servers: BTreeSet<usize>,
     /// The servers that said "expired", by their own index, so that two URLs of one count once.
     expiry_witnesses: BTreeSet<ServerIndex>,
+    /// Whether there are `f + 1` `expiry_witnesses`.
+    is_expired: bool,
 }
 
 impl EventProgress {
     fn finish_without_receipt(&mut self) {
         let refusal = self.last_refusal.clone();
         self.outcome.get_or_insert(match self.unanswered_attempt_count {
+            _ if self.is_expired => SubmitOutcome::Expired,
             0 => SubmitOutcome::Refused(refusal),
             _ => SubmitOutcome::Unknown(refusal),
         });
@@ -101,11 +112,26 @@ impl EventProgress {
 }
 
 /// The submission of events that fit one request.
+///
+/// It starts with one server, and replaces a server that fails at once. After each `hedge_delay`
+/// it adds `f` concurrent attempts and keeps the earlier ones open, so `f` faulty servers cost one
+/// such delay in all.
 pub(crate) struct Submission<'a> {
     client: &'a FederationClient,
     events: &'a [Event],
     progress: Vec<EventProgress>,
     retry_delay: Duration,
+    hedge_delay: Duration,
+    max_attempt_count: usize,
+    /// The servers with an attempt in flight.
+    active_servers: BTreeSet<usize>,
+    /// The servers that this pass has not tried yet.
+    queued_servers: VecDeque<usize>,
+    pass_count: usize,
+    next_pass_time: Option<Instant>,
+    /// The time until which the other servers can refute an expiry with a receipt.
+    expiry_deadline: Option<Instant>,
+    has_receipt: bool,
 }
 
 impl<'a> Submission<'a> {
@@ -116,42 +142,156 @@ impl<'a> Submission<'a> {
             unanswered_attempt_count: 0,
             refusing_servers: BTreeSet::new(),
             expiry_witnesses: BTreeSet::new(),
+            is_expired: false,
         };
-        Self { client, events, progress: vec![progress; events.len()], retry_delay: Duration::ZERO }
+        let config = client.retry_config;
+        // A large request gets longer, so that its copies do not compete with it for the uplink.
+        let byte_count: usize = events.iter().map(|event| event.as_bytes().len()).sum();
+        let size_factor = 1.0 + byte_count as f64 / MAX_BULK_REQUEST_BYTES as f64;
+        Self {
+            client,
+            events,
+            progress: vec![progress; events.len()],
+            retry_delay: Duration::ZERO,
+            hedge_delay: config.attempt_timeout.mul_f64(size_factor).min(config.submit_timeout / 3),
+            max_attempt_count: 1,
+            active_servers: BTreeSet::new(),
+            queued_servers: VecDeque::new(),
+            pass_count: 0,
+            next_pass_time: None,
+            expiry_deadline: None,
+            has_receipt: false,
+        }
     }
 
     /// Returns the outcome of each event.
     pub async fn run(mut self) -> Vec<SubmitOutcome> {
         let deadline = Instant::now() + self.client.retry_config.submit_timeout;
         // Every attempt records its events as unanswered first, so cancelling it is safe.
-        let _ = tokio::time::timeout_at(deadline + FINAL_REPLY_TIMEOUT, self.retry_until(deadline))
-            .await;
-        self.progress.iter_mut().for_each(EventProgress::finish_without_receipt);
-        self.progress.into_iter().filter_map(|progress| progress.outcome).collect()
+        let _ = timeout_at(deadline + FINAL_REPLY_TIMEOUT, self.retry_until(deadline)).await;
+        self.finish_events(|_| true);
+        self.progress.iter_mut().filter_map(|progress| progress.outcome.take()).collect()
     }
 
     async fn retry_until(&mut self, deadline: Instant) {
-        let config = self.client.retry_config;
-        for pass_count in 1.. {
-            self.retry_delay = config.retry_delay;
-            for server_index in self.client.list_server_indexes() {
-                let wait = (deadline - Instant::now()).min(config.attempt_timeout);
-                self.try_server(server_index, wait.min(Duration::from_millis(MAX_WAIT_MS))).await;
-                if self.is_complete() || Instant::now() >= deadline {
-                    return;
-                }
-                self.client.prefer_server(server_index + 1);
+        let mut attempts = FuturesUnordered::new();
+        let mut hedge_time = Instant::now() + self.hedge_delay;
+        if self.client.is_stalled.load(Ordering::Relaxed) {
+            self.raise_concurrency();
+        }
+        self.start_pass();
+        let mut has_attempt_ended = false;
+        loop {
+            while let Some(attempt) = self.start_attempt(deadline) {
+                attempts.push(attempt.read_next_frame(self.client));
             }
-            if pass_count >= config.max_refused_pass_count {
-                let progress = self.progress.iter_mut();
-                progress
-                    .filter(|event| event.unanswered_attempt_count == 0)
-                    .for_each(EventProgress::finish_without_receipt);
+            if self.queued_servers.is_empty() && (has_attempt_ended || attempts.is_empty()) {
+                self.end_pass();
             }
-            if self.is_complete() || Instant::now() + self.retry_delay >= deadline {
+            let can_retry = self.next_pass_time.is_some_and(|time| time < deadline);
+            if self.is_complete() || attempts.is_empty() && !can_retry {
                 return;
             }
-            tokio::time::sleep(self.retry_delay).await;
+            let can_hedge = self.max_attempt_count < self.client.servers.len();
+            let timers =
+                [can_hedge.then_some(hedge_time), self.next_pass_time, self.expiry_deadline];
+            let wake_time =
+                timers.into_iter().flatten().min().unwrap_or(deadline + FINAL_REPLY_TIMEOUT);
+            if attempts.is_empty() {
+                sleep_until(wake_time).await;
+            } else if let Ok(Some((attempt, result))) = timeout_at(wake_time, attempts.next()).await
+            {
+                let is_open = result.and_then(|frame| match frame {
+                    Some(frame) => self.record_frame(&attempt, frame).map(|()| true),
+                    None => Ok(false),
+                });
+                if let Err(error) = &is_open {
+                    self.record_error(&attempt.event_indexes, error);
+                }
+                if is_open.unwrap_or(false) {
+                    attempts.push(attempt.read_next_frame(self.client));
+                } else {
+                    self.end_attempt(attempt.server_index);
+                    has_attempt_ended = true;
+                }
+            }
+            if self.is_complete() {
+                // Reading to the end of a body returns its HTTP/1 connection to the pool.
+                if attempts.len() == 1 {
+                    let _ = tokio::time::timeout(BODY_END_TIMEOUT, attempts.next()).await;
+                }
+                return;
+            }
+            let now = Instant::now();
+            if now >= hedge_time {
+                self.raise_concurrency();
+                hedge_time = now + self.hedge_delay;
+            }
+            if self.expiry_deadline.take_if(|time| now >= *time).is_some() {
+                self.finish_events(|event| event.is_expired);
+            }
+            if self.next_pass_time.take_if(|time| now >= *time).is_some() {
+                self.start_pass();
+                has_attempt_ended = false;
+            }
+        }
+    }
+
+    fn raise_concurrency(&mut self) {
+        self.max_attempt_count += (self.client.get_weak_quorum() - 1).max(1);
+    }
+
+    fn start_pass(&mut self) {
+        self.pass_count += 1;
+        self.retry_delay = self.client.retry_config.retry_delay;
+        self.queued_servers = self.client.list_server_indexes().collect();
+    }
+
+    /// Schedules the next pass, and ends the events that need none.
+    fn end_pass(&mut self) {
+        self.next_pass_time.get_or_insert(Instant::now() + self.retry_delay);
+        if self.active_servers.is_empty() {
+            let is_last_pass = self.pass_count >= self.client.retry_config.max_refused_pass_count;
+            self.finish_events(|event| {
+                event.is_expired || is_last_pass && event.unanswered_attempt_count == 0
+            });
+        }
+    }
+
+    /// Returns an attempt at the next queued server, if the concurrency limit allows one.
+    fn start_attempt(&mut self, deadline: Instant) -> Option<Attempt> {
+        let remaining_time = deadline - Instant::now();
+        let is_first_attempt =
+            self.pass_count == 1 && self.queued_servers.len() == self.client.servers.len();
+        while self.active_servers.len() < self.max_attempt_count
+            && (is_first_attempt || !remaining_time.is_zero())
+        {
+            let server_index = self.queued_servers.pop_front()?;
+            let is_open = |index: &usize| {
+                let event = &self.progress[*index];
+                event.outcome.is_none() && !event.refusing_servers.contains(&server_index)
+            };
+            let indexes: Vec<_> = (0..self.events.len()).filter(is_open).collect();
+            if indexes.is_empty() || !self.active_servers.insert(server_index) {
+                continue;
+            }
+            for index in &indexes {
+                self.progress[*index].unanswered_attempt_count += 1;
+            }
+            let events = indexes.iter().map(|index| self.events[*index].clone()).collect();
+            let wait = remaining_time
+                .min(self.client.retry_config.attempt_timeout)
+                .min(Duration::from_millis(MAX_WAIT_MS));
+            return Some(Attempt::new(server_index, indexes, events, wait));
+        }
+        None
+    }
+
+    /// Ends an attempt that has left events without an outcome.
+    fn end_attempt(&mut self, server_index: usize) {
+        self.active_servers.remove(&server_index);
+        if self.client.get_preferred_index() == server_index {
+            self.client.prefer_server(server_index + 1);
         }
     }
 
@@ -159,64 +299,40 @@ impl<'a> Submission<'a> {
         self.progress.iter().all(|event| event.outcome.is_some())
     }
 
-    async fn try_server(&mut self, server_index: usize, wait: Duration) {
-        let is_open = |event: &EventProgress| {
-            event.outcome.is_none() && !event.refusing_servers.contains(&server_index)
-        };
-        let indexes: Vec<_> =
-            (0..self.events.len()).filter(|index| is_open(&self.progress[*index])).collect();
-        if indexes.is_empty() {
-            return;
-        }
-        for index in &indexes {
-            self.progress[*index].unanswered_attempt_count += 1;
-        }
-        let events: Vec<_> = indexes.iter().map(|index| self.events[*index].clone()).collect();
-        let result = match self.client.servers[server_index].submit_bulk(&events, wait).await {
-            Ok(reply) => self.read_outcomes(server_index, reply, &indexes, &events).await,
-            Err(error) => Err(error),
-        };
-        if let Err(error) = result {
-            self.record_error(&indexes, &error);
-        }
+    fn finish_events(&mut self, is_selected: impl Fn(&EventProgress) -> bool) {
+        let events = self.progress.iter_mut().filter(|event| is_selected(event));
+        events.for_each(EventProgress::finish_without_receipt);
     }
 
-    /// Applies a reply to the request of `events`, which have `indexes` in this submission.
-    async fn read_outcomes(
-        &mut self,
-        server_index: usize,
-        mut reply: BulkReply,
-        indexes: &[usize],
-        events: &[Event],
-    ) -> Result<(), ClientError> {
-        let server = &self.client.servers[server_index];
-        let map_indexes = |event_indexes: Vec<u16>| -> Vec<usize> {
-            event_indexes.into_iter().map(|index| indexes[usize::from(index)]).collect()
-        };
-        while let Some(frame) = reply.read_frame().await? {
-            let frame_indexes = map_indexes(frame.outcomes.list_event_indexes());
-            match frame.outcomes {
-                BulkOutcomes::Saved(group) => {
-                    let group = self.client.get_verifier().verify_saved_group(*group, events);
-                    let group = Arc::new(server.attribute_error(group)?);
-                    for (entry_index, index) in frame_indexes.into_iter().enumerate() {
-                        let saved = SavedEvent { group: Arc::clone(&group), entry_index };
-                        self.progress[index].outcome = Some(SubmitOutcome::Saved(saved));
-                    }
+    fn record_frame(&mut self, attempt: &Attempt, frame: BulkFrame) -> Result<(), ClientError> {
+        let server = &self.client.servers[attempt.server_index];
+        let (url, state) = (server.get_url(), frame.label.state);
+        let indexes = frame.outcomes.list_event_indexes().into_iter();
+        let indexes: Vec<_> =
+            indexes.map(|index| attempt.event_indexes[usize::from(index)]).collect();
+        match frame.outcomes {
+            BulkOutcomes::Saved(group) => {
+                let group = self.client.get_verifier().verify_saved_group(*group, &attempt.events);
+                let group = Arc::new(server.attribute_error(group)?);
+                for (entry_index, index) in indexes.into_iter().enumerate() {
+                    let saved = SavedEvent { group: Arc::clone(&group), entry_index };
+                    self.progress[index].outcome = Some(SubmitOutcome::Saved(saved));
                 }
-                BulkOutcomes::Refused { code, .. } => {
-                    let (url, state) = (server.get_url(), frame.label.state);
-                    let message = format!("{url} ({state}): {code}: {}", code.get_description());
-                    let refusal = Refusal { code: Some(code), message: message.into() };
-                    self.record_refusal(&frame_indexes, &refusal, true);
-                    self.handle_refusal(server_index, &frame_indexes, code).await;
+                self.has_receipt = true;
+                if self.is_complete() {
+                    self.client.prefer_server(attempt.server_index);
                 }
-                BulkOutcomes::Unknown { .. } => {
-                    let (url, state) = (server.get_url(), frame.label.state);
-                    let message = format!("{url} ({state}): still pending when the wait timed out");
-                    let refusal = Refusal { code: None, message: message.into() };
-                    self.record_refusal(&frame_indexes, &refusal, false);
-                }
+            }
+            BulkOutcomes::Refused { code, .. } => {
+                let message = format!("{url} ({state}): {code}: {}", code.get_description());
+                let refusal = Refusal { code: Some(code), message: message.into() };
+                self.record_refusal(&indexes, &refusal, true);
+                self.handle_refusal(attempt, &indexes, code);
+            }
+            BulkOutcomes::Unknown { .. } => {
+                let message = format!("{url} ({state}): still pending when the wait timed out");
+                let refusal = Refusal { code: None, message: message.into() };
+                self.record_refusal(&indexes, &refusal, false);
             }
         }
         Ok(())
@@ -239,34 +355,53 @@ impl<'a> Submission<'a> {
     }
 
     /// Ends the retries of those events whose refusal does not depend on trusting one server.
-    async fn handle_refusal(&mut self, server_index: usize, indexes: &[usize], code: ErrorCode) {
+    fn handle_refusal(&mut self, attempt: &Attempt, indexes: &[usize], code: ErrorCode) {
         if code.is_transient() {
             self.retry_delay = self.retry_delay.max(Duration::from_secs(1));
             return;
         }
-        let witness = match code {
-            ErrorCode::Expired => self.client.fetch_status(server_index).await.ok(),
-            _ => None,
-        };
-        let weak_quorum = self.client.get_federation().committee.get_weak_quorum();
+        let weak_quorum = self.client.get_weak_quorum();
         for index in indexes {
-            let progress = &mut self.progress[*index];
-            progress.refusing_servers.insert(server_index);
-            progress
-                .expiry_witnesses
-                .extend(witness.as_ref().map(|status| status.body.server_index));
+            let (progress, event) = (&mut self.progress[*index], &self.events[*index]);
+            if progress.outcome.is_some() {
+                continue;
+            }
+            let witness = attempt.witness.filter(|witness| {
+                code == ErrorCode::Expired && witness.log_size >= event.get_header().expiry_position
+            });
+            progress.refusing_servers.insert(attempt.server_index);
+            progress.expiry_witnesses.extend(witness.map(|witness| witness.server_index));
+            progress.is_expired = progress.expiry_witnesses.len() >= weak_quorum;
             let refusal_count = progress.refusing_servers.len();
-            if progress.expiry_witnesses.len() >= weak_quorum {
-                progress.outcome = Some(SubmitOutcome::Expired);
+            if refusal_count == self.client.servers.len() {
+                progress.finish_without_receipt();
+            } else if progress.is_expired {
+                // A liar with two URLs is two witnesses, so every other server is asked too.
+                self.max_attempt_count = self.client.servers.len();
+                self.expiry_deadline.get_or_insert(Instant::now() + self.hedge_delay);
             } else if code == ErrorCode::InvalidSignature
-                && self.client.get_verifier().verify_event(&self.events[*index]).is_err()
+                && self.client.get_verifier().verify_event(event).is_err()
             {
                 progress.outcome = Some(SubmitOutcome::Refused(progress.last_refusal.clone()));
-            } else if refusal_count == self.client.servers.len()
-                || refusal_count >= weak_quorum + progress.expiry_witnesses.len()
-                    && code != ErrorCode::Expired
+            } else if refusal_count >= weak_quorum + progress.expiry_witnesses.len()
+                && code != ErrorCode::Expired
             {
                 progress.finish_without_receipt();
+            }
+        }
+    }
+}
+
+/// Tells the next submission about silent servers, also if the caller cancels this one.
+impl Drop for Submission<'_> {
+    fn drop(&mut self) {
+        let is_unanswered = |event: &EventProgress| event.unanswered_attempt_count > 0;
+        if self.has_receipt {
+            self.client.is_stalled.store(false, Ordering::Relaxed);
+        } else if !self.active_servers.is_empty() && self.progress.iter().any(is_unanswered) {
+            self.client.is_stalled.store(true, Ordering::Relaxed);
+            if let Some(untried_index) = self.queued_servers.front() {
+                self.client.prefer_server(*untried_index);
             }
         }
     }

@@ -10,6 +10,14 @@ use std::{net::IpAddr, str::FromStr, time::Duration};
 
 /// The size limit of a reply or stream message. It admits the largest page in JSON.
 pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
+/// The size limit of a binary page. A server's page has about 4 MiB of entries at most.
+pub(crate) const MAX_PAGE_BYTES: usize = 8 << 20;
+/// The size limit of an error, status, checkpoint, account or receipt.
+pub(crate) const MAX_SMALL_REPLY_BYTES: usize = 128 << 10;
+/// Longer timeouts are clamped to this one, so that no `Instant` overflows.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 86_400);
+/// The round trips before an `https` request: DNS, TCP, a proxy's tunnel, and two for TLS 1.2.
+const HTTPS_ROUND_TRIP_COUNT: u32 = 5;
 /// Shorter than the server's idle timeout, so that a request never races with its close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,6 +46,8 @@ pub enum HttpVersion {
 #[derive(Clone, Copy, Debug)]
 pub struct TransportConfig {
     pub http_version: HttpVersion,
+    /// The time to connect to an `http` URL. An `https` URL gets five times as long, in addition
+    /// to `reply_timeout`, because its handshakes take up to five round trips.
     pub connect_timeout: Duration,
     /// The time that a reply may take beyond its request's `wait`, and the longest silence of a
     /// stream.
@@ -51,6 +61,14 @@ impl Default for TransportConfig {
             connect_timeout: Duration::from_secs(2),
             reply_timeout: Duration::from_secs(5),
         }
+    }
+}
+
+impl TransportConfig {
+    /// Returns the time for the handshakes of `url`, or `None` if it has no TLS.
+    pub(crate) fn compute_handshake_timeout(&self, url: &Url) -> Option<Duration> {
+        (url.scheme() == "https")
+            .then(|| self.connect_timeout.min(MAX_TIMEOUT) * HTTPS_ROUND_TRIP_COUNT)
     }
 }
 
@@ -85,10 +103,10 @@ pub(crate) fn build_http_client(
         .tls_backend_preconfigured(tls)
         // A lying server must not send the client to another host.
         .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(config.connect_timeout)
+        .connect_timeout(config.compute_handshake_timeout(url).unwrap_or(config.connect_timeout))
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .http2_keep_alive_interval(PING_INTERVAL)
-        .http2_keep_alive_timeout(config.reply_timeout)
+        .http2_keep_alive_timeout(config.reply_timeout.min(MAX_TIMEOUT))
         .http2_initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
         .http2_initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES);
     if !is_https && config.http_version == HttpVersion::Http2 {
@@ -121,15 +139,18 @@ pub(crate) async fn check_response(response: Response) -> Result<(Label, Respons
         return Ok((label, response));
     }
     let retry_after = parse_header(&response, RETRY_AFTER.as_str()).map(Duration::from_secs);
-    let error: ErrorReply = parse_json(&read_body(response).await?)?;
+    let error: ErrorReply = parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES).await?)?;
     let reply = RefusedReply { http_status: status.as_u16(), label, error, retry_after };
     Err(ErrorCause::Refused(Box::new(reply)))
 }
 
-/// Reads a whole body of at most [`MAX_REPLY_BYTES`].
-pub(crate) async fn read_body(mut response: Response) -> Result<Bytes, ErrorCause> {
+/// Reads a whole body of at most `max_bytes`.
+pub(crate) async fn read_body(
+    mut response: Response,
+    max_bytes: usize,
+) -> Result<Bytes, ErrorCause> {
     let mut body = BytesMut::new();
-    while read_chunk(&mut response, &mut body).await? {}
+    while read_chunk(&mut response, &mut body, max_bytes).await? {}
     Ok(body.freeze())
 }
 
@@ -137,10 +158,11 @@ pub(crate) async fn read_body(mut response: Response) -> Result<Bytes, ErrorCaus
 pub(crate) async fn read_chunk(
     response: &mut Response,
     buffer: &mut BytesMut,
+    max_bytes: usize,
 ) -> Result<bool, ErrorCause> {
     let Some(chunk) = response.chunk().await? else { return Ok(false) };
-    if buffer.len() + chunk.len() > MAX_REPLY_BYTES {
-        return Err(ErrorCause::InvalidReply(format!("it exceeds {MAX_REPLY_BYTES} bytes")));
+    if buffer.len() + chunk.len() > max_bytes {
+        return Err(ErrorCause::InvalidReply(format!("it exceeds {max_bytes} bytes")));
     }
     buffer.extend_from_slice(&chunk);
     Ok(true)

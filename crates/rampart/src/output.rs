@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rampart_client::escape_text;
 use rampart_types::{Entry, EntryContent, EventHeader};
 use serde::Serialize;
 use std::{
@@ -31,8 +32,7 @@ impl Output {
     /// Prints `error` with its causes and returns the exit code of a failed command.
     pub fn report_error(self, error: &anyhow::Error) -> ExitCode {
         let message = format!("{error:#}");
-        // A write error cannot be reported anywhere, and the exit code shows the failure.
-        let _ = writeln!(io::stderr(), "error: {message}");
+        print_diagnostic(format_args!("error: {message}"));
         if self.is_json {
             let _ = print_line(serde_json::json!({ "code": "command_failed", "message": message }));
         }
@@ -43,6 +43,14 @@ impl Output {
 /// Prints one line on stdout. Unlike `println!`, it returns an error if the pipe is closed.
 pub fn print_line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Prints `text` on stderr. It may quote a file or a server, so unprintable characters are escaped
+/// and further lines are indented.
+pub fn print_diagnostic(text: impl Display) {
+    let lines: Vec<_> = text.to_string().split('\n').map(escape_text).collect();
+    // A write error cannot be reported anywhere, and must not change the exit code.
+    let _ = writeln!(io::stderr(), "{}", lines.join("\n  "));
 }
 
 /// Returns a progress bar on stderr. It is hidden unless stderr is a terminal, and cleared on drop.

@@ -3,9 +3,13 @@
 use crate::cluster::read_federation;
 use anyhow::Result;
 use clap::Args;
+use futures::{StreamExt, stream::FuturesOrdered};
 use rampart_client::{ClientError, FederationClient, RetryConfig, ServerClient};
 use rampart_types::{Federation, api::ReceiptVerifier};
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+/// The time after which the other servers are asked for the genesis too.
+const GENESIS_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub(super) struct ConnectionArguments {
@@ -28,10 +32,18 @@ impl ConnectionArguments {
         Ok(FederationClient::with_config(verifier, self.servers.clone(), retry_config)?)
     }
 
+    /// Returns the genesis of the first listed server that sends one. The timeouts run concurrently.
     async fn fetch_federation(&self) -> Result<Federation, ClientError> {
         let mut last_error = ClientError::NoServers;
-        for server in &self.servers {
-            match server.get_federation().await {
+        let fetch_reply = async |index: usize| {
+            if index > 0 {
+                tokio::time::sleep(GENESIS_HEDGE_DELAY).await;
+            }
+            self.servers[index].get_federation().await
+        };
+        let mut replies: FuturesOrdered<_> = (0..self.servers.len()).map(fetch_reply).collect();
+        while let Some(reply) = replies.next().await {
+            match reply {
                 Ok(reply) => return Ok(reply.body),
                 Err(error) => last_error = error,
             }

@@ -3,9 +3,9 @@
 use super::{connection::ConnectionArguments, keygen::read_key_file, sign::build_kind_parser};
 use crate::{
     files::read_json,
-    output::{Output, describe_entry, print_line},
+    output::{Output, describe_entry, print_diagnostic, print_line},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use rampart_client::{ClientError, FederationClient, RetryConfig, SubmitOutcome};
 use rampart_types::{
@@ -14,6 +14,7 @@ use rampart_types::{
 };
 use serde_json::json;
 use std::{ffi::OsString, fmt::Display, path::PathBuf, process::ExitCode, time::Duration};
+use tokio::time::{Instant, error::Elapsed, timeout_at};
 
 const REFUSED_EXIT_CODE: u8 = 3;
 const UNKNOWN_EXIT_CODE: u8 = 4;
@@ -55,12 +56,19 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
             let receipt = saved.build_receipt();
             output.print_result(&receipt, serde_json::to_string_pretty(&receipt)?)?;
             if !output.is_json {
-                eprintln!("Saved: {}", describe_entry(saved.get_entry()));
+                print_diagnostic(format_args!("Saved: {}", describe_entry(saved.get_entry())));
             }
             Ok(ExitCode::SUCCESS)
         }
         SubmitOutcome::Expired => {
             report_refusal(output, ErrorCode::Expired, ErrorCode::Expired.get_description())
+        }
+        SubmitOutcome::Refused(refusal) if refusal.code == Some(ErrorCode::Expired) => {
+            let message = format!(
+                "fewer than f + 1 servers confirm the expiry, so retry with --event and more servers, \
+                 and do not sign anew; the unconfirmed reply: {refusal}"
+            );
+            report_refusal(output, ErrorCode::Unavailable, message)
         }
         SubmitOutcome::Refused(refusal) => {
             report_refusal(output, refusal.code.unwrap_or(ErrorCode::Unavailable), refusal)
@@ -69,7 +77,7 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
             let message = format!(
                 "{cause}; the event may still be saved, so retry with --event and do not sign anew"
             );
-            eprintln!("unknown: {message}");
+            print_diagnostic(format_args!("unknown: {message}"));
             // The caller needs the signed event for a retry that cannot take a second position.
             let (id, event) = (event.get_id(), JsonEvent::from(&event));
             let result =
@@ -80,26 +88,29 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
     }
 }
 
+/// Returns the event, and a client whose submit timeout is what remains of `--timeout-seconds`.
 async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, Event)> {
-    let submit_timeout = Duration::from_secs(arguments.timeout_seconds);
-    let connecting =
-        arguments.connection.connect(RetryConfig { submit_timeout, ..RetryConfig::default() });
-    match (arguments.event_path, arguments.key_path, arguments.kind) {
-        (Some(event_path), ..) => {
-            let event: JsonEvent = read_json(&event_path, "signed event")?;
-            let client = connecting.await?;
-            let event = event.to_event(&client.get_federation().id)?;
-            Ok((client, event))
-        }
-        (None, Some(key_path), Some(kind)) => {
-            let account = read_key_file(&key_path)?;
-            let client = connecting.await?;
-            let body = arguments.body.unwrap_or_default().into_encoded_bytes();
-            let event = client.sign_event(&account, kind, &body).await?;
-            Ok((client, event))
-        }
-        _ => unreachable!("the parser requires --key and --kind without --event"),
-    }
+    let signed_event: Option<JsonEvent> =
+        arguments.event_path.map(|path| read_json(&path, "signed event")).transpose()?;
+    let account = arguments.key_path.map(|path| read_key_file(&path)).transpose()?;
+    let deadline = Instant::now() + Duration::from_secs(arguments.timeout_seconds);
+    let preparation = async {
+        let client = arguments.connection.connect(RetryConfig::default()).await?;
+        let event = match (signed_event, account, arguments.kind) {
+            (Some(event), ..) => event.to_event(&client.get_federation().id)?,
+            (None, Some(account), Some(kind)) => {
+                let body = arguments.body.unwrap_or_default().into_encoded_bytes();
+                client.sign_event(&account, kind, &body).await?
+            }
+            _ => unreachable!("the parser requires --key and --kind without --event"),
+        };
+        let config =
+            RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
+        Ok((client.with_retry_config(config), event))
+    };
+    timeout_at(deadline, preparation)
+        .await
+        .context("no reply of a current server within --timeout-seconds")?
 }
 
 /// Returns the code of a failure before the submission that is a refusal: an event that every
@@ -110,14 +121,15 @@ fn classify_refusal(error: &anyhow::Error) -> Option<ErrorCode> {
         | (_, Some(FieldError::Event(EventError::BodyTooLarge(_)))) => Some(ErrorCode::TooLarge),
         (Some(ClientError::Event(_)), _) | (_, Some(_)) => Some(ErrorCode::InvalidEvent),
         (Some(error @ ClientError::Server { .. }), _) => {
-            Some(error.get_code().unwrap_or(ErrorCode::Unavailable))
+            let code = error.get_code().filter(|code| *code != ErrorCode::Expired);
+            Some(code.unwrap_or(ErrorCode::Unavailable))
         }
-        _ => None,
+        _ => error.is::<Elapsed>().then_some(ErrorCode::Unavailable),
     }
 }
 
 fn report_refusal(output: Output, code: ErrorCode, cause: impl Display) -> Result<ExitCode> {
-    eprintln!("refused: {cause}");
+    print_diagnostic(format_args!("refused: {cause}"));
     if output.is_json {
         print_line(json!({ "outcome": "refused", "code": code, "message": cause.to_string() }))?;
     }

@@ -5,8 +5,9 @@ use crate::{
     files::read_text,
     output::{Output, describe_entry},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
+use rampart_client::escape_text;
 use rampart_types::{
     Entry,
     api::{Receipt, ReceiptError, ReceiptReply, ReceiptVerifier},
@@ -43,6 +44,8 @@ pub(super) fn verify_receipt_file(
     let verifier = ReceiptVerifier::new(Arc::new(read_federation(genesis_path)?))?;
     parse_receipt(&read_text(receipt_path)?)
         .and_then(|receipt| verifier.verify_receipt(&receipt).map(|entry| (receipt, entry)))
+        // The error can quote a field name, whose line breaks must not start a line of output.
+        .map_err(|error| anyhow!(escape_text(&error.to_string())))
         .with_context(|| format!("{} is not a valid receipt", receipt_path.display()))
 }
 

@@ -1,36 +1,17 @@
 //! The federation client against failing and lying servers.
 
+use crate::mock_server::{build_reply, start_mock_server};
 use crate::{TestCluster, get_saved_entry};
 use rampart_client::{
     ErrorCause, HttpVersion, RetryConfig, ServerClient, SubmitOutcome, TransportConfig,
 };
 use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode, Label, MAX_BULK_EVENT_COUNT};
 use rampart_types::{Event, Position, encode};
-use std::io::{BufRead, BufReader, Write};
-use std::{net::TcpListener, time::Duration};
+use std::time::Duration;
 
 /// Starts a server that answers each request with status 200, a valid label and `body`.
 fn start_lying_server(body: Vec<u8>) -> String {
-    let label = "Rampart-Position: 9\r\nRampart-Day: 0\r\nRampart-State: current";
-    start_mock_server(&format!("200 OK\r\n{label}"), body)
-}
-
-fn start_mock_server(status_and_headers: &str, body: Vec<u8>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let head = format!(
-        "HTTP/1.1 {status_and_headers}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
-        body.len()
-    );
-    std::thread::spawn(move || {
-        for mut stream in listener.incoming().map_while(Result::ok) {
-            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-            // The client may leave early, which is its decision.
-            let _ = stream.write_all(&[head.as_bytes(), &body].concat());
-            let _ = std::io::copy(&mut stream, &mut std::io::sink());
-        }
-    });
-    url
+    start_mock_server(move |_| Some(build_reply(200, "current", &body)))
 }
 
 fn encode_frame(label: Label, outcomes: BulkOutcomes) -> Vec<u8> {
@@ -172,7 +153,9 @@ async fn one_http2_connection_carries_thousands_of_open_submissions() {
 #[tokio::test]
 async fn the_error_page_of_a_proxy_is_a_transport_failure_with_an_unknown_outcome() {
     for (status, is_transport) in [("502 Bad Gateway", true), ("404 Not Found", false)] {
-        let client = ServerClient::new(&start_mock_server(status, Vec::new())).unwrap();
+        let reply = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\n\r\n");
+        let client =
+            ServerClient::new(&start_mock_server(move |_| Some(reply.clone().into()))).unwrap();
         let error = client.get_status().await.unwrap_err();
         assert_eq!(matches!(error.get_cause(), Some(ErrorCause::Transport(_))), is_transport);
         assert!(error.is_outcome_unknown(), "{error}");

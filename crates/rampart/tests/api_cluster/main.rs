@@ -1,12 +1,14 @@
 //! The HTTP API and the client library, on clusters of real processes.
 
 mod client;
+mod client_faults;
 mod http;
 mod http1;
 mod invalid_input;
 mod isolation;
 mod labels;
 mod limits;
+mod mock_server;
 mod quotas;
 mod reads;
 mod retries;

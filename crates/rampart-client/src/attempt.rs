@@ -1,0 +1,85 @@
+//! One bulk request of a submission to one server.
+
+use crate::{BulkReply, ClientError, FederationClient};
+use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode};
+use rampart_types::{Event, Position, ServerIndex};
+use std::time::Duration;
+
+/// A server that answered `expired`.
+#[derive(Clone, Copy)]
+pub(crate) struct ExpiryWitness {
+    /// The index in the committee that the server claims.
+    pub server_index: ServerIndex,
+    /// The log size that the server proves.
+    pub log_size: Position,
+}
+
+/// A request and its reply, which is read one frame at a time.
+pub(crate) struct Attempt {
+    /// The server's index in the client's list.
+    pub server_index: usize,
+    /// The index in the submission of each of `events`.
+    pub event_indexes: Vec<usize>,
+    pub events: Vec<Event>,
+    pub witness: Option<ExpiryWitness>,
+    has_fetched_witness: bool,
+    wait: Duration,
+    reply: Option<BulkReply>,
+}
+
+impl Attempt {
+    pub fn new(
+        server_index: usize,
+        event_indexes: Vec<usize>,
+        events: Vec<Event>,
+        wait: Duration,
+    ) -> Self {
+        Self {
+            server_index,
+            event_indexes,
+            events,
+            witness: None,
+            has_fetched_witness: false,
+            wait,
+            reply: None,
+        }
+    }
+
+    /// Returns this attempt and its next frame. The first call sends the request.
+    pub async fn read_next_frame(
+        mut self,
+        client: &FederationClient,
+    ) -> (Self, Result<Option<BulkFrame>, ClientError>) {
+        let result = self.fetch_frame(client).await;
+        (self, result)
+    }
+
+    async fn fetch_frame(
+        &mut self,
+        client: &FederationClient,
+    ) -> Result<Option<BulkFrame>, ClientError> {
+        let server = &client.servers[self.server_index];
+        let reply = match &mut self.reply {
+            Some(reply) => reply,
+            None => self.reply.insert(server.submit_bulk(&self.events, self.wait).await?),
+        };
+        let frame = reply.read_frame().await?;
+        let outcomes = frame.as_ref().map(|frame| &frame.outcomes);
+        if matches!(outcomes, Some(BulkOutcomes::Refused { code: ErrorCode::Expired, .. }))
+            && !self.has_fetched_witness
+        {
+            self.has_fetched_witness = true;
+            self.witness = fetch_witness(client, self.server_index).await;
+        }
+        Ok(frame)
+    }
+}
+
+async fn fetch_witness(client: &FederationClient, index: usize) -> Option<ExpiryWitness> {
+    let replies =
+        futures::future::try_join(client.fetch_status(index), client.fetch_checkpoint(index));
+    let (status, (log_size, _)) = replies.await.ok()?;
+    let server_index = status.body.server_index;
+    let is_member = client.get_federation().committee.contains(server_index);
+    is_member.then_some(ExpiryWitness { server_index, log_size })
+}

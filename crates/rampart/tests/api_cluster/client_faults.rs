@@ -1,0 +1,327 @@
+//! The client library and commands against frozen, slow and lying servers.
+//!
+//! Most clients here have no reply timeout, so a test passes only if the client does not wait for one.
+
+use crate::mock_server::{build_reply, start_frozen_server, start_mock_server};
+use crate::support::command::run_rampart;
+use crate::{TIMEOUT, TestCluster, get_saved_entry};
+use rampart_client::{
+    ErrorCause, FederationClient, RetryConfig, ServerClient, SubmitOutcome, TransportConfig,
+};
+use rampart_types::api::{
+    BulkFrame, BulkOutcomes, ErrorCode, JsonEvent, Label, MAX_BULK_EVENT_COUNT, ServerState,
+};
+use rampart_types::{Day, Event, Position, encode};
+use serde_json::{Value, json};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, process::Command, sync::Arc, thread};
+use tokio::time::timeout;
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+
+fn connect_server(url: &str, reply_timeout: Duration) -> ServerClient {
+    ServerClient::with_config(url, &TransportConfig { reply_timeout, ..Default::default() })
+        .unwrap()
+}
+
+fn connect_without_timeouts(
+    cluster: &TestCluster,
+    urls: &[String],
+    attempt_timeout: Duration,
+) -> FederationClient {
+    let servers = urls.iter().map(|url| connect_server(url, Duration::MAX)).collect();
+    let config =
+        RetryConfig { submit_timeout: Duration::MAX, attempt_timeout, ..Default::default() };
+    FederationClient::with_config(Arc::new(cluster.create_verifier()), servers, config).unwrap()
+}
+
+/// Returns a bulk reply with one `expired` frame for each of `event_count` events.
+fn build_expired_reply(event_count: u16) -> Vec<u8> {
+    let label = Label { committed_position: Position(9), day: Day(0), state: ServerState::Current };
+    let encode_frame = |index| {
+        let outcomes =
+            BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes: vec![index] };
+        BulkFrame { label, outcomes }.encode()
+    };
+    build_reply(200, "current", &(0..event_count).flat_map(encode_frame).collect::<Vec<_>>())
+}
+
+/// Returns JSON that serves as both the status and the checkpoint of server 0.
+async fn fetch_status_with_certificate(cluster: &TestCluster) -> Value {
+    let server = connect_server(&cluster.get_url(0), TIMEOUT);
+    let mut reply = json!(server.get_status().await.unwrap());
+    reply["certificate"] = json!(server.get_checkpoint().await.unwrap().body);
+    reply
+}
+
+fn start_expiry_liar(mut status: Value, server_index: u16) -> String {
+    status["server_index"] = server_index.into();
+    start_mock_server(move |request| match request.starts_with("POST") {
+        true => Some(build_expired_reply(1)),
+        false => Some(build_reply(200, "current", status.to_string().as_bytes())),
+    })
+}
+
+/// Starts a cluster whose log has one event, which has `expiry_position` 1.
+async fn start_cluster_with_event(server_count: usize) -> (TestCluster, Event) {
+    let cluster = TestCluster::start(server_count, 1);
+    let event = cluster.sign_event(u64::MAX, 1, b"");
+    cluster.save_events(std::slice::from_ref(&event)).await;
+    cluster.wait_for_position(0, Position(1)).await;
+    (cluster, event)
+}
+
+#[tokio::test]
+async fn f_faulty_servers_block_neither_submissions_nor_the_feed_in_any_order() {
+    let (cluster, _) = start_cluster_with_event(7).await;
+    let liar =
+        start_mock_server(|request| request.starts_with("POST").then(|| build_expired_reply(10)));
+    let faulty_urls = [start_frozen_server(), liar];
+    let run_case = async |case_index: usize| {
+        let mut urls =
+            vec![faulty_urls[case_index % 2].clone(), faulty_urls[1 - case_index % 2].clone()];
+        urls.insert(case_index / 2, cluster.get_url(0));
+        let client = connect_without_timeouts(&cluster, &urls, SHORT_TIMEOUT);
+        let mut feed = client.follow_feed(Position(1));
+        let first_nonce = 10 * case_index as u64;
+        let outcomes = client.submit_bulk(&cluster.sign_votes(first_nonce..first_nonce + 10)).await;
+        assert!(outcomes.iter().all(|outcome| matches!(outcome, SubmitOutcome::Saved(_))));
+        let mut positions = Vec::new();
+        while positions.len() < 61 {
+            if let Ok(entries) = timeout(Duration::from_millis(20), feed.read_entries()).await {
+                positions.extend(entries.unwrap().iter().map(|entry| entry.position.0));
+            }
+        }
+        assert_eq!(positions, (1..=61).collect::<Vec<_>>());
+    };
+    timeout(TIMEOUT, futures::future::join_all((0..6).map(run_case))).await.unwrap();
+
+    // After one cancelled call, the next needs no attempt timeout, and the healthy server is preferred.
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&request_count);
+    let counting_url = start_mock_server(move |_| {
+        counter.fetch_add(1, Ordering::SeqCst);
+        None
+    });
+    let urls = [start_frozen_server(), counting_url, cluster.get_url(0)];
+    let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
+    assert!(timeout(SHORT_TIMEOUT, client.submit(&cluster.sign_vote(100))).await.is_err());
+    for nonce in 100..103 {
+        get_saved_entry(&timeout(TIMEOUT, client.submit(&cluster.sign_vote(nonce))).await.unwrap());
+    }
+    assert!(request_count.load(Ordering::SeqCst) <= 1);
+}
+
+#[tokio::test]
+async fn feed_passes_a_trickling_server_and_shrinks_pages_that_time_out() {
+    let (cluster, _) = start_cluster_with_event(1).await;
+    cluster.save_events(&cluster.sign_votes(0..39)).await;
+    let (server, mut pages) = (connect_server(&cluster.get_url(0), TIMEOUT), Vec::new());
+    for position in 1..=40 {
+        let page = server.get_page(Position(position), 1, Duration::ZERO).await.unwrap().body;
+        pages.push(build_reply(200, "current", &encode(&page)));
+    }
+    let first_page = pages[0].clone();
+    let trickling_url = start_mock_server(move |request| {
+        thread::sleep(Duration::from_millis(700));
+        let position: usize = request.split(['=', '&']).nth(1)?.parse().ok()?;
+        pages.get(position - 1).cloned()
+    });
+    let client = connect_without_timeouts(&cluster, &[trickling_url, cluster.get_url(0)], TIMEOUT);
+    let (mut feed, mut read_count) = (client.follow_feed(Position(1)), 0);
+    while feed.get_next_position() <= Position(40) {
+        feed.read_entries().await.unwrap();
+        read_count += 1;
+    }
+    assert!(read_count < 40, "every entry came from the trickling server");
+
+    let slow_url =
+        start_mock_server(move |request| request.contains("&limit=8&").then(|| first_page.clone()));
+    let servers = vec![connect_server(&slow_url, SHORT_TIMEOUT)];
+    let client = FederationClient::with_config(
+        Arc::new(cluster.create_verifier()),
+        servers,
+        RetryConfig::default(),
+    );
+    let mut feed = client.unwrap().follow_feed(Position(1));
+    assert!(matches!(
+        feed.read_entries().await.unwrap_err().get_cause(),
+        Some(ErrorCause::Timeout)
+    ));
+    assert_eq!(feed.read_entries().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn position_comes_from_a_slow_honest_server_and_never_from_a_lagging_one_alone() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let old_reply = fetch_status_with_certificate(&cluster).await.to_string();
+    cluster.save_events(&cluster.sign_votes(0..1)).await;
+    cluster.wait_for_position(0, Position(2)).await;
+    let new_reply = fetch_status_with_certificate(&cluster).await.to_string();
+    let start_server = |reply: String, state, delay| {
+        start_mock_server(move |_| {
+            thread::sleep(delay);
+            Some(build_reply(200, state, reply.as_bytes()))
+        })
+    };
+    let urls = [
+        start_server(new_reply, "current", Duration::from_millis(1500)),
+        start_server(old_reply.clone(), "current", Duration::ZERO),
+    ];
+    let client = connect_without_timeouts(&cluster, &urls, SHORT_TIMEOUT);
+    assert_eq!(client.fetch_current_position().await.unwrap(), Position(2));
+
+    let urls = [start_server(old_reply, "catching_up", Duration::ZERO)];
+    let client = connect_without_timeouts(&cluster, &urls, SHORT_TIMEOUT);
+    assert_eq!(client.fetch_certified_position().await.unwrap(), Position(1));
+    let error = client.fetch_expiry_position().await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Unavailable));
+}
+
+#[tokio::test]
+async fn expiry_needs_a_certificate_valid_server_indexes_and_no_receipt() {
+    let (cluster, saved_event) = start_cluster_with_event(4).await;
+    let status = fetch_status_with_certificate(&cluster).await;
+    let [liar, alias, non_member] =
+        [2, 3, 999].map(|index| start_expiry_liar(status.clone(), index));
+    let submit = async |urls: &[String], event: &Event| {
+        connect_without_timeouts(&cluster, urls, TIMEOUT).submit(event).await
+    };
+    let urls = [liar.clone(), alias, cluster.get_url(0)];
+    assert_eq!(get_saved_entry(&submit(&urls, &saved_event).await).position, Position(1));
+    let outcome = submit(&urls[..2], &cluster.sign_vote(0)).await;
+    assert!(matches!(outcome, SubmitOutcome::Refused(_)), "{outcome:?}");
+    let outcome = submit(&[liar.clone(), non_member], &saved_event).await;
+    assert!(matches!(outcome, SubmitOutcome::Refused(_)), "{outcome:?}");
+
+    let event_json = json!(JsonEvent::from(&saved_event)).to_string();
+    fs::write(cluster.get_directory().join("event.json"), event_json).unwrap();
+    let arguments =
+        format!("submit --server {liar} --genesis genesis.json --event event.json --json");
+    assert_eq!(
+        run_rampart(cluster.get_directory(), &arguments).expect_json(3)["code"],
+        "unavailable"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue client-03")]
+async fn liar_with_two_urls_cannot_prove_an_expiry_without_an_honest_reply() {
+    let (cluster, saved_event) = start_cluster_with_event(4).await;
+    let status = fetch_status_with_certificate(&cluster).await;
+    let urls = [2, 3].map(|index| start_expiry_liar(status.clone(), index));
+    let outcome = connect_without_timeouts(&cluster, &urls, TIMEOUT).submit(&saved_event).await;
+    assert!(
+        !matches!(outcome, SubmitOutcome::Expired),
+        "known issue client-03: one server proves the expiry of a saved event"
+    );
+}
+
+/// Tests the mechanism: a request that was too large for the uplink is sent again at the same size.
+#[tokio::test]
+#[should_panic(expected = "known issue clients/17")]
+async fn bulk_request_shrinks_after_a_timeout() {
+    let cluster = TestCluster::start(1, 1);
+    let event_count = MAX_BULK_EVENT_COUNT as u64;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let receiver = thread::spawn(move || {
+        [(); 2].map(|()| {
+            let (mut stream, _) = listener.accept().unwrap();
+            std::io::copy(&mut stream, &mut std::io::sink()).unwrap()
+        })
+    });
+    let config = RetryConfig {
+        submit_timeout: Duration::MAX,
+        attempt_timeout: SHORT_TIMEOUT,
+        ..Default::default()
+    };
+    let servers = vec![connect_server(&url, Duration::from_secs(1))];
+    let client =
+        FederationClient::with_config(Arc::new(cluster.create_verifier()), servers, config)
+            .unwrap();
+    let events = cluster.sign_votes(0..event_count);
+    while !receiver.is_finished() {
+        let _ = timeout(Duration::from_secs(3), client.submit_bulk(&events)).await;
+    }
+    let [first_bytes, second_bytes] = receiver.join().unwrap();
+    assert!(
+        second_bytes < first_bytes,
+        "known issue clients/17: the retry has {second_bytes} bytes after {first_bytes} timed out"
+    );
+}
+
+#[tokio::test]
+async fn oversized_replies_fail_without_being_read_to_the_end() {
+    for status in [200, 503] {
+        // The body has the length of a frame that never ends.
+        let mut reply = build_reply(status, "current", &[0, 0, 64, 0].repeat(1 << 18));
+        reply.pop();
+        let server = connect_server(&start_mock_server(move |_| Some(reply.clone())), TIMEOUT);
+        let read_frame =
+            async { server.submit_bulk(&[], Duration::ZERO).await?.read_frame().await };
+        for error in [server.get_checkpoint().await.unwrap_err(), read_frame.await.unwrap_err()] {
+            assert!(error.to_string().contains("exceeds"), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn silence_of_a_stream_is_an_error_for_a_reader_that_cancels() {
+    let mut reply = build_reply(200, "current", b" ");
+    reply.pop();
+    let server =
+        connect_server(&start_mock_server(move |_| Some(reply.clone())), Duration::from_secs(2));
+    let mut stream = server.stream_entries(Position(1)).await.unwrap();
+    for _ in 0..100 {
+        if let Ok(result) = timeout(SHORT_TIMEOUT, stream.read_message()).await {
+            return assert!(matches!(result.unwrap_err().get_cause(), Some(ErrorCause::Timeout)));
+        }
+    }
+    panic!("100 cancelled reads reported no timeout");
+}
+
+#[tokio::test]
+async fn tls_handshake_gets_the_connect_timeout_for_each_round_trip() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = TransportConfig {
+        connect_timeout: SHORT_TIMEOUT,
+        reply_timeout: SHORT_TIMEOUT,
+        ..Default::default()
+    };
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    let (server, start_time) = (ServerClient::with_config(&url, &config).unwrap(), Instant::now());
+    server.get_status().await.unwrap_err();
+    assert!(start_time.elapsed() >= 5 * SHORT_TIMEOUT);
+}
+
+#[test]
+fn commands_escape_untrusted_text_and_keep_their_exit_codes_and_timeout() {
+    let cluster = TestCluster::start(1, 1);
+    let run = |arguments: &str| run_rampart(cluster.get_directory(), arguments);
+    run("keygen --output a.key").expect_success();
+    let text = "\r\u{1b}[2K\nValid";
+    let error = json!({ "code": "unavailable", "message": text }).to_string();
+    let url = start_mock_server(move |_| Some(build_reply(503, "current", error.as_bytes())));
+    let escaped_text = r"\r\u{1b}[2K\nValid";
+    run(&format!("status --server {url}")).expect_failure(1, escaped_text);
+    run(&format!("submit --server {url} --key a.key --kind vote")).expect_failure(3, escaped_text);
+    fs::write(cluster.get_directory().join("forged.json"), json!({ text: 1 }).to_string()).unwrap();
+    run("verify --genesis genesis.json forged.json").expect_failure(1, escaped_text);
+
+    let arguments = format!(
+        "submit --server {} --key a.key --kind vote --timeout-seconds 1",
+        start_frozen_server()
+    );
+    run(&arguments).expect_failure(3, "within --timeout-seconds");
+
+    let (reader, closed_pipe) = std::io::pipe().unwrap();
+    drop(reader);
+    let output = Command::new(env!("CARGO_BIN_EXE_rampart"))
+        .args(["submit", "--server", &cluster.get_url(0), "--key", "a.key", "--kind", "vote"])
+        .current_dir(cluster.get_directory())
+        .stderr(closed_pipe)
+        .output();
+    assert_eq!(output.unwrap().status.code(), Some(0));
+}

@@ -1,0 +1,42 @@
+//! HTTP servers with scripted replies.
+
+use std::io::{BufRead, BufReader, Write};
+use std::{net::TcpListener, sync::Arc, thread};
+
+/// Starts a server that sends what `respond` returns for each request line, or nothing for `None`.
+/// A connection stays open until the client closes it.
+pub fn start_mock_server(
+    respond: impl Fn(&str) -> Option<Vec<u8>> + Send + Sync + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, respond) = (format!("http://{}", listener.local_addr().unwrap()), Arc::new(respond));
+    thread::spawn(move || {
+        for mut stream in listener.incoming().map_while(Result::ok) {
+            let respond = Arc::clone(&respond);
+            thread::spawn(move || {
+                let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let request_line = lines.next().unwrap_or_default();
+                lines.find(String::is_empty);
+                // The client may leave early, which is its decision.
+                let _ = stream.write_all(&respond(&request_line).unwrap_or_default());
+                let _ = std::io::copy(&mut stream, &mut std::io::sink());
+            });
+        }
+    });
+    url
+}
+
+/// Starts a server that accepts connections and never answers.
+pub fn start_frozen_server() -> String {
+    start_mock_server(|_| None)
+}
+
+/// Returns an HTTP reply with a valid label.
+pub fn build_reply(status: u16, state: &str, body: &[u8]) -> Vec<u8> {
+    let head = format!(
+        "HTTP/1.1 {status} Mock\r\nRampart-Position: 9\r\nRampart-Day: 0\r\nRampart-State: {state}\r\n\
+         Connection: close\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    [head.as_bytes(), body].concat()
+}
