@@ -9,7 +9,7 @@ use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
 use rampart_types::ServerIndex;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
@@ -216,8 +216,13 @@ impl DialTarget for Dialler {
         Ok(addresses)
     }
 
-    async fn attempt_link(&self, addresses: Vec<SocketAddr>) -> Result<Self::Link, HandshakeError> {
+    async fn attempt_link(
+        &self,
+        addresses: Vec<SocketAddr>,
+        is_connected: Arc<AtomicBool>,
+    ) -> Result<Self::Link, HandshakeError> {
         let socket = TcpStream::connect(&addresses[..]).await?;
+        is_connected.store(true, Relaxed);
         let link = self.connector.establish_link(socket, Some(self.peer)).await?;
         self.address_offset.fetch_sub(1, Relaxed);
         Ok(link)

@@ -5,6 +5,7 @@ use crate::PeerAddress;
 use crate::pool::{Priority, WorkerPool};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, pin::pin, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -14,8 +15,12 @@ pub(super) trait DialTarget {
 
     /// Returns the addresses for the next attempt, in the order in which to try them.
     async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>>;
-    /// Connects and authenticates, with at most one open socket.
-    async fn attempt_link(&self, addresses: Vec<SocketAddr>) -> Result<Self::Link, HandshakeError>;
+    /// Connects, sets `is_connected` and authenticates, with at most one open socket.
+    async fn attempt_link(
+        &self,
+        addresses: Vec<SocketAddr>,
+        is_connected: Arc<AtomicBool>,
+    ) -> Result<Self::Link, HandshakeError>;
     /// Returns whether further attempts are needed.
     fn needs_link(&self) -> bool;
     /// Returns how much longer an attempt that has timed out may continue, if it may.
@@ -33,8 +38,10 @@ pub(super) async fn dial_peer<T: DialTarget>(
     attempt_timeout: Duration,
 ) -> Result<Option<T::Link>, HandshakeError> {
     let mut extended_attempt = pin!(Fuse::terminated());
+    let mut is_extended_connected = Arc::<AtomicBool>::default();
     while target.needs_link() {
-        let mut attempt = Box::pin(target.attempt_link(target.resolve_addresses().await?));
+        let (addresses, is_connected) = (target.resolve_addresses().await?, Arc::default());
+        let mut attempt = Box::pin(target.attempt_link(addresses, Arc::clone(&is_connected)));
         let mut deadline = pin!(tokio::time::sleep(attempt_timeout));
         loop {
             futures::select_biased! {
@@ -47,10 +54,13 @@ pub(super) async fn dial_peer<T: DialTarget>(
                 () = deadline.as_mut().fuse() => break,
             }
         }
-        if extended_attempt.is_terminated()
+        // An attempt at a dead address must not keep a slow handshake from its extension.
+        let is_further = is_connected.load(Relaxed) && !is_extended_connected.load(Relaxed);
+        if (extended_attempt.is_terminated() || is_further)
             && let Some(extension) = target.get_extension()
         {
             extended_attempt.set(timeout(extension, attempt).fuse());
+            is_extended_connected = is_connected;
         }
     }
     Ok(None)
@@ -90,12 +100,21 @@ mod tests {
         /// Each open attempt holds a clone.
         socket: Arc<()>,
         lookup_count: Cell<u32>,
+        /// Whether the first attempt, and every second one, goes to an address that drops packets.
+        has_dead_address: bool,
     }
 
     impl ModelPath {
         fn new(outage: Duration, duration: Duration) -> Self {
             let (extension, healed_at) = (Cell::new(2 * ATTEMPT_TIMEOUT), Instant::now() + outage);
-            Self { healed_at, duration, extension, socket: Arc::new(()), lookup_count: 0.into() }
+            Self {
+                healed_at,
+                duration,
+                extension,
+                socket: Arc::new(()),
+                lookup_count: 0.into(),
+                has_dead_address: false,
+            }
         }
     }
 
@@ -107,9 +126,17 @@ mod tests {
             Ok(Vec::new())
         }
 
-        async fn attempt_link(&self, _: Vec<SocketAddr>) -> Result<(), HandshakeError> {
+        async fn attempt_link(
+            &self,
+            _: Vec<SocketAddr>,
+            is_connected: Arc<AtomicBool>,
+        ) -> Result<(), HandshakeError> {
             let _socket = self.socket.clone();
             assert!(Arc::strong_count(&self.socket) <= 3, "more than two attempts are open");
+            if self.has_dead_address && self.lookup_count.get() % 2 == 1 {
+                std::future::pending().await
+            }
+            is_connected.store(true, Relaxed);
             if Instant::now() < self.healed_at {
                 std::future::pending().await
             }
@@ -151,6 +178,14 @@ mod tests {
         let result = timeout(Duration::from_secs(60), resolve_address(&resolver, &address)).await;
         name_server.close();
         assert!(result.unwrap().unwrap()[0].ip().is_loopback());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_handshake_completes_beside_a_dead_address() {
+        let path = ModelPath::new(Duration::ZERO, Duration::from_secs(7));
+        let path = ModelPath { has_dead_address: true, ..path };
+        let result = timeout(Duration::from_secs(12), dial_peer(&path, ATTEMPT_TIMEOUT)).await;
+        assert!(result.unwrap().unwrap().is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use rampart_core::consensus::{CommitReplay, DagExcerpt};
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::WalContents;
 use rampart_server::{EpochState, Home, PlanSummary};
-use rampart_storage::{LogStore, Wal};
+use rampart_storage::{LogStore, Wal, atomic_file::replace_file};
 use rampart_types::{
     CertifiedState, Checkpoint, CommitCertificate, Epoch, Federation, Position, Round,
 };
@@ -145,6 +145,10 @@ impl Participant {
 
     /// Durably stores what reproduces `plan`, and ends all signing in earlier epochs.
     pub fn store_signed_plan(&mut self, plan: &Plan) -> Result<()> {
+        let marker_path = self.get_signer_marker_path();
+        let epoch = plan.checkpoint.commit_index.get_epoch();
+        replace_file(&marker_path, epoch.to_string().as_bytes())
+            .with_context(|| format!("cannot write {}", marker_path.display()))?;
         write_file(&get_signed_plan_path(&self.home), &self.context.federation, plan)?;
         self.epochs.signed_plan = Some(summarize_plan(plan));
         self.write_epochs()
@@ -154,13 +158,21 @@ impl Participant {
     /// server refuses to start until the step is repeated.
     pub fn enter_epoch(&mut self, epoch: Epoch) -> Result<()> {
         if self.epochs.epoch < epoch {
-            // A signer that enters only now has signed no vertex in `epoch`, whatever it has lost.
-            let has_signed = self.epochs.signed_plan.is_some_and(|plan| plan.epoch >= epoch);
+            // A `data/` that was present at the signing and enters only now has signed no vertex in
+            // `epoch`, whatever it lost before. The files outside `data/` may be restored ones.
+            let marker = std::fs::read_to_string(self.get_signer_marker_path()).ok();
+            let signed_epoch = marker.and_then(|text| text.parse().ok()).map(Epoch);
+            let has_signed = signed_epoch >= Some(epoch);
             self.wal_contents = self.wal.start_epoch(epoch, self.is_recovering() && !has_signed)?;
         }
         let signed_plan = self.epochs.signed_plan.filter(|plan| plan.epoch > epoch);
         self.epochs = EpochState { epoch, signed_plan, followed_epoch: None };
         self.write_epochs()
+    }
+
+    /// Returns the path of the file that holds the last epoch whose plan this `data/` has signed.
+    fn get_signer_marker_path(&self) -> PathBuf {
+        self.home.get_data_directory().join("signed-epoch")
     }
 
     pub fn write_epochs(&self) -> Result<()> {

@@ -323,3 +323,21 @@ fn a_plan_skips_many_epochs_only_on_demand() {
     federation.run_steps(FINISH, 16, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
+
+#[test]
+fn an_empty_disk_beside_files_from_before_finish_does_not_pass_for_intact() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &ALL_SERVERS);
+    let home = federation.homes[1].clone();
+    let backup = fs::read(home.get_epoch_path()).unwrap();
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.wipe(1);
+    fs::write(home.get_epoch_path(), backup).unwrap();
+    federation.run_steps(FINISH, 0, &[1]);
+    let (secrets, config) = (home.read_secrets().unwrap(), home.read_config().unwrap());
+    let storage = home.open_storage(&home.read_federation().unwrap(), &secrets, &config).unwrap();
+    assert!(storage.wal_contents.get_signing_state().1, "the server must recover before it signs");
+}
