@@ -1,4 +1,4 @@
-# history/02: a restart renewed every account's burst
+# history/02: a restart renewed every account's burst (open)
 
 **Found by** an independent check of clients' histories, by a model.
 
@@ -6,14 +6,12 @@
 
 **Cause.** The buckets started full, and blocks counted only while the server was `current`.
 
-**Fix.** A process assumes at its start that every burst is used up, as far as the log's size allows, except for one event. Blocks of a later catch-up
-count from the last time at which the server was `current`. What the log shows of an account also shortens the burst of local admissions, and its
-excess is no longer capped at 256 MiB.
+**Partial fix.** Blocks of a catch-up count from the last time at which the server was `current`. What the log shows of an account also shortens the
+burst of local admissions, and its excess is no longer capped at 256 MiB. A process assumes at its start that the young accounts' burst is used up.
+
+**Failed and undone.** Assuming the same of every account made the case hold, but refused unused accounts for 262 s after each restart (fix-api-02), which is worse.
+The next thing to try is to store the accounts that have a debt.
 
 **Rejected.** Reading the log's tail: entries have no time, and 262 s are 1.8 GB at the peak.
 
-**Tests.** `a_restart_renews_no_burst`, `a_sample_after_a_restart_costs_only_its_own_size` and
-`entries_of_a_catch_up_count_with_the_refill_of_the_absence`. In the case each restart now admits one event instead of 64.
-
-**Cost.** For 262 s after a start, an account's burst on that server is smaller. An excess beyond the burst is still forgotten, so the account resumes
-at its rate there.
+**Tests.** `entries_of_a_catch_up_count_with_the_refill_of_the_absence`; expected to fail: `a_restart_renews_no_burst`.

@@ -14,3 +14,5 @@ events again. For that reason an aged account's duplicates stay bounded only by 
 `a_server_that_orders_events_again_cannot_close_the_quota_of_their_account`. In the case the disk grows by 195 kB/s instead of 1,983.
 
 **Cost.** A young account's event that two servers order counts twice toward the shared quota. Not measured.
+
+**Partly undone.** Duplicates of saved events count toward no quota again, because honest retries closed the quota (fix-api-01). That remainder is api/15.

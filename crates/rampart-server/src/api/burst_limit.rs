@@ -51,6 +51,16 @@ mod tests {
         assert_eq!(count_admitted(Admission::Open, 900), 3);
     }
 
+    /// The admission limit of an idle server is half a second of its initial rate.
+    #[test]
+    #[should_panic(expected = "known issue fix-api-03")]
+    fn an_idle_server_admits_a_burst_of_two_seconds() {
+        const BYTES_PER_SECOND: usize = 1_000_000;
+        let mut limit = BurstLimit::default();
+        limit.add_bytes(2 * BYTES_PER_SECOND);
+        assert!(limit.has_room(BYTES_PER_SECOND / 2), "known issue fix-api-03: it is refused");
+    }
+
     /// Admission calls `has_room` once for each request, and then adds all of its events.
     #[test]
     #[should_panic(expected = "known issue api/14")]

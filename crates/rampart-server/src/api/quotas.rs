@@ -253,10 +253,9 @@ impl Quotas {
         Ok(())
     }
 
-    /// Assumes that any account may just have added the `byte_count` bytes of a log whose growth this
-    /// process has not watched. Otherwise each restart would renew all bursts.
+    /// Assumes that young accounts may just have added the `byte_count` bytes of a log whose growth
+    /// this process has not watched. Otherwise each restart would renew their burst.
     fn assume_used(&mut self, byte_count: usize, now: Timestamp) {
-        self.unused_account_quota.quota.assume_used(byte_count, now);
         self.young.iter_mut().for_each(|quota| quota.shared.assume_used(byte_count, now));
     }
 
@@ -269,12 +268,11 @@ impl Quotas {
         now: Timestamp,
     ) {
         let get_debt = |bucket: &TokenBucket| usize::MAX - bucket.get_balance(usize::MAX, now);
-        let assumed_debt = get_debt(&self.unused_account_quota.quota.logged);
         let AccountQuota { quota, sustained } = self.get_account_quota(event, now);
         // Only the account's own signatures cause this excess, so it needs no limit.
         quota.logged.spend(byte_count, ordered_at);
         // What other servers have admitted also shortens the burst of this one.
-        let logged_debt = get_debt(&quota.logged).saturating_sub(assumed_debt);
+        let logged_debt = get_debt(&quota.logged);
         spend_up_to(&mut quota.admitted, logged_debt, logged_debt, now);
         if age == AccountAge::Aged {
             spend_up_to(sustained, byte_count, 2 * MIN_BURST_BYTES, ordered_at);

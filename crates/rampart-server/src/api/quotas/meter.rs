@@ -1,8 +1,8 @@
 //! Counts samples of the ordered events against the quotas.
 //!
-//! An event that is ordered without a position, as a duplicate or after its expiry, uses capacity
-//! too. It counts toward the quota of young accounts. It counts toward its own account only if it
-//! is not in the log, and only once, because a Byzantine server can order any event again.
+//! An event that is ordered after its expiry uses capacity too, and counts. It counts toward its own
+//! account only once, because a Byzantine server can order any event again. A duplicate of a saved
+//! event counts toward no quota, because an honest retry causes one.
 
 use super::{AccountAge, Quotas};
 use crate::api::Api;
@@ -89,7 +89,10 @@ impl Sample {
         ordered_at: Timestamp,
         now: Timestamp,
     ) {
-        if self.account_bytes > 0 && (self.has_position || !is_saved) {
+        if is_saved && !self.has_position {
+            return;
+        }
+        if self.account_bytes > 0 {
             quotas.count_for_account((&self.event, age), self.account_bytes, ordered_at, now);
         }
         if age == AccountAge::Young {
