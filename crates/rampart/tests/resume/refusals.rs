@@ -198,6 +198,9 @@ fn a_corrupt_signed_plan_blocks_no_step_and_still_binds_its_server() {
     federation.run_steps(EXPORT, 1, &[0, 1, 2]);
     federation.expect_refusal(PLAN, 1, 0, "the plan of epoch 1 with entries up to position 1");
     federation.run_steps(FINISH, 0, &[0, 1, 2]);
+    // The wiped servers cannot know whether they have signed in epoch 1.
+    assert!(!federation.try_save_events(&ALL_SERVERS, 1));
+    federation.resume(2, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
 
