@@ -4,10 +4,11 @@ use super::{connection::ConnectionArguments, keygen::read_key_file, sign::build_
 use crate::{
     files::read_json,
     output::{Output, describe_entry, print_diagnostic, print_line},
+    signal::ShutdownSignals,
 };
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, FederationClient, RetryConfig, SubmitOutcome};
+use rampart_client::{ClientError, FederationClient, Refusal, RetryConfig, SubmitOutcome};
 use rampart_types::{
     Event, EventError, EventKind,
     api::{ErrorCode, FieldError, JsonEvent},
@@ -51,7 +52,9 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
             return report_refusal(output, code, error);
         }
     };
-    match client.submit(&event).await {
+    let outcome = ShutdownSignals::install()?.run_until_signal(client.submit(&event)).await;
+    let interruption = Refusal { code: None, message: "a signal interrupted the wait".into() };
+    match outcome.unwrap_or(SubmitOutcome::Unknown(interruption)) {
         SubmitOutcome::Saved(saved) => {
             let receipt = saved.build_receipt();
             output.print_result(&receipt, serde_json::to_string_pretty(&receipt)?)?;

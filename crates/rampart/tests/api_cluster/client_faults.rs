@@ -3,7 +3,7 @@
 //! Most clients here have no reply timeout, so a test passes only if the client does not wait for one.
 
 use crate::mock_server::{build_reply, start_frozen_server, start_mock_server};
-use crate::support::command::run_rampart;
+use crate::support::command::{RunningCommand, run_rampart};
 use crate::{TIMEOUT, TestCluster, get_saved_entry};
 use rampart_client::{
     ErrorCause, FederationClient, RetryConfig, ServerClient, SubmitOutcome, TransportConfig,
@@ -13,6 +13,8 @@ use rampart_types::api::{
 };
 use rampart_types::{Day, Event, Position, encode};
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, process::Command, sync::Arc, thread};
@@ -227,23 +229,27 @@ async fn bulk_request_shrinks_after_a_timeout() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let receiver = thread::spawn(move || {
-        [(); 2].map(|()| {
-            let (mut stream, _) = listener.accept().unwrap();
-            std::io::copy(&mut stream, &mut std::io::sink()).unwrap()
-        })
+        let read_content_length = |stream: TcpStream| {
+            let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let length = lines.find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let _ = std::io::copy(&mut &stream, &mut std::io::sink());
+            length
+        };
+        let mut lengths = listener.incoming().map_while(Result::ok).filter_map(read_content_length);
+        [(); 2].map(|()| -> usize { lengths.next().unwrap() })
     });
     let config = RetryConfig {
         submit_timeout: Duration::MAX,
         attempt_timeout: SHORT_TIMEOUT,
         ..Default::default()
     };
-    let servers = vec![connect_server(&url, Duration::from_secs(1))];
+    let servers = vec![connect_server(&url, SHORT_TIMEOUT)];
     let client =
         FederationClient::with_config(Arc::new(cluster.create_verifier()), servers, config)
             .unwrap();
     let events = cluster.sign_votes(0..event_count);
     while !receiver.is_finished() {
-        let _ = timeout(Duration::from_secs(3), client.submit_bulk(&events)).await;
+        let _ = timeout(Duration::from_secs(2), client.submit_bulk(&events)).await;
     }
     let [first_bytes, second_bytes] = receiver.join().unwrap();
     assert!(
@@ -315,6 +321,18 @@ fn commands_escape_untrusted_text_and_keep_their_exit_codes_and_timeout() {
         start_frozen_server()
     );
     run(&arguments).expect_failure(3, "within --timeout-seconds");
+
+    let event = json!(JsonEvent::from(&cluster.sign_vote(0)));
+    fs::write(cluster.get_directory().join("event.json"), event.to_string()).unwrap();
+    let (sender, requests) = std::sync::mpsc::channel();
+    let url = start_mock_server(move |_| sender.send(()).ok().and(None));
+    let arguments = format!(
+        "submit --server {url} --genesis genesis.json --event event.json --timeout-seconds 86400 --json"
+    );
+    let mut command = RunningCommand::start(cluster.get_directory(), &arguments);
+    requests.recv_timeout(TIMEOUT).unwrap();
+    command.send_signal(rustix::process::Signal::INT);
+    assert_eq!(command.wait_for_result().expect_json(4)["event"], event);
 
     let (reader, closed_pipe) = std::io::pipe().unwrap();
     drop(reader);
