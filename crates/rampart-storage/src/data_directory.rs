@@ -5,7 +5,7 @@ use crate::{
     checksum::{append_checksum, compute_file_seed, read_file, strip_checksum, write_file},
     log::{LogOptions, recover_log},
     payload_store::PayloadStore,
-    unreadable_pages::ZeroFillDisk,
+    unreadable_pages::{PAGE_BYTES, ZeroFillDisk},
 };
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::WalContents;
@@ -147,6 +147,17 @@ pub fn open_log_read_only(
     };
     let log = recover_log(disk, options, &mut |cause| Err(OpenError::DamagedLog(cause)))?;
     Ok(log.create_reader())
+}
+
+/// Distinguishes an outage of the device from damaged pages: fails unless an uncached read of the
+/// format file succeeds, which [`open_storage`] has verified or rewritten.
+pub(crate) fn check_disk_readable(disk: &dyn Disk) -> io::Result<()> {
+    let file = disk.open_file_read_only(FORMAT_FILE_NAME)?;
+    file.evict_cache(0..PAGE_BYTES as u64)?;
+    match strip_checksum(&file.read_at(0, PAGE_BYTES)?, compute_file_seed(FORMAT_FILE_NAME)) {
+        Some(_) => Ok(()),
+        None => Err(io::Error::other("reads of the data directory fail, also of the file format")),
+    }
 }
 
 /// Returns `None` if the format file is missing or corrupt, and an error if it names an

@@ -1,6 +1,6 @@
 //! The file system interface that the server and the simulator share.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 /// One flat directory. Creations, renames and removals are durable only after
 /// [`Disk::sync_directory`].
@@ -27,6 +27,9 @@ pub trait Disk: Send + Sync {
 
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
+
+    /// Blocks for `delay` before a failed read is repeated. A simulated disk returns at once.
+    fn wait_before_retry(&self, _delay: Duration) {}
 }
 
 /// An open file. Writes and length changes are durable only after [`DiskFile::sync`].

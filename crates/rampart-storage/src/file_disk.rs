@@ -15,6 +15,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 /// The largest unit of the page cache. An eviction keeps one that its range covers only in part.
@@ -109,6 +110,10 @@ impl Disk for FileDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn wait_before_retry(&self, delay: Duration) {
+        std::thread::sleep(delay);
     }
 }
 

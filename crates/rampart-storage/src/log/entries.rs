@@ -138,10 +138,24 @@ impl Log {
 
     pub(super) fn read_day_record(&self, key: DayRecordKey) -> LogResult<Option<Vec<u8>>> {
         let record = read_sealed_file(&*self.disk, &format_day_record_name(key))?;
+        // The file is replaced atomically, so a corrupt one is no torn write.
+        if matches!((&record, key), (None, DayRecordKey::Halt)) && self.has_day_record_file(key)? {
+            let message = "data/halt is corrupt or unreadable, so this server may be halted; \
+                           see Halting in docs/ledger.md";
+            return Err(std::io::Error::other(message).into());
+        }
         if let (None, DayRecordKey::Proof(day)) = (&record, key) {
             *self.unreadable_proof_day.lock() = Some(day);
         }
         Ok(record)
+    }
+
+    pub(super) fn has_day_record_file(&self, key: DayRecordKey) -> LogResult<bool> {
+        match self.disk.open_file_read_only(&format_day_record_name(key)) {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(error.into()),
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use super::{
     Log, LogError, LogResult, LogTip,
     frame::{Frame, FrameHeader},
 };
+use crate::data_directory::check_disk_readable;
 use rampart_core::ledger::StoreError;
 use rampart_types::Position;
 use std::io;
@@ -12,6 +13,8 @@ use std::io;
 const MAX_CORRUPT_FRAME_COUNT: usize = 1024;
 /// A search for a frame interpolates this many times, each with one read, before it bisects.
 const MAX_INTERPOLATION_COUNT: usize = 6;
+/// A search for an intact record checks for an outage of the device at this interval of records.
+const OUTAGE_CHECK_INTERVAL: u64 = 1024;
 
 impl Log {
     /// Returns a record of the frame index. Corrupt records are rebuilt by following the frames
@@ -21,11 +24,23 @@ impl Log {
         let mut header = None;
         while header.is_none() && next_index > 0 {
             header = self.frames.read(next_index - 1)?;
+            if header.is_none()
+                && self.is_writable
+                && next_index.is_multiple_of(OUTAGE_CHECK_INTERVAL)
+            {
+                check_disk_readable(&*self.disk)?;
+            }
             next_index -= u64::from(header.is_none());
         }
         for damaged_index in next_index..=index {
             let offset = header.map_or(0, |header| header.get_end_offset());
-            let Some(recovered) = self.segments.read_header(offset)? else {
+            let mut recovered = self.segments.read_header(offset)?;
+            if recovered.is_none() && self.is_writable {
+                // An outage fails only this read. The second attempt covers one that has just ended.
+                check_disk_readable(&*self.disk)?;
+                recovered = self.segments.read_header(offset)?;
+            }
+            let Some(recovered) = recovered else {
                 let cause = format!("log offset {offset} and its index record are both corrupt");
                 return Err(self.reject_frame_index(cause));
             };

@@ -1,6 +1,6 @@
 //! Concurrent access to the synced part of the log.
 
-use super::{Log, LogResult, entries::format_day_record_name, proofs::NodeReader};
+use super::{Log, LogResult, proofs::NodeReader};
 use bytes::Bytes;
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_types::{
@@ -174,18 +174,14 @@ impl LogReader {
         Ok(self.0.read_day_end(&self.0.get_served_tip(), day)?)
     }
 
-    /// Returns a day record, or `None` if it is absent or corrupt.
+    /// Returns a day record, or `None` if it is absent or corrupt. A corrupt halt is an error.
     pub fn read_day_record(&self, key: DayRecordKey) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.0.read_day_record(key)?)
     }
 
     /// Returns whether the file of a day record exists, intact or not.
     pub(crate) fn has_day_record_file(&self, key: DayRecordKey) -> Result<bool, StoreError> {
-        match self.0.disk.open_file_read_only(&format_day_record_name(key)) {
-            Ok(_) => Ok(true),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            Err(error) => Err(StoreError::Io(error.to_string())),
-        }
+        Ok(self.0.has_day_record_file(key)?)
     }
 
     /// Returns whether the log was opened only up to a frame that is complete and corrupt. A power

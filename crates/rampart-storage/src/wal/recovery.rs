@@ -4,13 +4,21 @@ use super::{
     FILE_PREFIX, Segment, Wal, format_file_name,
     group::{GroupHeader, HEADER_BYTES, StoredGroup, scan_groups},
 };
-use crate::{Disk, payload_store::PayloadStore, unreadable_pages::PAGE_BYTES};
+use crate::{
+    Disk, data_directory::check_disk_readable, payload_store::PayloadStore,
+    unreadable_pages::PAGE_BYTES,
+};
 use rampart_core::protocol::WalContents;
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
     sync::Arc,
+    time::Duration,
 };
+
+/// The delays before the scans that follow one with unreadable pages.
+const RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_secs(1), Duration::from_secs(2), Duration::from_secs(4)];
 
 /// The contents of all files of the write-ahead log.
 #[derive(Default)]
@@ -36,7 +44,7 @@ impl Wal {
             .filter_map(|(name, length)| Some((parse_file_name(name)?, *length)))
             .collect();
         let StoredPool { file_count, groups, unreadable_offsets } =
-            read_pool(&*disk, &file_lengths, salt)?;
+            read_pool_with_retries(&*disk, &file_lengths, salt)?;
         let max_sequence = groups.last().map_or(0, |group| group.header.sequence);
         let (mut intact_groups, mut damaged_groups): (Vec<_>, Vec<_>) =
             groups.into_iter().partition(|group| group.records.is_some());
@@ -148,6 +156,32 @@ impl Wal {
         }
         Ok(())
     }
+}
+
+/// Returns the scan with the fewest unreadable pages. The caller overwrites those pages, so a
+/// transient error must not count, and an outage of the whole device is an error.
+fn read_pool_with_retries(
+    disk: &dyn Disk,
+    file_lengths: &BTreeMap<u32, u64>,
+    salt: u64,
+) -> io::Result<StoredPool> {
+    let count_unreadable_pages =
+        |pool: &StoredPool| pool.unreadable_offsets.values().map(Vec::len).sum::<usize>();
+    let mut pool = read_pool(disk, file_lengths, salt)?;
+    for delay in RETRY_DELAYS {
+        if pool.unreadable_offsets.is_empty() {
+            break;
+        }
+        tracing::warn!(?delay, "the write-ahead log has unreadable pages, and is read again");
+        disk.wait_before_retry(delay);
+        check_disk_readable(disk)?;
+        pool = std::cmp::min_by_key(
+            pool,
+            read_pool(disk, file_lengths, salt)?,
+            count_unreadable_pages,
+        );
+    }
+    Ok(pool)
 }
 
 /// A file belongs to the pool if a header counts it, or if it directly follows the pool.

@@ -13,6 +13,7 @@ mod measurement;
 mod read_errors;
 mod shared_payloads;
 mod stale_files;
+mod transient_errors;
 mod version_2;
 mod version_3;
 mod wal;

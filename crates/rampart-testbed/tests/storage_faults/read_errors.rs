@@ -6,9 +6,9 @@ use crate::{
     log_model::{LogModel, count_blocks},
     shared_payloads::create_model,
 };
-use rampart_core::ledger::{DayRecordKey, LedgerStore, StoreError};
+use rampart_core::ledger::{DayRecordKey, HaltReason, LedgerStore, StoreError};
 use rampart_storage::Disk;
-use rampart_types::{Day, Position};
+use rampart_types::{Day, Epoch, Position};
 
 #[test]
 fn unreadable_page_in_any_file_heals() {
@@ -62,6 +62,24 @@ fn unreadable_tail_of_a_failed_fsync_is_a_torn_tail() {
     assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
     assert_eq!(longer_model.append_blocks(&mut storage), longer_model.blocks.len());
     longer_model.check_intact(&open_disk(&disk).unwrap().log_reader, 5);
+}
+
+#[test]
+fn damaged_halt_record_is_an_error() {
+    let disk = create_written_disk(&LogModel::new(1));
+    let mut store = open_disk(&disk).unwrap().log_store;
+    assert_eq!(store.read_day_record(DayRecordKey::Halt).unwrap(), None);
+    for damage_index in 0..3 {
+        store.write_day_record(DayRecordKey::Halt, b"reason").unwrap();
+        assert_eq!(store.read_day_record(DayRecordKey::Halt).unwrap().unwrap(), b"reason");
+        match damage_index {
+            0 => disk.flip_bit("halt", 50),
+            1 => disk.make_unreadable("halt", 0),
+            _ => drop(disk.create_file("halt").unwrap()),
+        }
+        let error = HaltReason::read_record(&store, Epoch::default()).unwrap_err();
+        assert!(error.to_string().contains("data/halt"), "{error}");
+    }
 }
 
 #[test]
