@@ -24,9 +24,39 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// Parses a receipt. An unknown, repeated or missing field is an error.
+    /// Parses a receipt. An unknown, repeated or missing field is an error, and so is one of
+    /// another JSON type.
     pub fn from_json(text: &str) -> Result<Self, ReceiptError> {
-        serde_json::from_str(text).map_err(|error| ReceiptError::Malformed(error.to_string()))
+        let convert_error = |error: serde_json::Error| ReceiptError::Malformed(error.to_string());
+        let receipt: Self = serde_json::from_str(text).map_err(convert_error)?;
+        // Serde also accepts an array for a struct, a map for a unit variant and `null` for an
+        // absent field.
+        let input = serde_json::from_str(text).map_err(convert_error)?;
+        let canonical = serde_json::to_value(&receipt).map_err(convert_error)?;
+        if !is_same_json(&input, &canonical) {
+            let message = "a field is null or has the wrong JSON type";
+            return Err(ReceiptError::Malformed(message.to_owned()));
+        }
+        Ok(receipt)
+    }
+}
+
+/// Compares two JSON values, ignoring the case of strings, because hex may have either.
+fn is_same_json(left: &serde_json::Value, right: &serde_json::Value) -> bool {
+    use serde_json::Value;
+    match (left, right) {
+        (Value::String(left), Value::String(right)) => left.eq_ignore_ascii_case(right),
+        (Value::Array(left), Value::Array(right)) => {
+            left.len() == right.len()
+                && left.iter().zip(right).all(|(left, right)| is_same_json(left, right))
+        }
+        (Value::Object(left), Value::Object(right)) => {
+            left.len() == right.len()
+                && left.iter().all(|(name, left)| {
+                    right.get(name).is_some_and(|right| is_same_json(left, right))
+                })
+        }
+        _ => left == right,
     }
 }
 

@@ -76,6 +76,23 @@ fn receipt_vectors_verify_or_fail_with_their_reason() {
 }
 
 #[test]
+fn a_receipt_field_of_another_json_type_is_malformed() {
+    let receipt = &VECTORS[2]["valid"][2]["receipt"];
+    let quorum = &receipt["certificate"]["quorum"];
+    let absent_name = if receipt["entry"].get("event").is_some() { "day_end" } else { "event" };
+    for (parent_name, name, value) in [
+        ("entry", "kind", json!({ receipt["entry"]["kind"].as_str().unwrap(): null })),
+        ("entry", absent_name, Value::Null),
+        ("certificate", "quorum", json!([quorum["signers"], quorum["signature"]])),
+    ] {
+        let mut altered = receipt.clone();
+        altered[parent_name][name] = value;
+        let result = Receipt::from_json(&altered.to_string());
+        assert!(matches!(result, Err(ReceiptError::Malformed(_))), "{parent_name}.{name} passes");
+    }
+}
+
+#[test]
 fn altering_any_digit_of_a_receipt_invalidates_it() {
     let verifier = create_verifier();
     for vector_index in [2, 3] {

@@ -58,8 +58,9 @@ fn parse_receipt(text: &str) -> Result<Receipt, ReceiptError> {
     match serde_json::from_str(text) {
         // With a top-level `entry`, a reader could mistake that for the verified one.
         Ok(Shape { entry: None, receipt: Some(_) }) => serde_json::from_str::<ReceiptReply>(text)
-            .map(|reply| reply.receipt)
-            .map_err(|error| ReceiptError::Malformed(error.to_string())),
+            .and_then(|_| serde_json::from_str::<serde_json::Value>(text))
+            .map_err(|error| ReceiptError::Malformed(error.to_string()))
+            .and_then(|reply| Receipt::from_json(&reply["receipt"].to_string())),
         _ => Receipt::from_json(text),
     }
 }
