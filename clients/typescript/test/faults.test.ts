@@ -157,6 +157,13 @@ test("one liar with two URLs cannot prove an expiry", TEST_OPTIONS, async (conte
   assert.equal((await new Client(federation, [firstUrl!, secondUrl!, honestUrl!]).submitEvent(event, LONG_TIMEOUT)).outcome, "saved");
 });
 
+test("one liar with two URLs cannot report an expiry while no honest server replies", TEST_OPTIONS, async (context) => {
+  const urls = await startServers(context, [2, 3].map(createExpiryLiar));
+  const vote = new Account().signEvent(federation, { kind: "vote", expiryPosition: receipt.certificate.checkpoint.log_size });
+  const { outcome } = await new Client(federation, urls).submitEvent(vote, LONG_TIMEOUT);
+  assert.throws(() => assert.notEqual(outcome, "expired", "known issue client-03: server_index has no proof"), /known issue client-03/);
+});
+
 test("the timeout of a submission also ends the check of an expiry", TEST_OPTIONS, async (context) => {
   // The status arrives byte by byte for ever, so only `timeoutMs` can end the call.
   const url = await startHttpServer(context, (request, response) => {
