@@ -5,5 +5,5 @@
 - **Cause:** the fix of ledger/02 counted every ordered duplicate, against A24.
 - **Fix:** a duplicate of a saved event counts toward no quota.
 - **Test:** `duplicates_of_saved_events_leave_the_quota_of_young_accounts_open`.
-- **The first case, rerun:** API1CASE
+- **The first case, rerun:** holds, and so does that of ledger/02.
 - **Cost:** api/15 now applies to young accounts too.

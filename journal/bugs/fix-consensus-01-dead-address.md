@@ -5,5 +5,5 @@
 - **Cause:** a regression of the fix of scale/02: the one extended attempt was always that to the dead address.
 - **Fix:** an attempt that has a TCP connection replaces an extended attempt that has none.
 - **Test:** `a_slow_handshake_completes_beside_a_dead_address`.
-- **The first case, rerun:** DIALCASE
+- **The first case, rerun:** all links form after 10 s.
 - **Cost:** none. A dead first address still delays the first link by 4 s.

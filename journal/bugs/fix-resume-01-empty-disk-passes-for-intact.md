@@ -5,5 +5,5 @@
 - **Cause:** a regression of the new resume: `finish` trusted files outside `data/` to show that the server had not entered the epoch before.
 - **Fix:** `sign` writes the plan's epoch to `data/signed-epoch`, and only that file clears the mark of a lost disk.
 - **Test:** `an_empty_disk_beside_files_from_before_finish_does_not_pass_for_intact`. `a_corrupt_signed_plan_blocks_no_step_and_still_binds_its_server` relied on the bug: with three signers wiped before `finish`, it now requires no commit, and then a second resume that keeps every receipt.
-- **The first case, rerun:** RESUMECASE
+- **The first case, rerun:** holds: no commit with two empty disks.
 - **Cost:** a signer that loses its disk before `finish` counts as a lost disk in the new epoch.

@@ -161,10 +161,16 @@ fn down_spares_a_process_that_has_a_recorded_pid_but_was_not_started_by_up() {
 fn failed_start_names_the_cause_and_leaves_no_process() {
     let (workspace, ports) = (Workspace::new(), find_free_ports(8).unwrap());
     let up = format!("cluster up --servers 4 --dir dev --base-port {} --detach", ports.base_port);
-    let address = format!("127.0.0.1:{}", ports.base_port + 4);
-    let _listener = TcpListener::bind(&address).unwrap();
-    workspace.run_command(&up).expect_failure(1, &format!("cannot listen on {address}"));
-    assert_directory_empty(&workspace.0.path().join("dev"));
+    let occupy_port = |offset| {
+        let address = format!("127.0.0.1:{}", ports.base_port + offset);
+        let listener = TcpListener::bind(&address).unwrap();
+        workspace.run_command(&up).expect_failure(1, &format!("cannot listen on {address}"));
+        assert_directory_empty(&workspace.0.path().join("dev"));
+        (address, listener)
+    };
+    // The API port of server 2, and then its peer port.
+    drop(occupy_port(5));
+    let (address, _listener) = occupy_port(4);
 
     let spec = FederationSpec::for_loopback(4, ports.base_port, Duration::from_secs(20)).unwrap();
     let cluster = create_federation(&workspace.0.path().join("dev"), &spec).unwrap();

@@ -10,8 +10,9 @@ use serde::de::DeserializeOwned;
 use std::{fmt::Display, io, ops::RangeInclusive, str::FromStr, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
-/// The time in which a body must end or grow by [`BODY_PROGRESS_BYTES`].
+/// The time in which a body must end.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The growth that shows that an upload has not stalled.
 const BODY_PROGRESS_BYTES: usize = 1024;
 /// The memory of a header beside its name and value.
 const HEADER_BYTES: usize = 64;
@@ -137,10 +138,11 @@ pub(super) async fn read_body(
     let convert_error = |error| build_request_error(format!("request body is incomplete: {error}"));
     check_length(body.get_min_length())?;
     let (mut bytes, mut progressed_at, mut progressed_bytes) = (Vec::new(), Instant::now(), 0);
+    let deadline = progressed_at + BODY_TIMEOUT;
     loop {
         let reserved_bytes = bytes.len();
         let part = lease.wait_for_upload(progressed_at.into_std(), body.append_part(&mut bytes));
-        let result = timeout_at(progressed_at + BODY_TIMEOUT, part).await;
+        let result = timeout_at(deadline, part).await;
         if !result.map_err(|_| ErrorCode::RequestTimeout)?.map_err(convert_error)? {
             return Ok(bytes);
         }
@@ -175,11 +177,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_body_times_out_only_without_sufficient_progress() {
+    async fn a_slow_body_times_out_however_steadily_it_grows() {
         let lease = create_test_lease(RequestClass::Write);
-        for (part_bytes, expected) in [(200, Ok(20_000)), (1, Err(ErrorCode::RequestTimeout))] {
+        for part_bytes in [1, 2000] {
+            let started_at = Instant::now();
             let result = read_body(&lease, &mut SlowBody { part_bytes }, 1 << 20).await;
-            assert_eq!(result.map(|bytes| bytes.len()).map_err(|error| error.code), expected);
+            assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::RequestTimeout));
+            assert_eq!(started_at.elapsed(), BODY_TIMEOUT);
         }
     }
 }
