@@ -30,7 +30,27 @@ impl LogStore {
             if std::mem::take(&mut self.has_unused_tail) {
                 self.detached_files.detach_tail(&log, self.tip.end_offset)?;
             }
-            let day = self.tip.head.as_ref().map_or(Day(0), |it| it.certificate.checkpoint.day);
+            Ok(())
+        })?;
+        let day = self.tip.head.as_ref().map_or(Day(0), |it| it.certificate.checkpoint.day);
+        let names = self.detached_files.take_names();
+        self.archive_files(epoch, names, day)
+    }
+
+    /// Like [`Self::archive_detached_files`], but renames only the proofs of the days after `day`.
+    pub fn archive_day_proofs(&self, epoch: Epoch, day: Day) -> Result<usize, StoreError> {
+        self.archive_files(epoch, Vec::new(), day)
+    }
+
+    /// Archives the files `names` and the proofs of the days after `day`.
+    fn archive_files(
+        &self,
+        epoch: Epoch,
+        mut names: Vec<String>,
+        day: Day,
+    ) -> Result<usize, StoreError> {
+        let log = &self.log;
+        log.guard_write(|| {
             let is_later_proof = |name: &String| {
                 let proof_day = name.rsplit('-').next().and_then(|it| it.parse().ok()).map(Day);
                 proof_day.is_some_and(|proof_day| {
@@ -38,7 +58,6 @@ impl LogStore {
                         && *name == format_day_record_name(DayRecordKey::Proof(proof_day))
                 })
             };
-            let mut names = self.detached_files.take_names();
             names.extend(log.disk.list_files()?.into_keys().filter(is_later_proof));
             for name in &names {
                 log.disk.rename_file(name, &format!("archived-{epoch}-{name}"))?;

@@ -145,6 +145,11 @@ impl Participant {
 
     /// Durably stores what reproduces `plan`, and ends all signing in earlier epochs.
     pub fn store_signed_plan(&mut self, plan: &Plan) -> Result<()> {
+        if let Some(head) = self.get_head() {
+            let path = self.get_signed_roots_path();
+            replace_file(&path, format_roots(head, plan.checkpoint).as_bytes())
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
         let marker_path = self.get_signer_marker_path();
         let epoch = plan.checkpoint.commit_index.get_epoch();
         replace_file(&marker_path, epoch.to_string().as_bytes())
@@ -170,6 +175,22 @@ impl Participant {
         self.write_epochs()
     }
 
+    /// Returns the last checkpoint behind a damaged block, if it has entries that the stored log
+    /// lacks and the log of `planned` is known to contain all of them.
+    pub fn find_kept_detached_checkpoint(&self, planned: Checkpoint) -> Option<Checkpoint> {
+        let detached = self.detached_certificate.as_ref()?.checkpoint;
+        let signed_roots = std::fs::read_to_string(self.get_signed_roots_path()).ok();
+        let is_kept = detached.log_root == planned.log_root
+            || signed_roots == Some(format_roots(detached, planned));
+        (is_kept && detached.log_size > self.get_log_size()).then_some(detached)
+    }
+
+    /// Returns the path of the file that holds the root of the stored log at the last signing, and
+    /// the root of the planned log, which extends it.
+    fn get_signed_roots_path(&self) -> PathBuf {
+        self.home.get_data_directory().join("signed-roots")
+    }
+
     /// Returns the path of the file that holds the last epoch whose plan this `data/` has signed.
     fn get_signer_marker_path(&self) -> PathBuf {
         self.home.get_data_directory().join("signed-epoch")
@@ -187,6 +208,10 @@ pub(super) fn apply_excerpts<'a>(
     for excerpt in excerpts {
         replay.apply_excerpt(excerpt);
     }
+}
+
+fn format_roots(head: Checkpoint, planned: Checkpoint) -> String {
+    format!("{} {}", head.log_root, planned.log_root)
 }
 
 fn summarize_plan(plan: &Plan) -> PlanSummary {

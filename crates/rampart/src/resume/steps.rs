@@ -225,7 +225,16 @@ impl Resume {
                 self.check_quorum(participant, store, &plan, &quorum)?;
                 (participant, store) = Participant::open(home)?;
                 let detached = participant.detached_certificate.as_ref();
-                if detached.is_none_or(|it| it.checkpoint.commit_index < checkpoint.commit_index)
+                if let Some(kept) = participant.find_kept_detached_checkpoint(checkpoint) {
+                    store.archive_day_proofs(epoch, kept.day)?;
+                    advice += &format!(
+                        ". The block after position {} is damaged; if no server has stored the \
+                         epoch's first block, repeat this command once the log has reached position {}",
+                        participant.get_log_size(),
+                        kept.log_size
+                    );
+                } else if detached
+                    .is_none_or(|it| it.checkpoint.commit_index < checkpoint.commit_index)
                     && store.archive_detached_files(epoch)? > 0
                 {
                     advice += &format!(

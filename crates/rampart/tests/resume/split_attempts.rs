@@ -91,6 +91,41 @@ fn damage_in_another_block_of_the_old_epoch_on_each_server_is_repaired() {
     federation.expect_complete_logs();
 }
 
+/// Signs the plan of attempt 0, and corrupts another entry on each server before `finish`.
+fn expect_repair_of_damage_before_finish(mut federation: LocalFederation) {
+    federation.run_steps(SIGN, 0, &ALL_SERVERS);
+    for index in ALL_SERVERS {
+        assert!(federation.corrupt_entry(index, Position(2 * index as u64 + 2)));
+    }
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.download_log(&ALL_SERVERS);
+    assert!(federation.read_head(0).unwrap().log_size >= Position(60), "the log is not repaired");
+    federation.run_steps(FINISH, 0, &[0]);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn finish_keeps_detached_blocks_that_end_with_the_plan() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 60);
+    federation.create_plan(0, &ALL_SERVERS);
+    expect_repair_of_damage_before_finish(federation);
+}
+
+#[test]
+fn finish_keeps_detached_blocks_that_the_signed_plan_extends() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 60);
+    let has_uncertified_entries = (10..100).any(|tick_count| {
+        federation.run_under_load(&ALL_SERVERS, tick_count);
+        federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+        let planned = federation.try_step(PLAN, 0, 0).unwrap().checkpoint.unwrap();
+        ALL_SERVERS.iter().all(|it| federation.read_head(*it).unwrap().log_size < planned.log_size)
+    });
+    assert!(has_uncertified_entries);
+    expect_repair_of_damage_before_finish(federation);
+}
+
 #[test]
 fn an_absent_server_with_a_corrupt_entry_before_its_snapshot_joins() {
     let mut federation = LocalFederation::create();
