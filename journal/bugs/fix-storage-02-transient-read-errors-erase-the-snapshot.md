@@ -9,6 +9,8 @@ The search for an intact record makes the same check every 1,024 records.
 
 **Limit.** Errors that persist on both `frames` and the segment, and spare `format`, count as bad sectors.
 
-**Test.** `outage_during_a_read_keeps_the_snapshot`. The case on real processes was not rerun.
+**Test.** `outage_during_a_read_keeps_the_snapshot`.
+
+**Rerun.** One 503, and the snapshots continue.
 
 **Cost.** None without damage. No format change.
