@@ -1,0 +1,17 @@
+# clients/06: the Rust feed never advances on a slow link
+
+Found by an independent test of the clients, by a model. At 2 Mbit/s, `tail` downloaded the start of
+the same page for ever.
+
+**Cause.** Every request asked for 10,000 entries within 7 s.
+
+**Fix.** A page starts at 64 entries, doubles after a fast full page, and shrinks to an eighth after
+a timeout. At one entry the timeout grows to 65 s, which an entry of 16 KiB meets at about 2 kbit/s
+for each concurrent request. That last step has no test.
+
+**Test.** In `api_cluster/client_faults.rs`:
+`feed_passes_a_trickling_server_and_shrinks_pages_that_time_out`. The case that showed the bug
+holds.
+
+**Cost.** Catch-up takes eight requests to reach the largest page. Up to `f + 1` page requests are
+in flight instead of one, also on an idle feed, and their pages can overlap. Not measured.
