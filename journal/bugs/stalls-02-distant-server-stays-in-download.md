@@ -12,3 +12,10 @@ The slower pacing of stalls/01 alone already made that simulation and one run of
 **Rerun.** After a pause and after a restart, the server downloaded none of 30,000 new entries and always accepted events. The case is a race, and ran twice in each variant, once without this change.
 
 **Cost.** The link carries the download beside live batches for those commits. Their bytes were fetched as batches before.
+
+**Changed test.** `absences::a_long_download_replaces_the_batches_and_ends_with_the_live_dag` was changed twice after `3138a72`:
+
+1. `c5c788f` made it wait for the server's first proposal instead of round 200 (see scale/01).
+2. `adbee92` lengthened its absence from 400 to 700 round intervals, after a pacing change had made it fail, and counted the download in rounds instead of time. That commit's message does not mention it.
+
+The limits on batches and vertices stayed, but the test then passed on another workload. The 400-interval workload is a test again, and still fails: see [fix-consensus-03](fix-consensus-03-short-download-fetches-vertices.md).

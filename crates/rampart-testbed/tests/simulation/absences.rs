@@ -217,8 +217,16 @@ fn count_sent_data(simulation: &Simulation, server: ServerIndex) -> [usize; 2] {
     counts
 }
 
-#[test]
-fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResult {
+/// Measurements from the reconnection of server 3 to its first proposal.
+struct DownloadReport {
+    duration: Duration,
+    round_count: u64,
+    /// The increase of [`count_sent_data`].
+    counts: [usize; 2],
+}
+
+/// Disconnects server 3 for `interval_count` round intervals, and runs until it proposes again.
+fn measure_download(interval_count: u64) -> TestResult<(Simulation, DownloadReport)> {
     let (joiner, mut scenario) = (ServerIndex(3), create_scenario(4));
     scenario.parameters.gc_depth = 40;
     scenario.consensus_config.upload_bytes_per_second = 200_000;
@@ -235,7 +243,8 @@ fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResu
     let mut simulation = start_simulation(scenario)?;
     let rule = LinkRule::new(build_set(0..3), build_set([3]), LinkEffect::Disconnect);
     let rule = simulation.add_rule(rule);
-    run_rounds(&mut simulation, 700)?;
+    run_rounds(&mut simulation, interval_count)?;
+    let returned_at = simulation.get_time();
     let (initial_counts, return_round) =
         (count_sent_data(&simulation, joiner), get_view(&simulation, 0).consensus.round);
     let last_round = get_view(&simulation, 3).proposed_round;
@@ -243,13 +252,32 @@ fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResu
     simulation
         .run_until("the server proposes", |it| get_view(it, 3).proposed_round > last_round)?;
 
-    // A shorter download needs vertices from before the return, which must be fetched.
+    let duration = simulation.get_time() - returned_at;
     let round_count = (get_view(&simulation, 0).consensus.round - return_round.0).0;
-    assert!(round_count > 80, "the download took only {round_count} rounds");
     let [batch_count, vertex_count] = count_sent_data(&simulation, joiner);
     let counts = [batch_count - initial_counts[0], vertex_count - initial_counts[1]];
+    Ok((simulation, DownloadReport { duration, round_count, counts }))
+}
+
+#[test]
+fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResult {
+    let (mut simulation, DownloadReport { round_count, counts, .. }) = measure_download(700)?;
+    // A shorter download needs vertices from before the return, which must be fetched.
+    assert!(round_count > 80, "the download took only {round_count} rounds");
     assert!(counts[0] < 10 && counts[1] < 4, "batches and vertices: {counts:?}");
     run_until_current(&mut simulation, 3)
+}
+
+/// The download lasts fewer than 80 rounds, and peers send more vertices than the limit allows.
+#[test]
+#[should_panic(expected = "known issue fix-consensus-03")]
+fn a_download_after_400_intervals_replaces_the_batches_and_ends_with_the_live_dag() {
+    let (mut simulation, DownloadReport { duration, counts, .. }) = measure_download(400).unwrap();
+    let [batch_count, vertex_count] = counts;
+    assert!(duration > ROUND_INTERVAL * 80, "the download took only {duration:?}");
+    assert!(batch_count < 10, "peers sent {batch_count} batches");
+    run_until_current(&mut simulation, 3).unwrap();
+    assert!(vertex_count < 4, "known issue fix-consensus-03: peers sent {vertex_count} vertices");
 }
 
 #[test]
