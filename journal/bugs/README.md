@@ -8,5 +8,6 @@ One file for each bug, named by its ID. Open ones are in the README's [known iss
 |---|---|---|
 | `simulate --seeds 73000000..73020000` | `ceb1be9` | All 20,000 runs pass |
 | `simulate-wide-area --servers 400 --rate 30000 --round-interval-ms 200 --seconds 5`, without faults | `7af279d` | A prediction: p50 1.33 s, p99 1.71 s, none refused |
+| 100 processes under load | `ceb1be9` | See [the benchmarks](../../docs/benchmarks.md#cost-of-the-correctness-fixes) |
 
 No fix was run on separate machines.
