@@ -11,3 +11,5 @@
 **Rerun.** `signEvent` gave no expiry position.
 
 **Cost.** `signEvent` fails while no listed server is `current`.
+
+**Open.** That includes a network so slow that no server is ever `current`. The Rust client has the fix.

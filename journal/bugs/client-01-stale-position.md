@@ -12,4 +12,8 @@ Signing uses it, and `tail` without `--from` waits for it.
 `position_comes_from_a_slow_honest_server_and_never_from_a_lagging_one_alone`. The case that showed
 the bug holds.
 
-**Cost.** Nothing is signed while no listed server is `current`.
+**Regression.** With a one-way delay of 1.6 s no server is ever `current`, so `submit` signed nothing, and
+`servers_restart_and_commit_with_a_one_way_delay_of_1600_ms` failed. A server that admits events and downloads nothing now counts too.
+The test's lagging mock had a healthy server's status under the label `catching_up`. It now admits no events, as a lagging server does.
+
+**Cost.** Nothing is signed while all listed servers are behind.

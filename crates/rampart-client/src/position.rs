@@ -28,7 +28,8 @@ impl FederationClient {
         Ok(self.poll_checkpoints().await?.position)
     }
 
-    /// Returns [`Self::fetch_certified_position`] once a server replies as `current`.
+    /// Returns [`Self::fetch_certified_position`] once a server replies as `current`, or takes part
+    /// in the live rounds. On a very slow network that holds although no server is `current`.
     ///
     /// Fails with the code `unavailable` if none does within the attempt timeout.
     pub async fn fetch_current_position(&self) -> Result<Position, ClientError> {
@@ -36,7 +37,10 @@ impl FederationClient {
         loop {
             let CertifiedPosition { position, server_index, label } =
                 self.poll_checkpoints().await?;
-            if label.state == ServerState::Current {
+            if label.state == ServerState::Current
+                || label.state == ServerState::CatchingUp
+                    && self.is_in_live_rounds(server_index).await
+            {
                 return Ok(position);
             }
             if Instant::now() + self.retry_config.retry_delay >= deadline {
@@ -50,6 +54,12 @@ impl FederationClient {
             }
             tokio::time::sleep(self.retry_config.retry_delay).await;
         }
+    }
+
+    async fn is_in_live_rounds(&self, index: usize) -> bool {
+        self.servers[index].get_status().await.is_ok_and(|status| {
+            status.body.is_accepting_events && status.body.catch_up_target.is_none()
+        })
     }
 
     async fn poll_checkpoints(&self) -> Result<CertifiedPosition, ClientError> {

@@ -157,7 +157,10 @@ async fn feed_passes_a_trickling_server_and_shrinks_pages_that_time_out() {
 #[tokio::test]
 async fn position_comes_from_a_slow_honest_server_and_never_from_a_lagging_one_alone() {
     let (cluster, _) = start_cluster_with_event(4).await;
-    let old_reply = fetch_status_with_certificate(&cluster).await.to_string();
+    let mut old_reply = fetch_status_with_certificate(&cluster).await;
+    old_reply["is_accepting_events"] = true.into();
+    old_reply["catch_up_target"] = serde_json::Value::Null;
+    let old_reply = old_reply.to_string();
     cluster.save_events(&cluster.sign_votes(0..1)).await;
     cluster.wait_for_position(0, Position(2)).await;
     let new_reply = fetch_status_with_certificate(&cluster).await.to_string();
@@ -174,7 +177,14 @@ async fn position_comes_from_a_slow_honest_server_and_never_from_a_lagging_one_a
     let client = connect_without_timeouts(&cluster, &urls, SHORT_TIMEOUT);
     assert_eq!(client.fetch_current_position().await.unwrap(), Position(2));
 
-    let urls = [start_server(old_reply, "catching_up", Duration::ZERO)];
+    // On a very slow network, a server in the live rounds is not `current`, but admits events.
+    let urls = [start_server(old_reply.clone(), "catching_up", Duration::ZERO)];
+    let client = connect_without_timeouts(&cluster, &urls, SHORT_TIMEOUT);
+    assert_eq!(client.fetch_current_position().await.unwrap(), Position(1));
+
+    let lagging_reply =
+        old_reply.replace(r#""is_accepting_events":true"#, r#""is_accepting_events":false"#);
+    let urls = [start_server(lagging_reply, "catching_up", Duration::ZERO)];
     let client = connect_without_timeouts(&cluster, &urls, SHORT_TIMEOUT);
     assert_eq!(client.fetch_certified_position().await.unwrap(), Position(1));
     let error = client.fetch_expiry_position().await.unwrap_err();
