@@ -5,7 +5,7 @@
 use super::consensus_message::ConsensusMessage;
 use super::ledger_message::LedgerMessage;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::ServerSet;
+use rampart_types::{ServerSet, Vertex};
 
 /// A message for one of a peer's two state machines.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -89,6 +89,26 @@ impl Message {
             _ => None,
         };
         remainder.map(Self::Consensus)
+    }
+
+    /// Returns the memory of the fields that are many times larger decoded than encoded, because a
+    /// decoded server set has room for the largest committee.
+    pub fn get_expanded_bytes(&self) -> usize {
+        let (Self::Consensus(message) | Self::Refusal(message)) = self else { return 0 };
+        let get_edge_bytes = |vertex: &Vertex| size_of_val(&vertex.edges[..]);
+        match message {
+            ConsensusMessage::Vertex(vertex) | ConsensusMessage::Ancestry { vertex, .. } => {
+                get_edge_bytes(vertex)
+            }
+            ConsensusMessage::RecoveryReply(reply) => {
+                reply.latest_vertex.as_deref().map_or(0, get_edge_bytes)
+            }
+            ConsensusMessage::Equivocation([first, second]) => {
+                get_edge_bytes(first) + get_edge_bytes(second)
+            }
+            ConsensusMessage::Held(slots) => size_of_val(&slots[..]),
+            _ => 0,
+        }
     }
 
     /// Returns the refusal of a request.

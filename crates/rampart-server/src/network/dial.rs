@@ -40,27 +40,33 @@ pub(super) async fn dial_peer<T: DialTarget>(
     let mut extended_attempt = pin!(Fuse::terminated());
     let mut is_extended_connected = Arc::<AtomicBool>::default();
     while target.needs_link() {
-        let (addresses, is_connected) = (target.resolve_addresses().await?, Arc::default());
-        let mut attempt = Box::pin(target.attempt_link(addresses, Arc::clone(&is_connected)));
-        let mut deadline = pin!(tokio::time::sleep(attempt_timeout));
-        loop {
+        let is_connected = Arc::<AtomicBool>::default();
+        let run_attempt = async {
+            let addresses = target.resolve_addresses().await?;
+            let mut attempt = Box::pin(target.attempt_link(addresses, is_connected.clone()));
+            io::Result::Ok((timeout(attempt_timeout, &mut attempt).await, attempt))
+        };
+        let mut new_attempt = pin!(run_attempt.fuse());
+        let attempt = loop {
             futures::select_biased! {
                 result = &mut extended_attempt => match result {
                     Ok(Ok(link)) => return Ok(Some(link)),
                     Ok(Err(HandshakeError::Io(_))) | Err(_) => target.record_timeout(),
                     Ok(Err(error)) => return Err(error),
                 },
-                result = attempt.as_mut().fuse() => return result.map(Some),
-                () = deadline.as_mut().fuse() => break,
+                result = new_attempt => match result? {
+                    (Ok(result), _) => return result.map(Some),
+                    (Err(_), attempt) => break attempt,
+                },
             }
-        }
+        };
         // An attempt at a dead address must not keep a slow handshake from its extension.
         let is_further = is_connected.load(Relaxed) && !is_extended_connected.load(Relaxed);
         if (extended_attempt.is_terminated() || is_further)
             && let Some(extension) = target.get_extension()
         {
             extended_attempt.set(timeout(extension, attempt).fuse());
-            is_extended_connected = is_connected;
+            is_extended_connected = is_connected.clone();
         }
     }
     Ok(None)
@@ -100,6 +106,7 @@ mod tests {
         /// Each open attempt holds a clone.
         socket: Arc<()>,
         lookup_count: Cell<u32>,
+        lookup_duration: Duration,
         /// Whether the first attempt, and every second one, goes to an address that drops packets.
         has_dead_address: bool,
     }
@@ -113,6 +120,7 @@ mod tests {
                 extension,
                 socket: Arc::new(()),
                 lookup_count: 0.into(),
+                lookup_duration: Duration::ZERO,
                 has_dead_address: false,
             }
         }
@@ -123,6 +131,7 @@ mod tests {
 
         async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
             self.lookup_count.update(|count| count + 1);
+            sleep(self.lookup_duration).await;
             Ok(Vec::new())
         }
 
@@ -185,6 +194,14 @@ mod tests {
         let path = ModelPath::new(Duration::ZERO, Duration::from_secs(7));
         let path = ModelPath { has_dead_address: true, ..path };
         let result = timeout(Duration::from_secs(12), dial_peer(&path, ATTEMPT_TIMEOUT)).await;
+        assert!(result.unwrap().unwrap().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_handshake_continues_during_the_next_lookup() {
+        let path = ModelPath::new(Duration::ZERO, Duration::from_secs(7));
+        let path = ModelPath { lookup_duration: Duration::from_secs(10), ..path };
+        let result = timeout(Duration::from_secs(18), dial_peer(&path, ATTEMPT_TIMEOUT)).await;
         assert!(result.unwrap().unwrap().is_some());
     }
 

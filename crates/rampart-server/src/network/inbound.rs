@@ -102,7 +102,7 @@ impl Inbound {
 
     /// Adds a message to the next [`Self::flush_inputs`].
     pub fn push_message(&mut self, sender: ServerIndex, message: Message, encoded_length: usize) {
-        let byte_count = encoded_length + MESSAGE_OVERHEAD_BYTES;
+        let byte_count = encoded_length + message.get_expanded_bytes() + MESSAGE_OVERHEAD_BYTES;
         self.queued_bytes.by_peer[sender.as_usize()].fetch_add(byte_count, Relaxed);
         self.queued_bytes.total.fetch_add(byte_count, Relaxed);
         let reservation =

@@ -659,7 +659,6 @@ async fn idle_unauthenticated_connections_are_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K21")]
 fn decoded_vertices_of_one_peer_stay_within_twice_its_queue_limit() {
     use rampart_types::{Committee, EdgeGroup, Round, Vertex, VertexBody};
     let (peer, parents) = (ServerIndex(1), ServerSet::from_iter([ServerIndex(0)]));
@@ -679,12 +678,22 @@ fn decoded_vertices_of_one_peer_stay_within_twice_its_queue_limit() {
         day_certificate: None,
     };
     let vertex = Arc::new(Vertex::new(body, |_| Default::default()));
-    let encoded = encode(&Message::Consensus(ConsensusMessage::Vertex(vertex.clone())));
-    let mut inbound = inbound::Inbound::new(Inboxes::default(), Committee::new(4).unwrap());
-    let mut decoded_bytes = 0;
-    while inbound.has_capacity(peer) {
-        inbound.push_message(peer, borsh::from_slice(&encoded).unwrap(), encoded.len());
-        decoded_bytes += size_of_val(&vertex.edges[..]);
+    let (edge_bytes, slots) = (size_of_val(&vertex.edges[..]), vec![(Round(1), parents); 1000]);
+    for (message_bytes, message) in [
+        (edge_bytes, ConsensusMessage::Vertex(vertex.clone())),
+        (2 * edge_bytes, ConsensusMessage::Equivocation([vertex.clone(), vertex.clone()])),
+        (edge_bytes, ConsensusMessage::Ancestry { vertex, parent_digests: Vec::new() }),
+        (size_of_val(&slots[..]), ConsensusMessage::Held(slots)),
+    ] {
+        for encoded in [Message::Consensus, Message::Refusal].map(|it| encode(&it(message.clone())))
+        {
+            let mut inbound = inbound::Inbound::new(Inboxes::default(), Committee::new(4).unwrap());
+            let mut decoded_bytes = 0;
+            while inbound.has_capacity(peer) {
+                inbound.push_message(peer, borsh::from_slice(&encoded).unwrap(), encoded.len());
+                decoded_bytes += message_bytes;
+            }
+            assert!(decoded_bytes < 2 * inbound::MAX_QUEUED_BYTES, "queued {decoded_bytes} B");
+        }
     }
-    assert!(decoded_bytes < 2 * inbound::MAX_QUEUED_BYTES, "known issue K21: {decoded_bytes} B");
 }
