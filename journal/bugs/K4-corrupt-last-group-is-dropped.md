@@ -13,8 +13,15 @@
 | Sync the marker before any message leaves | Doubles the `fdatasync` calls, restores nothing (K9), and still fails if the pages of the group and the marker are both lost |
 | Parity (chosen) | One `fdatasync`. Fails only if two pages and the marker are lost |
 
-**Still open.** Two or more damaged pages of the last group, together with a lost marker. No layout removes the whole class: damage that erases all evidence of the last write leaves a valid older disk.
-`loss_of_two_pages_of_the_last_group_and_of_its_marker_is_reported` is expected to fail.
+**Still open, and no fix removes it.** Two or more damaged pages of the last group, together with a lost marker. Take the last write that a server completes before it sends a message, in any layout.
+A power loss during that write leaves some of its pages, and S1 requires that all servers at once can sign again from such a disk. Damage to the other pages after the message has left gives the
+same bytes, so the start must take the same decision. A second `fdatasync` would double the latency of each group commit, and only change which pages the damage must hit.
+The evidence is with the peers, which each start asks (R2). `loss_of_two_pages_of_the_last_group_and_of_its_marker_is_reported` is expected to fail.
+
+| On 4 processes, without the marker, one run each | Result |
+|---|---|
+| One damaged page | Restored. The original case prints `BUG` only because it expects a recovery from peers |
+| Two damaged pages | Dropped without a warning. All servers became `current`, and none logged an equivocation |
 
 **Tests.** `flipped_bit_in_the_last_group_is_corrected_without_its_marker`. The case expects a recovery from peers, which is not needed now, and takes trailers for groups. A copy that skips
 trailers and also accepts a restored page fails on `3138a72` and holds now.

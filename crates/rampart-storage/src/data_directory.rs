@@ -83,12 +83,13 @@ pub fn open_storage(
 ) -> Result<Storage, OpenError> {
     // The write-ahead log must distinguish an unreadable page from one that was never written.
     let wal_disk = disk.clone();
-    let disk: Arc<dyn Disk> = Arc::new(ZeroFillDisk(disk));
+    let disk = Arc::new(ZeroFillDisk::new(disk));
     if read_format_version(&*disk, federation)? != Some(FORMAT_VERSION) {
         let mut bytes = encode(&(FORMAT_VERSION, federation.id));
         append_checksum(&mut bytes, 0, compute_file_seed(FORMAT_FILE_NAME));
         write_file(&*disk, FORMAT_FILE_NAME, &bytes)?;
     }
+    let _retry_scope = disk.enter_retry_scope();
     // A crashed process may have left directory changes that are visible but not durable.
     disk.sync_directory()?;
     let files = disk.list_files()?;
@@ -134,7 +135,7 @@ pub fn open_log_read_only(
     federation: &Federation,
     accounts: AccountFile,
 ) -> Result<LogReader, OpenError> {
-    let disk = Arc::new(ZeroFillDisk(disk));
+    let disk = Arc::new(ZeroFillDisk::new(disk));
     read_format_version(&*disk, federation)?;
     let options = LogOptions {
         federation,

@@ -15,6 +15,7 @@ mod disk;
 mod file_disk;
 mod log;
 mod payload_store;
+mod read_retries;
 mod unreadable_pages;
 mod wal;
 

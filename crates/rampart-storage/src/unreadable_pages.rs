@@ -1,5 +1,6 @@
 //! Makes an unreadable page look like a corrupt one, so that the same code repairs both.
 
+use crate::read_retries::{ReadRetries, RetryScope};
 use crate::{Disk, DiskFile};
 use std::sync::{Arc, Once};
 use std::{collections::BTreeMap, io, ops::Range};
@@ -47,45 +48,61 @@ fn get_page_offset(offset: u64) -> u64 {
 }
 
 /// A disk on which unreadable pages read as zeros, which then fail their checksums.
-pub(crate) struct ZeroFillDisk(pub Arc<dyn Disk>);
+pub(crate) struct ZeroFillDisk {
+    disk: Arc<dyn Disk>,
+    retries: Arc<ReadRetries>,
+}
 
 struct ZeroFillFile {
     file: Arc<dyn DiskFile>,
     name: String,
+    retries: Arc<ReadRetries>,
     warning: Once,
 }
 
-fn wrap_file(name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
-    Arc::new(ZeroFillFile { file, name: name.to_owned(), warning: Once::new() })
+impl ZeroFillDisk {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { retries: Arc::new(ReadRetries::new(disk.clone())), disk }
+    }
+
+    /// See [`ReadRetries::enter_scope`].
+    pub fn enter_retry_scope(&self) -> RetryScope<'_> {
+        self.retries.enter_scope()
+    }
+
+    fn wrap_file(&self, name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        let (name, retries) = (name.to_owned(), self.retries.clone());
+        Arc::new(ZeroFillFile { file, name, retries, warning: Once::new() })
+    }
 }
 
 impl Disk for ZeroFillDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(wrap_file(name, self.0.open_file(name)?))
+        Ok(self.wrap_file(name, self.disk.open_file(name)?))
     }
 
     fn open_file_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(wrap_file(name, self.0.open_file_read_only(name)?))
+        Ok(self.wrap_file(name, self.disk.open_file_read_only(name)?))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(wrap_file(name, self.0.create_file(name)?))
+        Ok(self.wrap_file(name, self.disk.create_file(name)?))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        self.0.rename_file(old_name, new_name)
+        self.disk.rename_file(old_name, new_name)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.0.remove_file(name)
+        self.disk.remove_file(name)
     }
 
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        self.0.list_files()
+        self.disk.list_files()
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.0.sync_directory()
+        self.disk.sync_directory()
     }
 }
 
@@ -111,7 +128,8 @@ impl DiskFile for ZeroFillFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let (bytes, unreadable_offsets) = read_with_zero_fill(&*self.file, offset, length)?;
+        let (bytes, unreadable_offsets) =
+            self.retries.read_file(&*self.file, &self.name, offset, length)?;
         if let Some(offset) = unreadable_offsets.first() {
             let file = &self.name;
             self.warning.call_once(|| tracing::warn!(file, offset, "a page is unreadable"));

@@ -51,13 +51,21 @@ pub enum WalRecord {
     /// This server signs no vertex at or below `floor`, and none at all while `is_recovering`.
     /// Repeated in every segment; the last record holds.
     SigningState { floor: Round, is_recovering: bool },
-    /// The epoch of all records, repeated in every segment. Logs of the legacy rules have none.
+    /// The epoch of all records, repeated in every group commit. Logs of the legacy rules have none.
     Epoch(Epoch),
     /// A result of votes that peers or this server's later vertices rely on.
     Attestation(AttestationRecord),
 }
 
 impl WalRecord {
+    /// Returns the epoch of the first `Epoch` record in `records`.
+    pub fn find_epoch(records: &[Self]) -> Option<Epoch> {
+        records.iter().find_map(|record| match record {
+            Self::Epoch(epoch) => Some(*epoch),
+            _ => None,
+        })
+    }
+
     /// Returns the highest prune round at which the record is not needed any more.
     pub fn get_round(&self) -> Round {
         match self {
@@ -121,10 +129,7 @@ pub struct WalContents {
 impl WalContents {
     /// Returns the epoch that the records name.
     pub fn get_epoch(&self) -> Option<Epoch> {
-        self.records.iter().find_map(|record| match record {
-            WalRecord::Epoch(epoch) => Some(*epoch),
-            _ => None,
-        })
+        WalRecord::find_epoch(&self.records)
     }
 
     /// Returns whether the vertices were accepted under the legacy commit rules.

@@ -4,7 +4,7 @@
 //! length. The first append after the start therefore moves the rest of the log to detached files.
 
 use super::{Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner};
-use crate::DiskFile;
+use crate::{Disk, DiskFile};
 use rampart_core::ledger::CertifiedBlock;
 use rampart_types::{CertifiedState, Entry, Position};
 use std::{collections::BTreeMap, io};
@@ -35,6 +35,7 @@ impl DetachedFiles {
 
     /// Durably shortens the log to `end_offset`. Only a tail that completes no block is deleted.
     pub fn detach_tail(&mut self, log: &Log, end_offset: u64) -> io::Result<()> {
+        let _retry_scope = log.disk.enter_retry_scope();
         while let Some(start) = log.segments.get_last_start().filter(|start| *start > end_offset) {
             log.segments.rename_last(&self.add_file(start))?;
         }
@@ -60,6 +61,7 @@ impl DetachedFiles {
         tip: &LogTip,
         is_tip_durable: bool,
     ) -> io::Result<Option<CertifiedBlock>> {
+        let _retry_scope = log.disk.enter_retry_scope();
         let is_reached = |file: &DetachedFile| file.required_size <= tip.get_log_size();
         for file in self.0.iter_mut().filter(|file| is_reached(file)) {
             if let Some(block) = file.read_block(log, tip)? {

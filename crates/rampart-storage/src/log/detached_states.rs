@@ -1,6 +1,7 @@
 //! Finds the certified states behind a damaged block, and archives their files at a resume.
 
 use super::{LogStore, entries::format_day_record_name, frame_scanner::FrameScanner};
+use crate::Disk;
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_types::{CertifiedState, CommitIndex, Day, Epoch};
 use std::io;
@@ -12,6 +13,7 @@ fn get_commit_index(state: &CertifiedState) -> CommitIndex {
 impl LogStore {
     /// Returns the last intact state that this disk holds beyond the end of the log.
     pub fn find_last_detached_state(&self) -> Result<Option<CertifiedState>, StoreError> {
+        let _retry_scope = self.log.disk.enter_retry_scope();
         let states = self.read_detached_states(false).map_err(convert_io_error)?;
         Ok(states.into_iter().max_by_key(get_commit_index))
     }

@@ -1,7 +1,7 @@
 //! Reads entries and states. Each function sees the log only up to its `tip`.
 
 use super::{Log, LogResult, LogTip, frame::FrameHeader, key_index::decode_registration};
-use crate::checksum::read_sealed_file;
+use crate::{Disk, checksum::read_sealed_file};
 use bytes::Bytes;
 use rampart_core::ledger::DayRecordKey;
 use rampart_types::{

@@ -2,7 +2,8 @@
 
 use super::{
     Log, LogError, LogResult, LogTip,
-    frame::{Frame, FrameHeader},
+    frame::{Frame, FrameHeader, HEADER_BYTES},
+    frame_scanner::decode_with_correction,
 };
 use crate::data_directory::check_disk_readable;
 use rampart_core::ledger::StoreError;
@@ -34,11 +35,15 @@ impl Log {
         }
         for damaged_index in next_index..=index {
             let offset = header.map_or(0, |header| header.get_end_offset());
-            let mut recovered = self.segments.read_header(offset)?;
+            let read_header = || {
+                let bytes = self.segments.read_at(offset, HEADER_BYTES);
+                bytes.map(|bytes| decode_with_correction(bytes, offset))
+            };
+            let mut recovered = read_header()?;
             if recovered.is_none() && self.is_writable {
                 // An outage fails only this read. The second attempt covers one that has just ended.
                 check_disk_readable(&*self.disk)?;
-                recovered = self.segments.read_header(offset)?;
+                recovered = read_header()?;
             }
             let Some(recovered) = recovered else {
                 let cause = format!("log offset {offset} and its index record are both corrupt");

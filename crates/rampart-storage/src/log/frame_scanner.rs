@@ -62,7 +62,7 @@ impl FrameScanner {
 }
 
 /// Decodes a header of which at most one bit is flipped.
-fn decode_with_correction(bytes: Vec<u8>, offset: u64) -> Option<FrameHeader> {
+pub(super) fn decode_with_correction(bytes: Vec<u8>, offset: u64) -> Option<FrameHeader> {
     FrameHeader::decode(&bytes, offset).or_else(|| {
         (0..8 * bytes.len()).find_map(|bit_index| {
             let mut bytes = bytes.clone();

@@ -8,7 +8,7 @@ use super::{
     snapshot::{SNAPSHOT_FILE_NAME, Snapshot},
     tree::count_stored_nodes,
 };
-use crate::checksum::write_sealed_file;
+use crate::{Disk, checksum::write_sealed_file};
 use rampart_core::ledger::StoreError;
 use rampart_types::Position;
 use std::{

@@ -32,7 +32,9 @@ pub(crate) use recovery::{LogOptions, recover_log};
 pub(crate) use segments::Segments;
 pub use store::LogStore;
 
-use crate::{AccountFile, Disk, StorageConfig, payload_store::PayloadStore};
+use crate::{
+    AccountFile, StorageConfig, payload_store::PayloadStore, unreadable_pages::ZeroFillDisk,
+};
 use frame::{FrameHeader, StateSalt};
 use key_index::{AccountIndex, IdIndex};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -50,7 +52,7 @@ use std::{
 /// The state that the writer, the readers and maintenance share. Only `maintenance_state` and
 /// `sync_lock` are locked during disk operations, and readers take neither.
 struct Log {
-    disk: Arc<dyn Disk>,
+    disk: Arc<ZeroFillDisk>,
     config: StorageConfig,
     federation_id: FederationId,
     replay_window: u64,

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     AccountFile, Disk, OpenError, StorageConfig, checksum::read_sealed_file,
-    payload_store::PayloadStore,
+    payload_store::PayloadStore, unreadable_pages::ZeroFillDisk,
 };
 use rampart_types::{Federation, encode, merkle::MerkleFrontier};
 use std::{
@@ -44,8 +44,8 @@ pub(crate) struct LogOptions<'a> {
 /// Recovers the log. It ends before the first damaged block, and `report_loss` is called with
 /// the cause if that block was durable.
 pub(crate) fn recover_log(
-    disk: Arc<dyn Disk>,
-    options: LogOptions,
+    disk: Arc<ZeroFillDisk>,
+    mut options: LogOptions,
     report_loss: &mut dyn FnMut(String) -> Result<(), OpenError>,
 ) -> Result<LogStore, OpenError> {
     let is_writable = options.salt.is_some();
@@ -87,8 +87,16 @@ pub(crate) fn recover_log(
         file.evict_cache(0..file.get_length()?)?;
     }
 
-    let log = Arc::new(open_log(disk, segments, payloads, snapshot, options)?);
+    let log = open_log(disk, segments, payloads, snapshot, &mut options)?;
+    log.rebuild_last_frame_records();
     log.validate_runs();
+    if log.is_snapshot_invalid.load(Ordering::SeqCst) {
+        tracing::warn!("file frames cannot be rebuilt from the frame headers; replaying the log");
+        // The snapshot is empty now, so the recursion ends.
+        let options = LogOptions { accounts: log.imported_accounts, ..options };
+        return recover_log(log.disk, options, report_loss);
+    }
+    let log = Arc::new(log);
     let mut store = LogStore::new(log.clone(), DetachedFiles::new(files));
     let replayer = Replayer { log: &log, log_length };
     let replay_end = replayer.replay_blocks(&mut store)?;
@@ -134,13 +142,13 @@ fn remove_unused_files(
 }
 
 fn open_log(
-    disk: Arc<dyn Disk>,
+    disk: Arc<ZeroFillDisk>,
     segments: Segments,
     payloads: Arc<PayloadStore>,
     snapshot: Snapshot,
-    options: LogOptions,
+    options: &mut LogOptions,
 ) -> io::Result<Log> {
-    let LogOptions { federation, accounts, config, salt, .. } = options;
+    let LogOptions { federation, config, salt, .. } = *options;
     let is_writable = salt.is_some();
     let Snapshot { tip, hash_key, .. } = snapshot;
     let (log_size, tip) = (tip.get_log_size().0, Arc::new(tip));
@@ -156,7 +164,7 @@ fn open_log(
         config,
         federation_id: federation.id,
         replay_window: federation.get_parameters().replay_window,
-        imported_accounts: accounts,
+        imported_accounts: std::mem::take(&mut options.accounts),
         is_writable,
         salt,
         segments,

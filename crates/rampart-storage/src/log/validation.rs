@@ -63,6 +63,17 @@ fn read_stored_node(
 }
 
 impl Log {
+    /// Rebuilds the corrupt records at the end of `frames`, and so all of a zeroed file. A corrupt
+    /// frame header then invalidates the snapshot now, and not in a read that would halt the server.
+    pub(super) fn rebuild_last_frame_records(&self) {
+        if let Some(index) = self.frames.get_flushed_count().checked_sub(1)
+            && self.is_writable
+            && let Err(error) = self.read_frame_header(index)
+        {
+            tracing::debug!(index, %error, "cannot rebuild the record of file frames");
+        }
+    }
+
     /// Marks as damaged each run that was built with another hash key or from other entries.
     pub(super) fn validate_runs(&self) {
         self.validate_index(&self.ids);

@@ -61,6 +61,8 @@ pub(super) struct StoredGroup {
     pub shared_batches: Option<SharedBatches>,
     /// The offset and the contents of a page that is damaged in the file.
     pub restored_page: Option<(u64, Box<Page>)>,
+    /// The trailer of an intact group, if the file has other bytes in its place.
+    pub restored_trailer: Option<Vec<u8>>,
 }
 
 impl StoredGroup {
@@ -86,11 +88,16 @@ pub(super) fn encode_group(
     header.payload_checksum = compute_checksum(payload, 0);
     header_bytes.copy_from_slice(&seal_value(&header, 0));
     buffer.resize(header.get_data_length(), 0);
-    let parity = compute_parity(buffer.as_chunks().0);
-    buffer.extend(seal_value(&header, TRAILER_SEED));
-    buffer.extend(parity);
-    buffer.resize(buffer.len().next_multiple_of(PAGE_BYTES), 0);
+    buffer.extend(encode_trailer(&header, buffer));
     Ok(())
+}
+
+/// Returns the padded trailer of `data`, which is the padded header and payload.
+fn encode_trailer(header: &GroupHeader, data: &[u8]) -> Vec<u8> {
+    let mut trailer = seal_value(header, TRAILER_SEED);
+    trailer.extend(compute_parity(data.as_chunks().0));
+    trailer.resize(trailer.len().next_multiple_of(PAGE_BYTES), 0);
+    trailer
 }
 
 fn decode_payload(mut payload: &[u8]) -> io::Result<(Vec<WalRecord>, Option<SharedBatches>)> {
@@ -125,7 +132,16 @@ pub(super) fn scan_groups(
             header.filter(|header| header.salt == salt)
         };
         if let Some(header) = decode_header(0) {
-            groups.push(decode_group(header, file_index, offset, &bytes[offset..]));
+            let mut group = decode_group(header, file_index, offset, &bytes[offset..]);
+            if group.records.is_some() {
+                // A torn write can end in the padding, which reads as zeros once the file is longer.
+                let end_offset = bytes.len().min(offset + header.get_data_length());
+                let mut data = bytes[offset..end_offset].to_vec();
+                data.resize(header.get_data_length(), 0);
+                group.restored_trailer = Some(encode_trailer(&header, &data))
+                    .filter(|trailer| !bytes[end_offset..].starts_with(trailer));
+            }
+            groups.push(group);
         } else if let Some(header) = decode_header(TRAILER_SEED)
             && !groups.last().is_some_and(|group| group.header == header && group.records.is_some())
         {
@@ -144,7 +160,15 @@ fn decode_group(header: GroupHeader, file_index: u32, offset: usize, bytes: &[u8
         .and_then(|payload| decode_payload(payload).ok())
         .unzip();
     let (offset, shared_batches) = (offset as u64, shared_batches.flatten());
-    StoredGroup { header, file_index, offset, records, shared_batches, restored_page: None }
+    StoredGroup {
+        header,
+        file_index,
+        offset,
+        records,
+        shared_batches,
+        restored_page: None,
+        restored_trailer: None,
+    }
 }
 
 /// Returns the group whose trailer is at `trailer_offset` of `bytes`, if it has one damaged page.

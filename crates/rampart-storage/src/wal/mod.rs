@@ -26,6 +26,8 @@ pub struct Wal {
     disk: Arc<dyn Disk>,
     payloads: Arc<PayloadStore>,
     salt: u64,
+    /// Each group repeats it, so that no intact record outlives the record of its epoch.
+    epoch: Option<Epoch>,
     next_sequence: u64,
     /// The retained segments, oldest first.
     segments: VecDeque<Segment>,
@@ -148,6 +150,12 @@ impl Wal {
     }
 
     fn write_group(&mut self, records: &[WalRecord], is_incomplete: bool) -> io::Result<()> {
+        let mut records = Cow::Borrowed(records);
+        match WalRecord::find_epoch(&records) {
+            Some(epoch) => self.epoch = Some(epoch),
+            None => records.to_mut().extend(self.epoch.map(WalRecord::Epoch)),
+        }
+        let records = &*records;
         self.segments.back_mut().expect("opening starts a segment").add_group(records);
         let header = GroupHeader {
             salt: self.salt,

@@ -6,19 +6,14 @@ use super::{
 };
 use crate::{
     Disk, data_directory::check_disk_readable, payload_store::PayloadStore,
-    unreadable_pages::PAGE_BYTES,
+    read_retries::RETRY_DELAYS, unreadable_pages::PAGE_BYTES,
 };
-use rampart_core::protocol::WalContents;
+use rampart_core::protocol::{WalContents, WalRecord};
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
     sync::Arc,
-    time::Duration,
 };
-
-/// The delays before the scans that follow one with unreadable pages.
-const RETRY_DELAYS: [Duration; 3] =
-    [Duration::from_secs(1), Duration::from_secs(2), Duration::from_secs(4)];
 
 /// The contents of all files of the write-ahead log.
 #[derive(Default)]
@@ -70,6 +65,9 @@ impl Wal {
             disk,
             payloads,
             salt,
+            epoch: intact_groups
+                .iter()
+                .find_map(|group| WalRecord::find_epoch(group.records.as_ref()?)),
             next_sequence: 1 + if is_incomplete { max_sequence } else { last.sequence },
             segments: collect_segments(&intact_groups),
             active_file: None,
@@ -98,8 +96,7 @@ impl Wal {
         }
         wal.rewrite_damaged_pages(&unreadable_offsets, &intact_groups)?;
         wal.collect_free_files(file_count, &file_lengths)?;
-        let records = intact_groups.into_iter().filter_map(|group| group.records).flatten();
-        Ok((wal, WalContents { records: records.collect(), is_incomplete }))
+        Ok((wal, WalContents { records: collect_records(intact_groups), is_incomplete }))
     }
 
     /// Keeps the damage that this start has tolerated from adding to later damage.
@@ -118,7 +115,17 @@ impl Wal {
                 self.overwrite_bytes(file_index, offset, &[0; PAGE_BYTES])?;
             }
         }
-        for group in groups {
+        for (index, group) in groups.iter().enumerate() {
+            // An earlier release has left no space for a trailer.
+            let overlaps_trailer = |next: &StoredGroup| {
+                next.file_index == group.file_index && next.offset < group.get_end_offset()
+            };
+            if let Some(trailer) = &group.restored_trailer
+                && !groups.get(index + 1).is_some_and(overlaps_trailer)
+            {
+                let offset = group.offset + group.header.get_data_length() as u64;
+                self.overwrite_bytes(group.file_index, offset, trailer)?;
+            }
             if let Some((offset, page)) = &group.restored_page {
                 let file = format_file_name(group.file_index);
                 tracing::warn!(file, offset, "restored a damaged page from its parity");
@@ -244,6 +251,17 @@ fn restore_shared_batches(groups: &mut [StoredGroup], payloads: &PayloadStore) -
         }
     }
     Ok(())
+}
+
+/// Returns the records of `groups`, with only the first of the `Epoch` records that end a group.
+fn collect_records(groups: Vec<StoredGroup>) -> Vec<WalRecord> {
+    let (mut records, mut has_epoch) = (Vec::new(), false);
+    for mut group_records in groups.into_iter().filter_map(|group| group.records) {
+        group_records.pop_if(|record| has_epoch && matches!(record, WalRecord::Epoch(_)));
+        has_epoch |= WalRecord::find_epoch(&group_records).is_some();
+        records.extend(group_records);
+    }
+    records
 }
 
 fn parse_file_name(name: &str) -> Option<u32> {

@@ -131,10 +131,31 @@ fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
     let model = LogModel::new(40);
     let disk = create_written_disk(&model);
     // The first frame is a state, which a start would skip.
-    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * list_frames(&disk)[1].offsets.start + 80);
+    let bit_index = 8 * list_frames(&disk)[1].offsets.start + 80;
+    // A read corrects a single bit.
+    (bit_index..bit_index + 2).for_each(|index| disk.flip_bit(FIRST_SEGMENT_NAME, index));
     disk.flip_bit("frames", 8 * FRAME_HEADER_BYTES + 80);
     assert!(!model.check_reads(&open_disk(&disk).unwrap().log_reader, 1).is_empty());
     let mut storage = open_disk(&disk).unwrap();
     assert!(is_damage_reported(&disk) && !storage.wal_contents.is_incomplete);
     heal_log(&model, &mut storage);
+}
+
+#[test]
+fn zeroed_frame_index_with_a_corrupt_certificate_header_fails_no_read() {
+    let model = LogModel::new(40);
+    let original = create_written_disk(&model);
+    let frame = list_frames(&original).into_iter().filter(|frame| frame.is_state).nth(2).unwrap();
+    let zeros = vec![0; list_files(&original, "frames")[0].1 as usize];
+    for (is_running, bit_count) in [(true, 1), (false, 1), (false, 100)] {
+        let disk = original.copy();
+        let storage = is_running.then(|| open_disk(&disk).unwrap());
+        disk.open_file("frames").unwrap().write_at(0, &zeros).unwrap();
+        (0..bit_count)
+            .for_each(|index| disk.flip_bit(&frame.name, 8 * frame.offsets.start + index));
+        let reader = storage.unwrap_or_else(|| open_disk(&disk).unwrap()).log_reader;
+        assert_eq!(count_blocks(&reader), model.blocks.len());
+        let errors = model.check_reads(&reader, 3);
+        assert!(errors.is_empty(), "{is_running} {bit_count}: {:?}", errors[0]);
+    }
 }

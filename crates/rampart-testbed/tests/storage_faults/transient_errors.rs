@@ -1,11 +1,13 @@
 //! Read errors that end by themselves destroy no intact data.
 
 use crate::{
+    detached_blocks::{count_fetched_blocks, create_disk_without_snapshot},
     fixtures::{
         MIN_SHARED_PAYLOAD_BYTES, REPLAY_WINDOW, SECRET, build_federation, create_disk, open_disk,
     },
-    log_corruption::create_written_disk,
+    log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
+    shared_payloads::create_model,
 };
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerStore;
@@ -140,13 +142,29 @@ fn outage_during_a_read_keeps_the_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fix-storage-01")]
 fn short_outage_of_the_log_at_a_start_drops_no_block() {
-    let (model, disk) = (LogModel::new(2), create_disk());
-    assert_eq!(model.append_blocks(&mut open_disk(&disk).unwrap()), model.blocks.len());
-    let result = open_with_outage(&disk, create_outage("log-", 1));
-    assert!(
-        result.ok().is_none_or(|storage| count_blocks(&storage.log_reader) == model.blocks.len()),
-        "known issue fix-storage-01: the start takes unreadable blocks for a torn tail"
-    );
+    for (model, name_prefix) in [(LogModel::new(2), "log-"), (create_model(2), "payload-")] {
+        let disk = create_disk();
+        assert_eq!(model.append_blocks(&mut open_disk(&disk).unwrap()), model.blocks.len());
+        let storage = open_with_outage(&disk, create_outage(name_prefix, 7)).unwrap();
+        assert_eq!(count_blocks(&storage.log_reader), model.blocks.len(), "{name_prefix}");
+    }
+}
+
+#[test]
+fn outage_while_blocks_are_detached_or_reattached_drops_none() {
+    let model = LogModel::new(20);
+    let original = create_disk_without_snapshot(&model);
+    original.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
+    for (name_prefix, seconds) in [("log-", 7), ("detached-", 7), ("", 3600)] {
+        let (disk, outage) = (original.copy(), create_outage(name_prefix, 0));
+        let mut storage = open_with_outage(&disk, outage.clone()).unwrap();
+        outage.lock().duration = Duration::from_secs(seconds);
+        let mut result = count_fetched_blocks(&model, &mut storage);
+        if name_prefix.is_empty() {
+            assert!(result.is_err());
+            result = count_fetched_blocks(&model, &mut open_disk(&disk).unwrap());
+        }
+        assert_eq!(result.unwrap(), 1, "{name_prefix}");
+    }
 }

@@ -9,7 +9,7 @@ use rampart_storage::{
     AccountFile, Disk, OpenError, Wal, initialize_data_directory, open_log_read_only,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::Round;
+use rampart_types::{Epoch, Round};
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 const SEGMENT_ROUND_COUNT: u64 = 4;
@@ -305,4 +305,29 @@ fn different_groups_with_one_sequence_number_are_reported() {
     let other_groups = other_file.read_at(0, other_file.get_length().unwrap() as usize).unwrap();
     disk.open_file(&name).unwrap().write_at(length, &other_groups).unwrap();
     assert!(open_disk(&disk).unwrap().wal_contents.is_incomplete);
+}
+
+/// A start erases records without an epoch, or takes them for those of the legacy rules.
+#[test]
+fn loss_of_the_first_group_of_an_epoch_keeps_the_epoch() {
+    for epoch in [Epoch(0), Epoch(1)] {
+        let disk = create_disk();
+        open_disk(&disk).unwrap().wal.start_epoch(epoch, false).unwrap();
+        write_rounds(&mut open_disk(&disk).unwrap().wal, 2..=3);
+        let (name, offset) = locate_group(&disk, 1);
+        zero_pages(&disk, &name, offset, 3);
+        let contents = open_disk(&disk).unwrap().wal_contents;
+        assert_eq!((contents.get_epoch(), contents.is_incomplete), (Some(epoch), true));
+    }
+}
+
+#[test]
+fn start_rewrites_a_torn_or_damaged_trailer() {
+    for page_index in [3, 4] {
+        let (disk, name, offset) = create_disk_without_marker();
+        zero_pages(&disk, &name, offset + page_index * PAGE_BYTES, 1);
+        assert_eq!(write_rounds(&mut open_disk(&disk).unwrap().wal, 4..=5), 5);
+        zero_pages(&disk, &name, offset + PAGE_BYTES, 1);
+        assert_eq!(check_complete(&open_disk(&disk).unwrap().wal_contents, 5), 5);
+    }
 }
