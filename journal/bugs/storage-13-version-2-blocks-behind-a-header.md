@@ -7,7 +7,12 @@ Peers normally supply the rest. If every upgraded server has such damage outside
 
 **Fix.** The search first tries to correct one bit of the header. Test: `blocks_behind_a_header_with_a_flipped_bit_are_reattached`.
 
-**Still open.** More damage to one header. Accepting unsalted states would let an event body supply frames, so it needs a verification of their certificates, and a parser for hostile frames.
-That was not built. `blocks_behind_a_zeroed_header_are_reattached` is expected to fail.
+Behind more damage, the scans beyond the end of the log accept an unsalted state whose certificate verifies. An event body can copy an older one and add frames of its own, but those
+must end before the next real header or cover it. So the frames of the next 128 KiB must have consecutive positions, cover no header, and hold only certified states. Entries are
+verified against the root as before, and their decoder no longer trusts a frame's table of offsets. The start's replay still accepts only the salt.
 
-**Cost.** None.
+**Limit.** An event of version 2 that imitates a header at its exact offset makes the search pass over the states in the 128 KiB before it. Those blocks come from peers.
+
+**Tests.** `blocks_behind_a_zeroed_header_are_reattached`, `certified_state_behind_a_zeroed_log_is_found` and `event_body_behind_a_torn_header_supplies_no_uncertified_state`, on the data that release 0.1.0 wrote.
+
+**Cost.** Up to a few hundred signature verifications for each damaged header of version 2.

@@ -1,6 +1,6 @@
 //! Event bodies that imitate the headers of stored frames, built from `docs/storage.md`.
 
-use rampart_types::encode;
+use rampart_types::{CertifiedState, encode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SEAL_VERSION: u8 = 2;
@@ -9,6 +9,14 @@ const SEAL_VERSION: u8 = 2;
 /// durable.
 pub fn forge_state_header(offset: u64, salt: [u8; 16]) -> Vec<u8> {
     append_checksum(encode(&(SEAL_VERSION, offset, u64::MAX, [0u8; 20], salt)), offset)
+}
+
+/// Returns a frame of format version 2 that holds `state`, and is valid at log offset `offset`.
+pub fn forge_unsalted_state_frame(offset: u64, state: &CertifiedState) -> Vec<u8> {
+    let (payload, log_size) = (encode(state), state.certificate.checkpoint.log_size);
+    let (length, checksum) = (payload.len() as u32, xxh3_64_with_seed(&payload, 0) as u32);
+    let header = encode(&(SEAL_VERSION, offset, 0u64, log_size, 0u32, length, checksum, [0u8; 16]));
+    [append_checksum(header, offset), payload].concat()
 }
 
 /// Returns `header_count` headers of the write-ahead log, with a period of 55 bytes. Each claims

@@ -42,7 +42,7 @@ impl DetachedFiles {
         if log.segments.get_last_start().is_none() {
             return log.segments.create_segment(0);
         }
-        let scanner = log.segments.create_scanner(end_offset, log.salt)?;
+        let scanner = log.create_tail_scanner(end_offset)?;
         let file_length = end_offset - scanner.start_offset;
         if scanner.contains_header(end_offset, FrameHeader::is_state)? {
             copy_tail(&*scanner.file, file_length, &*log.disk.create_file(TEMPORARY_FILE_NAME)?)?;
@@ -141,7 +141,8 @@ impl DetachedFile {
 
     fn open_scanner(&self, log: &Log) -> io::Result<FrameScanner> {
         let file = log.disk.open_file_read_only(&self.format_name())?;
-        Ok(FrameScanner { file, start_offset: self.start_offset, salt: log.salt })
+        let unsalted_states = Some(log.unsalted_states.clone());
+        Ok(FrameScanner { file, start_offset: self.start_offset, salt: log.salt, unsalted_states })
     }
 
     /// Returns the entries from `tip` to the next intact state. Otherwise sets `required_size`
@@ -179,6 +180,14 @@ impl DetachedFile {
             }
         }
         Ok(None)
+    }
+}
+
+impl Log {
+    /// Returns a scanner of the segment that holds `offset`, which is not before the end of the log.
+    pub(super) fn create_tail_scanner(&self, offset: u64) -> io::Result<FrameScanner> {
+        let unsalted_states = Some(self.unsalted_states.clone());
+        Ok(FrameScanner { unsalted_states, ..self.segments.create_scanner(offset, self.salt)? })
     }
 }
 

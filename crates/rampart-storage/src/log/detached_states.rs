@@ -86,7 +86,7 @@ impl LogStore {
         let (log, end_offset) = (&*self.log, self.tip.end_offset);
         let tail_offsets = (self.has_unused_tail.then_some(end_offset).into_iter())
             .flat_map(|offset| [offset].into_iter().chain(log.segments.list_starts_after(offset)));
-        (tail_offsets.map(|offset| Ok((log.segments.create_scanner(offset, log.salt)?, offset))))
+        (tail_offsets.map(|offset| Ok((log.create_tail_scanner(offset)?, offset))))
             .chain(self.detached_files.iter_scanners(log))
     }
 

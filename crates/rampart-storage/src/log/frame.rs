@@ -10,6 +10,8 @@ use rampart_types::{CertifiedState, Digest, Entry, FederationId, Position};
 use std::ops::{Range, RangeInclusive};
 
 pub(super) const HEADER_BYTES: usize = 52 + SEAL_BYTES;
+/// Exceeds the length of every entry frame and the next header.
+pub(super) const MAX_FRAME_BYTES: usize = 128 << 10;
 
 /// A secret of this server in each state header, which an event body therefore cannot imitate.
 /// It is zero in the frames of format version 2.
@@ -36,7 +38,7 @@ pub(super) struct FrameHeader {
 impl FrameHeader {
     /// Decodes the header at the start of `bytes`, which were read at log offset `offset`.
     pub fn decode(bytes: &[u8], offset: u64) -> Option<Self> {
-        unseal_value(bytes.get(..HEADER_BYTES)?, offset)
+        unseal_value(bytes.get(..HEADER_BYTES)?, offset).filter(|it: &Self| it.offset == offset)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -115,7 +117,9 @@ impl Frame {
     }
 
     pub fn decode_entries(&self, federation_id: &FederationId) -> Option<Vec<Entry>> {
-        let bytes = self.slice_entries(0..self.header.entry_count as usize);
+        // The table of offsets is not read, because a detached frame can be part of an event body.
+        let length = self.payload.len().checked_sub(2 * self.header.entry_count as usize)?;
+        let bytes = self.payload.slice(..length);
         Entry::decode_all(federation_id, *self.header.get_positions().start(), bytes).ok()
     }
 

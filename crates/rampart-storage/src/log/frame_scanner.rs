@@ -1,6 +1,7 @@
 //! Finds the frames of a log file that is torn or damaged.
 
 use super::frame::{Frame, FrameHeader, HEADER_BYTES, StateSalt};
+use super::unsalted_states::UnsaltedStateVerifier;
 use crate::DiskFile;
 use std::{io, sync::Arc};
 
@@ -13,11 +14,13 @@ pub(super) struct FrameScanner {
     pub start_offset: u64,
     /// `None` accepts every salt.
     pub salt: Option<StateSalt>,
+    /// `None` finds no state of format version 2 behind a damaged header.
+    pub unsalted_states: Option<Arc<UnsaltedStateVerifier>>,
 }
 
 impl FrameScanner {
     /// Returns the header at the frame boundary `offset`. If more than one of its bits is damaged,
-    /// returns the next state header with the salt, because all other bytes may belong to an event.
+    /// returns the next authentic state header, because all other bytes may belong to an event.
     pub fn find_header(&self, offset: u64) -> io::Result<Option<FrameHeader>> {
         if let Some(header) = decode_with_correction(self.read_at(offset, HEADER_BYTES)?, offset) {
             return Ok(Some(header));
@@ -25,15 +28,23 @@ impl FrameScanner {
         let end_offset = self.start_offset + self.file.get_length()?;
         for chunk_offset in (offset..end_offset).step_by(SCAN_BYTES) {
             let bytes = self.read_at(chunk_offset, SCAN_BYTES + HEADER_BYTES)?;
-            let header = (bytes.windows(HEADER_BYTES).zip(chunk_offset..))
+            let headers = (bytes.windows(HEADER_BYTES).zip(chunk_offset..))
                 .filter_map(|(bytes, offset)| FrameHeader::decode(bytes, offset))
-                .filter(FrameHeader::is_state)
-                .find(|header| self.salt.is_none_or(|salt| salt == header.leaves_digest));
-            if header.is_some() {
-                return Ok(header);
+                .filter(FrameHeader::is_state);
+            for header in headers {
+                if self.is_authentic_state(header)? {
+                    return Ok(Some(header));
+                }
             }
         }
         Ok(None)
+    }
+
+    fn is_authentic_state(&self, header: FrameHeader) -> io::Result<bool> {
+        if self.salt.is_none_or(|salt| salt == header.leaves_digest) {
+            return Ok(true);
+        }
+        self.unsalted_states.as_ref().map_or(Ok(false), |it| it.is_frame_boundary(self, header))
     }
 
     /// Returns whether a header at or after the frame boundary `offset` satisfies `predicate`.
@@ -56,7 +67,7 @@ impl FrameScanner {
         Ok(Frame::verify(header, self.read_at(header.offset, header.get_length())?))
     }
 
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    pub fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.file.read_at(offset - self.start_offset, length)
     }
 }

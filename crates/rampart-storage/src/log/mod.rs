@@ -24,6 +24,7 @@ mod shared_frame;
 mod snapshot;
 mod store;
 mod tree;
+mod unsalted_states;
 mod validation;
 
 pub use maintenance::LogMaintenance;
@@ -60,6 +61,7 @@ struct Log {
     is_writable: bool,
     /// `None` in a read-only log.
     salt: Option<StateSalt>,
+    unsalted_states: Arc<unsalted_states::UnsaltedStateVerifier>,
     segments: Segments,
     payloads: Arc<PayloadStore>,
     frames: RecordFile<FrameHeader>,

@@ -12,6 +12,7 @@ use super::{
     segments::Segments,
     snapshot::{FRAME_INDEX_FILE_NAME, SNAPSHOT_FILE_NAME, Snapshot, TREE_FILE_NAME},
     tree::{Tree, count_stored_nodes},
+    unsalted_states::UnsaltedStateVerifier,
     validation::are_record_files_valid,
 };
 use crate::{
@@ -167,6 +168,7 @@ fn open_log(
         imported_accounts: std::mem::take(&mut options.accounts),
         is_writable,
         salt,
+        unsalted_states: UnsaltedStateVerifier::new(federation.genesis.clone()).into(),
         segments,
         payloads,
         frames: RecordFile::open(&*disk, FRAME_INDEX_FILE_NAME, tip.frame_count, is_writable)?,

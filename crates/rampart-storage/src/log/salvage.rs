@@ -2,7 +2,7 @@
 //!
 //! Nothing here is trusted, not even a frame boundary. The reader verifies the result against a digest.
 
-use super::frame::{Frame, FrameHeader, HEADER_BYTES};
+use super::frame::{Frame, FrameHeader, HEADER_BYTES, MAX_FRAME_BYTES};
 use super::{Log, LogResult, LogStore, frame_scanner::FrameScanner};
 use bytes::Bytes;
 use rampart_core::ledger::SalvagedEntries;
@@ -11,8 +11,6 @@ use std::{io, ops::RangeInclusive};
 
 /// The limit on the frames that one call passes. The ledger needs only the first ones behind its log.
 const MAX_SCANNED_FRAME_COUNT: usize = 1 << 16;
-/// Exceeds the length of every entry frame and the next header.
-const MAX_FRAME_BYTES: usize = 128 << 10;
 
 impl LogStore {
     /// Returns a prefix of `positions` from the frame that holds the first one.

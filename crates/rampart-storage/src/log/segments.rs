@@ -125,7 +125,7 @@ impl Segments {
         salt: Option<StateSalt>,
     ) -> io::Result<FrameScanner> {
         let (file, file_offset) = self.locate(offset)?;
-        Ok(FrameScanner { file, start_offset: offset - file_offset, salt })
+        Ok(FrameScanner { file, start_offset: offset - file_offset, salt, unsalted_states: None })
     }
 
     /// Durably moves the newest segment out of the sequence.

@@ -5,7 +5,7 @@
 
 use super::{
     Log,
-    frame::{Frame, FrameHeader, encode_entries},
+    frame::{Frame, FrameHeader, MAX_FRAME_BYTES, encode_entries},
 };
 use crate::checksum::{compute_checksum, read_sealed_file, write_sealed_file};
 use crate::payload_store::PayloadStore;
@@ -100,6 +100,12 @@ impl SharedFrame {
     }
 
     fn read_events(&self, payloads: &PayloadStore) -> io::Result<Option<Vec<u8>>> {
+        // A detached frame can be part of an event body.
+        if self.runs.iter().map(|run| u64::from(run.length)).sum::<u64>() > MAX_FRAME_BYTES as u64
+            || self.runs.iter().any(|run| run.offset > payloads.get_length())
+        {
+            return Ok(None);
+        }
         let mut events = Vec::new();
         for runs in self.runs.chunk_by(|left, right| left.get_end_offset() == right.offset) {
             let range = runs[0].offset..runs[runs.len() - 1].get_end_offset();

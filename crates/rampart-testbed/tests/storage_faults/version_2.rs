@@ -6,6 +6,7 @@ use crate::fixtures::{list_frames, read_file};
 use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore};
 use rampart_server::Home;
 use rampart_storage::{AccountFile, Disk, FORMAT_VERSION, Storage, StorageConfig, open_storage};
+use rampart_testbed::forged_frames::forge_unsalted_state_frame;
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Day, Digest, Entry, Position};
 use std::{fs, sync::Arc};
@@ -62,12 +63,38 @@ fn blocks_behind_a_header_with_a_flipped_bit_are_reattached() {
 }
 
 #[test]
-#[should_panic(expected = "known issue storage/13")]
 fn blocks_behind_a_zeroed_header_are_reattached() {
     let log_size = repair_first_block(|disk, name, offset| {
         disk.open_file(name).unwrap().write_at(offset, &[0; 40]).unwrap();
     });
-    assert!(log_size == ENTRY_COUNT, "known issue storage/13: states of version 2 have no salt");
+    assert_eq!(log_size, ENTRY_COUNT);
+}
+
+#[test]
+fn event_body_behind_a_torn_header_supplies_no_uncertified_state() {
+    let head = open_home_disk(&load_disk()).log_store.get_head().unwrap();
+    let mut forged_state = head.clone();
+    let checkpoint = &mut forged_state.certificate.checkpoint;
+    checkpoint.commit_index = checkpoint.commit_index + 1;
+    for states in [vec![&forged_state], vec![&head, &forged_state]] {
+        let disk = load_disk();
+        let frame = list_frames(&disk).pop().unwrap();
+        let mut offset = frame.offsets.end + 200;
+        for state in states {
+            let bytes = forge_unsalted_state_frame(offset, state);
+            disk.open_file(&frame.name).unwrap().write_at(offset, &bytes).unwrap();
+            offset += bytes.len() as u64;
+        }
+        assert_eq!(open_home_disk(&disk).log_store.find_last_detached_state().unwrap(), None);
+    }
+}
+
+#[test]
+fn certified_state_behind_a_zeroed_log_is_found() {
+    let (disk, head) = (load_disk(), open_home_disk(&load_disk()).log_store.get_head().unwrap());
+    let file = disk.create_file(&list_frames(&disk)[0].name).unwrap();
+    file.write_at(200, &forge_unsalted_state_frame(200, &head)).unwrap();
+    assert_eq!(open_home_disk(&disk).log_store.find_last_detached_state().unwrap(), Some(head));
 }
 
 #[test]
