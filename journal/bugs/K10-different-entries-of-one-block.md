@@ -13,7 +13,7 @@ that is corrupt on all servers, and a frame whose only copy lies behind another 
 **Rejected.** Choosing entries by their signature misses the day and the verdict. Trying every single bit against the checksum repairs no sector.
 
 **Tests.** `different_entries_of_one_block_are_repaired_on_all_servers` (different frames, one frame, verdicts, lengths and headers; before and after the snapshot) and
-`different_damaged_entries_on_all_servers_are_restored`. Half of the seeded runs whose only log fault hits all servers now draw this fault. The case holds.
+`different_damaged_entries_on_all_servers_are_restored`. A tenth of the seeded runs without other damage to logs draw this fault. The case holds.
 
 **Remainder.** An entry whose bytes are destroyed on every disk has no copy: a digest verifies a candidate, but cannot produce one. The server then serves
 nothing wrong and keeps asking (`an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_requests`). A block above 128 MiB is not assembled. With

@@ -5,7 +5,7 @@ use rampart_storage::{Disk, DiskFile};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 /// The unit in which a power loss drops or keeps parts of a write.
 const SECTOR_BYTES: usize = 512;
@@ -40,6 +40,8 @@ struct FileContents {
     bytes: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
     unreadable_pages: BTreeSet<u64>,
+    /// All reads fail until the retry delays add up to this.
+    outage_duration: Duration,
 }
 
 /// An unsynced modification, with what is needed to undo it.
@@ -124,13 +126,21 @@ impl MemoryDisk {
         self.0.lock().files[name].lock().unreadable_pages.insert(offset / PAGE_BYTES);
     }
 
+    /// Makes all reads of the existing files with `name_prefix` fail, until the delays of
+    /// [`Disk::wait_before_retry`] add up to `duration`.
+    pub fn set_read_outage(&self, name_prefix: &str, duration: Duration) {
+        for (_, inode) in self.0.lock().files.iter().filter(|it| it.0.starts_with(name_prefix)) {
+            inode.lock().outage_duration = duration;
+        }
+    }
+
     /// Makes every modification fail, and every open for writing, as after `errors=remount-ro`.
     pub fn make_read_only(&self) {
         self.0.lock().is_read_only = true;
     }
 
-    /// Inverts a random bit of a random non-empty file, and returns the file's name. Half of the
-    /// seeds invert that bit of the next page too, which the write-ahead log's parity cannot restore.
+    /// Inverts a random bit of a random non-empty file, and returns the file's name. In the
+    /// write-ahead log it inverts that bit of the next page too, which the parity cannot restore.
     pub fn flip_random_bit(&self, seed: u64) -> Option<String> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut files: Vec<_> = self.list_files().ok()?.into_iter().collect();
@@ -138,7 +148,8 @@ impl MemoryDisk {
         let (name, length) = files.get(random.random_range(0..files.len().max(1)))?;
         let bit_index = random.random_range(0..8 * length);
         let bit_indexes = (bit_index..8 * length).step_by(8 * PAGE_BYTES as usize);
-        bit_indexes.take(random.random_range(1..=2)).for_each(|index| self.flip_bit(name, index));
+        let page_count = if name.starts_with("wal-") { 2 } else { random.random_range(1..=2) };
+        bit_indexes.take(page_count).for_each(|index| self.flip_bit(name, index));
         Some(name.clone())
     }
 
@@ -234,7 +245,7 @@ impl FileContents {
 
     /// Undoes all unsynced changes, redoes parts of them, and moves the result out.
     fn cut_power(&mut self, random: &mut ChaCha8Rng) -> (Vec<u8>, BTreeSet<u64>) {
-        let Self { mut bytes, unsynced_changes, unreadable_pages } = std::mem::take(self);
+        let Self { mut bytes, unsynced_changes, unreadable_pages, .. } = std::mem::take(self);
         let mut redo_log = Vec::new();
         for change in unsynced_changes.into_iter().rev() {
             let new_bytes =
@@ -280,7 +291,7 @@ fn redo_write_partially(
 }
 
 fn create_inode(bytes: Vec<u8>, unreadable_pages: BTreeSet<u64>) -> Inode {
-    Arc::new(Mutex::new(FileContents { bytes, unsynced_changes: Vec::new(), unreadable_pages }))
+    Arc::new(Mutex::new(FileContents { bytes, unreadable_pages, ..FileContents::default() }))
 }
 
 fn read_clamped(bytes: &[u8], offset: usize, length: usize) -> Vec<u8> {
@@ -343,6 +354,12 @@ impl Disk for MemoryDisk {
         state.unsynced_changes.drain(..).for_each(|change| change.apply(&mut state.synced_files));
         Ok(())
     }
+
+    fn wait_before_retry(&self, delay: Duration) {
+        for mut contents in self.0.lock().files.values().map(|inode| inode.lock()) {
+            contents.outage_duration = contents.outage_duration.saturating_sub(delay);
+        }
+    }
 }
 
 impl DiskFile for MemoryFile {
@@ -352,6 +369,9 @@ impl DiskFile for MemoryFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let contents = self.inode.lock();
+        if !contents.outage_duration.is_zero() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "injected read outage"));
+        }
         contents.check_readable(offset..offset.saturating_add(length as u64))?;
         Ok(read_clamped(&contents.bytes, offset as usize, length))
     }

@@ -33,7 +33,7 @@ impl Simulation {
         if state.process.is_some() || state.outage_count > 0 {
             return Ok(());
         }
-        let process = self.open_server_storage(server).map_err(|error| error.to_string());
+        let process = self.open_storage_with_read_errors(server).map_err(|error| error.to_string());
         let process = match process.and_then(|storage| self.create_process(server, storage)) {
             Ok(process) => process,
             Err(error) => return self.handle_storage_error(server, error),

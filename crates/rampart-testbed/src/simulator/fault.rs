@@ -71,6 +71,9 @@ pub enum FaultKind {
     RestoredDisk(ServerIndex),
     /// The servers are down, and return with a corrupt, short or missing log segment.
     DamagedLogs(ServerSet),
+    /// The servers are down, and each returns with damage to another event, to a derived file and to
+    /// one page of its write-ahead log.
+    DamagedEntries(ServerSet),
     /// The servers are down, and return with a torn event body that imitates stored headers.
     ForgedFrames(ServerSet),
 }

@@ -166,6 +166,11 @@ impl Simulation {
                 self.damage_logs(servers);
                 self.begin_outages(servers);
             }
+            FaultKind::DamagedEntries(servers) => {
+                self.damage_different_entries(servers);
+                self.damage_redundant_pages(servers);
+                self.begin_outages(servers);
+            }
             FaultKind::ForgedFrames(servers) => {
                 self.tear_forged_writes(servers);
                 self.begin_outages(servers);
@@ -204,7 +209,9 @@ impl Simulation {
             FaultKind::WipedDisk(server) | FaultKind::CorruptDisk(server) => {
                 self.end_outage(server)?
             }
-            FaultKind::DamagedLogs(servers) | FaultKind::ForgedFrames(servers) => {
+            FaultKind::DamagedLogs(servers)
+            | FaultKind::DamagedEntries(servers)
+            | FaultKind::ForgedFrames(servers) => {
                 servers.iter().try_for_each(|server| self.end_outage(server))?
             }
             FaultKind::RestoredDisk(server) => self.restore_disk(server)?,

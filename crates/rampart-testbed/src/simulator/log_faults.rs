@@ -5,11 +5,11 @@ use super::scenario::{choose, create_random};
 use super::{CrashKind, Fault, FaultKind, ROUND_INTERVAL, Scenario, Simulation};
 use crate::forged_frames::{forge_group_headers, forge_state_header};
 use crate::memory_disk::MemoryDisk;
-use rampart_storage::Disk;
+use rampart_storage::{Disk, OpenError, Storage};
 use rampart_types::{Entry, ServerIndex, ServerSet};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use std::io;
+use std::{io, time::Duration};
 
 const SECTOR_BYTES: u64 = 512;
 const PAGE_BYTES: u64 = 4096;
@@ -31,22 +31,23 @@ pub(super) fn draw_log_faults(scenario: &Scenario) -> Vec<Fault> {
             },
         }
     };
-    (0..fault_count).map(draw_fault).collect()
+    let mut faults: Vec<_> = (0..fault_count).map(draw_fault).collect();
+    // Together, the two kinds could destroy every copy of an entry.
+    let has_damage = faults.iter().any(|fault| matches!(fault.kind, FaultKind::DamagedLogs(_)));
+    if !has_damage && random.random_bool(0.1) {
+        faults.push(Fault {
+            start: draw_uniform(random, scenario.fault_duration),
+            duration: draw_uniform(random, ROUND_INTERVAL * 5),
+            kind: FaultKind::DamagedEntries(scenario.get_honest_set()),
+        });
+    }
+    faults
 }
 
 impl Simulation {
     /// Cuts the power of `servers` and damages their logs. No protocol restores an entry of which
     /// no copy is left, so one honest server stays intact, as does each server that is ahead of it.
-    ///
-    /// In half of the runs whose only such fault hits all servers, it damages different entries instead.
     pub fn damage_logs(&mut self, servers: ServerSet) {
-        let is_damage = |fault: &&Fault| matches!(fault.kind, FaultKind::DamagedLogs(_));
-        if self.scenario.seed % 2 == 1
-            && self.scenario.faults.iter().filter(is_damage).count() == 1
-            && servers == self.scenario.get_honest_set()
-        {
-            return self.damage_different_entries(servers);
-        }
         let get_index = |server| self.checker.get_served_index(server);
         let candidates = self.scenario.committee.to_set()
             - self.checker.get_faulty_servers()
@@ -101,6 +102,32 @@ impl Simulation {
         }
     }
 
+    /// Damages one page of the write-ahead log and one of a derived file on each of the stopped `servers`.
+    pub(super) fn damage_redundant_pages(&mut self, servers: ServerSet) {
+        for server in servers.iter() {
+            self.modify_disk(server, |disk, random| {
+                damage_page(disk, &["wal-"], random)?;
+                damage_page(disk, &["frames", "tree", "index-", "snapshot"], random)
+            });
+        }
+    }
+
+    /// Opens the storage of `server`. At one start in four, reads of one kind of file fail for up to 7 s.
+    pub(super) fn open_storage_with_read_errors(
+        &self,
+        server: ServerIndex,
+    ) -> Result<Storage, OpenError> {
+        let disk = self.get_disk(server);
+        let random = &mut create_random(self.scenario.seed, !disk.get_operation_count());
+        if random.random_bool(0.25) {
+            let name_prefix = choose(random, &["log-", "payload-", "wal-", "frames", "snapshot"]);
+            disk.set_read_outage(name_prefix, Duration::from_secs(random.random_range(1..=7)));
+        }
+        let result = self.open_server_storage(server);
+        disk.set_read_outage("", Duration::ZERO);
+        result
+    }
+
     fn modify_disk(
         &mut self,
         server: ServerIndex,
@@ -115,6 +142,24 @@ impl Simulation {
     }
 }
 
+/// Flips a bit of a file that starts with one of `name_prefixes`, or makes one of its pages unreadable.
+fn damage_page(
+    disk: &MemoryDisk,
+    name_prefixes: &[&str],
+    random: &mut ChaCha8Rng,
+) -> io::Result<()> {
+    let mut files = disk.list_files()?;
+    files.retain(|name, length| *length > 0 && name_prefixes.iter().any(|it| name.starts_with(it)));
+    if let Some((name, length)) = files.iter().choose(random) {
+        let offset = random.random_range(0..*length);
+        match random.random_bool(0.75) {
+            true => disk.make_unreadable(name, offset),
+            false => disk.flip_bit(name, 8 * offset),
+        }
+    }
+    Ok(())
+}
+
 fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
     let files = disk.list_files()?;
     let segments = files.iter().filter(|(name, length)| name.starts_with("log-") && **length > 0);
@@ -124,8 +169,11 @@ fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
         0 => disk.remove_file(name)?,
         1 => file.set_length(offset)?,
         2 => file.write_at(offset, &vec![0; SECTOR_BYTES.min(length - offset) as usize])?,
-        3 => disk.make_unreadable(name, offset),
         _ => disk.flip_bit(name, 8 * offset),
+    }
+    // A separate random stream keeps this fault from replacing any of the others.
+    if offset.is_multiple_of(3) {
+        damage_page(disk, &["log-", "payload-"], &mut create_random(offset, 0))?;
     }
     if files.contains_key("snapshot") && random.random() {
         disk.remove_file("snapshot")?;
