@@ -1,10 +1,19 @@
 # K22: the payload store keeps batches that are never ordered
 
-**Open.** Known from the design of `write_payload_once`, and shown on processes by an independent test of storage, by a model: one `batch-for-one` liar left 44 and 68 MB more on one honest server within 20 s.
+**Known from** the design of `write_payload_once`, and shown on processes by an independent test of storage, by a model: one `batch-for-one` liar left 44 and 68 MB more on one honest server within 20 s.
 
 **Cause.** A batch must be durable before it is acknowledged, so it enters the append-only store before anybody knows whether a commit will order it.
 
-**Why it is not fixed.** No fix was attempted. Freeing a batch needs durable knowledge that no entry refers to it, also across restarts and repairs, and a mistake there destroys saved events.
-The setting is off by default, except in development clusters of 16 servers or more. The author rate bounds the growth to `f a`, which is 5.3 MB/s at 400 servers.
+**Fix.** A frame gets an offset only from a batch that the store still has in memory. A batch that is released without a reference therefore never gets one, and that needs no durable record.
+Its whole pages are deallocated once the group that prunes its segment of the write-ahead log is durable. The one other source of offsets, a detached frame, pins its bytes first.
+What cannot be freed is counted, and above 8 MiB and a sixteenth of the log's growth, batches stay in the write-ahead log.
 
-**Test.** `batches_that_are_never_ordered_leave_the_disk_after_their_rounds` is expected to fail.
+**Still open.** A start forgets which batches of the retained rounds have references, so the unordered ones among them stay, and the 8 MiB are renewed. The loss grows with restarts, and no longer with time.
+Freeing them needs a scan of all frames that could refer to them, damaged and detached ones included, and a mistake there destroys saved events. It was not built.
+
+**Tests.** `batches_that_are_never_ordered_leave_the_disk_after_their_rounds` now counts allocated pages, not file lengths. The three tests behind it in `shared_payloads.rs` cover the bound and the pin.
+`unordered_batches_of_the_last_rounds_before_a_restart_leave_the_disk` is expected to fail.
+
+**Rerun.** With allocated blocks counted, after further rounds, one run each: the liar left 69.6 MB more on one server on `d7558e2`, and 0.2 MB now. All audits pass.
+
+**Cost.** One `fallocate` for each range of unordered batches, on the write-ahead log's thread; not timed. Many duplicates make a server write events twice, as without the setting. No format change.

@@ -20,6 +20,9 @@ pub struct StorageConfig {
     /// The batch bytes from which a group commit writes them to the payload store, so that the log
     /// need not write them again. `None` disables that; see `journal/payload-written-once.md`.
     pub min_shared_payload_bytes: Option<usize>,
+    /// The bytes of the payload store that no entry refers to, beyond a sixteenth of the events in the
+    /// log, above which batches stay in the write-ahead log. Both count from the start.
+    pub max_unreferenced_payload_bytes: u64,
 }
 
 impl Default for StorageConfig {
@@ -33,6 +36,7 @@ impl Default for StorageConfig {
             recent_leaf_count: 100_000,
             cached_tail_bytes: 8 << 20,
             min_shared_payload_bytes: None,
+            max_unreferenced_payload_bytes: 8 << 20,
         }
     }
 }
@@ -49,6 +53,7 @@ impl StorageConfig {
             recent_leaf_count: 16,
             cached_tail_bytes: 4 << 10,
             min_shared_payload_bytes: None,
+            max_unreferenced_payload_bytes: 64 << 10,
         }
     }
 }

@@ -1,12 +1,15 @@
 //! Batch bytes that both the write-ahead log and the log refer to, so that they are written once.
 //!
 //! The store is one append-only byte sequence without checksums: each reference carries its own.
+//! The pages of unordered batches are deallocated. While too many other bytes are unreferenced, the
+//! store takes no batches.
 
 use crate::{Disk, StorageConfig, log::Segments};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_types::Round;
 use std::{
+    cell::Cell,
     collections::{BTreeMap, VecDeque},
     io,
     ops::Range,
@@ -19,6 +22,8 @@ use std::{
 const FILE_PREFIX: &str = "payload-";
 /// A write ends at a page boundary, so that the next one touches no durable page.
 const ALIGNMENT_BYTES: u64 = 4096;
+/// Each of this many event bytes in the log permits one more unreferenced byte.
+const EVENT_BYTES_PER_UNREFERENCED_BYTE: u64 = 16;
 
 pub(crate) struct PayloadStore {
     segments: Segments,
@@ -26,6 +31,8 @@ pub(crate) struct PayloadStore {
     /// The durable length.
     length: AtomicU64,
     recent_batches: Mutex<RecentBatches>,
+    /// No byte before this offset is deallocated. Locked during a deallocation.
+    pinned_length: Mutex<u64>,
 }
 
 /// The batches that the log may still append, and those that it appended last, for live readers.
@@ -36,6 +43,11 @@ struct RecentBatches {
     /// The offsets and lengths of the batches that the log has appended, oldest first.
     logged_batches: VecDeque<(u64, u64)>,
     logged_bytes: u64,
+    /// The unreferenced bytes of released batches, less the deallocated ones and those that later
+    /// events have permitted.
+    excess_bytes: u64,
+    /// The released batches that no frame refers to. The write-ahead log may still do so.
+    unordered_ranges: Vec<Range<u64>>,
 }
 
 struct RecentBatch {
@@ -43,13 +55,20 @@ struct RecentBatch {
     bytes: Bytes,
     offset: u64,
     round: Round,
+    unreferenced_bytes: Cell<usize>,
 }
 
 impl PayloadStore {
     /// Opens the store without modifying it. `files` lists the directory.
     pub fn open(disk: Arc<dyn Disk>, files: &BTreeMap<String, u64>, config: StorageConfig) -> Self {
         let (segments, length) = Segments::new(disk, FILE_PREFIX, files);
-        Self { segments, config, length: length.into(), recent_batches: Mutex::default() }
+        Self {
+            segments,
+            config,
+            length: length.into(),
+            recent_batches: Mutex::default(),
+            pinned_length: Mutex::default(),
+        }
     }
 
     /// Makes the newest file durable and evicts it. After a crash or a failed fsync, the page
@@ -78,6 +97,7 @@ impl PayloadStore {
     /// Returns whether a group commit with `byte_count` bytes of batches should store them here.
     pub fn is_worth_sharing(&self, byte_count: usize) -> bool {
         self.config.min_shared_payload_bytes.is_some_and(|minimum| byte_count >= minimum.max(1))
+            && self.recent_batches.lock().excess_bytes <= self.config.max_unreferenced_payload_bytes
     }
 
     /// Durably appends the concatenation of `batches`, and returns its offset. Only one thread may
@@ -110,8 +130,55 @@ impl PayloadStore {
     /// Releases the memory of the batches at or below `prune_round`. Their bytes stay on disk.
     pub fn release_batches(&self, prune_round: Round) {
         let recent = &mut *self.recent_batches.lock();
-        recent.by_offset.retain(|_, batch| batch.round > prune_round);
+        for (offset, batch) in recent.by_offset.extract_if(.., |_, it| it.round <= prune_round) {
+            match batch.unreferenced_bytes.get() as u64 {
+                length if length == batch.bytes.len() as u64 => {
+                    recent.unordered_ranges.push(offset..offset + length)
+                }
+                length => recent.excess_bytes += length,
+            }
+        }
         recent.offsets_by_address.retain(|_, offset| recent.by_offset.contains_key(offset));
+    }
+
+    /// Frees the whole pages of the unordered batches before `end_offset`, to which the durable
+    /// write-ahead log must not refer. [`Self::find_offsets`] returns no offset of a released batch,
+    /// so no later frame refers to one either.
+    pub fn deallocate_unordered_batches(&self, end_offset: u64) {
+        let mut ranges: Vec<_> = (self.recent_batches.lock().unordered_ranges)
+            .extract_if(.., |range| range.end <= end_offset)
+            .collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        let (pinned_length, file_starts) =
+            (self.pinned_length.lock(), self.segments.list_starts_after(0));
+        for ranges in ranges.chunk_by(|left, right| {
+            left.end == right.start && file_starts.binary_search(&right.start).is_err()
+        }) {
+            let range = ranges[0].start..ranges[ranges.len() - 1].end;
+            let freed_bytes = (self.deallocate_pages(range.start.max(*pinned_length)..range.end))
+                .inspect_err(|error| tracing::debug!(%error, "cannot free unordered batches"))
+                .unwrap_or(0);
+            self.recent_batches.lock().excess_bytes += range.end - range.start - freed_bytes;
+        }
+    }
+
+    /// Frees the whole pages of `range`, which is in one file, and returns their length.
+    fn deallocate_pages(&self, range: Range<u64>) -> io::Result<u64> {
+        let (file, file_offset) = self.segments.locate(range.start)?;
+        let end_offset = file_offset + range.end.saturating_sub(range.start);
+        let pages = file_offset.next_multiple_of(ALIGNMENT_BYTES)
+            ..end_offset - end_offset % ALIGNMENT_BYTES;
+        if pages.is_empty() {
+            return Ok(0);
+        }
+        file.deallocate_range(pages.clone()).map(|()| pages.end - pages.start)
+    }
+
+    /// Keeps the stored bytes before `end_offset`, for a reference that [`Self::find_offsets`] has not
+    /// returned. After the loss of a file, a detached frame can match a batch that was stored again.
+    pub fn pin_bytes(&self, end_offset: u64) {
+        let mut pinned_length = self.pinned_length.lock();
+        *pinned_length = end_offset.min(self.get_length()).max(*pinned_length);
     }
 
     /// Returns the offset of each slice that points into a recently appended batch. The caller
@@ -124,18 +191,23 @@ impl PayloadStore {
         recent.release_logged(self.config.cached_tail_bytes);
         // Consecutive slices are mostly in the same batch.
         let mut batch: Option<&RecentBatch> = None;
+        let mut event_bytes = 0;
         let mut find_offset = |slice: &[u8]| {
-            batch.and_then(|batch| batch.find_offset(slice)).or_else(|| {
+            event_bytes += slice.len() as u64;
+            batch.and_then(|batch| batch.reference_slice(slice)).or_else(|| {
                 let (_, offset) =
                     recent.offsets_by_address.range(..=slice.as_ptr().addr()).next_back()?;
                 let batch = batch.insert(&recent.by_offset[offset]);
-                let slice_offset = batch.find_offset(slice)?;
+                let slice_offset = batch.reference_slice(slice)?;
                 recent.logged_batches.push_back((*offset, batch.bytes.len() as u64));
                 recent.logged_bytes += batch.bytes.len() as u64;
                 Some(slice_offset)
             })
         };
-        slices.map(|slice| find_offset(slice?)).collect()
+        let offsets = slices.map(|slice| find_offset(slice?)).collect();
+        let permitted_bytes = event_bytes / EVENT_BYTES_PER_UNREFERENCED_BYTE;
+        recent.excess_bytes = recent.excess_bytes.saturating_sub(permitted_bytes);
+        offsets
     }
 
     /// Like [`Self::read_range`], but copies from memory where possible.
@@ -165,10 +237,15 @@ impl PayloadStore {
 impl RecentBatches {
     fn insert_batches(&mut self, mut offset: u64, batches: &[(Round, &Bytes)]) {
         for &(round, bytes) in batches.iter().filter(|(_, bytes)| !bytes.is_empty()) {
-            self.by_offset.insert(offset, RecentBatch { bytes: bytes.clone(), offset, round });
+            let unreferenced_bytes = bytes.len().into();
+            self.by_offset.insert(
+                offset,
+                RecentBatch { bytes: bytes.clone(), offset, round, unreferenced_bytes },
+            );
             if let Some(old_offset) = self.offsets_by_address.insert(bytes.as_ptr().addr(), offset)
+                && let Some(batch) = self.by_offset.remove(&old_offset)
             {
-                self.by_offset.remove(&old_offset);
+                self.excess_bytes += batch.unreferenced_bytes.get() as u64;
             }
             offset += bytes.len() as u64;
         }
@@ -181,6 +258,7 @@ impl RecentBatches {
         {
             self.logged_bytes -= length;
             if let Some(batch) = self.by_offset.remove(&offset) {
+                self.excess_bytes += batch.unreferenced_bytes.get() as u64;
                 self.offsets_by_address.remove(&batch.bytes.as_ptr().addr());
             }
         }
@@ -200,8 +278,12 @@ impl RecentBatches {
 }
 
 impl RecentBatch {
-    fn find_offset(&self, slice: &[u8]) -> Option<u64> {
+    /// Returns the offset of `slice` and counts it as referenced, if it points into this batch.
+    fn reference_slice(&self, slice: &[u8]) -> Option<u64> {
         let start = slice.as_ptr().addr().checked_sub(self.bytes.as_ptr().addr())?;
-        (start + slice.len() <= self.bytes.len()).then_some(self.offset + start as u64)
+        (start + slice.len() <= self.bytes.len()).then(|| {
+            self.unreferenced_bytes.update(|byte_count| byte_count.saturating_sub(slice.len()));
+            self.offset + start as u64
+        })
     }
 }

@@ -160,6 +160,10 @@ impl DiskFile for ZeroFillFile {
         self.file.set_length(length)
     }
 
+    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.file.deallocate_range(range)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
     }

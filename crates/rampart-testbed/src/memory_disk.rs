@@ -396,6 +396,10 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
+    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.write_at(range.start, &vec![0; (range.end - range.start) as usize])
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.disk.0.lock().begin_operation()?;
         self.inode.lock().unsynced_changes.clear();

@@ -174,6 +174,9 @@ impl Log {
             return Ok(());
         }
         let Ok(shared) = borsh::from_slice::<SharedFrame>(&frame.payload) else { return Ok(()) };
+        let end_offsets =
+            shared.runs.iter().map(|run| run.offset.saturating_add(run.length.into()));
+        self.payloads.pin_bytes(end_offsets.max().unwrap_or(0));
         let Some(payload) = shared.expand(&self.payloads)? else { return Ok(()) };
         let stored_entries =
             Frame { header: frame.header, payload }.decode_entries(&self.federation_id);

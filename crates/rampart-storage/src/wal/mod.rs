@@ -47,11 +47,19 @@ struct Segment {
     first_sequence: u64,
     group_count: u64,
     max_round: Round,
+    /// Neither this segment nor a later one refers to the payload store before this offset.
+    min_payload_offset: u64,
 }
 
 impl Segment {
     fn new(file_index: u32, first_sequence: u64) -> Self {
-        Self { file_index, first_sequence, group_count: 0, max_round: Round(0) }
+        Self {
+            file_index,
+            first_sequence,
+            group_count: 0,
+            max_round: Round(0),
+            min_payload_offset: 0,
+        }
     }
 
     fn add_group(&mut self, records: &[WalRecord]) {
@@ -119,6 +127,7 @@ impl Wal {
         };
         self.start_segment(file_index, !pruned_files.is_empty())?;
         self.write_group(&write.records, false)?;
+        self.payloads.deallocate_unordered_batches(self.segments[0].min_payload_offset);
         for file_index in pruned_files {
             if self.recycled_files.len() < MAX_RECYCLED_FILE_COUNT {
                 self.recycled_files.push(file_index);
@@ -138,7 +147,11 @@ impl Wal {
             self.empty_files.push(spare_index);
         }
         self.active_file = Some((self.disk.open_file(&format_file_name(file_index))?, 0));
-        self.segments.push_back(Segment::new(file_index, self.next_sequence));
+        let min_payload_offset = self.payloads.get_length();
+        self.segments.push_back(Segment {
+            min_payload_offset,
+            ..Segment::new(file_index, self.next_sequence)
+        });
         Ok(())
     }
 

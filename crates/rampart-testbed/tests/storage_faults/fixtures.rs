@@ -40,10 +40,22 @@ pub fn create_disk() -> MemoryDisk {
     disk
 }
 
+/// The models pad each group commit with an unordered batch, which must not stop the payload store.
 pub fn open_disk(disk: &MemoryDisk) -> Result<Storage, OpenError> {
-    let (disk, federation) = (Arc::new(disk.clone()), build_federation(REPLAY_WINDOW));
+    open_with_payload_limit(Arc::new(disk.clone()), u64::MAX)
+}
+
+pub fn open_with_payload_limit(
+    disk: Arc<dyn Disk>,
+    max_unreferenced_payload_bytes: u64,
+) -> Result<Storage, OpenError> {
+    let federation = build_federation(REPLAY_WINDOW);
     let min_shared_payload_bytes = Some(MIN_SHARED_PAYLOAD_BYTES);
-    let config = StorageConfig { min_shared_payload_bytes, ..StorageConfig::small() };
+    let config = StorageConfig {
+        min_shared_payload_bytes,
+        max_unreferenced_payload_bytes,
+        ..StorageConfig::small()
+    };
     open_storage(disk, &federation, AccountFile::default(), &SECRET, config)
 }
 

@@ -4,18 +4,18 @@ use crate::{
     detached_blocks::count_fetched_blocks,
     fixtures::{
         MIN_SHARED_PAYLOAD_BYTES, REPLAY_WINDOW, build_federation, create_disk, is_damage_reported,
-        list_files, open_disk, recover_with_crashes,
+        list_files, open_disk, open_with_payload_limit, read_file, recover_with_crashes,
     },
-    log_corruption::{create_written_disk, heal_log},
-    log_model::{LogModel, count_blocks},
+    log_corruption::{FIRST_SEGMENT_NAME, create_written_disk, heal_log},
+    log_model::{BlockGenerator, LogModel, count_blocks},
 };
 use bytes::Bytes;
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::{Payload, WalContents, WalRecord, WalWrite};
-use rampart_storage::{AccountFile, Disk, open_log_read_only};
+use rampart_storage::{AccountFile, Disk, Storage, StorageConfig, open_log_read_only};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Entry, EntryContent, Event, Round, encode};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 const FIRST_PAYLOAD_NAME: &str = "payload-00000000000000000000";
 const RETAINED_ROUND_COUNT: u64 = 6;
@@ -245,17 +245,84 @@ fn bytes_in_the_payload_store_make_a_snapshot_due() {
     assert_eq!(list_files(&disk, "snapshot").len(), 1);
 }
 
+fn open_with_small_payload_limit(disk: &MemoryDisk) -> Storage {
+    let max_bytes = StorageConfig::small().max_unreferenced_payload_bytes;
+    open_with_payload_limit(Arc::new(disk.clone()), max_bytes).unwrap()
+}
+
+/// Writes an unordered batch of `length` bytes in each of `rounds`.
+fn write_unordered_batches(storage: &mut Storage, length: usize, rounds: RangeInclusive<u64>) {
+    rounds.for_each(|round| {
+        storage.wal.write(&build_write(round, [vec![1; length].into()])).unwrap()
+    });
+}
+
+/// A deallocated page of the memory disk holds zeros.
+fn count_allocated_pages(disk: &MemoryDisk) -> u64 {
+    let count_pages = |(name, _): &(String, u64)| {
+        read_file(disk, name).chunks(4096).filter(|page| page.iter().any(|byte| *byte != 0)).count()
+            as u64
+    };
+    list_files(disk, "payload-").iter().map(count_pages).sum()
+}
+
 #[test]
-#[should_panic(expected = "known issue K22")]
 fn batches_that_are_never_ordered_leave_the_disk_after_their_rounds() {
     let disk = create_disk();
+    write_unordered_batches(&mut open_disk(&disk).unwrap(), 16 << 10, 1..=200);
+    assert!(count_allocated_pages(&disk) / 4 <= 4 * RETAINED_ROUND_COUNT);
+    let rounds = list_batch_rounds(&open_disk(&disk).unwrap().wal_contents);
+    assert!(rounds.into_iter().eq((192..=200).map(Round)));
+}
+
+#[test]
+fn partial_pages_of_unordered_batches_grow_only_in_proportion_to_the_log() {
+    let (disk, length) = (create_disk(), (12 << 10) - 1);
+    let mut storage = open_with_small_payload_limit(&disk);
+    write_unordered_batches(&mut storage, length, 1..=200);
+    let page_count = count_allocated_pages(&disk);
+    assert!(page_count <= 16 + 4 * RETAINED_ROUND_COUNT, "{page_count}");
+    LogModel::new(1000).append_blocks(&mut storage);
+    write_unordered_batches(&mut storage, length, 201..=201);
+    assert_eq!(count_allocated_pages(&disk), page_count + 3);
+}
+
+#[test]
+fn batch_that_is_stored_again_and_that_a_detached_frame_refers_to_stays() {
+    let (mut model, disk) = (LogModel::new(3), create_disk());
+    let batches = [move_into_batch(&mut model.blocks[2].entries), build_unordered_batch(9001)];
+    model.wal_writes.push(build_write(1, batches));
+    model.append_blocks(&mut open_disk(&disk).unwrap());
+    disk.remove_file(FIRST_PAYLOAD_NAME).unwrap();
+    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
     let mut storage = open_disk(&disk).unwrap();
-    let batch = build_unordered_batch(16 << 10);
-    for round in 1..=200 {
-        storage.wal.write(&build_write(round, [batch.clone()])).unwrap();
-        while storage.maintenance.run_step().unwrap() {}
+    storage.wal.write(&model.wal_writes[0]).unwrap();
+    assert_eq!(count_fetched_blocks(&model, &mut storage).unwrap(), 1);
+    write_unordered_batches(&mut storage, 16 << 10, 2..=30);
+    model.check_intact(&storage.log_reader, 1);
+}
+
+#[test]
+fn ordered_batches_always_enter_the_payload_store() {
+    let (disk, mut generator) =
+        (create_disk(), BlockGenerator::new(&build_federation(REPLAY_WINDOW), 53));
+    let mut storage = open_with_payload_limit(Arc::new(disk.clone()), 0).unwrap();
+    for round in 1..=40 {
+        let (mut block, length) = (generator.generate_block(60), sum_lengths(&disk, "payload-"));
+        storage.wal.write(&build_write(round, [move_into_batch(&mut block.entries)])).unwrap();
+        storage.log_store.append(&block).and(storage.log_store.sync()).unwrap();
+        assert!(sum_lengths(&disk, "payload-") > length, "round {round}");
     }
-    let batch_count = sum_lengths(&disk, "payload-") / batch.len() as u64;
+}
+
+#[test]
+#[should_panic(expected = "known issue K22")]
+fn unordered_batches_of_the_last_rounds_before_a_restart_leave_the_disk() {
+    let disk = create_disk();
+    for round in (0..200).step_by(20) {
+        write_unordered_batches(&mut open_disk(&disk).unwrap(), 16 << 10, round + 1..=round + 20);
+    }
+    let batch_count = count_allocated_pages(&disk) / 4;
     assert!(
         batch_count <= 4 * RETAINED_ROUND_COUNT,
         "known issue K22: the payload store keeps {batch_count} of 200 batches that no entry refers to"

@@ -2,18 +2,14 @@
 
 use crate::{
     detached_blocks::{count_fetched_blocks, create_disk_without_snapshot},
-    fixtures::{
-        MIN_SHARED_PAYLOAD_BYTES, REPLAY_WINDOW, SECRET, build_federation, create_disk, open_disk,
-    },
+    fixtures::{create_disk, open_disk, open_with_payload_limit},
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
     shared_payloads::create_model,
 };
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerStore;
-use rampart_storage::{
-    AccountFile, Disk, DiskFile, OpenError, Storage, StorageConfig, open_storage,
-};
+use rampart_storage::{Disk, DiskFile, OpenError, Storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::Position;
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
@@ -105,10 +101,7 @@ fn create_outage(name_prefix: &'static str, seconds: u64) -> Arc<Mutex<Outage>> 
 }
 
 fn open_with_outage(disk: &MemoryDisk, outage: Arc<Mutex<Outage>>) -> Result<Storage, OpenError> {
-    let disk = Arc::new(OutageDisk(disk.clone(), outage));
-    let min_shared_payload_bytes = Some(MIN_SHARED_PAYLOAD_BYTES);
-    let config = StorageConfig { min_shared_payload_bytes, ..StorageConfig::small() };
-    open_storage(disk, &build_federation(REPLAY_WINDOW), AccountFile::default(), &SECRET, config)
+    open_with_payload_limit(Arc::new(OutageDisk(disk.clone(), outage)), u64::MAX)
 }
 
 #[test]
