@@ -1,7 +1,6 @@
 //! The loops that carry inputs and outputs between the two machines, the disk and the network.
 
 use crate::clock::CpuWaitMeter;
-use crate::handle::count_submitted_bytes;
 use crate::health::StallDetector;
 use crate::mailbox::Mailbox;
 use crate::network::{Network, QueuedInput};
@@ -17,7 +16,7 @@ use rampart_core::{Machine, Timestamp};
 use rampart_storage::{LogMaintenance, Wal};
 use rampart_types::ServerSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
 
 const MAINTENANCE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -123,8 +122,6 @@ impl Drivers {
                 deadline = Timestamp::MAX;
                 continue;
             }
-            let submitted_bytes =
-                inputs.iter().map(|it| count_submitted_bytes(it.get_input())).sum();
             inputs.push(ConsensusInput::CpuWait(cpu_wait).into());
             let (outputs, answered_peers) = run_step(&mut *machine, inputs, poll_seconds, detector);
             let (mut envelopes, mut requests) = (Vec::new(), Vec::new());
@@ -154,7 +151,6 @@ impl Drivers {
                     }
                 }
             }
-            shared.unprocessed_event_bytes.fetch_sub(submitted_bytes, SeqCst);
             self.network.send_with_answers(envelopes, answered_peers);
             shared.inboxes.ledger.extend(requests);
             deadline = machine.get_deadline();

@@ -15,7 +15,6 @@ use rampart_storage::LogReader;
 use rampart_types::api::{Label, ServerState};
 use rampart_types::{Batch, CommitCertificate, CommitIndex, Federation, VerifiedEvent};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::sync::{broadcast, watch};
 
@@ -66,8 +65,6 @@ pub(crate) struct SharedState {
     pub consensus_status: Mutex<Arc<ConsensusStatus>>,
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
     pub health: Health,
-    /// The size of the submitted events that `consensus_status` does not account for yet.
-    pub unprocessed_event_bytes: AtomicUsize,
     head: watch::Sender<ServedHead>,
     blocks: broadcast::Sender<Arc<CertifiedBlock>>,
     commits: broadcast::Sender<OrderedBatches>,
@@ -98,7 +95,6 @@ impl ServerHandle {
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,
-                unprocessed_event_bytes: AtomicUsize::new(0),
                 head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
                 blocks: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
                 commits: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
@@ -185,14 +181,7 @@ impl ServerHandle {
     /// Gives `events` to consensus. The caller checks [`Self::get_admission`] first. Each call
     /// wakes the consensus thread, so large batches are cheaper.
     pub fn submit(&self, events: Vec<VerifiedEvent>) {
-        let input = ConsensusInput::Submit(events);
-        self.0.unprocessed_event_bytes.fetch_add(count_submitted_bytes(&input), SeqCst);
-        self.0.inboxes.consensus.push(input.into());
-    }
-
-    /// Returns the size of the submitted events that [`Self::get_admission`] does not account for.
-    pub(crate) fn get_unprocessed_event_bytes(&self) -> usize {
-        self.0.unprocessed_event_bytes.load(SeqCst)
+        self.0.inboxes.consensus.push(ConsensusInput::Submit(events).into());
     }
 
     /// Returns a receiver that changes with every served commit, including empty ones.
@@ -257,10 +246,4 @@ impl ServerHandle {
         // An error means that nobody subscribes.
         let _ = self.0.blocks.send(served.block);
     }
-}
-
-/// Returns the size of the events of clients in `input`.
-pub(crate) fn count_submitted_bytes(input: &ConsensusInput) -> usize {
-    let ConsensusInput::Submit(events) = input else { return 0 };
-    events.iter().map(|event| event.as_bytes().len()).sum()
 }

@@ -4,7 +4,6 @@
 //! advances before a block is broadcast. So if the label has not moved between the two steps, the
 //! event's block comes after the registration; and if it has, the event is looked up again.
 
-use super::burst_limit::BurstLimit;
 use super::outcome_channel::OutcomeSender;
 use super::pending::{Outcome, SavedFields, Waiter};
 use super::{Api, convert_store_error, quotas::AccountAge, shares::Lease};
@@ -84,7 +83,7 @@ pub(super) fn is_overloaded(api: &Api) -> bool {
 }
 
 /// Checks and registers the events of `submissions`. With `is_refusing`, new events are refused.
-/// Otherwise consensus gets them within [`BurstLimit`], also if it has become overloaded meanwhile.
+/// Otherwise consensus gets them up to its `max_submitted_bytes`, also if it is overloaded by then.
 pub(super) async fn process_submissions(
     api: &Arc<Api>,
     submissions: Vec<Submission>,
@@ -222,12 +221,8 @@ fn register_events(
     let (mut registered_events, mut new_events) = (Vec::new(), Vec::new());
     let status = api.handle.get_consensus_status();
     let (mut pending, mut quotas) = (api.pending.lock(), api.quotas.lock());
-    let burst: &mut BurstLimit = &mut api.burst_limit.lock();
-    // In this order, the admission covers all bytes that are not counted as unprocessed.
-    let unprocessed_bytes = api.handle.get_unprocessed_event_bytes();
-    burst.observe_admission(api.handle.get_admission(), unprocessed_bytes);
+    let mut submitted_bytes = api.submitted_bytes.lock();
     for CheckedSubmission { submission, checks } in submissions {
-        let has_room = burst.has_room(status.admission_limit_bytes);
         for (event_index, check) in (0..).zip(checks.drain(..)) {
             let waiter = Waiter { event_index, sender: submission.outcomes.clone() };
             let (event, age) = match check {
@@ -238,6 +233,7 @@ fn register_events(
                 }
             };
             let is_new = pending.get_event(&event.get_id()).is_none();
+            let has_room = *submitted_bytes < status.max_submitted_bytes;
             let is_congested = status.is_queue_half_full || pending.is_half_full();
             if is_new && admission == Admission::Unavailable {
                 waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
@@ -252,7 +248,7 @@ fn register_events(
                 registered_events.push(Event::clone(&event));
                 let is_open = admission == Admission::Open && has_room;
                 if is_new || is_open && pending.claim_resubmission(&event.get_id(), now) {
-                    burst.add_bytes(event.as_bytes().len());
+                    *submitted_bytes += event.as_bytes().len() as u64;
                     new_events.push(event);
                 }
             }

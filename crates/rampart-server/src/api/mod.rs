@@ -3,7 +3,6 @@
 //! Its tasks never verify a signature or read the disk. They share one thread on a small machine.
 
 mod admission;
-mod burst_limit;
 mod chunk_cache;
 mod dashboard;
 mod events;
@@ -50,7 +49,8 @@ struct Api {
     signature_checker: signature_check::SignatureChecker,
     metrics: metrics::ApiMetrics,
     pending: Mutex<pending::PendingTable>,
-    burst_limit: Mutex<burst_limit::BurstLimit>,
+    /// The size of all events that consensus has got from this process.
+    submitted_bytes: Mutex<u64>,
     /// Each queued submission holds a lease, which bounds the queue.
     submissions: mpsc::UnboundedSender<admission::Submission>,
     live_window: Mutex<live_window::LiveWindow>,
@@ -83,7 +83,7 @@ pub async fn serve(
         signature_checker: signature_check::SignatureChecker::new(),
         metrics: metrics::ApiMetrics::register(&handle),
         pending: Mutex::new(pending::PendingTable::new(limits.max_pending_event_count)),
-        burst_limit: Mutex::default(),
+        submitted_bytes: Mutex::default(),
         submissions,
         live_window: live_window::LiveWindow::new(handle.get_label().committed_position).into(),
         chunk_cache: Mutex::default(),

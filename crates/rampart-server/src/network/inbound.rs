@@ -49,10 +49,6 @@ pub(crate) struct QueuedInput<T> {
 }
 
 impl<T> QueuedInput<T> {
-    pub fn get_input(&self) -> &T {
-        &self.input
-    }
-
     /// Returns the input and releases its reservation.
     pub fn into_input(self) -> T {
         self.input

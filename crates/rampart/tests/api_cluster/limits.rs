@@ -71,3 +71,19 @@ fn a_current_server_that_has_missed_some_rounds_refuses_nothing() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_server_on_a_slow_link_admits_only_the_start_of_a_large_request() {
+    let cluster = TestCluster::start_with(4, |spec| {
+        spec.set_config("federation_link_bytes_per_second", 500_000);
+    });
+    let expiry_position = cluster.federation.get_parameters().replay_window;
+    let events: Vec<_> =
+        (0..250).map(|nonce| cluster.sign_event(nonce, expiry_position, &[0; 4000])).collect();
+    let outcomes = cluster.submit_bulk(0, &events, Duration::ZERO).await;
+    let admitted_count =
+        outcomes.iter().take_while(|outcome| !matches!(outcome, Some(Err(_)))).count();
+    // The author rate is 24 of these events a second, and relays add at most as many.
+    assert!((1..=150).contains(&admitted_count), "{admitted_count} events were admitted");
+    assert!(outcomes[admitted_count..].iter().all(|it| *it == Some(Err(ErrorCode::Overloaded))));
+}

@@ -216,6 +216,9 @@ pub struct ConsensusStatus {
     pub admission_limit_bytes: usize,
     /// Whether they exceed half of it.
     pub is_queue_half_full: bool,
+    /// The limit on the size of all submitted events since the start. It bounds the requests that
+    /// arrive before `admission` changes.
+    pub max_submitted_bytes: u64,
     pub pending_vertex_count: usize,
     /// The round of each server's latest accepted vertex.
     pub latest_rounds: Vec<Round>,

@@ -54,6 +54,7 @@ impl Consensus {
             queued_event_bytes: self.mempool.get_queued_bytes(),
             admission_limit_bytes: self.mempool.get_admission_limit(),
             is_queue_half_full: self.mempool.is_backlogged(),
+            max_submitted_bytes: self.mempool.get_max_submitted_bytes(),
             pending_vertex_count: self.synchronizer.get_pending_count(),
             latest_rounds: self
                 .view

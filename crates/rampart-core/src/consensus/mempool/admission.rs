@@ -6,7 +6,7 @@
 
 use super::{batch_controller::BatchController, recent_bytes::RecentBytes};
 use crate::{Timestamp, consensus::common::View};
-use rampart_types::MAX_EVENT_BYTES;
+use rampart_types::{MAX_EVENT_BYTES, api::MAX_BULK_REQUEST_BYTES};
 use std::time::Duration;
 
 /// The size of waiting events at which submissions are always refused.
@@ -16,6 +16,10 @@ const QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// The predicted time to storage up to which it may wait longer. The rest of the 5 s of P4 covers
 /// the error of the prediction.
 pub(super) const MAX_COMMIT_DELAY: Duration = Duration::from_millis(4500);
+/// The time within which the requests of one burst arrive.
+const BURST_DURATION: Duration = Duration::from_millis(500);
+/// The share of the relays' spare rate that a burst may expect. Forwarding starts with small windows.
+const BURST_SHARE_OF_RELAYS: f64 = 0.25;
 
 /// The own events that are in no batch yet.
 #[derive(Clone, Copy)]
@@ -31,21 +35,32 @@ pub(super) struct WaitingBytes {
 pub(super) struct AdmissionLimit {
     /// The own events that have entered an own or a relay's batch, on the controller's clock.
     drained: RecentBytes,
+    /// The batches of all authors in the same period.
+    verified: RecentBytes,
     /// What a pause or a burst has added to the limit.
     allowance_bytes: f64,
     /// Set by a pause that no queue can bridge, until most of its backlog has drained.
     is_draining: bool,
     /// The end of the period after a refusal, in which no burst adds to the limit.
     overloaded_until: Timestamp,
+    /// The end of [`BURST_DURATION`] after the queue first exceeded the limit.
+    burst_until: Timestamp,
     updated_at: Timestamp,
     limit_bytes: usize,
     fill_ratio: f64,
+    free_burst_bytes: usize,
+    is_overloaded: bool,
 }
 
 impl AdmissionLimit {
     /// Counts own events that a batch holds.
     pub fn add_drained(&mut self, byte_count: usize, controller: &BatchController) {
         self.drained.add_bytes(byte_count, controller.get_time());
+    }
+
+    /// Counts a batch of any author.
+    pub fn add_verified(&mut self, byte_count: usize, controller: &BatchController) {
+        self.verified.add_bytes(byte_count, controller.get_time());
     }
 
     /// Forgets the drain rate.
@@ -63,7 +78,17 @@ impl AdmissionLimit {
         self.fill_ratio
     }
 
-    /// Computes the limit and that share.
+    /// Returns the size of the further events that can commit in time.
+    pub fn get_free_burst_bytes(&self) -> usize {
+        self.free_burst_bytes
+    }
+
+    /// Returns whether new requests must be refused.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
+
+    /// Computes the limits, and compares `waiting` with them.
     pub fn update_limit(
         &mut self,
         view: &View,
@@ -71,7 +96,9 @@ impl AdmissionLimit {
         waiting: WaitingBytes,
     ) {
         let queue_delay = compute_queue_delay(view);
-        self.drained.expire_samples(controller.get_time().saturating_sub(queue_delay));
+        let cutoff = controller.get_time().saturating_sub(queue_delay);
+        self.drained.expire_samples(cutoff);
+        self.verified.expire_samples(cutoff);
         let base_bytes = self.compute_base_bytes(view, controller);
         self.update_allowance(view, controller, waiting, base_bytes);
 
@@ -87,8 +114,39 @@ impl AdmissionLimit {
         self.limit_bytes = (limit as usize).clamp(1, MAX_QUEUED_BYTES);
         self.fill_ratio = waiting.delayed as f64 / self.limit_bytes as f64;
         if self.fill_ratio > 1.0 {
+            if view.now >= self.overloaded_until {
+                self.burst_until = view.now + BURST_DURATION;
+            }
             self.overloaded_until = view.now + MAX_COMMIT_DELAY;
         }
+
+        let may_burst = !(self.is_draining || is_late || controller.is_congested());
+        let burst_bytes = if may_burst { self.compute_burst_bytes(view, controller) } else { 0 };
+        self.free_burst_bytes =
+            burst_bytes.max(2 * self.limit_bytes).saturating_sub(waiting.delayed);
+        // A burst may be the start of a general overload, with full relays and a full storage window.
+        let drain_duration = MAX_COMMIT_DELAY.saturating_sub(controller.get_target_commit_delay());
+        let drainable_bytes = controller.get_bytes_per_second() * drain_duration.as_secs_f64();
+        let is_burst = may_burst
+            && view.now < self.burst_until
+            && waiting.delayed < burst_bytes.min(drainable_bytes as usize);
+        self.is_overloaded = self.fill_ratio > 1.0 && !is_burst;
+    }
+
+    /// Returns the size of the events that this server and its relays get committed within
+    /// [`MAX_COMMIT_DELAY`].
+    fn compute_burst_bytes(&self, view: &View, controller: &BatchController) -> usize {
+        let queue_delay = compute_queue_delay(view);
+        let get_rate = |it: &RecentBytes| it.get_byte_count() as f64 / queue_delay.as_secs_f64();
+        let commit_delay = controller.get_commit_delay().max(queue_delay * 3 / 2);
+        let seconds = MAX_COMMIT_DELAY.saturating_sub(commit_delay).as_secs_f64();
+        let own_bytes = controller.get_bytes_per_second() * seconds;
+        let relay_rate = controller.estimate_relay_rate(view, get_rate(&self.verified));
+        // Other origins may expect the same relays at the same time.
+        let relayed_bytes = (relay_rate * BURST_SHARE_OF_RELAYS * seconds)
+            .min(own_bytes.max(MAX_BULK_REQUEST_BYTES as f64));
+        let bytes = (own_bytes + relayed_bytes).max(get_rate(&self.drained) * seconds);
+        (bytes as usize).min(MAX_QUEUED_BYTES)
     }
 
     /// Returns the limit in an overload.

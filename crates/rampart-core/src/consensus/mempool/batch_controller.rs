@@ -104,6 +104,11 @@ impl BatchController {
         self.unstored.get_delay(self.commit_clock.get_time())
     }
 
+    /// Returns the value at which the storage window holds that time in an overload.
+    pub fn get_target_commit_delay(&self) -> Duration {
+        self.unstored.get_target_delay()
+    }
+
     /// Returns the smallest size of the acknowledgement window.
     pub fn get_min_window_bytes(&self) -> usize {
         self.unacknowledged.get_min_bytes()
@@ -129,6 +134,17 @@ impl BatchController {
     /// Returns the rate that is safe to expect of a server that has proposed little lately.
     pub fn get_initial_bytes_per_second(&self) -> f64 {
         self.get_bytes_per_second().min(self.unstored.get_bytes_per_second())
+    }
+
+    /// Returns the rate of forwards that the uplink and the honest peers have left while the batches
+    /// of all authors total `used_bytes_per_second`.
+    pub fn estimate_relay_rate(&self, view: &View, used_bytes_per_second: f64) -> f64 {
+        let (own_rate, peer_count) =
+            (self.get_bytes_per_second(), view.peers.get_reachable().len());
+        let honest_count = peer_count.saturating_sub(view.get_committee().get_max_faulty());
+        let uplink_rate =
+            self.upload_bytes_per_second * PAYLOAD_SHARE_OF_UPLINK - own_rate * peer_count as f64;
+        (own_rate * honest_count as f64 - used_bytes_per_second).min(uplink_rate).max(0.0)
     }
 
     /// Returns the size that no batch exceeds at `time`, if `share` of the author's burst is usable.

@@ -52,6 +52,8 @@ pub struct Mempool {
     /// Indexed by [`Attempt`].
     queues: [EventQueue; 2],
     admission: AdmissionLimit,
+    /// The size of all events from clients since the start.
+    submitted_bytes: u64,
     /// Other servers' verified forwards. Their origins remain responsible for them.
     relayed: VecDeque<Bytes>,
     /// The size of `relayed` and of the accepted forwards that await verification.
@@ -69,6 +71,7 @@ impl Mempool {
         Self {
             queues: Default::default(),
             admission: AdmissionLimit::default(),
+            submitted_bytes: 0,
             relayed: VecDeque::new(),
             relayed_bytes: 0,
             priority_bucket: TokenBucket::new(0.0),
@@ -80,6 +83,7 @@ impl Mempool {
 
     /// Queues events from clients.
     pub fn submit_events(&mut self, view: &View, events: Vec<VerifiedEvent>) {
+        self.submitted_bytes += events.iter().map(|it| it.as_bytes().len() as u64).sum::<u64>();
         let to_queued =
             |event: VerifiedEvent| QueuedEvent { event: (*event).clone(), admitted_at: view.now };
         self.queues[Attempt::First as usize].insert_all(events.into_iter().map(to_queued));
@@ -117,6 +121,7 @@ impl Mempool {
     pub fn observe_batch(&mut self, size: usize, forwarded_bytes: usize) {
         self.controller.observe_verified(size);
         self.admission.add_drained(forwarded_bytes, &self.controller);
+        self.admission.add_verified(size, &self.controller);
     }
 
     /// Returns the size of the admitted events that wait for a batch or a relay.
@@ -134,9 +139,14 @@ impl Mempool {
         self.admission.get_limit_bytes()
     }
 
+    /// Returns the size that all events from clients since the start may reach.
+    pub fn get_max_submitted_bytes(&self) -> u64 {
+        self.submitted_bytes + self.admission.get_free_burst_bytes() as u64
+    }
+
     /// Returns whether submissions must be refused.
     pub fn is_overloaded(&self) -> bool {
-        self.admission.get_fill_ratio() > 1.0
+        self.admission.is_overloaded()
     }
 
     /// Returns whether the own events exceed half of the admission limit.

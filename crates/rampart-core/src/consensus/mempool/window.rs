@@ -41,6 +41,11 @@ impl Window {
             .max(self.last_delay)
     }
 
+    /// Returns the delay above which the stage is congested.
+    pub fn get_target_delay(&self) -> Duration {
+        self.target_delay
+    }
+
     /// Returns the bytes that may enter. Under congestion a batch gets the throughput of
     /// `batch_period`, so that no bursts build up.
     pub fn get_free_bytes(&self, batch_period: Duration) -> usize {

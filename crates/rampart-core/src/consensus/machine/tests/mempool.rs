@@ -107,3 +107,41 @@ fn a_forward_that_was_accepted_after_a_pause_is_proposed_in_short_rounds() {
         .collect();
     assert_eq!(sizes, [size, event.as_bytes().len()]);
 }
+
+/// Returns an idle server of four, whose links carry `link_bytes_per_second`.
+fn start_idle_server(link_bytes_per_second: u64) -> (Fixture, Consensus) {
+    let round_payload_bytes = link_bytes_per_second * 256 / 1000;
+    let fixture =
+        Fixture::with_parameters(4, Parameters { round_payload_bytes, ..Parameters::default() });
+    let mut server = fixture.start_server(Vec::new());
+    server.view.now = QUEUED_AT;
+    server.view.timing.observe_round(Round(1), QUEUED_AT);
+    server.forward_excess();
+    (fixture, server)
+}
+
+#[test]
+fn a_burst_may_take_between_2_and_5_seconds_of_the_rate_and_further_requests_nothing() {
+    for link_bytes_per_second in [375_000, 1_250_000, 25_000_000] {
+        let (fixture, mut server) = start_idle_server(link_bytes_per_second);
+        let max_bytes = server.mempool.get_max_submitted_bytes();
+        let seconds = max_bytes as f64 / server.mempool.get_bytes_per_second();
+        assert!((2.0..5.0).contains(&seconds), "{link_bytes_per_second} B/s: {seconds} s");
+        let event = fixture.sign_event();
+        let event_count = max_bytes as usize / event.as_bytes().len();
+        server.mempool.submit_events(&server.view, vec![event; event_count]);
+        server.mempool.update_admission(&server.view, 0, 0);
+        assert_eq!(server.mempool.get_max_submitted_bytes(), max_bytes);
+    }
+}
+
+#[test]
+fn an_idle_server_admits_a_burst_of_two_seconds_but_no_lasting_queue_of_that_size() {
+    let (_, Consensus { mempool, view, .. }) = &mut start_idle_server(25_000_000);
+    let burst_bytes = 2 * mempool.get_bytes_per_second() as usize;
+    for (elapsed_ms, expected) in [(0, false), (400, false), (600, true), (1000, true)] {
+        view.now = QUEUED_AT + Duration::from_millis(elapsed_ms);
+        mempool.update_admission(view, burst_bytes, burst_bytes);
+        assert_eq!(mempool.is_overloaded(), expected, "after {elapsed_ms} ms");
+    }
+}
