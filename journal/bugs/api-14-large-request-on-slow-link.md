@@ -1,13 +1,15 @@
-# api/14: one large request can exceed 5 s of a slow server's throughput (open)
+# api/14: one large request could exceed 5 s of a slow server's throughput
 
 **Found by** the review of the fix of [history/01](history-01-simultaneous-requests-bypass-admission.md), by a model.
 
-**Symptom.** Below about 7 Mbit/s, an admitted bulk request of 1 MiB takes over 5 s to commit. This is calculated, not measured.
+**Symptom.** On four processes configured for 3 Mbit/s, an admitted bulk request of 1 MiB took 19.1 s.
 
-**Cause.** Admission decides once for each request, whatever its size.
+**Cause.** Admission decided once for each request, whatever its size.
 
-**Fix.** None. Admitting only a prefix was rejected: the limit of an idle server among 400 is far below 1 MiB, although its relays carry that quickly.
+**Fix.** Each event is compared with the credit of [fix-api-03](fix-api-03-idle-server-refuses-bursts.md), which includes the relays. In the same case
+17 of 63 events are saved in 4.6 s, and the rest are refused at once.
 
-**Tests.** `a_slow_server_admits_at_most_five_seconds_of_its_throughput` is expected to fail. It tests the mechanism, not a slow link.
+**Tests.** `a_server_on_a_slow_link_admits_only_the_start_of_a_large_request`. The request of
+`edge_case_signatures_get_one_verdict_alone_in_a_batch_and_forwarded` was at the new bound of its uplink, and is now half as large.
 
-**Cost.** None.
+**Cost.** Below about 12 Mbit/s, or in congestion, a client must retry the end of a request of 1 MiB.

@@ -6,13 +6,10 @@
 
 **Cause.** Admission was read on arrival, and the queues before consensus counted events, not bytes.
 
-**Fix.** The server counts the bytes that consensus has got beyond its last decision to admit, and refuses further requests above three times the
-admission limit. The driver reports which bytes that decision covers.
+**Fix.** Consensus publishes the total bytes that it takes, and the API compares each event with that credit. A first bound of three admission limits
+was too small for an idle server ([fix-api-03](fix-api-03-idle-server-refuses-bursts.md)) and ignored the size of one request
+([api/14](api-14-large-request-on-slow-link.md)).
 
-**Rejected.** Admitting only a prefix of one request: the limit of an idle server among 400 is far below 1 MiB, although its relays carry that
-quickly. So one request can exceed the limit, and below about 7 Mbit/s one request of 1 MiB takes over 5 s (by calculation).
+**Tests.** Those of fix-api-03. In the case the slowest admitted request takes 3.6 s, and 3.2 s with default settings.
 
-**Tests.** `simultaneous_requests_are_bounded_until_consensus_has_room_for_them`. In the case the slowest admitted request takes 4.1 s, and 2.5 s with
-default settings.
-
-**Cost.** A burst above about four times the admission limit is now refused. Not measured at 400 servers.
+**Cost.** The part of a burst beyond 4.5 s is refused. Not measured at 400 servers.

@@ -92,6 +92,12 @@ fn commits_take_under_5_seconds_at_a_multiple_of_the_verification_rate() {
 }
 
 #[test]
+fn servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds() {
+    let report = run_model("--rate 5000 --cpu-percent 3");
+    assert!(report.admitted_count > 5 * 100 && report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
 fn a_general_shortage_of_cpu_time_causes_few_retries() {
     let report = run_model(
         "--servers 31 --uplink-mbit 15 --rate 2250 --cpu-percent 4 --warm-up-rate 200 --seconds 6",

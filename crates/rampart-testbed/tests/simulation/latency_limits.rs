@@ -93,8 +93,8 @@ fn a_new_hot_server_refuses_nothing_while_liars_forward_fresh_events() {
 
 #[test]
 #[should_panic(expected = "known issue K29")]
-fn servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds() {
-    assert_latency("K29", "--rate 5000", "", "--cpu-percent 3");
+fn the_first_second_at_15_times_the_cpu_capacity_commits_in_5_seconds() {
+    assert_latency("K29", "--warm-up-rate 100 --rate 5000", "", "--cpu-percent 3");
 }
 
 /// A server's packets grow with the committee, so 31 servers with 31/400 and 31/1,000 of a

@@ -51,7 +51,8 @@ async fn edge_case_signatures_get_one_verdict_alone_in_a_batch_and_forwarded() {
         saved_count += u64::from(case.4);
     }
 
-    let cases = EDGE_CASES.repeat(60);
+    // The valid events take 1.5 s of that uplink, so admission has room for all.
+    let cases = EDGE_CASES.repeat(30);
     let events: Vec<_> =
         (100..).zip(&cases).map(|(nonce, case)| build_event(&cluster, nonce, *case)).collect();
     let other_events = cluster.sign_votes(0..50);

@@ -21,12 +21,12 @@ const BURST_DURATION: Duration = Duration::from_millis(500);
 /// The share of the relays' spare rate that a burst may expect. Forwarding starts with small windows.
 const BURST_SHARE_OF_RELAYS: f64 = 0.25;
 
-/// The own events that are in no batch yet.
+/// The own events that wait.
 #[derive(Clone, Copy)]
 pub(super) struct WaitingBytes {
-    /// The size of those in the queues, and of those that relays have got late.
+    /// The size of those in the queues, those that relays have got late, and those beyond a window.
     pub delayed: usize,
-    /// The size of all, with the forwards that no relay has proposed.
+    /// The size of those in the queues, and of the forwards that no relay has proposed.
     pub total: usize,
 }
 
@@ -155,7 +155,7 @@ impl AdmissionLimit {
         // An idle server has drained nothing, and its next batch covers only one short round.
         let idle_seconds = compute_queue_delay(view).as_secs_f64() / 2.0;
         let idle_bytes = controller.get_initial_bytes_per_second() * idle_seconds;
-        match controller.is_congested() {
+        match controller.is_congested() || controller.are_acknowledgements_late() {
             // Congestion adds its own delay to that of the queue.
             true => {
                 (bytes.max(idle_bytes) / 2.0).max(2.0 * controller.get_min_window_bytes() as f64)

@@ -114,6 +114,16 @@ impl BatchController {
         self.unacknowledged.get_min_bytes()
     }
 
+    /// Returns the bytes by which the own batches exceed a congested window.
+    pub fn get_excess_bytes(&self) -> usize {
+        self.unacknowledged.get_excess_bytes().max(self.unstored.get_excess_bytes())
+    }
+
+    /// Returns whether the acknowledgement window is congested, at whatever rate.
+    pub fn are_acknowledgements_late(&self) -> bool {
+        self.unacknowledged.get_capacity().is_some()
+    }
+
     /// Returns whether a window limits the batches to less than half of the author rate.
     pub fn is_congested(&self) -> bool {
         let capacities = [&self.unacknowledged, &self.unstored].map(|it| it.get_capacity());

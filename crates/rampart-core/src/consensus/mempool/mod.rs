@@ -158,8 +158,17 @@ impl Mempool {
     /// have got `late_bytes` of those late.
     pub fn update_admission(&mut self, view: &View, unproposed_bytes: usize, late_bytes: usize) {
         let own_bytes = self.get_own_bytes();
-        let waiting =
-            WaitingBytes { delayed: own_bytes + late_bytes, total: own_bytes + unproposed_bytes };
+        // Overdue events leave the queue past closed windows, so an empty queue proves no capacity.
+        // A copied batch may never be ordered, and its events count as queued or forwarded.
+        let excess_bytes = if self.own_batches.has_copied_batch() {
+            0
+        } else {
+            self.controller.get_excess_bytes()
+        };
+        let waiting = WaitingBytes {
+            delayed: own_bytes + late_bytes + excess_bytes,
+            total: own_bytes + unproposed_bytes,
+        };
         self.admission.update_limit(view, &self.controller, waiting);
     }
 

@@ -78,6 +78,11 @@ impl OwnBatches {
         self.batches.iter().filter(|own| own.expiry_count > 0).map(|own| &own.batch)
     }
 
+    /// Returns whether the events of a batch have been queued again, for relays.
+    pub fn has_copied_batch(&self) -> bool {
+        self.batches.iter().any(|own| own.is_copied)
+    }
+
     /// Returns whether a batch waits for another proposal.
     pub fn needs_reproposal(&self) -> bool {
         self.batches.iter().any(|own| own.round.is_none())

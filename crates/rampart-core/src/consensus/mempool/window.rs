@@ -54,6 +54,11 @@ impl Window {
         if self.is_congested { free_bytes.min(paced_bytes.ceil() as usize) } else { free_bytes }
     }
 
+    /// Returns the bytes in a congested stage beyond the size of the window.
+    pub fn get_excess_bytes(&self) -> usize {
+        if self.is_congested { self.in_flight_bytes.saturating_sub(self.get_size()) } else { 0 }
+    }
+
     /// Returns the rate that the window sustains at its target delay.
     pub fn get_bytes_per_second(&self) -> f64 {
         self.get_size() as f64 / self.target_delay.as_secs_f64()
