@@ -77,6 +77,15 @@ pub(crate) fn write_sealed_file(
     write_file(disk, name, &seal_value(value, compute_file_seed(name)))
 }
 
+/// Like [`write_sealed_file`] without an fsync. A crash leaves either value, or a corrupt file.
+pub(crate) fn write_sealed_file_unsynced(
+    disk: &dyn Disk,
+    name: &str,
+    value: &impl BorshSerialize,
+) -> io::Result<()> {
+    disk.create_file(name)?.write_at(0, &seal_value(value, compute_file_seed(name)))
+}
+
 /// Replaces a file atomically and durably. The next call overwrites the temporary file of a crash.
 pub(crate) fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let temporary_name = format!("{name}.tmp");

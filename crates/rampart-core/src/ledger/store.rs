@@ -118,7 +118,7 @@ pub trait LedgerStore: Send {
     /// Returns the day of the last proof that any reader found absent or corrupt since the last call.
     fn take_unreadable_proof_day(&mut self) -> Option<Day>;
 
-    /// Replaces a day record atomically and durably.
+    /// Replaces a day record atomically and durably, except that a crash may lose recent replay keys.
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError>;
 
     /// Returns a block that follows the last appended one, if an earlier process has stored it

@@ -39,7 +39,8 @@ impl LogMaintenance {
         log.guard_write(|| {
             Ok(log.flush_pending_tip(state)?
                 || log.rebuild_any_run(state)?
-                || log.merge_any_runs(state)?)
+                || log.merge_any_runs(state)?
+                || log.sync_replay_keys()?)
         })
     }
 
@@ -131,6 +132,16 @@ impl Log {
             self.disk.create_file(SNAPSHOT_FILE_NAME)?.sync()?;
         }
         Ok(())
+    }
+
+    /// Makes one file of replay keys durable, and returns whether there was one.
+    fn sync_replay_keys(&self) -> io::Result<bool> {
+        let Some(name) = self.unsynced_file_names.lock().pop_first() else { return Ok(false) };
+        match self.disk.open_file(&name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?.sync()?,
+        }
+        self.disk.sync_directory().map(|()| true)
     }
 
     fn flush_table<const N: usize>(

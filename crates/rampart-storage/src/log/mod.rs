@@ -44,7 +44,7 @@ use rampart_types::{Day, FederationId, Position};
 use record_file::RecordFile;
 use snapshot::LogTip;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     ops::RangeInclusive,
     sync::{Arc, OnceLock, atomic::AtomicBool},
@@ -76,6 +76,8 @@ struct Log {
     corrupt_frames: Mutex<BTreeMap<Position, FrameHeader>>,
     /// The day of the last proof that a reader found absent or corrupt.
     unreadable_proof_day: Mutex<Option<Day>>,
+    /// The files of replay keys that maintenance has yet to make durable.
+    unsynced_file_names: Mutex<BTreeSet<String>>,
     /// The tips that await a snapshot. Each has one frozen table in each key index.
     pending_tips: Mutex<VecDeque<Arc<LogTip>>>,
     maintenance_signal: Condvar,

@@ -185,6 +185,7 @@ fn open_log(
         served_tip: tip.into(),
         corrupt_frames: Default::default(),
         unreadable_proof_day: Default::default(),
+        unsynced_file_names: Default::default(),
         pending_tips: Default::default(),
         maintenance_signal: Default::default(),
         maintenance_state: maintenance_state.into(),

@@ -8,7 +8,10 @@ use super::{
     proofs::NodeReader,
     shared_frame::{encode_frame_payload, find_event_offsets},
 };
-use crate::{checksum::write_sealed_file, file_disk::MAX_FOLIO_BYTES};
+use crate::{
+    checksum::{write_sealed_file, write_sealed_file_unsynced},
+    file_disk::MAX_FOLIO_BYTES,
+};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rampart_core::ledger::{
@@ -369,7 +372,13 @@ impl LedgerStore for LogStore {
 
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError> {
         let name = format_day_record_name(key);
-        self.log.guard_write(|| Ok(write_sealed_file(&*self.log.disk, &name, &value)?))
+        let log = &*self.log;
+        if !matches!(key, DayRecordKey::ReplayKeys(_)) {
+            return log.guard_write(|| Ok(write_sealed_file(&*log.disk, &name, &value)?));
+        }
+        log.guard_write(|| Ok(write_sealed_file_unsynced(&*log.disk, &name, &value)?))?;
+        log.unsynced_file_names.lock().insert(name);
+        Ok(())
     }
 
     fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError> {

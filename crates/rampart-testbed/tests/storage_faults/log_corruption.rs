@@ -159,3 +159,14 @@ fn zeroed_frame_index_with_a_corrupt_certificate_header_fails_no_read() {
         assert!(errors.is_empty(), "{is_running} {bit_count}: {:?}", errors[0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue ops2-06")]
+fn truncation_of_the_last_segment_after_the_snapshot_is_reported() {
+    let disk = create_written_disk(&LogModel::new(3));
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(0).unwrap();
+    assert!(
+        is_damage_reported(&disk),
+        "known issue ops2-06: a truncated log passes for a shorter one"
+    );
+}

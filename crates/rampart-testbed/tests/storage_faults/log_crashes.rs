@@ -249,3 +249,24 @@ fn the_estimated_size_is_close_to_that_of_the_files() {
     let ratio = storage.log_reader.estimate_stored_bytes() as f64 / file_bytes as f64;
     assert!((0.85..1.15).contains(&ratio), "{ratio}");
 }
+
+/// The ledger's thread writes them, so each fsync would delay commits.
+#[test]
+fn replay_keys_are_synced_by_maintenance_and_are_whole_or_absent_before() {
+    let key = DayRecordKey::ReplayKeys(0);
+    let values = [vec![1; 3000], vec![2; 2000]];
+    for seed in 0..100 {
+        let disk = create_disk();
+        let storage = open_disk(&disk).unwrap();
+        let mut store = storage.log_store;
+        let operation_count = disk.get_operation_count();
+        values.iter().for_each(|value| store.write_day_record(key, value).unwrap());
+        assert_eq!(disk.get_operation_count() - operation_count, 4);
+        assert_eq!(store.read_day_record(key).unwrap().as_ref(), values.last());
+        let is_synced = seed % 2 == 0 && storage.maintenance.run_step().unwrap();
+        disk.cut_power(seed);
+        let value = open_disk(&disk).unwrap().log_store.read_day_record(key).unwrap();
+        assert!(!is_synced || value.as_ref() == values.last());
+        assert!(value.is_none_or(|value| values.contains(&value)));
+    }
+}
