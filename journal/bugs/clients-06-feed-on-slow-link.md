@@ -7,7 +7,8 @@ the same page for ever.
 
 **Fix.** A page starts at 64 entries, doubles after a fast full page, and shrinks to an eighth after
 a timeout. At one entry the timeout grows to 65 s, which an entry of 16 KiB meets at about 2 kbit/s
-for each concurrent request. That last step has no test.
+for each concurrent request. Slower links remain open, and `feed::tests::the_timeout_of_one_entry_grows_to_fit_any_link`
+is expected to fail. A timeout without a limit would let a frozen connection cost as long as the outage before it.
 
 **Test.** In `api_cluster/client_faults.rs`:
 `feed_passes_a_trickling_server_and_shrinks_pages_that_time_out`. The case that showed the bug

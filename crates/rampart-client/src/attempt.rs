@@ -21,6 +21,8 @@ pub(crate) struct Attempt {
     /// The index in the submission of each of `events`.
     pub event_indexes: Vec<usize>,
     pub events: Vec<Event>,
+    /// The events for the next requests to this server, which did not fit this one.
+    pub deferred_indexes: Vec<usize>,
     pub witness: Option<ExpiryWitness>,
     has_fetched_witness: bool,
     wait: Duration,
@@ -32,12 +34,14 @@ impl Attempt {
         server_index: usize,
         event_indexes: Vec<usize>,
         events: Vec<Event>,
+        deferred_indexes: Vec<usize>,
         wait: Duration,
     ) -> Self {
         Self {
             server_index,
             event_indexes,
             events,
+            deferred_indexes,
             witness: None,
             has_fetched_witness: false,
             wait,
@@ -61,7 +65,13 @@ impl Attempt {
         let server = &client.servers[self.server_index];
         let reply = match &mut self.reply {
             Some(reply) => reply,
-            None => self.reply.insert(server.submit_bulk(&self.events, self.wait).await?),
+            None => {
+                let byte_count = self.events.iter().map(|event| event.as_bytes().len()).sum();
+                let mut upload = client.request_size.start_upload(byte_count, server.reply_timeout);
+                let reply = server.submit_bulk(&self.events, self.wait).await?;
+                upload.record_acceptance();
+                self.reply.insert(reply)
+            }
         };
         let frame = reply.read_frame().await?;
         let outcomes = frame.as_ref().map(|frame| &frame.outcomes);

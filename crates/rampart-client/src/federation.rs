@@ -1,5 +1,6 @@
 //! The client that trusts no single server.
 
+use crate::request_size::RequestSize;
 use crate::submission::{Submission, split_requests};
 use crate::transport::MAX_TIMEOUT;
 use crate::{ClientError, ErrorCause, Feed, ServerClient, SubmitOutcome};
@@ -7,9 +8,10 @@ use futures::StreamExt;
 use rampart_types::api::{Labelled, ReceiptVerifier, Status};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Event, EventKind, Federation, Nonce, Position};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::{collections::HashSet, time::Duration};
+use tokio::time::Instant;
 
 /// The limit on the requests that one bulk submission has in flight.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
@@ -50,6 +52,9 @@ pub struct FederationClient {
     preferred_index: Arc<AtomicUsize>,
     /// Whether the last submission ended without any receipt while a request was in flight.
     pub(crate) is_stalled: Arc<AtomicBool>,
+    pub(crate) request_size: Arc<RequestSize>,
+    /// For each server, the last time that the wait for its checkpoint ended without a reply.
+    pub(crate) silence_times: Arc<Mutex<Vec<Option<Instant>>>>,
 }
 
 impl FederationClient {
@@ -75,6 +80,8 @@ impl FederationClient {
             return Err(ClientError::NoServers);
         }
         let client = Self {
+            silence_times: Arc::new(Mutex::new(vec![None; servers.len()])),
+            request_size: Arc::new(RequestSize::new()),
             servers: servers.into(),
             retry_config,
             verifier,

@@ -1,7 +1,8 @@
 //! The verified feed, followed across servers.
 
+use crate::page_size::PageSize;
 use crate::{ClientError, ErrorCause, FederationClient};
-use rampart_types::api::{Label, Labelled, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS};
+use rampart_types::api::{Label, Labelled, MAX_WAIT_MS};
 use rampart_types::{Entry, Position};
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -11,62 +12,51 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 const POLL_WAIT: Duration = Duration::from_secs(2);
 /// The interval at which further servers are asked, which bounds the delay from faulty ones.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
-/// The time by which a page of the maximum size postpones the requests to further servers.
-const FULL_PAGE_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The shortest time from a poll without entries to the next poll.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const INITIAL_PAGE_ENTRY_COUNT: u64 = 64;
-/// A full page that arrives within this time doubles the next one, which then still meets its timeout.
-const FAST_PAGE_DURATION: Duration = Duration::from_secs(3);
 
 /// The feed's state for one server.
 #[derive(Clone)]
 struct ServerCursor {
     is_active: bool,
     has_failed: bool,
-    page_entry_count: u64,
+    /// Part of a request's timeout, which grows when a single entry has timed out.
     wait: Duration,
 }
 
-impl ServerCursor {
-    /// Fits the next request to the link. A timeout shrinks the page, and at one entry it extends
-    /// `wait`, which is part of the request's timeout.
-    fn adapt_request(&mut self, reply: &PageReply) {
-        match &reply.result {
-            Ok(page) if reply.duration < FAST_PAGE_DURATION => {
-                self.wait = POLL_WAIT;
-                if page.body.len() as u64 >= self.page_entry_count {
-                    self.page_entry_count = (2 * self.page_entry_count).min(MAX_PAGE_ENTRY_COUNT);
-                }
-            }
-            Ok(page) if page.body.is_empty() => self.wait = POLL_WAIT,
-            Err(error) if matches!(error.get_cause(), Some(ErrorCause::Timeout)) => {
-                if self.page_entry_count == 1 {
-                    self.wait = (2 * self.wait).min(Duration::from_millis(MAX_WAIT_MS));
-                }
-                self.page_entry_count = self.page_entry_count.div_ceil(8);
-            }
-            _ => {}
-        }
-    }
+fn extend_wait(wait: Duration) -> Duration {
+    (2 * wait).min(Duration::from_millis(MAX_WAIT_MS))
 }
 
-/// The verified result of one request.
+/// A verified page.
+struct Page {
+    entries: Vec<Entry>,
+    byte_count: usize,
+    /// The size of the log that the page's certificate proves.
+    log_size: Position,
+}
+
+/// The result of one request.
 struct PageReply {
     server_index: usize,
     first_position: Position,
+    requested_count: u64,
     duration: Duration,
-    result: Result<Labelled<Vec<Entry>>, ClientError>,
+    result: Result<Labelled<Page>, ClientError>,
 }
 
 /// A cursor over the log. Its entries are consecutive and proven by certificates, whichever
 /// servers fail, lag or lie.
 ///
 /// A server that delivers new entries is asked again at once. Each second, further servers are
-/// asked in turn, up to `f + 1` at a time, so `f` faulty ones delay an entry by about a second.
+/// asked in turn, up to `f + 1` at a time, so `f` faulty ones delay an entry by a second or two.
+/// They are asked for one entry, and for whole pages only while proven entries are overdue.
 pub struct Feed {
     client: FederationClient,
     next_position: Position,
+    /// The largest log that a page has proven.
+    log_size: Position,
+    page_size: PageSize,
     cursors: Vec<ServerCursor>,
     /// The requests in flight. They outlive a cancelled read, and end with the feed.
     requests: JoinSet<PageReply>,
@@ -78,14 +68,11 @@ pub struct Feed {
 
 impl Feed {
     pub(crate) fn new(client: FederationClient, next_position: Position) -> Self {
-        let cursor = ServerCursor {
-            is_active: false,
-            has_failed: false,
-            page_entry_count: INITIAL_PAGE_ENTRY_COUNT,
-            wait: POLL_WAIT,
-        };
+        let cursor = ServerCursor { is_active: false, has_failed: false, wait: POLL_WAIT };
         Self {
             next_position,
+            log_size: Position(0),
+            page_size: PageSize::new(),
             cursors: vec![cursor; client.servers.len()],
             requests: JoinSet::new(),
             next_server_index: client.get_preferred_index(),
@@ -111,17 +98,20 @@ impl Feed {
     /// moves the cursor, so the call can be repeated.
     pub async fn read_entries(&mut self) -> Result<Vec<Entry>, ClientError> {
         loop {
-            let hedge_time = self.start_due_requests();
-            match timeout_at(hedge_time, self.requests.join_next()).await {
-                Ok(Some(reply)) => {
-                    let entries =
-                        self.apply_reply(reply.expect("a page request does not panic"))?;
-                    if !entries.is_empty() {
-                        return Ok(entries);
-                    }
+            // A reply that has waited for a slow caller is not overdue.
+            let mut reply = self.requests.try_join_next();
+            if reply.is_none() {
+                let hedge_time = self.start_due_requests();
+                if self.requests.is_empty() {
+                    sleep_until(hedge_time).await;
                 }
-                Ok(None) => sleep_until(hedge_time).await,
-                Err(_) => {}
+                reply = timeout_at(hedge_time, self.requests.join_next()).await.unwrap_or(None);
+            }
+            if let Some(reply) = reply {
+                let entries = self.apply_reply(reply.expect("a page request does not panic"))?;
+                if !entries.is_empty() {
+                    return Ok(entries);
+                }
             }
         }
     }
@@ -133,58 +123,80 @@ impl Feed {
             Some(_) => self.client.get_weak_quorum().max(2).min(self.cursors.len()),
             None => 1,
         };
+        if self.has_backlog() {
+            self.page_size.start_race();
+        }
         while self.requests.len() < max_request_count {
             let server_index = self.next_server_index;
             self.next_server_index = (server_index + 1) % self.cursors.len();
             if !self.cursors[server_index].is_active {
-                self.start_request(server_index);
+                let is_probe = !self.requests.is_empty() && !self.has_backlog();
+                let entry_count = if is_probe { 1 } else { self.page_size.get_entry_count() };
+                self.start_request(server_index, entry_count);
             }
         }
         *self.hedge_time.insert(Instant::now() + HEDGE_INTERVAL)
     }
 
-    fn start_request(&mut self, server_index: usize) {
+    fn has_backlog(&self) -> bool {
+        self.next_position <= self.log_size
+    }
+
+    fn start_request(&mut self, server_index: usize, requested_count: u64) {
         let (client, first_position) = (self.client.clone(), self.next_position);
         self.cursors[server_index].is_active = true;
-        let ServerCursor { page_entry_count, wait, .. } = self.cursors[server_index];
+        let wait = self.cursors[server_index].wait;
         self.requests.spawn(async move {
             let (server, start_time) = (&client.servers[server_index], Instant::now());
-            let page = server.get_page(first_position, page_entry_count, wait).await;
+            let page = server.get_page(first_position, requested_count, wait).await;
             let result = page.and_then(|Labelled { label, body }| {
-                let body = server.attribute_error(client.get_verifier().verify_page(&body))?;
-                Ok(Labelled { label, body })
+                let entries = server.attribute_error(client.get_verifier().verify_page(&body))?;
+                let certificate = body.certificate.as_ref();
+                let log_size = certificate.map_or(Position(0), |it| it.checkpoint.log_size);
+                Ok(Labelled {
+                    label,
+                    body: Page { entries, byte_count: body.encoded_entries.len(), log_size },
+                })
             });
-            PageReply { server_index, first_position, duration: start_time.elapsed(), result }
+            let duration = start_time.elapsed();
+            PageReply { server_index, first_position, requested_count, duration, result }
         });
     }
 
     /// Returns the entries of `reply` that are new, and moves the cursor past them.
     fn apply_reply(&mut self, reply: PageReply) -> Result<Vec<Entry>, ClientError> {
+        self.adapt_request(&reply);
         let cursor = &mut self.cursors[reply.server_index];
-        cursor.adapt_request(&reply);
         (cursor.is_active, cursor.has_failed) = (false, reply.result.is_err());
-        let mut entries = match reply.result {
-            Ok(page) => {
+        let (mut entries, byte_count) = match reply.result {
+            Ok(Labelled { label, body }) => {
                 self.clear_failures();
-                self.label = Some(page.label);
-                page.body
+                self.label = Some(label);
+                self.log_size = self.log_size.max(body.log_size);
+                (body.entries, body.byte_count)
             }
             Err(error) if self.cursors.iter().all(|cursor| cursor.has_failed) => {
                 self.clear_failures();
                 return Err(error);
             }
-            Err(_) => Vec::new(),
+            Err(_) => (Vec::new(), 0),
         };
         let is_expired_poll = entries.is_empty() && reply.duration >= HEDGE_INTERVAL;
-        let known_count = (self.next_position.0 - reply.first_position.0).min(entries.len() as u64);
-        entries.drain(..known_count as usize);
+        let entry_count = entries.len() as u64;
+        entries.drain(..(self.next_position.0 - reply.first_position.0).min(entry_count) as usize);
         let now = Instant::now();
         if !entries.is_empty() {
             self.next_position = self.next_position + entries.len() as u64;
-            self.start_request(reply.server_index);
-            if entries.len() as u64 >= MAX_PAGE_ENTRY_COUNT {
-                self.hedge_time = self.hedge_time.max(Some(now + FULL_PAGE_HEDGE_DELAY));
+            if self.page_size.is_full(reply.requested_count, entry_count, byte_count) {
+                let delay = self.page_size.record_full_page(entry_count, reply.duration);
+                if self.has_backlog() {
+                    self.cancel_requests();
+                    self.hedge_time = Some(now + delay);
+                }
+            } else if !self.has_backlog() {
+                self.page_size.cancel_race();
             }
+            self.start_request(reply.server_index, self.page_size.get_entry_count());
         } else if is_expired_poll || self.requests.is_empty() {
             let delay = MIN_POLL_INTERVAL.saturating_sub(reply.duration);
             self.hedge_time = self.hedge_time.min(Some(now + delay));
@@ -192,7 +204,44 @@ impl Feed {
         Ok(entries)
     }
 
+    /// Fits the next request to the link. A timeout shrinks the page, and at one entry it extends
+    /// the server's `wait`.
+    fn adapt_request(&mut self, reply: &PageReply) {
+        let wait = &mut self.cursors[reply.server_index].wait;
+        match &reply.result {
+            Ok(page) if page.body.entries.is_empty() || reply.duration < POLL_WAIT => {
+                *wait = POLL_WAIT;
+            }
+            Err(error) if matches!(error.get_cause(), Some(ErrorCause::Timeout)) => {
+                match reply.requested_count {
+                    1 => *wait = extend_wait(*wait),
+                    entry_count => self.page_size.record_timeout(entry_count),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn cancel_requests(&mut self) {
+        self.requests = JoinSet::new();
+        self.cursors.iter_mut().for_each(|cursor| cursor.is_active = false);
+    }
+
     fn clear_failures(&mut self) {
         self.cursors.iter_mut().for_each(|cursor| cursor.has_failed = false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Tests the mechanism. An entry of 16 KiB takes 131 s at 1 kbit/s.
+    #[test]
+    #[should_panic(expected = "known issue clients/06")]
+    fn the_timeout_of_one_entry_grows_to_fit_any_link() {
+        let wait = (0..20).fold(POLL_WAIT, |wait, _| extend_wait(wait));
+        let timeout = wait + crate::TransportConfig::default().reply_timeout;
+        assert!(timeout > Duration::from_secs(131), "known issue clients/06: {timeout:?}");
     }
 }

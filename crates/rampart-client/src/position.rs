@@ -4,11 +4,15 @@ use crate::{ClientError, ErrorCause, FederationClient, RefusedReply};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::Position;
 use rampart_types::api::{ErrorCode, ErrorReply, Label, ServerState};
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::MutexGuard, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// The time that the preferred server gets after `f + 1` replies of `current` servers.
 const PREFERRED_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that the other servers get after the first reply of a `current` server.
+const OTHER_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time for which a server that has missed that timeout is asked, but not waited for.
+const SILENCE_MEMORY: Duration = Duration::from_secs(30);
 
 /// The highest verified log size among the replies.
 struct CertifiedPosition {
@@ -22,28 +26,33 @@ impl FederationClient {
     /// Returns the highest position that the servers prove with a certificate.
     ///
     /// No server can raise it, and `f + 1` replies of `current` servers include a recent one.
-    /// With fewer, it waits for every server's reply or timeout. The preferred server is replaced
+    /// With fewer, the other servers get 3 s after the first. The preferred server is replaced
     /// unless it replies as `current`.
     pub async fn fetch_certified_position(&self) -> Result<Position, ClientError> {
         Ok(self.poll_checkpoints().await?.position)
     }
 
-    /// Returns [`Self::fetch_certified_position`] once a server replies as `current`, or takes part
-    /// in the live rounds. On a very slow network that holds although no server is `current`.
+    /// Returns [`Self::fetch_certified_position`] once a server replies as `current`.
     ///
-    /// Fails with the code `unavailable` if none does within the attempt timeout.
+    /// If none does within the attempt timeout after the first replies, a server that takes part in
+    /// the live rounds suffices, as on a very slow network. Otherwise the code is `unavailable`.
     pub async fn fetch_current_position(&self) -> Result<Position, ClientError> {
-        let deadline = Instant::now() + self.retry_config.attempt_timeout;
+        let mut deadline = None;
         loop {
             let CertifiedPosition { position, server_index, label } =
                 self.poll_checkpoints().await?;
-            if label.state == ServerState::Current
-                || label.state == ServerState::CatchingUp
-                    && self.is_in_live_rounds(server_index).await
-            {
+            if label.state == ServerState::Current {
                 return Ok(position);
             }
+            let deadline =
+                *deadline.get_or_insert(Instant::now() + self.retry_config.attempt_timeout);
             if Instant::now() + self.retry_config.retry_delay >= deadline {
+                // A server that was paused has learned by now that it is behind.
+                if label.state == ServerState::CatchingUp
+                    && self.is_in_live_rounds(server_index).await
+                {
+                    return Ok(position);
+                }
                 let code = ErrorCode::Unavailable;
                 let message = format!("no listed server is current; this one is {}", label.state);
                 let (http_status, error) =
@@ -68,14 +77,15 @@ impl FederationClient {
             self.list_server_indexes().map(fetch_reply).collect();
         let preferred_index = self.get_preferred_index();
         let (mut result, mut current_indexes) = (Err(ClientError::NoServers), Vec::new());
-        let (mut has_preferred_replied, mut deadline) = (false, None);
-        while deadline.is_none() || !has_preferred_replied {
+        let mut awaited_indexes = self.list_responsive_indexes();
+        let mut deadline: Option<Instant> = None;
+        while deadline.is_none() || !awaited_indexes.is_empty() {
             let reply = match deadline {
                 Some(deadline) => timeout_at(deadline, replies.next()).await.unwrap_or(None),
                 None => replies.next().await,
             };
             let Some((server_index, reply)) = reply else { break };
-            has_preferred_replied |= server_index == preferred_index;
+            awaited_indexes.remove(&server_index);
             match reply {
                 Ok((position, label)) => {
                     let mut highest =
@@ -86,17 +96,38 @@ impl FederationClient {
                         current_indexes.push(server_index);
                     }
                     result = Ok(highest);
+                    self.lock_silence_times()[server_index] = None;
                 }
                 Err(error) => result = result.or(Err(error)),
             }
+            if !current_indexes.is_empty() {
+                deadline.get_or_insert(Instant::now() + OTHER_REPLY_TIMEOUT);
+            }
             if current_indexes.len() >= self.get_weak_quorum() {
-                deadline.get_or_insert(Instant::now() + PREFERRED_REPLY_TIMEOUT);
+                awaited_indexes.retain(|index| *index == preferred_index);
+                deadline = deadline.min(Some(Instant::now() + PREFERRED_REPLY_TIMEOUT));
+            }
+        }
+        if current_indexes.len() < self.get_weak_quorum() {
+            for index in awaited_indexes {
+                self.lock_silence_times()[index] = Some(Instant::now());
             }
         }
         if let Some(index) = self.list_server_indexes().find(|i| current_indexes.contains(i)) {
             self.prefer_server(index);
         }
         result
+    }
+
+    fn list_responsive_indexes(&self) -> BTreeSet<usize> {
+        let times = self.lock_silence_times();
+        let is_responsive =
+            |index: &usize| times[*index].is_none_or(|it| it.elapsed() > SILENCE_MEMORY);
+        (0..times.len()).filter(is_responsive).collect()
+    }
+
+    fn lock_silence_times(&self) -> MutexGuard<'_, Vec<Option<Instant>>> {
+        self.silence_times.lock().expect("no holder of the lock panics")
     }
 
     /// Returns a server's verified log size, and its label.

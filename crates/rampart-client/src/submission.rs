@@ -29,7 +29,8 @@ pub enum SubmitOutcome {
     /// has reached its expiry position, and no listed server has a receipt. It is safe to sign it
     /// anew, provided that no lying server is listed under two URLs.
     Expired,
-    /// No server has admitted the event in this call. An earlier call may still save it.
+    /// No honest server has admitted the event in this call. An earlier call, or a server that
+    /// lied, may still save it.
     Refused(Refusal),
     /// A server may have admitted the event. Submit the same event again, and never sign it anew.
     /// The value is the last failure.
@@ -73,16 +74,24 @@ impl SavedEvent {
 pub(crate) fn split_requests(mut events: &[Event]) -> Vec<&[Event]> {
     let mut parts = Vec::new();
     while !events.is_empty() {
-        let mut byte_count = 0;
-        let fitting_events = events.iter().take(MAX_BULK_EVENT_COUNT).take_while(|event| {
-            byte_count += event.as_bytes().len();
-            byte_count <= MAX_BULK_REQUEST_BYTES
-        });
-        let (part, rest) = events.split_at(fitting_events.count());
+        let (part, rest) = events.split_at(count_fitting_events(events, MAX_BULK_REQUEST_BYTES));
         parts.push(part);
         events = rest;
     }
     parts
+}
+
+/// Returns how many of the first `events` fit a request of `max_bytes`. The first always does.
+fn count_fitting_events<'a>(
+    events: impl IntoIterator<Item = &'a Event>,
+    max_bytes: usize,
+) -> usize {
+    let mut byte_count = 0;
+    let fitting_events = events.into_iter().take(MAX_BULK_EVENT_COUNT).take_while(|event| {
+        byte_count += event.as_bytes().len();
+        byte_count <= max_bytes
+    });
+    fitting_events.count().max(1)
 }
 
 /// What the attempts so far have shown about one event.
@@ -208,7 +217,13 @@ impl<'a> Submission<'a> {
                 if let Err(error) = &is_open {
                     self.record_error(&attempt.event_indexes, error);
                 }
-                if is_open.unwrap_or(false) {
+                if matches!(is_open, Ok(true)) {
+                    attempts.push(attempt.read_next_frame(self.client));
+                } else if is_open.is_ok()
+                    && Instant::now() < deadline
+                    && let Some(attempt) =
+                        self.build_attempt(attempt.server_index, attempt.deferred_indexes, deadline)
+                {
                     attempts.push(attempt.read_next_frame(self.client));
                 } else {
                     self.end_attempt(attempt.server_index);
@@ -267,24 +282,45 @@ impl<'a> Submission<'a> {
             && (is_first_attempt || !remaining_time.is_zero())
         {
             let server_index = self.queued_servers.pop_front()?;
-            let is_open = |index: &usize| {
-                let event = &self.progress[*index];
-                event.outcome.is_none() && !event.refusing_servers.contains(&server_index)
-            };
-            let indexes: Vec<_> = (0..self.events.len()).filter(is_open).collect();
-            if indexes.is_empty() || !self.active_servers.insert(server_index) {
-                continue;
+            if !self.active_servers.contains(&server_index)
+                && let Some(attempt) =
+                    self.build_attempt(server_index, (0..self.events.len()).collect(), deadline)
+            {
+                self.active_servers.insert(server_index);
+                return Some(attempt);
             }
-            for index in &indexes {
-                self.progress[*index].unanswered_attempt_count += 1;
-            }
-            let events = indexes.iter().map(|index| self.events[*index].clone()).collect();
-            let wait = remaining_time
-                .min(self.client.retry_config.attempt_timeout)
-                .min(Duration::from_millis(MAX_WAIT_MS));
-            return Some(Attempt::new(server_index, indexes, events, wait));
         }
         None
+    }
+
+    /// Returns a request with those of `indexes` that are open, as far as they fit the uplink.
+    fn build_attempt(
+        &mut self,
+        server_index: usize,
+        mut indexes: Vec<usize>,
+        deadline: Instant,
+    ) -> Option<Attempt> {
+        indexes.retain(|index| {
+            let event = &self.progress[*index];
+            event.outcome.is_none() && !event.refusing_servers.contains(&server_index)
+        });
+        if indexes.is_empty() {
+            return None;
+        }
+        // Concurrent attempts then send different events first.
+        indexes.sort_by_key(|index| self.progress[*index].unanswered_attempt_count);
+        let events = indexes.iter().map(|index| &self.events[*index]);
+        let event_count =
+            count_fitting_events(events.clone(), self.client.request_size.get_max_bytes());
+        let events = events.take(event_count).cloned().collect();
+        let deferred_indexes = indexes.split_off(event_count);
+        for index in &indexes {
+            self.progress[*index].unanswered_attempt_count += 1;
+        }
+        let wait = (deadline - Instant::now())
+            .min(self.client.retry_config.attempt_timeout)
+            .min(Duration::from_millis(MAX_WAIT_MS));
+        Some(Attempt::new(server_index, indexes, events, deferred_indexes, wait))
     }
 
     /// Ends an attempt that has left events without an outcome.

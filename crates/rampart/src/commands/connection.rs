@@ -3,13 +3,13 @@
 use crate::cluster::read_federation;
 use anyhow::Result;
 use clap::Args;
-use futures::{StreamExt, stream::FuturesOrdered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_client::{ClientError, FederationClient, RetryConfig, ServerClient};
 use rampart_types::{Federation, api::ReceiptVerifier};
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 /// The time after which the other servers are asked for the genesis too.
-const GENESIS_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const GENESIS_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub(super) struct ConnectionArguments {
@@ -32,16 +32,17 @@ impl ConnectionArguments {
         Ok(FederationClient::with_config(verifier, self.servers.clone(), retry_config)?)
     }
 
-    /// Returns the genesis of the first listed server that sends one. The timeouts run concurrently.
+    /// Returns the first genesis that arrives. The first listed server is asked alone at first.
     async fn fetch_federation(&self) -> Result<Federation, ClientError> {
         let mut last_error = ClientError::NoServers;
-        let fetch_reply = async |index: usize| {
-            if index > 0 {
-                tokio::time::sleep(GENESIS_HEDGE_DELAY).await;
-            }
-            self.servers[index].get_federation().await
-        };
-        let mut replies: FuturesOrdered<_> = (0..self.servers.len()).map(fetch_reply).collect();
+        let mut requests = self.servers.iter().map(ServerClient::get_federation);
+        let mut replies: FuturesUnordered<_> = requests.next().into_iter().collect();
+        match tokio::time::timeout(GENESIS_HEDGE_DELAY, replies.next()).await {
+            Ok(Some(Ok(reply))) => return Ok(reply.body),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) | Err(_) => {}
+        }
+        replies.extend(requests);
         while let Some(reply) = replies.next().await {
             match reply {
                 Ok(reply) => return Ok(reply.body),

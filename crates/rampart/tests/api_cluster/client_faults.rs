@@ -13,11 +13,16 @@ use rampart_types::api::{
 };
 use rampart_types::{Day, Event, Position, encode};
 use serde_json::{Value, json};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
-use std::{fs, process::Command, sync::Arc, thread};
+use std::{
+    fs,
+    process::Command,
+    sync::{Arc, Mutex},
+    thread,
+};
 use tokio::time::timeout;
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
@@ -192,6 +197,112 @@ async fn position_comes_from_a_slow_honest_server_and_never_from_a_lagging_one_a
 }
 
 #[tokio::test]
+async fn position_waits_only_once_for_a_frozen_server_and_not_less_for_a_paused_one() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let urls = [cluster.get_url(0), start_frozen_server()];
+    let client = connect_without_timeouts(&cluster, &urls, TIMEOUT);
+    let fetch_positions = async {
+        // With a wait of 3 s in each call, these exceed the timeout.
+        for _ in 0..TIMEOUT.as_secs() {
+            assert_eq!(client.fetch_current_position().await.unwrap(), Position(1));
+        }
+    };
+    timeout(TIMEOUT, fetch_positions).await.unwrap();
+
+    // Just after a pause, a server admits events and knows of nothing to download.
+    let mut old_reply = fetch_status_with_certificate(&cluster).await;
+    (old_reply["is_accepting_events"], old_reply["catch_up_target"]) = (true.into(), Value::Null);
+    cluster.save_events(&cluster.sign_votes(0..1)).await;
+    cluster.wait_for_position(0, Position(2)).await;
+    let (new_reply, request_count) =
+        (fetch_status_with_certificate(&cluster).await, AtomicUsize::new(0));
+    let url = start_mock_server(move |_| match request_count.fetch_add(1, Ordering::SeqCst) {
+        ..4 => Some(build_reply(200, "catching_up", old_reply.to_string().as_bytes())),
+        _ => Some(build_reply(200, "current", new_reply.to_string().as_bytes())),
+    });
+    let client = connect_without_timeouts(&cluster, &[url], TIMEOUT);
+    assert_eq!(client.fetch_current_position().await.unwrap(), Position(2));
+}
+
+/// Starts a proxy to `url`. All proxies with one `link` share `bytes_per_second`, and count their
+/// bytes in it.
+fn start_slow_proxy(url: &str, link: &Arc<Mutex<usize>>, bytes_per_second: u32) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    let (address, link) = (url.trim_start_matches("http://").to_owned(), link.clone());
+    let copy_bytes = move |mut source: TcpStream, mut target: TcpStream| {
+        let mut buffer = [0; 8192];
+        while let Ok(length @ 1..) = source.read(&mut buffer) {
+            let mut byte_count = link.lock().unwrap();
+            thread::sleep(Duration::from_secs(length as u64) / bytes_per_second);
+            *byte_count += length;
+            drop(byte_count);
+            if target.write_all(&buffer[..length]).is_err() {
+                break;
+            }
+        }
+        let _ = target.shutdown(std::net::Shutdown::Both);
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().map_while(Result::ok) {
+            let server = TcpStream::connect(&address).unwrap();
+            for streams in [[&client, &server], [&server, &client]] {
+                let [source, target] = streams.map(|stream| stream.try_clone().unwrap());
+                let copy_bytes = copy_bytes.clone();
+                thread::spawn(move || copy_bytes(source, target));
+            }
+        }
+    });
+    proxy_url
+}
+
+#[tokio::test]
+async fn feed_downloads_a_backlog_from_one_of_several_honest_servers() {
+    let (cluster, _) = start_cluster_with_event(10).await;
+    let events: Vec<_> =
+        (0..10_000).map(|nonce| cluster.sign_event(nonce, 100_000, &[0; 900])).collect();
+    cluster.save_events(&events).await;
+    cluster.wait_for_position(0, Position(10_001)).await;
+    let link = Arc::default();
+    let urls = [(); 4].map(|()| start_slow_proxy(&cluster.get_url(0), &link, 800_000));
+    let mut feed = connect_without_timeouts(&cluster, &urls, TIMEOUT).follow_feed(Position(1));
+    while feed.get_next_position() <= Position(10_001) {
+        timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap();
+    }
+    let copy_count = *link.lock().unwrap() as f64 / (10_000 * events[0].as_bytes().len()) as f64;
+    assert!(copy_count < 2.5, "downloaded {copy_count} copies of each event");
+}
+
+#[tokio::test]
+async fn a_bulk_submission_completes_on_an_uplink_too_slow_for_one_request() {
+    let cluster = TestCluster::start(1, 1);
+    let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), 100_000);
+    let servers = vec![connect_server(&url, Duration::from_secs(1))];
+    let config = RetryConfig {
+        submit_timeout: TIMEOUT,
+        attempt_timeout: Duration::from_secs(1),
+        ..Default::default()
+    };
+    let client =
+        FederationClient::with_config(Arc::new(cluster.create_verifier()), servers, config);
+    let events = cluster.sign_votes(0..MAX_BULK_EVENT_COUNT as u64);
+    let outcomes = client.unwrap().submit_bulk(&events).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, SubmitOutcome::Saved(_))));
+}
+
+#[test]
+#[should_panic(expected = "known issue client-04")]
+fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
+    let cluster = TestCluster::start(1, 1);
+    let run = |arguments: &str| run_rampart(cluster.get_directory(), arguments);
+    run("keygen --output a.key").expect_success();
+    let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), 100);
+    let result =
+        run(&format!("submit --server {url} --key a.key --kind vote --timeout-seconds 600"));
+    assert!(result.stderr.contains("Saved"), "known issue client-04: {}", result.stderr);
+}
+
+#[tokio::test]
 async fn expiry_needs_a_certificate_valid_server_indexes_and_no_receipt() {
     let (cluster, saved_event) = start_cluster_with_event(4).await;
     let status = fetch_status_with_certificate(&cluster).await;
@@ -230,9 +341,7 @@ async fn liar_with_two_urls_cannot_prove_an_expiry_without_an_honest_reply() {
     );
 }
 
-/// Tests the mechanism: a request that was too large for the uplink is sent again at the same size.
 #[tokio::test]
-#[should_panic(expected = "known issue clients/17")]
 async fn bulk_request_shrinks_after_a_timeout() {
     let cluster = TestCluster::start(1, 1);
     let event_count = MAX_BULK_EVENT_COUNT as u64;
@@ -264,7 +373,7 @@ async fn bulk_request_shrinks_after_a_timeout() {
     let [first_bytes, second_bytes] = receiver.join().unwrap();
     assert!(
         second_bytes < first_bytes,
-        "known issue clients/17: the retry has {second_bytes} bytes after {first_bytes} timed out"
+        "the retry has {second_bytes} bytes after {first_bytes} timed out"
     );
 }
 

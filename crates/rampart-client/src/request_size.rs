@@ -1,0 +1,57 @@
+//! Fits bulk requests to the client's uplink.
+
+use rampart_types::api::MAX_BULK_REQUEST_BYTES;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const MIN_REQUEST_BYTES: usize = 1 << 10;
+const SHRINK_FACTOR: usize = 8;
+
+/// The size limit of a request, which all submissions of a client share. One event always fits.
+pub(crate) struct RequestSize(AtomicUsize);
+
+impl RequestSize {
+    pub fn new() -> Self {
+        Self(AtomicUsize::new(MAX_BULK_REQUEST_BYTES))
+    }
+
+    pub fn get_max_bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    /// Starts to time a request of `byte_count` bytes, which should take under `target_duration`.
+    pub fn start_upload(&self, byte_count: usize, target_duration: Duration) -> Upload<'_> {
+        let start_time = Instant::now();
+        Upload { size: self, byte_count, target_duration, start_time, is_accepted: false }
+    }
+}
+
+/// A request until the headers of its reply. It adapts the limit when it ends or is cancelled.
+pub(crate) struct Upload<'a> {
+    size: &'a RequestSize,
+    byte_count: usize,
+    target_duration: Duration,
+    start_time: Instant,
+    is_accepted: bool,
+}
+
+impl Upload<'_> {
+    /// Records that the server has received the whole request.
+    pub fn record_acceptance(&mut self) {
+        self.is_accepted = true;
+    }
+}
+
+impl Drop for Upload<'_> {
+    fn drop(&mut self) {
+        let speed_factor = self.target_duration.div_duration_f64(self.start_time.elapsed());
+        // The failure of a small request is the server's, and says nothing about the uplink.
+        let is_large = self.byte_count >= SHRINK_FACTOR * MIN_REQUEST_BYTES;
+        if self.is_accepted {
+            self.size.0.fetch_max((self.byte_count as f64 * speed_factor) as usize, Relaxed);
+        } else if speed_factor < 1.0 && is_large {
+            self.size.0.fetch_min(self.byte_count / SHRINK_FACTOR, Relaxed);
+        }
+    }
+}
