@@ -8,4 +8,6 @@ Found by an independent test of the clients, by a model. It was a regression fro
 
 **Test.** `client_faults::position_waits_only_once_for_a_frozen_server_and_not_less_for_a_paused_one`.
 
+**Rerun.** All five variants save the event, in 3.0 to 4.1 s. Release 0.2.0 takes 1.1 to 6.1 s.
+
 **Cost.** If every honest listed server is over 3 s slower than a liar, the liar's old certificate can give an expired event. The outcome is then `Expired` or `Refused`, never a wrong receipt.

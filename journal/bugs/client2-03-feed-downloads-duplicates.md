@@ -10,4 +10,6 @@ Found by an independent test of the clients, by a model. With 7 honest servers b
 
 **Test.** `client_faults::feed_downloads_a_backlog_from_one_of_several_honest_servers`. It downloads 1.18 times the events' bytes.
 
+**Rerun.** Twice 89,184 entries at 277 B each, against 110,000 at 220 B with release 0.2.0 beside it.
+
 **Cost.** A liar that wins a race can hold a backlog at half of the raced rate, and can stall it once for up to 6 s on a slow link.

@@ -1,32 +1,52 @@
 //! The signals that ask a command to clean up and exit.
 
 use anyhow::{Context, Result};
+use std::{future::poll_fn, task::Poll};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+const KINDS: [SignalKind; 3] =
+    [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+
 /// Receives `SIGINT`, `SIGTERM` and `SIGHUP`, which no longer end the process once this exists.
-pub struct ShutdownSignals([Signal; 3]);
+pub struct ShutdownSignals(Vec<Signal>);
 
 impl ShutdownSignals {
     /// Installs the handlers. Must be called within a Tokio runtime.
     pub fn install() -> Result<Self> {
-        let listen = |kind| signal(kind).context("cannot install a signal handler");
-        Ok(Self([
-            listen(SignalKind::interrupt())?,
-            listen(SignalKind::terminate())?,
-            listen(SignalKind::hangup())?,
-        ]))
+        Self::install_kinds(KINDS)
+    }
+
+    /// Like [`Self::install`], but a signal that is ignored, as under `nohup`, stays ignored.
+    pub fn install_unless_ignored() -> Result<Self> {
+        Self::install_kinds(KINDS.into_iter().filter(|kind| !is_ignored(*kind)))
+    }
+
+    fn install_kinds(kinds: impl IntoIterator<Item = SignalKind>) -> Result<Self> {
+        let signals = kinds.into_iter().map(signal).collect::<Result<_, _>>();
+        Ok(Self(signals.context("cannot install a signal handler")?))
     }
 
     /// Runs `future` to completion, or returns `None` as soon as a signal arrives.
     pub async fn run_until_signal<T>(&mut self, future: impl Future<Output = T>) -> Option<T> {
-        let [interrupt, terminate, hangup] = &mut self.0;
+        let any_signal = poll_fn(|context| {
+            let is_received = self.0.iter_mut().any(|signal| signal.poll_recv(context).is_ready());
+            if is_received { Poll::Ready(()) } else { Poll::Pending }
+        });
         tokio::select! {
             // Ctrl-C also reaches child processes, whose exits must not be reported as failures.
             biased;
-            _ = interrupt.recv() => None,
-            _ = terminate.recv() => None,
-            _ = hangup.recv() => None,
+            () = any_signal => None,
             output = future => Some(output),
         }
+    }
+}
+
+#[allow(unsafe_code)]
+fn is_ignored(kind: SignalKind) -> bool {
+    // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only writes `action`.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(kind.as_raw_value(), std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
     }
 }

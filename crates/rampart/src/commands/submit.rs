@@ -52,7 +52,8 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
             return report_refusal(output, code, error);
         }
     };
-    let outcome = ShutdownSignals::install()?.run_until_signal(client.submit(&event)).await;
+    let outcome =
+        ShutdownSignals::install_unless_ignored()?.run_until_signal(client.submit(&event)).await;
     let interruption = Refusal { code: None, message: "a signal interrupted the wait".into() };
     match outcome.unwrap_or(SubmitOutcome::Unknown(interruption)) {
         SubmitOutcome::Saved(saved) => {

@@ -4,11 +4,8 @@ use super::connection::ConnectionArguments;
 use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, FederationClient, Feed, RetryConfig};
-use rampart_types::{
-    Entry, MAX_JSON_INTEGER, Position,
-    api::{ErrorCode, JsonEntry},
-};
+use rampart_client::{ClientError, RetryConfig};
+use rampart_types::{Entry, MAX_JSON_INTEGER, Position, api::JsonEntry};
 use std::{
     io::{self, ErrorKind, Write},
     time::Duration,
@@ -32,15 +29,17 @@ pub struct TailArguments {
 /// Prints verified entries, one on each line.
 pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<()> {
     let client = arguments.connection.connect(RetryConfig::default()).await?;
-    // Both requests fail on a wrong URL or genesis, which the feed's retries would hide.
+    // This fails on a wrong URL or genesis, which the retries below would hide.
+    client.fetch_certified_position().await?;
     let first_position = match arguments.first_position {
-        Some(position) => client.fetch_certified_position().await.map(|_| Position(position))?,
-        None => wait_for_current_position(&client).await? + 1,
+        Some(position) => Position(position),
+        // The log of a server that is not `current` may be old.
+        None => retry_request(async || client.fetch_current_position().await).await + 1,
     };
     let mut feed = client.follow_feed(first_position);
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
-        let mut entries = read_entries_with_retries(&mut feed).await;
+        let mut entries = retry_request(async || feed.read_entries().await).await;
         entries.truncate(remaining_count);
         remaining_count -= entries.len();
         match print_entries(&entries, output) {
@@ -52,24 +51,11 @@ pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<()> {
     Ok(())
 }
 
-/// Returns the end of the log once a server is `current`, because the log of any other may be old.
-async fn wait_for_current_position(client: &FederationClient) -> Result<Position, ClientError> {
-    loop {
-        match client.fetch_current_position().await {
-            Err(error) if error.get_code() == Some(ErrorCode::Unavailable) => {
-                print_diagnostic(format_args!("warning: {error}; retrying"));
-            }
-            result => return result,
-        }
-        tokio::time::sleep(RECONNECT_DELAY).await;
-    }
-}
-
-async fn read_entries_with_retries(feed: &mut Feed) -> Vec<Entry> {
+async fn retry_request<T>(mut request: impl AsyncFnMut() -> Result<T, ClientError>) -> T {
     let mut has_warned = false;
     loop {
-        match feed.read_entries().await {
-            Ok(entries) => return entries,
+        match request().await {
+            Ok(result) => return result,
             Err(error) if !has_warned => {
                 print_diagnostic(format_args!("warning: {error}; retrying"))
             }

@@ -462,3 +462,40 @@ fn commands_escape_untrusted_text_and_keep_their_exit_codes_and_timeout() {
         .output();
     assert_eq!(output.unwrap().status.code(), Some(0));
 }
+
+#[tokio::test]
+async fn tail_retries_while_it_waits_for_current_and_submit_keeps_ignoring_a_signal() {
+    let (cluster, event) = start_cluster_with_event(1).await;
+    let (reply, request_count) =
+        (fetch_status_with_certificate(&cluster).await.to_string(), AtomicUsize::new(0));
+    let url = start_mock_server(move |_| match request_count.fetch_add(1, Ordering::SeqCst) {
+        0 => Some(build_reply(200, "no_quorum", reply.as_bytes())),
+        1 => Some(b"HTTP/1.1 502 Bad Gateway\r\nConnection: close\r\n\r\n".to_vec()),
+        _ => Some(build_reply(200, "current", reply.as_bytes())),
+    });
+    let arguments = format!("tail --server {url} --genesis genesis.json --count 0");
+    run_rampart(cluster.get_directory(), &arguments).expect_success();
+
+    let event = json!(JsonEvent::from(&event)).to_string();
+    fs::write(cluster.get_directory().join("event.json"), event).unwrap();
+    let barrier = Arc::new(std::sync::Barrier::new(2));
+    let server_barrier = Arc::clone(&barrier);
+    let url = start_mock_server(move |request| {
+        if request.starts_with("POST") {
+            server_barrier.wait();
+            server_barrier.wait();
+        }
+        Some(build_expired_reply(1))
+    });
+    let mut child = Command::new("nohup")
+        .args([env!("CARGO_BIN_EXE_rampart"), "submit", "--server", &url])
+        .args(["--genesis", "genesis.json", "--event", "event.json"])
+        .current_dir(cluster.get_directory())
+        .spawn()
+        .unwrap();
+    barrier.wait();
+    let pid = rustix::process::Pid::from_child(&child);
+    rustix::process::kill_process(pid, rustix::process::Signal::HUP).unwrap();
+    barrier.wait();
+    assert_eq!(child.wait().unwrap().code(), Some(3));
+}
