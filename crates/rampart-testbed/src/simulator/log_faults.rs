@@ -6,7 +6,7 @@ use super::{CrashKind, Fault, FaultKind, ROUND_INTERVAL, Scenario, Simulation};
 use crate::forged_frames::{forge_group_headers, forge_state_header};
 use crate::memory_disk::MemoryDisk;
 use rampart_storage::{Disk, OpenError, Storage};
-use rampart_types::{Entry, ServerIndex, ServerSet};
+use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, ServerIndex, ServerSet};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{io, time::Duration};
@@ -181,7 +181,8 @@ fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
     file.sync().and(disk.sync_directory())
 }
 
-/// Flips a bit of `bytes` where the log or its payload store holds them.
+/// Flips a bit of the signature `bytes` where the log or its payload store holds it, and at times
+/// one in each byte of its event's fields.
 fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8], random: &mut ChaCha8Rng) -> io::Result<()> {
     let files = disk.list_files()?;
     for (name, length) in
@@ -190,6 +191,11 @@ fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8], random: &mut ChaCha8Rng) -> io
         let contents = disk.open_file(name)?.read_at(0, *length as usize)?;
         if let Some(offset) = contents.windows(bytes.len()).position(|window| window == bytes) {
             disk.flip_bit(name, 8 * offset as u64);
+            // The fields of an event precede its signature, and include its length.
+            if offset.is_multiple_of(3) {
+                let start = offset.saturating_sub(EVENT_OVERHEAD_BYTES - bytes.len());
+                (start..offset).for_each(|offset| disk.flip_bit(name, 8 * offset as u64));
+            }
         }
     }
     if files.contains_key("snapshot") && random.random() {
