@@ -4,12 +4,12 @@
 
 **Cause.** The query returned a position without any `current` reply.
 
-**Fix.** `signEvent` repeats the query for 5 s, and then throws.
+**Fix.** `signEvent` repeats the query for 5 s after a server's first reply. It then accepts a `catching_up` server that admits events and has no `catch_up_target`, and reads its checkpoint again. Otherwise it throws.
 
-**Tests.** In `faults.test.ts`: "signing needs a current server, and does not take any 404 for an empty log".
+**Regression.** The first fix always threw, and so signed nothing on a network so slow that no server is ever `current`.
+
+**Tests.** In `faults.test.ts`: "signing needs a current server, and does not take any 404 for an empty log", and "signing accepts a server in the live rounds only after 5 s without a current one". The slow network ran only as a mock.
 
 **Rerun.** `signEvent` gave no expiry position.
 
-**Cost.** `signEvent` fails while no listed server is `current`.
-
-**Open.** That includes a network so slow that no server is ever `current`. The Rust client has the fix.
+**Cost.** `signEvent` fails while all listed servers are behind, and takes 5 s longer where none is ever `current`.

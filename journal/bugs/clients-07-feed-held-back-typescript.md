@@ -4,12 +4,12 @@
 
 **Cause.** Any entry counted as progress.
 
-**Fix.** Every 1.5 s the feed asks `f` other servers for their checkpoints. It leaves its server when that is 1.5 s behind a verified one, for the least recently used server that has proved the next entry.
+**Fix.** Every 1.5 s the feed asks `f` other servers for their checkpoints. It leaves its server when that is 1.5 s behind a verified one, for the least recently used server that has proved the next entry. At that change, `f` further servers get hedged requests for `1 / 4f` of a page each, rounded up. These stay open across pages, so a liar's short page cancels none. They make no server preferred, or two near liars could take turns for ever.
 
-**Open.** Liars that answer the probes truthfully and then withhold pages add about 1.5 to 3 s each, once in a pass through the list. Asking `f + 1` servers for each page would avoid that, at `f + 1` times the bandwidth. A liar that sends full pages just in time is left only after 30 s.
+**Open.** A hedged request carries `250 / f` entries at the initial page size, and one after liars have stalled several transfers. Beyond that, each liar that withholds pages still adds 1.5 to 3 s, once in a pass through the list. Whole pages would cost `f + 1` times the bandwidth on an honest slow link. A liar that sends full pages just in time is left only after 30 s.
 
-**Tests.** In `faults.test.ts`: "a feed leaves a server that trickles true entries or claims to have none". Expected to fail: "servers that prove entries and withhold them delay a feed once in all".
+**Tests.** In `faults.test.ts`: "a feed leaves a server that trickles true entries or claims to have none", "f servers that prove an entry and withhold it delay it once in all", and "a feed downloads each entry once from honest servers". Expected to fail: "servers that withhold a backlog delay it once in all".
 
 **Rerun.** The longest delay was 6.7 s on an overloaded machine, within the case's 10 s.
 
-**Cost.** Each feed sends up to `f` checkpoint requests every 1.5 s, if it lists that many servers.
+**Cost.** Each feed sends up to `f` checkpoint requests every 1.5 s, if it lists that many servers. A change of server downloads about a quarter of a page more, and up to `f` certificates. With 7 honest servers behind 400 kB/s, an entry took 247 bytes instead of 220; behind 60 kB/s, 250 instead of 232 (one run each).

@@ -32,7 +32,7 @@ export class Client {
     this.positionTracker = new PositionTracker(federation, this.servers);
   }
 
-  /** Signs an event with a fresh expiry position. Each call makes a different event. Throws if no server is `current`. */
+  /** Signs an event with a fresh expiry position. Each call makes a different event. Throws if all servers fail or are behind. */
   async signEvent(account: Account, content: EventContent): Promise<SignedEvent> {
     // A server's own suggestion would let it fail every event.
     const position = await this.positionTracker.fetchPosition();

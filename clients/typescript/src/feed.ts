@@ -20,6 +20,8 @@ const ROTATION_INTERVAL_MS = 30_000;
 const PAGE_GROWTH_TIMEOUT_MS = 750;
 const INITIAL_PAGE_ENTRY_COUNT = 1000;
 const MAX_PAGE_ENTRY_COUNT = 10_000;
+/** The hedged requests of one change of server together ask for this fraction of a page. */
+const HEDGE_PAGE_FRACTION = 1 / 4;
 /** A page has at most 4 MiB of entries. */
 const MAX_PAGE_BYTES = 8 << 20;
 const MAX_ENTRY_BYTES = 17 << 10;
@@ -27,7 +29,11 @@ const PAGE_HEADERS = { Accept: "application/vnd.rampart.entries.v1" };
 
 /** Times are values of `FeedReader.readClock`. */
 interface PageRequest {
+  firstPosition: number;
   limit: number;
+  /** Whether it is a small request beside that to the preferred server. Its page never makes its server preferred. */
+  isHedge: boolean;
+  controller: AbortController;
   startTime: number;
   headersTime?: number;
   result?: { reply: Reply; transferMs: number } | { error: unknown };
@@ -40,6 +46,11 @@ export class FeedReader {
   private readonly offers = new Map<string, { certificate: Certificate; time: number }>();
   /** The servers that have an open probe, or have sent a false certificate. */
   private readonly excludedProbeUrls = new Set<string>();
+  private readonly requests = new Map<string, PageRequest>();
+  /** The servers that get a hedged request as soon as they have no open probe. */
+  private hedgeUrls = new Set<string>();
+  /** The highest unverified log size of any probe. */
+  private probedLogSize = 0;
   private probeCount = 0;
   private nextProbeTime = 0;
   private changeTime = 0;
@@ -60,21 +71,29 @@ export class FeedReader {
   closeRequests(): void {
     this.controller.abort();
     this.wakeController.abort();
+    this.cancelRequests(() => true);
+  }
+
+  private cancelRequests(isObsolete: (request: PageRequest) => boolean): void {
+    for (const [url, request] of this.requests) {
+      if (!isObsolete(request)) continue;
+      request.controller.abort();
+      this.requests.delete(url);
+    }
   }
 
   /** Returns the next verified entries, or none after `closeRequests`. */
   async readEntries(): Promise<Entry[]> {
-    const pageController = createSharedController();
     this.pausedMs += performance.now() - this.pauseStartTime;
     try {
-      const entries = await this.waitForPage(pageController.signal);
+      const entries = await this.waitForPage();
       this.position += entries.length;
+      this.cancelRequests(({ firstPosition, limit }) => firstPosition + limit <= this.position);
       for (const [url, { certificate }] of this.offers) {
         if (certificate.checkpoint.log_size < this.position) this.offers.delete(url);
       }
       return entries;
     } finally {
-      pageController.abort();
       this.pauseStartTime = performance.now();
     }
   }
@@ -85,8 +104,8 @@ export class FeedReader {
   }
 
   /** A request stays open after a change of server, so a slow link completes one of them. */
-  private async waitForPage(signal: AbortSignal): Promise<Entry[]> {
-    const requests = new Map<string, PageRequest>();
+  private async waitForPage(): Promise<Entry[]> {
+    const { requests } = this;
     let nextRequestTime = 0;
     while (!this.controller.signal.aborted) {
       this.wakeController = new AbortController();
@@ -94,7 +113,10 @@ export class FeedReader {
         if (!request.result) continue;
         requests.delete(url);
         const entries = await this.processResult(url, request, request.result);
-        if (entries.length > 0) return entries;
+        if (entries.length === 0) continue;
+        // Hedged requests stay open, or a liar's short page would cancel that of an honest server.
+        if (!request.isHedge) this.cancelRequests(({ isHedge }) => !isHedge);
+        return entries;
       }
       const openRequest = requests.get(this.servers.urls[0]!);
       if (!openRequest || this.readClock() >= openRequest.startTime + MAX_LAG_MS) {
@@ -102,25 +124,40 @@ export class FeedReader {
         const isTransferring = openRequest?.headersTime !== undefined;
         if (hasChanged && isTransferring) this.limit = Math.ceil(this.limit / 4);
       }
+      if (this.controller.signal.aborted) break;
       const url = this.servers.urls[0]!;
       if (!requests.has(url) && this.readClock() >= nextRequestTime) {
-        requests.set(url, this.requestPage(url, signal));
+        this.requestPage(url, { limit: this.limit, isHedge: false });
         // Servers that fail at once must not cause a busy loop.
         nextRequestTime = this.readClock() + RETRY_DELAY_MS;
       }
+      this.sendHedgedRequests();
       if (this.readClock() >= this.nextProbeTime) this.probeServers();
       await sleepFor(RETRY_DELAY_MS, this.wakeController.signal);
     }
     return [];
   }
 
-  private requestPage(url: string, signal: AbortSignal): PageRequest {
-    const request: PageRequest = { limit: this.limit, startTime: this.readClock() };
-    void sendRequest(`${url}/v1/entries?from=${this.position}&limit=${this.limit}&wait_ms=${FEED_WAIT_MS}`, {
-      signal,
+  private sendHedgedRequests(): void {
+    const serverCount = Math.min(this.federation.maxFaultyCount, this.servers.urls.length - 1);
+    const limit = Math.min(Math.ceil((this.limit * HEDGE_PAGE_FRACTION) / serverCount), this.probedLogSize - this.position + 1);
+    if (this.offers.size === 0) this.hedgeUrls.clear();
+    for (const url of this.hedgeUrls) {
+      if (this.excludedProbeUrls.has(url)) continue;
+      this.hedgeUrls.delete(url);
+      if (!this.requests.has(url)) this.requestPage(url, { limit, isHedge: true });
+    }
+  }
+
+  private requestPage(url: string, { limit, isHedge }: Pick<PageRequest, "limit" | "isHedge">): void {
+    const controller = new AbortController();
+    const request: PageRequest = { firstPosition: this.position, limit, isHedge, controller, startTime: this.readClock() };
+    this.requests.set(url, request);
+    void sendRequest(`${url}/v1/entries?from=${this.position}&limit=${limit}&wait_ms=${FEED_WAIT_MS}`, {
+      signal: controller.signal,
       headers: PAGE_HEADERS,
       waitMs: FEED_WAIT_MS,
-      maxBytes: Math.min(MAX_PAGE_BYTES, MAX_JSON_BYTES + this.limit * MAX_ENTRY_BYTES),
+      maxBytes: Math.min(MAX_PAGE_BYTES, MAX_JSON_BYTES + limit * MAX_ENTRY_BYTES),
       onHeaders: () => (request.headersTime = this.readClock()),
     })
       .then(
@@ -128,22 +165,21 @@ export class FeedReader {
         (error: unknown) => (request.result = { error }),
       )
       .then(() => this.wakeController.abort());
-    return request;
   }
 
-  /** Returns the verified entries of a finished request. */
-  private async processResult(url: string, { limit }: PageRequest, result: NonNullable<PageRequest["result"]>) {
+  /** Returns the new verified entries of a finished request. */
+  private async processResult(url: string, { firstPosition, limit, isHedge }: PageRequest, result: NonNullable<PageRequest["result"]>) {
     const { signal } = this.controller;
     try {
       if ("error" in result) throw result.error;
       const { body, isCurrent } = result.reply;
-      const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, this.position), signal);
-      if (entries.length === limit && result.transferMs < PAGE_GROWTH_TIMEOUT_MS) {
+      const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, firstPosition), signal);
+      if (!isHedge && entries.length === limit && result.transferMs < PAGE_GROWTH_TIMEOUT_MS) {
         this.limit = Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT);
         this.progressTime = Math.min(this.readClock(), this.changeTime + ROTATION_INTERVAL_MS);
       }
       if (!isCurrent) this.replaceServer(url);
-      return entries;
+      return entries.slice(this.position - firstPosition);
     } catch (error) {
       if (signal.aborted) return [];
       this.replaceServer(url);
@@ -160,6 +196,10 @@ export class FeedReader {
     if (!isPreferred) return;
     this.servers.promoteServer(this.servers.urls.find((otherUrl) => this.offers.has(otherUrl)) ?? this.servers.urls[0]!);
     this.changeTime = this.progressTime = this.readClock();
+    // The successor may withhold an overdue entry too, so `f` further servers are asked for it.
+    if ([...this.offers.values()].some(({ time }) => this.changeTime >= time + MAX_LAG_MS)) {
+      this.hedgeUrls = new Set(this.servers.urls.slice(1, -1).slice(0, this.federation.maxFaultyCount));
+    }
   }
 
   /** Returns whether the preferred server was replaced. */
@@ -191,6 +231,7 @@ export class FeedReader {
     this.excludedProbeUrls.add(url);
     try {
       const { certificate } = await fetchCheckpoint(url, this.controller.signal);
+      this.probedLogSize = Math.max(this.probedLogSize, certificate.checkpoint.log_size);
       const isNewOffer = certificate.checkpoint.log_size >= this.position && !this.offers.has(url);
       if (isNewOffer) this.offers.set(url, { certificate, time: this.readClock() });
     } catch {

@@ -14,12 +14,16 @@ const QUERY_TIMEOUT_MS = 30_000;
 const OPTIONAL_REPLY_TIMEOUT_MS = 1000;
 /** The time for which a server counts as unresponsive after it has missed the full `REPLY_TIMEOUT_MS`. */
 const UNRESPONSIVE_DURATION_MS = 30_000;
+/** The limit on the retries of one server's failed requests in one query. */
+const MAX_RETRY_COUNT = 4;
 
 /** Knows the highest log size that a certificate has proved. No server can raise or lower it. */
 export class PositionTracker {
   position = 0;
   private query?: Promise<number>;
   private readonly unresponsiveDeadlines = new Map<string, number>();
+  /** The servers that have failed all retries, and every request since. They get no retry, so they add no delay. */
+  private readonly failingUrls = new Set<string>();
 
   constructor(
     private readonly federation: Federation,
@@ -45,12 +49,12 @@ export class PositionTracker {
     const retryDeadline = performance.now() + REPLY_TIMEOUT_MS;
     const [pendingUrls, currentUrls] = [new Set(urls), new Set<string>()];
     const errors = new Map<string, unknown>();
-    let isOptionalTimeoutOver = false;
+    let [isOptionalTimeoutOver, hasPreferredFailed] = [false, false];
     const isResponsive = (url: string) => performance.now() >= (this.unresponsiveDeadlines.get(url) ?? 0);
     const checkCompletion = () => {
       const isComplete =
         currentUrls.size > this.federation.maxFaultyCount
-          ? isOptionalTimeoutOver || !pendingUrls.has(urls[0]!)
+          ? isOptionalTimeoutOver || hasPreferredFailed || !pendingUrls.has(urls[0]!)
           : isOptionalTimeoutOver && ![...pendingUrls].some(isResponsive);
       if (isComplete) controller.abort();
     };
@@ -61,13 +65,38 @@ export class PositionTracker {
       await sleepFor(REPLY_TIMEOUT_MS - OPTIONAL_REPLY_TIMEOUT_MS, signal);
       controller.abort();
     };
+    const pollServer = async (url: string) => {
+      let fallbackTime: number | undefined;
+      while (!(await this.readPosition(url, signal))) {
+        errors.set(url, new ApiError(503, "unavailable", `${url} is not in state current`));
+        if (currentUrls.size > 0) return false;
+        // A server that was paused needs time to learn that it is behind.
+        fallbackTime ??= performance.now() + REPLY_TIMEOUT_MS;
+        if (performance.now() >= fallbackTime) return this.readLivePosition(url, signal);
+        await sleepFor(RETRY_DELAY_MS, signal);
+      }
+      return true;
+    };
+    // Without a retry, one transient error of an honest server would leave only a liar's stale position.
+    const pollWithRetries = async (url: string) => {
+      for (let retryCount = 0; ; retryCount++) {
+        try {
+          const isCurrent = await pollServer(url);
+          this.failingUrls.delete(url);
+          return isCurrent;
+        } catch (error) {
+          if (retryCount === MAX_RETRY_COUNT) this.failingUrls.add(url);
+          if (this.failingUrls.has(url) || performance.now() >= retryDeadline - RETRY_DELAY_MS) throw error;
+          if (url === urls[0]) hasPreferredFailed = true;
+          checkCompletion();
+          await sleepFor(RETRY_DELAY_MS, signal);
+          if (signal.aborted) throw error;
+        }
+      }
+    };
     const askServer = async (url: string) => {
       try {
-        while (!(await this.readPosition(url, signal))) {
-          errors.set(url, new ApiError(503, "unavailable", `${url} is not in state current`));
-          if (currentUrls.size > 0 || performance.now() >= retryDeadline) return;
-          await sleepFor(RETRY_DELAY_MS, signal);
-        }
+        if (!(await pollWithRetries(url))) return;
         if (currentUrls.add(url).size === 1) void limitFurtherReplies();
         this.unresponsiveDeadlines.delete(url);
       } catch (error) {
@@ -88,6 +117,14 @@ export class PositionTracker {
     }
     urls.filter((url) => !currentUrls.has(url)).forEach((url) => this.servers.demoteServer(url));
     return this.position;
+  }
+
+  /** Like `readPosition`, for a server that takes part in the live rounds. On a very slow network none is `current`. */
+  private async readLivePosition(url: string, signal: AbortSignal): Promise<boolean> {
+    const status = await fetchStatus(this.federation, url, signal).catch(() => undefined);
+    const isLive = status?.state === "catching_up" && status.is_accepting_events === true && status.catch_up_target === null;
+    // The checkpoint must not be older than the status, because a download may have ended in between.
+    return (await this.readPosition(url, signal)) || isLive;
   }
 
   /** Raises `position` to that of one server, and returns whether the server is `current`. */

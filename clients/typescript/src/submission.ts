@@ -13,10 +13,10 @@ import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 import { verifyReceiptInSteps } from "./verify.js";
 
 const SUBMIT_WAIT_MS = 5000;
-/** The time that the servers asked so far get to save an event before further ones are asked too. */
-const HEDGE_DELAY_MS = 4000;
-/** Each hedge asks this many times more servers, and at most `f`, because each one may propose a duplicate. */
-const HEDGE_GROWTH_FACTOR = 8;
+/** The time after which further servers get the event. A healthy federation saves it sooner, and so gets no duplicate. */
+const HEDGE_DELAY_MS = 5000;
+/** The limit on each hedge after `f + 1` servers have the event, because each server may propose a duplicate. */
+const MAX_LATE_HEDGE_SIZE = 8;
 /** The limit on `Retry-After`. */
 const MAX_RETRY_DELAY_MS = 2000;
 
@@ -32,7 +32,8 @@ export type SubmitOutcome =
 
 /** Returns the number of further servers that a submission asks after `delayCount` delays. */
 export function computeHedgeSize(delayCount: number, maxFaultyCount: number): number {
-  return Math.max(1, Math.min(HEDGE_GROWTH_FACTOR ** delayCount, maxFaultyCount));
+  if (delayCount === 0) return 1;
+  return Math.max(1, delayCount === 1 ? maxFaultyCount : Math.min(MAX_LATE_HEDGE_SIZE, maxFaultyCount));
 }
 
 export class Submission {

@@ -1,7 +1,7 @@
 // HTTP requests with `node:http` on Node.js, and with `fetch` elsewhere. No redirect is followed.
 // The `fetch` of Node.js decompresses any reply, and continues to do so after an abort.
 
-import type { IncomingMessage } from "node:http";
+import type { ClientRequest, IncomingMessage } from "node:http";
 import { nodeProcess } from "./bytes.js";
 
 export interface HttpRequest {
@@ -17,6 +17,13 @@ export interface HttpResponse {
   readChunk(): Promise<Uint8Array | undefined>;
 }
 
+/** `node:http` parses any number of 1xx responses. */
+const MAX_INTERIM_RESPONSE_COUNT = 8;
+/** The limit on a reply's bytes outside its body. `node:http` skips any number of empty lines, and of zeros in a chunk size. */
+const MAX_FRAMING_BYTES = 128 << 10;
+/** The further framing bytes for each body byte. It excludes a long run of tiny chunks, each of which costs a callback. */
+const MAX_FRAMING_RATIO = 1 / 16;
+
 const nodeHttp = nodeProcess?.getBuiltinModule?.("node:http");
 const nodeHttps = nodeProcess?.getBuiltinModule?.("node:https");
 
@@ -24,19 +31,52 @@ const nodeHttps = nodeProcess?.getBuiltinModule?.("node:https");
 export async function openResponse(url: string, request: HttpRequest, signal: AbortSignal): Promise<HttpResponse> {
   const nodeModule = url.startsWith("https:") ? nodeHttps : nodeHttp;
   if (!nodeModule) return openFetchResponse(url, request, signal);
-  const response = await new Promise<IncomingMessage>((resolve, reject) => {
-    const headers = { ...request.headers, "Accept-Encoding": "identity" };
-    const outgoing = nodeModule.request(url, { method: request.method, headers }, resolve);
-    outgoing.on("error", reject).on("close", () => reject(new Error("the connection closed without a reply")));
-    // The `signal` option would emit an error on a socket that may have returned to the pool.
-    signal.addEventListener("abort", () => outgoing.destroy());
-    outgoing.end(request.body);
+  const headers = { ...request.headers, "Accept-Encoding": "identity" };
+  const outgoing = nodeModule.request(url, { method: request.method, headers });
+  // The `signal` option would emit an error on a socket that may have returned to the pool.
+  signal.addEventListener("abort", () => outgoing.destroy());
+  return readNodeResponse(outgoing.end(request.body));
+}
+
+async function readNodeResponse(outgoing: ClientRequest): Promise<HttpResponse> {
+  let [interimResponseCount, socketByteCount, consumedByteCount] = [0, 0, 0];
+  let incoming: IncomingMessage | undefined;
+  let limitError: Error | undefined;
+  const rejectReply = (message: string) => {
+    limitError ??= new Error(message);
+    outgoing.destroy();
+  };
+  outgoing.on("information", () => {
+    if (++interimResponseCount > MAX_INTERIM_RESPONSE_COUNT) rejectReply(`the reply exceeds ${MAX_INTERIM_RESPONSE_COUNT} interim responses`);
   });
+  // This listener runs after that of the parser.
+  const checkFraming = (data: Uint8Array) => {
+    socketByteCount += data.length;
+    const bodyByteCount = consumedByteCount + (incoming?.readableLength ?? 0);
+    const maxBytes = MAX_FRAMING_BYTES + Math.floor(bodyByteCount * MAX_FRAMING_RATIO);
+    if (socketByteCount - bodyByteCount > maxBytes) rejectReply(`the framing of the reply exceeds ${maxBytes} bytes`);
+  };
+  outgoing.on("socket", (socket) => {
+    socket.on("data", checkFraming);
+    outgoing.on("close", () => socket.off("data", checkFraming));
+  });
+  const throwCause = (error: unknown): never => {
+    throw limitError ?? error;
+  };
+  const response = await new Promise<IncomingMessage>((resolve, reject) => {
+    outgoing.on("response", (message) => resolve((incoming = message)));
+    outgoing.on("error", reject).on("close", () => reject(new Error("the connection closed without a reply")));
+  }).catch(throwCause);
   const chunks = response[Symbol.asyncIterator]() as AsyncIterator<Uint8Array, undefined>;
   return {
     status: response.statusCode!,
     getHeader: (name) => response.headers[name.toLowerCase()]?.toString(),
-    readChunk: async () => (await chunks.next()).value,
+    readChunk: async () => {
+      const { value: chunk } = await chunks.next().catch(throwCause);
+      if (limitError) throw limitError;
+      consumedByteCount += chunk?.length ?? 0;
+      return chunk;
+    },
   };
 }
 

@@ -77,6 +77,21 @@ test("replies are not decompressed or redirected, and JSON has a small limit", T
   await assert.rejects(signVote(new Client(federation, [url])), /exceeds 65536 bytes/);
 });
 
+test("interim responses and framing bytes have limits", TEST_OPTIONS, async (context) => {
+  const interimResponse = "HTTP/1.1 102 Processing\r\n\r\n";
+  const headers = "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const fetchRawReply = async (prefix: string) => {
+    const url = await startHttpServer(context, ({ socket }) => socket.end(`${prefix}0\r\n\r\n`));
+    return sendRequest(url, { signal: new AbortController().signal, maxBytes: 8 << 20 });
+  };
+  const { body } = await fetchRawReply(interimResponse.repeat(2) + headers + `80\r\n${"x".repeat(128)}\r\n`.repeat(50_000));
+  assert.equal(body.length, 128 * 50_000);
+  await assert.rejects(fetchRawReply(interimResponse.repeat(100) + headers), /interim responses/);
+  await assert.rejects(fetchRawReply("\r\n".repeat(1 << 20) + headers), /framing/);
+  await assert.rejects(fetchRawReply(headers + "0".repeat(1 << 20)), /framing/);
+  await assert.rejects(fetchRawReply(headers + "1\r\nx\r\n".repeat(1 << 18)), /framing/);
+});
+
 test("a page arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
   const page = log.buildPage(1, 1000);
   const url = await startHttpServer(context, (_, response) => {
@@ -112,20 +127,43 @@ test("a feed leaves a server that trickles true entries or claims to have none",
   await Promise.all([0, 1].map(readPastLiar));
 });
 
-test("servers that prove entries and withhold them delay a feed once in all", TEST_OPTIONS, async (context) => {
-  const requestTimes: number[] = [];
-  const withholdPages: RequestListener = (request, response) =>
-    request.url === "/v1/checkpoint" ? serveLog(request, response) : undefined;
-  const recordRequest = (listener: RequestListener): RequestListener => (request, response) => {
-    if (request.url !== "/v1/checkpoint") requestTimes.push(performance.now());
-    listener(request, response);
+test("f servers that prove an entry and withhold it delay it once in all", TEST_OPTIONS, async (context) => {
+  const largeLog = new SyntheticLog(61, 5);
+  const readPastLiars = async (answerPageRequest: RequestListener) => {
+    let probeCount = 0;
+    const createServer = (listener: RequestListener): RequestListener => (request, response) => {
+      if (request.url !== "/v1/checkpoint") return listener(request, response);
+      probeCount += Number(listener !== answerPageRequest);
+      sendJson(response, 200, largeLog.buildCheckpointReply());
+    };
+    const liars = Array<RequestListener>(largeLog.federation.maxFaultyCount).fill(answerPageRequest);
+    const serveDistantPage: RequestListener = (request, response) => setTimeout(() => largeLog.servePage(request, response), 300);
+    await readFeedUntil(new Client(largeLog.federation, await startServers(context, [...liars, serveDistantPage].map(createServer))), 5);
+    assert.ok(probeCount <= 5, `the feed took ${probeCount} probe intervals`);
   };
-  // The honest server has no checkpoint until both liars have a page request, so the order of the replies is fixed.
-  const serveLast: RequestListener = (request, response) => (requestTimes.length < 2 ? response.destroy() : serveLog(request, response));
-  const urls = await startServers(context, [withholdPages, withholdPages, serveLast].map(recordRequest));
-  await readFeedUntil(new Client(log.federation, urls), 1);
-  const checkDelay = () => assert.ok(requestTimes[2]! - requestTimes[1]! < 100, "known issue clients/07: each liar adds a delay");
-  assert.throws(checkDelay, /known issue clients\/07/);
+  await Promise.all([
+    readPastLiars(() => undefined),
+    readPastLiars((_, response) => response.write("x")),
+    readPastLiars((_, response) => setTimeout(() => response.destroy(), 1000)),
+    // A short page must not cancel the request to the honest server.
+    readPastLiars(({ url }, response) => url!.includes("from=1&limit=5&") && response.end(largeLog.buildPage(1, 1))),
+  ]);
+});
+
+test("servers that withhold a backlog delay it once in all", TEST_OPTIONS, async (context) => {
+  const limits: number[] = [];
+  const withholdPages: RequestListener = (request, response) => request.url === "/v1/checkpoint" && serveLog(request, response);
+  const recordLimit: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? response.destroy() : limits.push(log.servePage(request, response));
+  await readFeedUntil(new Client(log.federation, await startServers(context, [withholdPages, withholdPages, recordLimit])), 1000);
+  const checkLimit = () => assert.equal(limits[0], 1000, "known issue clients/07: the rest of the page waits for each liar");
+  assert.throws(checkLimit, /known issue clients\/07/);
+});
+
+test("a feed downloads each entry once from honest servers", TEST_OPTIONS, async (context) => {
+  const servePage = context.mock.method(log, "servePage");
+  await readFeedUntil(new Client(log.federation, await startServers(context, [serveLog, serveLog, serveLog])), 3000);
+  assert.deepEqual(servePage.mock.calls.map(({ result }) => result), [1000, 2000]);
 });
 
 test("a submission passes frozen servers, and the next one starts at the server that saved it", TEST_OPTIONS, async (context) => {
@@ -136,9 +174,8 @@ test("a submission passes frozen servers, and the next one starts at the server 
 });
 
 test("a submission asks f further servers after one delay", () => {
-  for (let faultyCount = 1; faultyCount <= 8; faultyCount++) assert.equal(computeHedgeSize(1, faultyCount), faultyCount);
-  const checkSize = () => assert.equal(computeHedgeSize(1, 133), 133, "known issue clients/18: 133 frozen servers add 3 delays");
-  assert.throws(checkSize, /known issue clients\/18/);
+  for (let faultyCount = 1; faultyCount <= 333; faultyCount++) assert.equal(computeHedgeSize(1, faultyCount), faultyCount);
+  assert.deepEqual([0, 1, 2, 3].map((delayCount) => computeHedgeSize(delayCount, 133)), [1, 133, 8, 8]);
 });
 
 test("one liar with two URLs cannot prove an expiry", TEST_OPTIONS, async (context) => {
@@ -181,6 +218,40 @@ test("signing needs a current server, and does not take any 404 for an empty log
   ]);
   await assert.rejects(signVote(new Client(log.federation, [wrongPathUrl!])), /no current server/);
   await assert.rejects(signVote(new Client(log.federation, [laggingUrl!])), /not in state current/);
+});
+
+test("signing accepts a server in the live rounds only after 5 s without a current one", TEST_OPTIONS, async (context) => {
+  const oldReply = new SyntheticLog(7, 1).buildCheckpointReply();
+  const fetchSignedPosition = async (statusFields: object, oldReplyCount = 0) => {
+    const status = { federation_id: log.federation.id, state: "catching_up", is_accepting_events: true, catch_up_target: null, ...statusFields };
+    const url = await startHttpServer(context, (request, response) => {
+      if (request.url === "/v1/status") sendJson(response, 200, status, status.state);
+      else sendJson(response, 200, oldReplyCount-- > 0 ? oldReply : log.buildCheckpointReply(), status.state);
+    });
+    return (await signVote(new Client(log.federation, [url]))).expiry_position - log.federation.genesis.parameters.replay_window / 2;
+  };
+  const laggingStatuses = [{ is_accepting_events: false }, { catch_up_target: 9000 }, { state: "no_quorum" }];
+  const [slowNetworkPosition, pausedServerPosition] = await Promise.all([
+    fetchSignedPosition({}),
+    fetchSignedPosition({}, 3),
+    ...laggingStatuses.map((status) => assert.rejects(fetchSignedPosition(status), /not in state current/)),
+  ]);
+  assert.deepEqual([slowNetworkPosition, pausedServerPosition], [3000, 3000]);
+});
+
+test("signing retries a failed request beside a stale liar, unless the server stays down", TEST_OPTIONS, async (context) => {
+  const oldReply = new SyntheticLog(7, 1).buildCheckpointReply();
+  let requestCount = 0;
+  const urls = await startServers(context, [
+    (_, response) => sendJson(response, 200, oldReply),
+    (request, response) => (++requestCount === 2 ? serveLog(request, response) : response.destroy()),
+  ]);
+  const client = new Client(log.federation, urls);
+  assert.equal((await signVote(client)).expiry_position, 3000 + log.federation.genesis.parameters.replay_window / 2);
+  await signVote(client);
+  const previousRequestCount = requestCount;
+  await signVote(client);
+  assert.equal(requestCount, previousRequestCount + 1);
 });
 
 test("signing waits for a distant server, and never uses a lower position than before", TEST_OPTIONS, async (context) => {
