@@ -150,6 +150,9 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     let Some(server_count) = arguments.server_count.map(|count| count as usize) else {
         bail!("--servers is required: {} holds no cluster", arguments.directory.display());
     };
+    let gc_depth =
+        arguments.tuning.gc_depth.unwrap_or(rampart_types::Parameters::default().gc_depth);
+    check_cluster_memory(server_count, gc_depth)?;
     let (base_port, ports) = match arguments.base_port {
         Some(base_port) => (base_port, None),
         None => find_free_ports(2 * server_count).map(|ports| (ports.base_port, Some(ports)))?,
@@ -165,11 +168,10 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     spec.test_account_count = arguments.account_count.unwrap_or(0);
 
     let (tuning, parameters) = (&arguments.tuning, &mut spec.parameters);
-    parameters.gc_depth = tuning.gc_depth.unwrap_or(parameters.gc_depth);
+    parameters.gc_depth = gc_depth;
     parameters.leader_slot_count = tuning.leader_slot_count.unwrap_or(parameters.leader_slot_count);
     parameters.day_iterations = tuning.day_iterations.unwrap_or(parameters.day_iterations);
     parameters.validate()?;
-    check_cluster_memory(server_count, parameters.gc_depth)?;
     if let Some(round_interval_ms) = tuning.round_interval_ms {
         spec.set_round_interval_ms(round_interval_ms);
     }

@@ -52,17 +52,29 @@ pub struct RunningCommand {
 
 impl RunningCommand {
     /// Starts `rampart` in `directory`, which is also its `TMPDIR`. Spaces separate `arguments`.
+    #[allow(unsafe_code)]
     pub fn start(directory: &Path, arguments: &str) -> Self {
         let (stdout, stderr) = (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
-        let child = Command::new(PROGRAM)
-            .args(arguments.split(' '))
-            .current_dir(directory)
-            .env("TMPDIR", directory)
-            .stdin(Stdio::null())
-            .stdout(stdout.reopen().unwrap())
-            .stderr(stderr.reopen().unwrap())
-            .spawn()
-            .unwrap();
+        let mut command = Command::new(PROGRAM);
+        // A background job of a shell inherits these as ignored, which `submit` respects.
+        let reset_signals = || {
+            for signal in [libc::SIGINT, libc::SIGHUP] {
+                // SAFETY: the default action runs no code of this process.
+                unsafe { libc::signal(signal, libc::SIG_DFL) };
+            }
+            Ok(())
+        };
+        // SAFETY: `signal` is async-signal-safe.
+        let child =
+            unsafe { std::os::unix::process::CommandExt::pre_exec(&mut command, reset_signals) }
+                .args(arguments.split(' '))
+                .current_dir(directory)
+                .env("TMPDIR", directory)
+                .stdin(Stdio::null())
+                .stdout(stdout.reopen().unwrap())
+                .stderr(stderr.reopen().unwrap())
+                .spawn()
+                .unwrap();
         Self { child, stdout, stderr }
     }
 
