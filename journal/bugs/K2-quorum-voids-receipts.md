@@ -7,12 +7,17 @@
 **Fix.** Both check every export in the directory, as `plan` does. Exports and signatures say whether the server has lost its disk. If at most `f` participants are intact and a server is absent,
 the lost and the absent ones are a quorum and may have certified more: `plan` and `finish` then refuse, also if that export is withheld. `--discard-after` is the only way past a refusal.
 
-**What remains.** Servers that lie, or run on old copies that pass for intact, can resume without the only intact signer of a certificate. No fix exists. Their files and their state are those of
+A `data/` that its stamp shows to be a copy counts as lost too. At first it did not, so two restored backups voided a receipt without a refusal.
+
+**Rejected on paper.** A refusal whenever one participant has lost its disk and one server is absent would catch a liar beside a lost disk. It would also refuse the ordinary resume
+without one of two wiped servers, and would still miss two undetected copies.
+
+**What remains.** Servers that lie, or run on old copies that they cannot detect ([K1](K1-old-copies.md)), can resume without the only intact signer of a certificate. No fix exists. Their files and their state are those of
 a run in which the absent server crashed before that certificate and never returns, and a resume must complete in that run.
 
 **Tests.** `refusals::lost_disks_resume_without_a_possible_last_signer_only_on_demand`, `a_late_export_with_uncertified_entries_stops_signers_with_a_lost_disk`.
-`old_copies_that_resume_without_the_newest_server_keep_its_receipts` shows the remainder, and is expected to fail. In the case, `plan` refuses. In a copy that overrides that, `sign` refuses.
+`restored_homes::detected_copies_count_as_lost_disks`. `old_copies_that_resume_without_the_newest_server_keep_its_receipts` shows the remainder on copies without stamps, and is expected to fail. In the case, `plan` refuses. In a copy that overrides that, `sign` refuses.
 
 **Changed tests.** Two tests of `lost_disks::` resume from one intact server beside an absent one. They now expect the refusal, and pass its option.
 
-**Cost.** `sign` and `finish` read the exports that are present. Such a resume needs the option on each server.
+**Cost.** `sign` and `finish` read the exports that are present. Such a resume needs the option on each server. A moved home counts as lost until its server has signed again.

@@ -4,18 +4,21 @@
 //! `data/`. A stamp holds the creation time of its own file, which no copy of the file shares, and
 //! a generation, which in `data/` is never below that in the home.
 
-use crate::{Home, ServerHandle};
+use crate::{Home, ServerHandle, generate_seed};
+use anyhow::Context as _;
 use rampart_core::consensus::Admission;
 use rampart_storage::atomic_file::create_no_follow_options;
-use rampart_types::Epoch;
+use rampart_types::Digest;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// The name of the stamp, both in `data/` and in the home.
 pub const STAMP_FILE_NAME: &str = "stamp.json";
+/// The name of the stamp in `data/` that holds its ID.
+const ID_FILE_NAME: &str = "id.json";
 const TEMPORARY_FILE_NAME: &str = "stamp.json.new";
 /// A snapshot of `data/` alone is detected once it is this much older than the home.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
@@ -23,8 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Stamp {
-    /// A resume decides anew what the log holds, so a stamp of an earlier epoch proves nothing.
-    epoch: Epoch,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    data_id: Option<Digest>,
     generation: u64,
     /// `None` on a file system without creation times.
     created_at: Option<SystemTime>,
@@ -32,21 +35,19 @@ struct Stamp {
 
 /// The stamps of one home.
 #[derive(Clone)]
-pub(crate) struct DataStamp {
+pub struct DataStamp {
     home: Home,
-    epoch: Epoch,
     generation: u64,
     /// Whether `data/` may be older than what this server has signed.
     pub is_copy: bool,
 }
 
 impl DataStamp {
-    /// Compares the stamps of `home`, whose `data/` is locked and in `epoch`. Unless that is a
+    /// Compares the stamps of `home`, whose `data/` is locked. Unless that is a
     /// copy, renews them, so that every earlier snapshot is detected.
-    pub fn open(home: &Home, epoch: Epoch) -> Self {
-        let [inner, outer] = [&home.get_data_directory(), home.get_directory()].map(|directory| {
-            read_stamp(directory).map(|stamp| stamp.filter(|(stamp, _)| stamp.epoch >= epoch))
-        });
+    pub fn open(home: &Home) -> Self {
+        let [inner, outer] = [&home.get_data_directory(), home.get_directory()]
+            .map(|directory| read_stamp(&directory.join(STAMP_FILE_NAME)));
         let [inner_generation, outer_generation] = [&inner, &outer].map(|result| match result {
             Ok(Some((stamp, _))) => stamp.generation,
             _ => 0,
@@ -54,7 +55,7 @@ impl DataStamp {
         let is_copy = inner_generation < outer_generation
             || !matches!(inner, Ok(None | Some((_, FileOrigin::Original))));
         let generation = inner_generation.max(outer_generation);
-        let mut stamp = Self { home: home.clone(), epoch, generation, is_copy };
+        let mut stamp = Self { home: home.clone(), generation, is_copy };
         if !is_copy {
             stamp.renew_files();
         }
@@ -62,12 +63,43 @@ impl DataStamp {
     }
 
     /// Stamps the new `data/` of `home`, so that a copy from before the first start is detected.
-    pub fn create(home: &Home) -> io::Result<()> {
-        write_stamp(&home.get_data_directory(), Epoch(0), 0)
+    pub(crate) fn create(home: &Home) -> io::Result<()> {
+        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), 0, None)
+    }
+
+    /// Returns the ID that is stored in `data/`, which a copy shares with its original.
+    pub fn read_stored_id(&self) -> Option<Digest> {
+        self.read_id_stamp()?.0.data_id
+    }
+
+    /// Returns the ID of `data/`, unless it was copied or rolled back after it got that ID.
+    pub fn read_original_id(&self) -> Option<Digest> {
+        let (stamp, FileOrigin::Original) = self.read_id_stamp()? else { return None };
+        // The generation of a copy is constant until its stamps are renewed.
+        stamp.data_id.filter(|_| !self.is_copy || stamp.generation == self.generation)
+    }
+
+    /// Returns [`Self::read_original_id`], or durably assigns a new random ID.
+    pub fn read_or_create_id(&self) -> anyhow::Result<Digest> {
+        if let Some(id) = self.read_original_id() {
+            return Ok(id);
+        }
+        let (id, path) = (Digest(generate_seed()?), self.get_id_path());
+        write_stamp(&path, self.generation, Some(id))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(id)
+    }
+
+    fn read_id_stamp(&self) -> Option<(Stamp, FileOrigin)> {
+        read_stamp(&self.get_id_path()).ok().flatten()
+    }
+
+    fn get_id_path(&self) -> PathBuf {
+        self.home.get_data_directory().join(ID_FILE_NAME)
     }
 
     /// Renews the stamps forever, from the time at which the server signs.
-    pub async fn renew_regularly(mut self, handle: ServerHandle) {
+    pub(crate) async fn renew_regularly(mut self, handle: ServerHandle) {
         if !self.is_copy {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
         }
@@ -86,12 +118,14 @@ impl DataStamp {
         }
     }
 
-    /// A failure leaves the previous stamps valid, and the home may be read-only on purpose.
-    fn renew_files(&mut self) {
+    /// Records that `data/` has all that this server has signed. A failure leaves the previous
+    /// stamps valid, and the home may be read-only on purpose.
+    pub fn renew_files(&mut self) {
         self.generation = self.generation.saturating_add(1);
-        let result = [&self.home.get_data_directory(), self.home.get_directory()]
-            .into_iter()
-            .try_for_each(|directory| write_stamp(directory, self.epoch, self.generation));
+        let result =
+            [&self.home.get_data_directory(), self.home.get_directory()].into_iter().try_for_each(
+                |directory| write_stamp(&directory.join(STAMP_FILE_NAME), self.generation, None),
+            );
         if let Err(error) = result {
             tracing::debug!(%error, "cannot renew {STAMP_FILE_NAME}");
         }
@@ -103,8 +137,8 @@ enum FileOrigin {
     Copy,
 }
 
-fn read_stamp(directory: &Path) -> io::Result<Option<(Stamp, FileOrigin)>> {
-    let file = match File::open(directory.join(STAMP_FILE_NAME)) {
+fn read_stamp(path: &Path) -> io::Result<Option<(Stamp, FileOrigin)>> {
+    let file = match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
@@ -113,15 +147,15 @@ fn read_stamp(directory: &Path) -> io::Result<Option<(Stamp, FileOrigin)>> {
     Ok(Some((stamp, if is_original { FileOrigin::Original } else { FileOrigin::Copy })))
 }
 
-fn write_stamp(directory: &Path, epoch: Epoch, generation: u64) -> io::Result<()> {
-    let path = directory.join(TEMPORARY_FILE_NAME);
+fn write_stamp(path: &Path, generation: u64, data_id: Option<Digest>) -> io::Result<()> {
+    let temporary_path = path.with_file_name(TEMPORARY_FILE_NAME);
     let mut file =
-        create_no_follow_options().write(true).create(true).truncate(true).open(&path)?;
-    let stamp = Stamp { epoch, generation, created_at: file.metadata()?.created().ok() };
+        create_no_follow_options().write(true).create(true).truncate(true).open(&temporary_path)?;
+    let stamp = Stamp { data_id, generation, created_at: file.metadata()?.created().ok() };
     file.write_all(&serde_json::to_vec(&stamp)?)?;
     file.sync_all()?;
-    fs::rename(path, directory.join(STAMP_FILE_NAME))?;
-    File::open(directory)?.sync_all()
+    fs::rename(temporary_path, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }
 
 #[cfg(test)]
@@ -134,29 +168,43 @@ mod tests {
         (directory, home)
     }
 
-    fn is_copy(home: &Home, epoch: Epoch) -> bool {
+    fn is_copy(home: &Home) -> bool {
         // Creation times have the resolution of the kernel's tick.
         std::thread::sleep(Duration::from_millis(20));
-        DataStamp::open(home, epoch).is_copy
+        DataStamp::open(home).is_copy
     }
 
     #[test]
     fn a_restart_and_a_crash_between_the_two_stamps_are_no_copy() {
         let (_directory, home) = create_home();
-        assert!(!is_copy(&home, Epoch(0)) && !is_copy(&home, Epoch(0)));
-        write_stamp(&home.get_data_directory(), Epoch(0), 3).unwrap();
-        assert!(!is_copy(&home, Epoch(0)));
+        assert!(!is_copy(&home) && !is_copy(&home));
+        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), 3, None).unwrap();
+        assert!(!is_copy(&home));
     }
 
     #[test]
     fn a_copied_home_stays_a_copy_until_it_signs_or_is_resumed() {
         let [(_first, original), (_second, copy)] = [create_home(), create_home()];
-        assert!(!is_copy(&original, Epoch(0)));
+        assert!(!is_copy(&original));
         for name in ["data/stamp.json", "stamp.json"] {
             fs::copy(original.get_directory().join(name), copy.get_directory().join(name)).unwrap();
         }
-        assert!(is_copy(&copy, Epoch(0)) && is_copy(&copy, Epoch(0)));
-        assert!(!is_copy(&copy, Epoch(1)));
+        assert!(is_copy(&copy) && is_copy(&copy));
+        DataStamp::open(&copy).renew_files();
+        assert!(!is_copy(&copy));
+    }
+
+    #[test]
+    fn the_id_of_data_outlasts_a_restart_but_no_rollback() {
+        let (_directory, home) = create_home();
+        let id = DataStamp::open(&home).read_or_create_id().unwrap();
+        assert_eq!(DataStamp::open(&home).read_original_id(), Some(id));
+        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), 1, None).unwrap();
+        let stamp = DataStamp::open(&home);
+        assert_eq!((stamp.read_original_id(), stamp.read_stored_id()), (None, Some(id)));
+        let new_id = stamp.read_or_create_id().unwrap();
+        assert_ne!(new_id, id);
+        assert_eq!(DataStamp::open(&home).read_original_id(), Some(new_id));
     }
 
     #[test]
@@ -167,7 +215,7 @@ mod tests {
         let [source, target] =
             [&original, &copy].map(|it| it.get_data_directory().join(STAMP_FILE_NAME));
         fs::copy(source, target).unwrap();
-        assert!(is_copy(&copy, Epoch(0)));
+        assert!(is_copy(&copy));
     }
 
     #[test]
@@ -175,13 +223,13 @@ mod tests {
         let (directory, home) = create_home();
         let path = home.get_data_directory().join(STAMP_FILE_NAME);
         let snapshot_path = directory.path().join("snapshot");
-        assert!(!is_copy(&home, Epoch(0)));
+        assert!(!is_copy(&home));
         // A hard link keeps the creation time, as a snapshot of the file system does.
         fs::hard_link(&path, &snapshot_path).unwrap();
-        assert!(!is_copy(&home, Epoch(0)));
+        assert!(!is_copy(&home));
         fs::rename(snapshot_path, &path).unwrap();
-        assert!(is_copy(&home, Epoch(0)));
+        assert!(is_copy(&home));
         fs::remove_file(path).unwrap();
-        assert!(is_copy(&home, Epoch(0)));
+        assert!(is_copy(&home));
     }
 }

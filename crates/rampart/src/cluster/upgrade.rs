@@ -10,17 +10,26 @@ use rampart_types::{CertifiedState, CommitRules, Entry, Epoch, FederationId, Pos
 use rayon::prelude::*;
 use std::sync::Arc;
 
+/// The directory of the resume's files, which exists only during an upgrade.
+const DIRECTORY_NAME: &str = ".rampart-upgrade";
+/// The directory in which release 0.2.0 leaves an interrupted upgrade. It may belong to the user.
+const PREVIOUS_DIRECTORY_NAME: &str = "upgrade";
+
 /// Runs every operator's steps if the stopped `cluster` needs them, and returns whether it did.
 /// A second call completes an interrupted one.
 pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
-    let directory = cluster.genesis.with_file_name("upgrade");
+    let directory = cluster.genesis.with_file_name(DIRECTORY_NAME);
     let resume = Resume::new(directory.clone());
     let homes: Vec<_> = cluster.servers.iter().map(|server| Home::new(&server.home)).collect();
     if !resume.get_plan_path().exists() {
         let is_legacy = |head: Arc<CertifiedState>| head.resume_state.rules == CommitRules::Legacy;
-        if homes[0].read_federation()?.epoch > Epoch(0)
-            || !homes.iter().find_map(read_head).is_some_and(is_legacy)
+        let federation = homes[0].read_federation()?;
+        let previous = Resume::new(cluster.genesis.with_file_name(PREVIOUS_DIRECTORY_NAME));
+        if previous.has_valid_plan(&federation) && homes.iter().filter_map(read_head).any(is_legacy)
         {
+            return complete_resume(&previous, &homes).map(|()| true);
+        }
+        if federation.epoch > Epoch(0) || !homes.iter().find_map(read_head).is_some_and(is_legacy) {
             return Ok(false);
         }
         // Release 0.1.0 cannot open a directory after this one, so none may be in use.
@@ -34,6 +43,15 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
         homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
         resume.create_plan(planner)?;
     }
+    complete_resume(&resume, &homes)?;
+    std::fs::remove_file(resume.get_plan_path())
+        .and_then(|()| std::fs::remove_dir_all(&directory))
+        .with_context(|| format!("cannot remove {}", directory.display()))?;
+    Ok(true)
+}
+
+/// Signs and installs the plan of `resume` on `homes`.
+fn complete_resume(resume: &Resume, homes: &[Home]) -> Result<()> {
     // A server that is far behind cannot sign. The next step fails unless a quorum has.
     let results = homes.par_iter().map(|home| (home.get_directory(), resume.sign_plan(home)));
     results.for_each(|(home, result)| {
@@ -41,11 +59,7 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
             eprintln!("warning: {} does not sign the upgrade: {error:#}", home.display());
         }
     });
-    homes.par_iter().try_for_each(|home| resume.install_epoch(home).map(drop))?;
-    std::fs::remove_file(resume.get_plan_path())
-        .and_then(|()| std::fs::remove_dir_all(&directory))
-        .with_context(|| format!("cannot remove {}", directory.display()))?;
-    Ok(true)
+    homes.par_iter().try_for_each(|home| resume.install_epoch(home).map(drop))
 }
 
 /// Takes the place of the servers' downloads before a resume.

@@ -1,12 +1,13 @@
 //! The exports in the directory of a resume. Only one is in memory at a time.
 
-use super::files::{Export, read_export, read_server_files};
+use super::files::{Export, PlanSource, read_export, read_server_files};
 use super::participant::apply_excerpts;
 use anyhow::Result;
 use rampart_core::Context;
 use rampart_core::consensus::CommitReplay;
+use rampart_core::ledger::EpochStart;
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, Epoch, Federation, ServerIndex, ServerSet,
+    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, ServerIndex, ServerSet,
 };
 use std::path::{Path, PathBuf};
 
@@ -18,6 +19,7 @@ pub(super) struct ExportSummary {
     pub last_index: CommitIndex,
     pub has_lost_disk: bool,
     pub used_epoch: Epoch,
+    data_id: Option<Digest>,
 }
 
 pub(super) struct Exports {
@@ -42,6 +44,7 @@ impl Exports {
                 last_index,
                 has_lost_disk: history.has_lost_disk,
                 used_epoch: history.used_epoch,
+                data_id: history.data_id,
             })
             .collect();
         summaries.sort_by_key(|summary| summary.head.map(|head| head.commit_index));
@@ -66,6 +69,17 @@ impl Exports {
             }
         }
         Ok(servers)
+    }
+
+    /// Returns the exporters' data directories, for a plan of `log`.
+    pub fn list_sources(&self, log: &EpochStart) -> Vec<PlanSource> {
+        let build_source = |export: &ExportSummary| {
+            let mut checkpoints = export.detached_checkpoint.into_iter().chain(export.head);
+            let kept_checkpoint =
+                checkpoints.find(|it| matches!(log.extends_checkpoint(*it), Ok(true)));
+            Some(PlanSource { data_id: export.data_id?, kept_checkpoint })
+        };
+        self.summaries.iter().filter_map(build_source).collect()
     }
 
     pub fn select_servers(&self, predicate: impl Fn(&ExportSummary) -> bool) -> ServerSet {

@@ -14,9 +14,9 @@ use std::{
 };
 
 const MAGIC: [u8; 8] = *b"RMPTRSUM";
-/// The format version of all files of a resume. Version 1 lacks the fields that
+/// The format version of all files of a resume. Earlier versions lack fields that
 /// [`read_appended_field`] reads.
-const RESUME_VERSION: u32 = 2;
+const RESUME_VERSION: u32 = 3;
 /// The size limit of a file. 80 uncertified rounds of the default budget take a quarter of it.
 const MAX_FILE_BYTES: u64 = 2 << 30;
 
@@ -40,6 +40,9 @@ pub(super) struct ServerHistory {
     pub has_lost_disk: bool,
     /// The highest epoch that the server has signed, entered or stored.
     pub used_epoch: Epoch,
+    /// The random ID of the server's `data/`.
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub data_id: Option<Digest>,
 }
 
 /// One server's signature of a plan.
@@ -55,6 +58,22 @@ pub(super) struct PlanSignature {
 pub(super) struct Plan {
     pub checkpoint: Checkpoint,
     pub excerpts: Vec<DagExcerpt>,
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub sources: Vec<PlanSource>,
+}
+
+/// A data directory that existed when a plan was computed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct PlanSource {
+    pub data_id: Digest,
+    /// The directory's last checkpoint, if the planned log extends it.
+    pub kept_checkpoint: Option<Checkpoint>,
+}
+
+impl Plan {
+    pub fn find_source(&self, data_id: Option<Digest>) -> Option<&PlanSource> {
+        self.sources.iter().find(|source| Some(source.data_id) == data_id)
+    }
 }
 
 /// Reads the last field of a file, or returns its default if the file ends before it.

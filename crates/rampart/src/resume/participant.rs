@@ -1,12 +1,12 @@
 //! The stopped server of one operator in a resume.
 
-use super::files::{Plan, read_file, write_file};
+use super::files::{Plan, PlanSource, read_file, write_file};
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::Context;
 use rampart_core::consensus::{CommitReplay, DagExcerpt};
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::WalContents;
-use rampart_server::{EpochState, Home, PlanSummary};
+use rampart_server::{DataStamp, EpochState, Home, PlanSummary};
 use rampart_storage::{LogStore, Wal, atomic_file::replace_file};
 use rampart_types::{
     CertifiedState, Checkpoint, CommitCertificate, Epoch, Federation, Position, Round,
@@ -27,6 +27,7 @@ pub(super) struct Participant {
     signed_plan: Option<Plan>,
     /// The highest epoch for which `epoch.json` or the write-ahead log ends signing in earlier ones.
     recorded_epoch: Epoch,
+    pub stamp: DataStamp,
     wal: Wal,
     wal_contents: WalContents,
 }
@@ -77,6 +78,7 @@ impl Participant {
             detached_certificate: detached_state.map(|state| state.certificate),
             signed_plan,
             recorded_epoch,
+            stamp: DataStamp::open(home),
             wal: storage.wal,
             wal_contents: storage.wal_contents,
         };
@@ -121,8 +123,13 @@ impl Participant {
         (!is_obsolete).then_some((summary, plan.map(|plan| plan.checkpoint)))
     }
 
-    /// Returns whether the disk may lack vertices that this server has signed.
-    pub fn is_recovering(&self) -> bool {
+    /// Returns whether this server may have signed commits that `own` lacks.
+    pub fn has_lost_disk(&self, own: &OwnReplay) -> bool {
+        self.is_recovering() || self.stamp.is_copy || own.detached_round.is_some()
+    }
+
+    /// Returns whether the write-ahead log is known to be empty, stale or damaged.
+    fn is_recovering(&self) -> bool {
         self.wal_contents.get_signing_state().1
     }
 
@@ -143,13 +150,17 @@ impl Participant {
         Ok(OwnReplay { replay, detached_round })
     }
 
-    /// Durably stores what reproduces `plan`, and ends all signing in earlier epochs.
-    pub fn store_signed_plan(&mut self, plan: &Plan) -> Result<()> {
-        if let Some(head) = self.get_head() {
-            let path = self.get_signed_roots_path();
-            replace_file(&path, format_roots(head, plan.checkpoint).as_bytes())
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
+    /// Durably stores the `excerpts` that reproduce `checkpoint`, and ends all signing in earlier epochs.
+    pub fn store_signed_plan(
+        &mut self,
+        checkpoint: Checkpoint,
+        excerpts: Vec<DagExcerpt>,
+    ) -> Result<()> {
+        let source = PlanSource {
+            data_id: self.stamp.read_or_create_id()?,
+            kept_checkpoint: self.get_head(),
+        };
+        let plan = &Plan { checkpoint, excerpts, sources: vec![source] };
         let marker_path = self.get_signer_marker_path();
         let epoch = plan.checkpoint.commit_index.get_epoch();
         replace_file(&marker_path, epoch.to_string().as_bytes())
@@ -161,34 +172,42 @@ impl Participant {
 
     /// Durably discards the records of earlier epochs. After a crash between the two writes, the
     /// server refuses to start until the step is repeated.
-    pub fn enter_epoch(&mut self, epoch: Epoch) -> Result<()> {
+    pub fn enter_epoch(&mut self, plan: &Plan) -> Result<()> {
+        let epoch = plan.checkpoint.commit_index.get_epoch();
         if self.epochs.epoch < epoch {
-            // A `data/` that was present at the signing and enters only now has signed no vertex in
-            // `epoch`, whatever it lost before. The files outside `data/` may be restored ones.
+            // If `data/` is older than the plan and enters only now, the server has signed no vertex
+            // in `epoch`, whatever it lost before. The files outside `data/` may be restored ones.
+            // The list of sources is unsigned, so this `data/` must also have signed the plan.
             let marker = std::fs::read_to_string(self.get_signer_marker_path()).ok();
             let signed_epoch = marker.and_then(|text| text.parse().ok()).map(Epoch);
-            let has_signed = signed_epoch >= Some(epoch);
-            self.wal_contents = self.wal.start_epoch(epoch, self.is_recovering() && !has_signed)?;
+            let is_first_entry = signed_epoch >= Some(epoch)
+                && plan.find_source(self.stamp.read_original_id()).is_some();
+            self.wal_contents =
+                self.wal.start_epoch(epoch, self.is_recovering() && !is_first_entry)?;
+            if is_first_entry {
+                self.stamp.renew_files();
+            }
         }
         let signed_plan = self.epochs.signed_plan.filter(|plan| plan.epoch > epoch);
         self.epochs = EpochState { epoch, signed_plan, followed_epoch: None };
         self.write_epochs()
     }
 
-    /// Returns the last checkpoint behind a damaged block, if it has entries that the stored log
-    /// lacks and the log of `planned` is known to contain all of them.
-    pub fn find_kept_detached_checkpoint(&self, planned: Checkpoint) -> Option<Checkpoint> {
-        let detached = self.detached_certificate.as_ref()?.checkpoint;
-        let signed_roots = std::fs::read_to_string(self.get_signed_roots_path()).ok();
-        let is_kept = detached.log_root == planned.log_root
-            || signed_roots == Some(format_roots(detached, planned));
-        (is_kept && detached.log_size > self.get_log_size()).then_some(detached)
-    }
-
-    /// Returns the path of the file that holds the root of the stored log at the last signing, and
-    /// the root of the planned log, which extends it.
-    fn get_signed_roots_path(&self) -> PathBuf {
-        self.home.get_data_directory().join("signed-roots")
+    /// Returns a checkpoint beyond the stored log that the log of `plan` is known to extend, if no
+    /// certificate behind the damaged block follows or contradicts it.
+    pub fn find_kept_detached_checkpoint(&self, plan: &Plan) -> Option<Checkpoint> {
+        let detached = self.detached_certificate.as_ref().map(|it| it.checkpoint);
+        let signed_plan = self.signed_plan.as_ref().filter(|it| it.checkpoint == plan.checkpoint);
+        (signed_plan.into_iter().chain([plan]))
+            .filter_map(|plan| plan.find_source(self.stamp.read_stored_id())?.kept_checkpoint)
+            .chain(detached.filter(|it| it.log_root == plan.checkpoint.log_root))
+            .filter(|kept| {
+                (self.get_log_size() + 1..=plan.checkpoint.log_size).contains(&kept.log_size)
+            })
+            .find(|kept| {
+                detached
+                    .is_none_or(|it| it.log_size < kept.log_size || it.log_root == kept.log_root)
+            })
     }
 
     /// Returns the path of the file that holds the last epoch whose plan this `data/` has signed.
@@ -208,10 +227,6 @@ pub(super) fn apply_excerpts<'a>(
     for excerpt in excerpts {
         replay.apply_excerpt(excerpt);
     }
-}
-
-fn format_roots(head: Checkpoint, planned: Checkpoint) -> String {
-    format!("{} {}", head.log_root, planned.log_root)
 }
 
 fn summarize_plan(plan: &Plan) -> PlanSummary {

@@ -13,8 +13,8 @@ use rampart_core::{Context, ShareCollector};
 use rampart_server::{Home, generate_seed};
 use rampart_storage::{LogStore, atomic_file::create_directory};
 use rampart_types::{
-    Checkpoint, CommitIndex, Epoch, Parameters, Position, QuorumSignature, ServerIndex, ServerSet,
-    Statement,
+    Checkpoint, CommitIndex, Epoch, Federation, Parameters, Position, QuorumSignature, ServerIndex,
+    ServerSet, Statement,
 };
 use std::{cmp::Ordering, mem::take, path::PathBuf};
 
@@ -64,7 +64,9 @@ impl Resume {
     /// Step 1: publishes the head of the log, and the records of the commits that follow it.
     pub fn export_commits(&self, home: &Home) -> Result<StepReport> {
         let (participant, _) = Participant::open(home)?;
-        let OwnReplay { replay, detached_round } = participant.replay_commits(|_| Ok(()))?;
+        let own = participant.replay_commits(|_| Ok(()))?;
+        let has_lost_disk = participant.has_lost_disk(&own);
+        let OwnReplay { replay, detached_round } = own;
         let path = get_export_path(&self.directory, participant.context.own_index);
         let (log_size, commit_count) = (participant.get_log_size(), replay.commits.len());
         let detached_size = (participant.detached_certificate.as_ref())
@@ -87,8 +89,9 @@ impl Resume {
             excerpts: replay.excerpts,
             history: ServerHistory {
                 detached_certificate: participant.detached_certificate.clone(),
-                has_lost_disk: participant.is_recovering() || detached_round.is_some(),
+                has_lost_disk,
                 used_epoch: participant.get_used_epoch(),
+                data_id: Some(participant.stamp.read_or_create_id()?),
             },
         };
         create_directory(&self.directory, 0o777)
@@ -162,7 +165,8 @@ impl Resume {
         objections.resolve(self.discard_after)?;
         ensure!(ready.len() >= quorum, "a quorum is {quorum} servers, but only {summary}");
         let path = self.get_plan_path();
-        write_file(&path, federation, &Plan { checkpoint, excerpts: own.replay.excerpts })?;
+        let (excerpts, sources) = (own.replay.excerpts, exports.list_sources(&start));
+        write_file(&path, federation, &Plan { checkpoint, excerpts, sources })?;
         Ok(build_report(checkpoint, Some(path), &summary))
     }
 
@@ -174,8 +178,7 @@ impl Resume {
         let checkpoint = plan.checkpoint;
         let has_lost_disk = if participant.is_bound_to(checkpoint) {
             participant.write_epochs()?;
-            participant.is_recovering()
-                || participant.replay_commits(|_| Ok(()))?.detached_round.is_some()
+            participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?)
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
                 match self.aggregate_shares(&context, checkpoint) {
@@ -186,8 +189,9 @@ impl Resume {
                     Err(_) => error,
                 }
             })?;
-            participant.store_signed_plan(&Plan { checkpoint, excerpts: own.replay.excerpts })?;
-            participant.is_recovering() || own.detached_round.is_some()
+            let has_lost_disk = participant.has_lost_disk(&own);
+            participant.store_signed_plan(checkpoint, own.replay.excerpts)?;
+            has_lost_disk
         };
         let path = self.get_share_path(context.own_index);
         let share = context.signer.sign_statement(&Statement::Checkpoint(checkpoint));
@@ -225,7 +229,7 @@ impl Resume {
                 self.check_quorum(participant, store, &plan, &quorum)?;
                 (participant, store) = Participant::open(home)?;
                 let detached = participant.detached_certificate.as_ref();
-                if let Some(kept) = participant.find_kept_detached_checkpoint(checkpoint) {
+                if let Some(kept) = participant.find_kept_detached_checkpoint(&plan) {
                     store.archive_day_proofs(epoch, kept.day)?;
                     advice += &format!(
                         ". The block after position {} is damaged; if no server has stored the \
@@ -257,7 +261,7 @@ impl Resume {
                 })
                 .ok();
         }
-        participant.enter_epoch(epoch)?;
+        participant.enter_epoch(&plan)?;
         if let Some(mut start) = start
             && start.shorten_to(checkpoint)
         {
@@ -276,6 +280,11 @@ impl Resume {
     /// Returns the path of the plan.
     pub fn get_plan_path(&self) -> PathBuf {
         self.directory.join("plan.bin")
+    }
+
+    /// Returns whether the directory has a readable plan of `federation`.
+    pub fn has_valid_plan(&self, federation: &Federation) -> bool {
+        read_plan(&self.get_plan_path(), federation).is_ok()
     }
 
     fn get_share_path(&self, server: ServerIndex) -> PathBuf {
@@ -337,7 +346,7 @@ impl Resume {
             let mut present = quorum.signers | exports.select_servers(|_| true);
             let mut intact = quorum.intact_signers | exports.select_servers(|it| !it.has_lost_disk);
             present.insert(*own_index);
-            if !participant.is_recovering() && own.detached_round.is_none() {
+            if !participant.has_lost_disk(&own) {
                 intact.insert(*own_index);
             }
             objections.check_absences(federation, present, intact);

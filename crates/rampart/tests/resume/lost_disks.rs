@@ -1,8 +1,9 @@
 //! Two of four servers lose their disks, or start on old copies.
 
+use crate::copy_directory;
 use crate::support::{TestCluster, wait_until};
 use serde_json::Value;
-use std::fs;
+use std::{fs, path::Path};
 
 /// Starts servers 0 and 1 on old copies, and server 2 after an absence. Server 3 is paused, and is
 /// the only one that has the entry of the returned receipt.
@@ -88,6 +89,46 @@ fn restored_files_sign_nothing_until_the_newer_server_answers() {
     cluster.resume(3);
     (0..4).for_each(|index| cluster.expect_entry(index, &receipt));
     cluster.wait_for_cause(3, "too_many_lost_disks");
+}
+
+#[test]
+fn files_from_before_the_first_start_of_an_epoch_are_detected_as_copies() {
+    let mut cluster = TestCluster::start(4, 1);
+    cluster.save_vote(0);
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    (0..4).for_each(|index| cluster.kill(index));
+    let homes = [0, 1, 2].map(|index| cluster.get_home(index));
+    let back_up_data = |home: &Path| copy_directory(&home.join("data"), &home.join("backup"));
+    // With more than `f` lost disks no commit follows, so the heads become equal.
+    (0..2).for_each(|index| cluster.wipe(index));
+    (0..4).for_each(|index| cluster.restart(index));
+    cluster.wait_for_cause(3, "too_many_lost_disks");
+    cluster.wait_for_equal_heads(0..4);
+    (0..4).for_each(|index| cluster.kill(index));
+    cluster.run_steps("export", 0..4);
+    cluster.run_steps("plan", [3]);
+    back_up_data(&homes[0]);
+    cluster.run_steps("sign", 0..4);
+    back_up_data(&homes[1]);
+    cluster.run_steps("finish", 0..4);
+    back_up_data(&homes[2]);
+    (0..4).for_each(|index| cluster.restart(index));
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    cluster.save_vote(3);
+
+    cluster.kill(3);
+    (0..3).for_each(|index| cluster.restore_copied_files(index));
+    for home in &homes {
+        fs::remove_file(home.join("epoch.json")).unwrap();
+        fs::remove_file(home.join(rampart_server::STAMP_FILE_NAME)).unwrap();
+    }
+    cluster.run_steps("sign", [0]);
+    cluster.run_steps("finish", 0..3);
+    (0..3).for_each(|index| cluster.restart(index));
+    for index in 0..3 {
+        wait_for_cause_age(&cluster, index, 2 * rampart_core::consensus::RECOVERY_GRACE_PERIOD);
+        assert_eq!(cluster.fetch_status(index)["is_accepting_events"], false);
+    }
 }
 
 /// Waits until a server has reported `recovering_disk` for `age`.

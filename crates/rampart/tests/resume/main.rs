@@ -4,6 +4,7 @@ mod local_federation;
 mod lost_disks;
 mod random_orders;
 mod refusals;
+mod restored_homes;
 mod split_attempts;
 #[path = "../support/mod.rs"]
 mod support;

@@ -99,32 +99,6 @@ fn lost_disks_resume_without_a_possible_last_signer_only_on_demand() {
     federation.expect_refusal(FINISH, 0, 1, objection);
 }
 
-/// The three servers are in the state of a run in which server 0 has crashed after position 1 and
-/// never returns. They must be able to resume in that run.
-#[test]
-#[should_panic(expected = "known issue K2")]
-fn old_copies_that_resume_without_the_newest_server_keep_its_receipts() {
-    let mut federation = LocalFederation::create();
-    federation.save_events(&ALL_SERVERS, 1);
-    let homes = federation.homes.clone();
-    let get_paths = |index: usize| {
-        (homes[index].get_data_directory(), homes[index].get_directory().join("backup"))
-    };
-    [2, 3].map(get_paths).iter().for_each(|(data, backup)| crate::copy_directory(data, backup));
-    federation.save_events(&[0, 2, 3], 1);
-    for index in [2, 3] {
-        federation.wipe(index);
-        let (data, backup) = get_paths(index);
-        fs::rename(backup, data).unwrap();
-    }
-    federation.run_steps(EXPORT, 0, &[1, 2, 3]);
-    let planned = federation.try_step(PLAN, 0, 1).map(|report| report.checkpoint.unwrap());
-    assert!(
-        !planned.is_ok_and(|checkpoint| checkpoint.log_size < Position(2)),
-        "known issue K2: the plan voids a receipt of the absent server without a refusal"
-    );
-}
-
 #[test]
 fn an_absent_server_reattaches_no_voided_block() {
     let mut federation = lose_two_disks(40);
@@ -267,7 +241,8 @@ fn files_of_version_1_complete_a_resume() {
     federation.save_events(&ALL_SERVERS, 1);
     federation.create_plan(0, &[0, 1, 2]);
     federation.run_steps(SIGN, 0, &[0, 1, 2]);
-    let appended_lengths = [("export", encode(&(false, false, Epoch(0))).len()), ("signature", 1)];
+    let appended_lengths =
+        [("export", encode(&(false, false, Epoch(0), Some([0_u8; 32]))).len()), ("signature", 1)];
     for (name, length) in appended_lengths {
         for index in 0..3 {
             let path = federation.get_attempt_directory(0).join(format!("{name}-{index}.bin"));
@@ -325,22 +300,4 @@ fn a_plan_skips_many_epochs_only_on_demand() {
     federation.homes[1..3].iter().for_each(|home| drop(resume.sign_plan(home).unwrap()));
     federation.run_steps(FINISH, 16, &ALL_SERVERS);
     federation.expect_complete_logs();
-}
-
-#[test]
-fn an_empty_disk_beside_files_from_before_finish_does_not_pass_for_intact() {
-    let mut federation = LocalFederation::create();
-    federation.save_events(&ALL_SERVERS, 1);
-    federation.create_plan(0, &ALL_SERVERS);
-    federation.run_steps(SIGN, 0, &ALL_SERVERS);
-    let home = federation.homes[1].clone();
-    let backup = fs::read(home.get_epoch_path()).unwrap();
-    federation.run_steps(FINISH, 0, &ALL_SERVERS);
-    federation.save_events(&ALL_SERVERS, 1);
-    federation.wipe(1);
-    fs::write(home.get_epoch_path(), backup).unwrap();
-    federation.run_steps(FINISH, 0, &[1]);
-    let (secrets, config) = (home.read_secrets().unwrap(), home.read_config().unwrap());
-    let storage = home.open_storage(&home.read_federation().unwrap(), &secrets, &config).unwrap();
-    assert!(storage.wal_contents.get_signing_state().1, "the server must recover before it signs");
 }

@@ -97,6 +97,10 @@ fn expect_repair_of_damage_before_finish(mut federation: LocalFederation) {
     for index in ALL_SERVERS {
         assert!(federation.corrupt_entry(index, Position(2 * index as u64 + 2)));
     }
+    expect_repair_after_finish(&mut federation);
+}
+
+fn expect_repair_after_finish(federation: &mut LocalFederation) {
     federation.run_steps(FINISH, 0, &ALL_SERVERS);
     federation.download_log(&ALL_SERVERS);
     assert!(federation.read_head(0).unwrap().log_size >= Position(60), "the log is not repaired");
@@ -124,6 +128,34 @@ fn finish_keeps_detached_blocks_that_the_signed_plan_extends() {
     });
     assert!(has_uncertified_entries);
     expect_repair_of_damage_before_finish(federation);
+}
+
+#[test]
+fn finish_keeps_detached_blocks_whose_last_certificate_is_lost() {
+    let federation = create_federation(60);
+    federation.create_plan(0, &[0, 1, 2]);
+    federation.run_steps(SIGN, 0, &ALL_SERVERS);
+    let segment = std::fs::read(federation.get_segment_path(3)).unwrap();
+    let length = segment.iter().rposition(|byte| *byte != 0).unwrap();
+    std::fs::write(federation.get_segment_path(3), &segment[..length / 2]).unwrap();
+    expect_repair_from_detached_block(federation);
+}
+
+#[test]
+fn finish_keeps_detached_blocks_of_a_lagging_exporter() {
+    let mut federation = create_federation(20);
+    federation.save_events(&[0, 1, 2], 40);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    expect_repair_from_detached_block(federation);
+}
+
+/// Finishes attempt 0 while the only copy of position 6 is behind a damaged block of server 3.
+fn expect_repair_from_detached_block(mut federation: LocalFederation) {
+    for (index, position) in [6, 6, 6, 2].into_iter().enumerate() {
+        assert!(federation.corrupt_entry(index, Position(position)));
+    }
+    expect_repair_after_finish(&mut federation);
 }
 
 #[test]

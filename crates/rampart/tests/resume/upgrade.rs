@@ -55,6 +55,31 @@ fn cluster_up_upgrades_with_more_than_f_short_logs() {
 }
 
 #[test]
+fn cluster_up_keeps_a_directory_named_upgrade() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    let directory = cluster.get_directory().join("upgrade");
+    fs::create_dir(&directory).unwrap();
+    let paths = ["notes.txt", "export-0.bin"].map(|name| directory.join(name));
+    paths.iter().for_each(|path| fs::write(path, "user data").unwrap());
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    paths.iter().for_each(|path| assert_eq!(fs::read_to_string(path).unwrap(), "user data"));
+}
+
+#[test]
+fn cluster_up_completes_an_attempt_in_upgrade_and_keeps_its_files() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    cluster.run_steps("export", 0..6);
+    cluster.run_steps("plan", [0]);
+    cluster.run_steps("sign", 0..6);
+    cluster.run_steps("finish", [0]);
+    let directory = cluster.get_directory().join("upgrade");
+    fs::rename(cluster.get_directory().join("resume"), &directory).unwrap();
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    assert!(directory.join("plan.bin").exists());
+    assert!(!upgrade_cluster(cluster.get_cluster()).unwrap());
+}
+
+#[test]
 fn cluster_up_converts_no_directory_while_a_server_runs() {
     let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
     let _lock = FileDisk::open(&cluster.get_home(5).join("data")).unwrap();
