@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 /// The name of the stamp, both in `data/` and in the home.
@@ -29,6 +30,9 @@ struct Stamp {
     #[serde(skip_serializing_if = "Option::is_none")]
     data_id: Option<Digest>,
     generation: u64,
+    /// Whether the home had a stamp. If it has lost that, `data/` may be a snapshot of any age.
+    #[serde(default)]
+    has_home_stamp: bool,
     /// `None` on a file system without creation times.
     created_at: Option<SystemTime>,
 }
@@ -38,6 +42,8 @@ struct Stamp {
 pub struct DataStamp {
     home: Home,
     generation: u64,
+    /// Keeps the renewal at the stop from overlapping a regular one.
+    renewal_lock: Arc<Mutex<()>>,
     /// Whether `data/` may be older than what this server has signed.
     pub is_copy: bool,
 }
@@ -52,10 +58,15 @@ impl DataStamp {
             Ok(Some((stamp, _))) => stamp.generation,
             _ => 0,
         });
+        let has_lost_home_stamp =
+            matches!(inner, Ok(Some((Stamp { has_home_stamp: true, .. }, _))))
+                && !matches!(outer, Ok(Some(_)));
         let is_copy = inner_generation < outer_generation
+            || has_lost_home_stamp
             || !matches!(inner, Ok(None | Some((_, FileOrigin::Original))));
         let generation = inner_generation.max(outer_generation);
-        let mut stamp = Self { home: home.clone(), generation, is_copy };
+        let mut stamp =
+            Self { home: home.clone(), generation, renewal_lock: Arc::default(), is_copy };
         if !is_copy {
             stamp.renew_files();
         }
@@ -64,7 +75,7 @@ impl DataStamp {
 
     /// Stamps the new `data/` of `home`, so that a copy from before the first start is detected.
     pub(crate) fn create(home: &Home) -> io::Result<()> {
-        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), 0, None)
+        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), Stamp::default())
     }
 
     /// Returns the ID that is stored in `data/`, which a copy shares with its original.
@@ -85,8 +96,11 @@ impl DataStamp {
             return Ok(id);
         }
         let (id, path) = (Digest(generate_seed()?), self.get_id_path());
-        write_stamp(&path, self.generation, Some(id))
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        write_stamp(
+            &path,
+            Stamp { data_id: Some(id), generation: self.generation, ..Stamp::default() },
+        )
+        .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(id)
     }
 
@@ -108,6 +122,8 @@ impl DataStamp {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let renewal = tokio::task::spawn_blocking(move || {
+                let lock = self.renewal_lock.clone();
+                let _guard = lock.lock();
                 self.renew_files();
                 self
             });
@@ -118,14 +134,25 @@ impl DataStamp {
         }
     }
 
+    /// Renews the stamps unless `data/` is still a copy, so that every snapshot of this run is detected.
+    pub(crate) fn renew_at_stop(&self) {
+        let _guard = self.renewal_lock.lock();
+        Self::open(&self.home);
+    }
+
     /// Records that `data/` has all that this server has signed. A failure leaves the previous
     /// stamps valid, and the home may be read-only on purpose.
     pub fn renew_files(&mut self) {
         self.generation = self.generation.saturating_add(1);
-        let result =
-            [&self.home.get_data_directory(), self.home.get_directory()].into_iter().try_for_each(
-                |directory| write_stamp(&directory.join(STAMP_FILE_NAME), self.generation, None),
-            );
+        let [inner_path, outer_path] = [&self.home.get_data_directory(), self.home.get_directory()]
+            .map(|directory| directory.join(STAMP_FILE_NAME));
+        let has_home_stamp = matches!(read_stamp(&outer_path), Ok(Some(_)));
+        let stamp = Stamp { generation: self.generation, has_home_stamp, ..Stamp::default() };
+        let mut result =
+            write_stamp(&inner_path, stamp).and_then(|()| write_stamp(&outer_path, stamp));
+        if result.is_ok() && !has_home_stamp {
+            result = write_stamp(&inner_path, Stamp { has_home_stamp: true, ..stamp });
+        }
         if let Err(error) = result {
             tracing::debug!(%error, "cannot renew {STAMP_FILE_NAME}");
         }
@@ -147,11 +174,11 @@ fn read_stamp(path: &Path) -> io::Result<Option<(Stamp, FileOrigin)>> {
     Ok(Some((stamp, if is_original { FileOrigin::Original } else { FileOrigin::Copy })))
 }
 
-fn write_stamp(path: &Path, generation: u64, data_id: Option<Digest>) -> io::Result<()> {
+fn write_stamp(path: &Path, stamp: Stamp) -> io::Result<()> {
     let temporary_path = path.with_file_name(TEMPORARY_FILE_NAME);
     let mut file =
         create_no_follow_options().write(true).create(true).truncate(true).open(&temporary_path)?;
-    let stamp = Stamp { data_id, generation, created_at: file.metadata()?.created().ok() };
+    let stamp = Stamp { created_at: file.metadata()?.created().ok(), ..stamp };
     file.write_all(&serde_json::to_vec(&stamp)?)?;
     file.sync_all()?;
     fs::rename(temporary_path, path)?;
@@ -178,7 +205,11 @@ mod tests {
     fn a_restart_and_a_crash_between_the_two_stamps_are_no_copy() {
         let (_directory, home) = create_home();
         assert!(!is_copy(&home) && !is_copy(&home));
-        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), 3, None).unwrap();
+        write_stamp(
+            &home.get_data_directory().join(STAMP_FILE_NAME),
+            Stamp { generation: 3, ..Stamp::default() },
+        )
+        .unwrap();
         assert!(!is_copy(&home));
     }
 
@@ -199,7 +230,7 @@ mod tests {
         let (_directory, home) = create_home();
         let id = DataStamp::open(&home).read_or_create_id().unwrap();
         assert_eq!(DataStamp::open(&home).read_original_id(), Some(id));
-        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), 1, None).unwrap();
+        write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), Stamp::default()).unwrap();
         let stamp = DataStamp::open(&home);
         assert_eq!((stamp.read_original_id(), stamp.read_stored_id()), (None, Some(id)));
         let new_id = stamp.read_or_create_id().unwrap();
@@ -216,6 +247,28 @@ mod tests {
             [&original, &copy].map(|it| it.get_data_directory().join(STAMP_FILE_NAME));
         fs::copy(source, target).unwrap();
         assert!(is_copy(&copy));
+    }
+
+    #[test]
+    fn data_beside_a_home_that_has_lost_its_stamp_is_a_copy() {
+        let (_directory, home) = create_home();
+        assert!(!is_copy(&home) && !is_copy(&home));
+        fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
+        assert!(is_copy(&home));
+        fs::remove_file(home.get_data_directory().join(STAMP_FILE_NAME)).unwrap();
+        assert!(!is_copy(&home));
+    }
+
+    #[test]
+    fn a_snapshot_of_data_from_before_a_stop_is_a_copy() {
+        let (directory, home) = create_home();
+        let path = home.get_data_directory().join(STAMP_FILE_NAME);
+        let (stamp, snapshot_path) = (DataStamp::open(&home), directory.path().join("snapshot"));
+        fs::hard_link(&path, &snapshot_path).unwrap();
+        stamp.renew_at_stop();
+        fs::rename(snapshot_path, &path).unwrap();
+        DataStamp::open(&home).renew_at_stop();
+        assert!(is_copy(&home));
     }
 
     #[test]

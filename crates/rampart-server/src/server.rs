@@ -124,16 +124,19 @@ async fn serve_until_signal(
             result.context("the API has failed")
         }
         _ = join4(
-            stamp.renew_regularly(handle.clone()),
+            stamp.clone().renew_regularly(handle.clone()),
             monitor_health(handle.clone()),
             monitor_disk_space(handle.clone(), home.get_data_directory()),
-            supervision::notify_systemd(handle),
+            supervision::notify_systemd(handle.clone()),
         ) => unreachable!("the monitors never return"),
         () = stop_signal => Ok(()),
     };
     drivers.stop();
     // A panic has aborted the process or, with unwinding, was caught by `spawn_thread`.
-    let joining = spawn_blocking(|| threads.into_iter().for_each(|thread| drop(thread.join())));
+    let joining = spawn_blocking(move || {
+        threads.into_iter().for_each(|thread| drop(thread.join()));
+        stamp.renew_at_stop();
+    });
     if timeout(STOP_TIMEOUT, joining).await.is_err() {
         tracing::warn!("a thread is still blocked after {STOP_TIMEOUT:?}; stopping without it");
     }
