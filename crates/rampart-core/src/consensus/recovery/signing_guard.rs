@@ -251,8 +251,9 @@ impl Recovery {
             let deadline = grace_deadline.unwrap_or(view.now + RECOVERY_GRACE_PERIOD);
             let grace_deadline = (!self.is_disk_copy).then_some(deadline);
             let signing_peers = self.reported_rounds.iter().filter(|(peer, round)| {
+                // A copy also holds vertices above the rounds that older copies report.
                 self.signing_reporters.contains(**peer)
-                    || view.authors.get_latest_round(**peer) > **round
+                    || (!self.is_disk_copy && view.authors.get_latest_round(**peer) > **round)
             });
             let is_finished = grace_deadline.is_some_and(|deadline| view.now >= deadline)
                 || confirmed_count == committee.get_size()

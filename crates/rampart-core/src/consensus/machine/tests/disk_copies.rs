@@ -50,3 +50,15 @@ fn a_server_on_a_snapshot_of_its_machine_waits_for_the_newer_peer() {
     let server = start_beside_waiting_peers(false);
     assert!(!server.recovery.may_sign(), "known issue K1: the server signs on an old snapshot");
 }
+
+#[test]
+fn vertices_that_older_copies_have_lost_do_not_confirm_a_copy() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(build_records(&fixture.sign_round(&[])));
+    server.mark_disk_as_copy();
+    answer_requests(&mut server, 0, &[1, 2], false);
+    for peer in [1, 2].map(ServerIndex) {
+        assert!(server.view.authors.get_latest_round(peer) > Round(0));
+    }
+    assert!(server.recovery.is_unconfirmed_copy());
+}
