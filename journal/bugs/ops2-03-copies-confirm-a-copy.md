@@ -6,3 +6,4 @@
 - **Fix:** a copy counts only replies that say that the peer signs. It repeats its request until then.
 - **Test:** `disk_copies::vertices_that_older_copies_have_lost_do_not_confirm_a_copy`.
 - **Cost:** a copy that starts together with its peers, while a server is absent, can wait one more stall timeout.
+- **The first case, rerun:** all three copies keep `recovering_disk`, and renew no stamp.
