@@ -1,4 +1,4 @@
-# K16: one client takes all HTTP/2 connections (partly open)
+# K16: one client takes all HTTP/2 connections
 
 **Found by** the project's own journal.
 
@@ -9,10 +9,9 @@
 **Fix.** A connection counts only after its whole preface. A new one replaces the longest idle one. The limit on streams closes the connection with
 the most.
 
-**Open.** 4,096 connections that each keep a request open. They are exactly what 4,096 followers look like, so any rule that closes one closes honest
-followers at the same load. HTTP/1.1 is unaffected, and the nginx site limits each address.
+Connections with open requests still took all 4,096. A new one now replaces the newest of the client with the most, as in [K17](K17-one-client-fills-its-class.md).
 
-**Tests.** `a_new_connection_replaces_an_idle_one` and `the_limit_on_streams_closes_the_connection_with_the_most`. The case holds.
-`long_polls_leave_a_connection_for_another_client` is expected to fail.
+**Tests.** `a_new_connection_replaces_an_idle_one`, `the_limit_on_streams_closes_the_connection_with_the_most` and
+`long_polls_leave_a_connection_for_another_client`.
 
-**Cost.** Not measured.
+**Cost.** That of K17.

@@ -1,4 +1,4 @@
-# api/13: an incomplete HTTP/2 header block outlives the header timeout (open)
+# api/13: an incomplete HTTP/2 header block outlives the header timeout
 
 **Found by** an independent test of the API, by a model.
 
@@ -7,9 +7,8 @@
 **Cause.** `hyper` reports a request only once its headers are complete, so the connection has only the timeouts of an idle one: 90 s until GOAWAY,
 and 75 s after it.
 
-**Fix.** None. The connection counts as idle, so a new one replaces it at the connection limit.
+**Fix.** The socket follows the frame boundaries, and fails once a header block has waited 15 s for input.
 
-**Tests.** `an_incomplete_http2_header_block_is_closed_after_the_header_timeout` is expected to fail. It waits 16 s on a real process, because no
-unit test can build the state that a connection needs.
+**Tests.** `only_a_pause_inside_a_header_block_expires` checks the time, and `an_incomplete_http2_header_block_is_closed_after_the_header_timeout` a real process.
 
-**Cost.** None.
+**Cost.** Not measured.

@@ -3,15 +3,17 @@
 //!
 //! Each of `k` connections can always hold `1 / 2k` of a share. A connection gets more only while
 //! half of the share is free. If that guarantee needs memory that others hold, the connection that
-//! holds the most is closed. No rule uses client addresses, which a proxy hides.
+//! holds the most is closed. A full class closes a connection of the [`ClientId`] that holds the most.
 //!
 //! Only dropping a lease releases its amount, so work that outlives its connection stays charged.
 
 use parking_lot::Mutex;
 use rampart_types::api::{ErrorCode, ErrorReply};
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
@@ -39,6 +41,35 @@ pub(super) enum RequestClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct ConnectionId(pub u64);
 
+/// A hash of an IPv4 address or an IPv6 /64, with a random key of this process. It is kept only while
+/// its connection or a lease exists. All clients of a proxy have the same one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(super) struct ClientId(pub u32);
+
+impl ClientId {
+    pub fn from_address(address: IpAddr) -> Self {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(match address.to_canonical() {
+            IpAddr::V4(address) => HASHER.hash_one(address),
+            IpAddr::V6(address) => HASHER.hash_one(&address.octets()[..8]),
+        } as u32)
+    }
+}
+
+/// What one connection holds of a share.
+#[derive(Clone, Copy)]
+struct Holder {
+    client_id: ClientId,
+    amount: usize,
+}
+
+/// The sum of one client's holders.
+#[derive(Clone, Copy, Default)]
+struct ClientUsage {
+    connection_count: usize,
+    amount: usize,
+}
+
 pub(super) type ConnectionMap<T> = HashMap<ConnectionId, T, foldhash::fast::RandomState>;
 
 /// The size of one class's share.
@@ -59,7 +90,8 @@ struct Share {
     limit: ShareLimit,
     used_amount: usize,
     /// The amount of each connection that holds any.
-    holders: ConnectionMap<usize>,
+    holders: ConnectionMap<Holder>,
+    clients: HashMap<ClientId, ClientUsage, foldhash::fast::RandomState>,
     /// What connections that were closed to make room have not released yet. It is not a part of
     /// `used_amount`, and no further one is closed while it is half of the limit.
     evicted_amount: usize,
@@ -70,6 +102,7 @@ struct Share {
 }
 
 struct Connection {
+    client_id: ClientId,
     lease_count: usize,
     /// When `lease_count` last became 0.
     idle_since: Instant,
@@ -123,6 +156,7 @@ impl ShareTable {
             limit: get_limit(class),
             used_amount: 0,
             holders: HashMap::default(),
+            clients: HashMap::default(),
             evicted_amount: 0,
             uploads: BTreeSet::new(),
             page_count: 0,
@@ -138,12 +172,13 @@ impl ShareTable {
     }
 
     /// Adds an idle connection, which must close when the receiver completes.
-    pub fn add_connection(&self) -> (ConnectionId, oneshot::Receiver<()>) {
+    pub fn add_connection(&self, client_id: ClientId) -> (ConnectionId, oneshot::Receiver<()>) {
         let mut state = self.0.lock();
         state.last_id.0 += 1;
         let (id, idle_since, (sender, receiver)) =
             (state.last_id, Instant::now(), oneshot::channel());
-        let connection = Connection { lease_count: 0, idle_since, _close_signal: sender };
+        let connection =
+            Connection { client_id, lease_count: 0, idle_since, _close_signal: sender };
         state.connections.insert(id, connection);
         state.idle_connections.insert((idle_since, id));
         (id, receiver)
@@ -170,6 +205,25 @@ impl ShareTable {
         };
         let longest_idle = ids.filter_map(get_key).min();
         state.close_if_idle(longest_idle, now)
+    }
+
+    /// Closes the newest of the connections `ids` of the client that has the most, if it has at least
+    /// two more than the client of `new_id`. Returns whether it has closed one.
+    pub fn close_excess_connection_among(
+        &self,
+        ids: impl Iterator<Item = ConnectionId>,
+        new_id: ConnectionId,
+    ) -> bool {
+        let mut state = self.0.lock();
+        let get_client_id = |id| state.connections.get(&id).map(|it| it.client_id);
+        let mut clients = HashMap::<_, _, foldhash::fast::RandomState>::default();
+        for (client_id, id) in ids.filter_map(|id| Some((get_client_id(id)?, id))) {
+            let (count, newest_id) = clients.entry(client_id).or_insert((0, id));
+            (*count, *newest_id) = (*count + 1, id.max(*newest_id));
+        }
+        let own_count = get_client_id(new_id).and_then(|it| clients.get(&it)).map_or(0, |it| it.0);
+        let largest = clients.into_values().max().filter(|(count, _)| *count > own_count + 1);
+        largest.map(|(_, id)| state.remove_connection(id)).is_some()
     }
 
     /// Awaits the `permit` of an accepted socket. Meanwhile no request restarts the idle time of its
@@ -220,10 +274,53 @@ impl ShareTable {
 
 impl Share {
     fn get_available_amount(&self, id: ConnectionId) -> usize {
-        let Some(held_amount) = self.holders.get(&id) else { return 0 };
+        let Some(holder) = self.holders.get(&id) else { return 0 };
         let half = self.limit.amount / 2;
-        let guaranteed_amount = (half / self.holders.len()).max(self.limit.min_connection_amount);
-        half.saturating_sub(self.used_amount).max(guaranteed_amount.saturating_sub(*held_amount))
+        let divisor = self.clients.len() * self.clients[&holder.client_id].connection_count;
+        let guaranteed_amount =
+            (half / divisor.min(self.holders.len())).max(self.limit.min_connection_amount);
+        half.saturating_sub(self.used_amount).max(guaranteed_amount.saturating_sub(holder.amount))
+    }
+
+    /// Adds or replaces the holder `id`.
+    fn insert_holder(&mut self, id: ConnectionId, holder: Holder) {
+        self.remove_holder(id);
+        self.holders.insert(id, holder);
+        self.used_amount += holder.amount;
+        let usage = self.clients.entry(holder.client_id).or_default();
+        usage.connection_count += 1;
+        usage.amount += holder.amount;
+    }
+
+    fn remove_holder(&mut self, id: ConnectionId) -> Option<Holder> {
+        let holder = self.holders.remove(&id)?;
+        self.used_amount -= holder.amount;
+        let usage = self.clients.get_mut(&holder.client_id).expect("each holder has a client");
+        usage.connection_count -= 1;
+        usage.amount -= holder.amount;
+        if usage.connection_count == 0 {
+            self.clients.remove(&holder.client_id);
+        }
+        Some(holder)
+    }
+
+    /// Returns the client with the highest `get_usage`, if that exceeds the one of `client_id` by
+    /// more than `increment`.
+    fn find_larger_client(
+        &self,
+        client_id: ClientId,
+        increment: usize,
+        get_usage: fn(&ClientUsage) -> usize,
+    ) -> Option<ClientId> {
+        let (other_id, usage) = self.clients.iter().max_by_key(|(_, usage)| get_usage(usage))?;
+        let new_usage = self.clients.get(&client_id).map_or(0, get_usage) + increment;
+        (get_usage(usage) > new_usage).then_some(*other_id)
+    }
+
+    /// Returns the amount and the ID of the largest holder of `client_id`, and the newest of equal ones.
+    fn find_largest_holder(&self, client_id: ClientId) -> Option<(usize, ConnectionId)> {
+        let holders = self.holders.iter().filter(|(_, holder)| holder.client_id == client_id);
+        holders.map(|(id, holder)| (holder.amount, *id)).max()
     }
 
     fn may_evict(&self) -> bool {
@@ -245,28 +342,33 @@ impl TableState {
         amount: usize,
     ) -> Result<(), ErrorReply> {
         let share = &self.shares[class as usize];
-        let new_amount = amount + share.holders.get(&id).unwrap_or(&0);
-        if !share.holders.contains_key(&id) {
-            if self.check_new_holder(class, id).is_err() {
-                self.evict_stalled_upload(class, Instant::now());
-                self.check_new_holder(class, id)?;
+        let holder = match (share.holders.get(&id), self.connections.get(&id)) {
+            (Some(holder), _) if amount <= share.get_available_amount(id) => {
+                Holder { amount: holder.amount + amount, ..*holder }
             }
-        } else if amount > share.get_available_amount(id) {
-            return Err(share.build_refusal());
-        }
+            (None, Some(&Connection { client_id, .. })) => {
+                if self.check_new_holder(class).is_err() {
+                    self.evict_for_new_holder(class, client_id, Instant::now());
+                    self.check_new_holder(class)?;
+                }
+                Holder { client_id, amount }
+            }
+            _ => return Err(share.build_refusal()),
+        };
         loop {
             let share = &mut self.shares[class as usize];
             if share.used_amount + amount <= share.limit.amount {
-                share.used_amount += amount;
-                share.holders.insert(id, new_amount);
+                share.insert_holder(id, holder);
                 return Ok(());
             }
-            match share.holders.iter().max_by_key(|(_, held_amount)| **held_amount) {
-                Some((&largest_id, &held_amount))
-                    if held_amount > new_amount && share.may_evict() =>
-                {
-                    self.evict_holder(class, largest_id)
-                }
+            let largest = match share.find_larger_client(holder.client_id, amount, |it| it.amount) {
+                Some(other_id) => share.find_largest_holder(other_id),
+                None => share
+                    .find_largest_holder(holder.client_id)
+                    .filter(|(held_amount, _)| *held_amount > holder.amount),
+            };
+            match largest {
+                Some((_, largest_id)) if share.may_evict() => self.evict_holder(class, largest_id),
                 _ => return Err(share.build_refusal()),
             }
         }
@@ -274,7 +376,7 @@ impl TableState {
 
     /// Checks that `class` may use one more connection: a reserved one, or one that no class has
     /// reserved.
-    fn check_new_holder(&self, class: RequestClass, id: ConnectionId) -> Result<(), ErrorReply> {
+    fn check_new_holder(&self, class: RequestClass) -> Result<(), ErrorReply> {
         let limit = self.max_connection_count;
         let count_reserved =
             |share: &Share| limit * share.limit.reserved_connection_parts / CONNECTION_PART_COUNT;
@@ -288,7 +390,7 @@ impl TableState {
             || taken_count < limit
                 && used_count * CONNECTION_PART_COUNT
                     < limit * share.limit.shedding_connection_parts;
-        if !has_room || !self.connections.contains_key(&id) {
+        if !has_room {
             let message =
                 format!("requests of this kind use their part of the limit of {limit} connections");
             return Err(ErrorReply::new(ErrorCode::Overloaded, message));
@@ -310,19 +412,26 @@ impl TableState {
     fn evict_holder(&mut self, class: RequestClass, id: ConnectionId) {
         self.remove_connection(id);
         let share = &mut self.shares[class as usize];
-        let amount = share.holders.remove(&id).unwrap_or(0);
-        share.used_amount -= amount;
+        let amount = share.remove_holder(id).map_or(0, |holder| holder.amount);
         share.evicted_amount += amount;
     }
 
-    /// Evicts the holder whose body has stalled longest, if for [`MIN_IDLE_DURATION`] at `now`.
-    fn evict_stalled_upload(&mut self, class: RequestClass, now: Instant) {
+    /// Evicts the holder whose body has stalled longest, if for [`MIN_IDLE_DURATION`] at `now`, or else
+    /// one of a client with at least two connections more than `client_id`.
+    fn evict_for_new_holder(&mut self, class: RequestClass, client_id: ClientId, now: Instant) {
         let share = &mut self.shares[class as usize];
+        if !share.may_evict() {
+            return;
+        }
         if let Some(&(progressed_at, id)) = share.uploads.first()
             && now >= progressed_at + MIN_IDLE_DURATION
-            && share.may_evict()
         {
             share.uploads.pop_first();
+            self.evict_holder(class, id);
+        } else if let Some(other_id) =
+            share.find_larger_client(client_id, 1, |it| it.connection_count)
+            && let Some((_, id)) = share.find_largest_holder(other_id)
+        {
             self.evict_holder(class, id);
         }
     }
@@ -373,13 +482,12 @@ impl Drop for Lease {
         let (state, id) = (&mut *self.table.0.lock(), self.connection_id);
         let (share, amount) = (&mut state.shares[self.class as usize], *self.amount.get_mut());
         share.page_count -= usize::from(*self.has_page.get_mut());
-        let Some(held_amount) = share.holders.remove(&id) else {
+        let Some(holder) = share.remove_holder(id) else {
             share.evicted_amount -= amount;
             return;
         };
-        share.used_amount -= amount;
-        if held_amount > amount {
-            share.holders.insert(id, held_amount - amount);
+        if holder.amount > amount {
+            share.insert_holder(id, Holder { amount: holder.amount - amount, ..holder });
         }
         let Some(connection) = state.connections.get_mut(&id) else { return };
         if self.class == RequestClass::Refusal {

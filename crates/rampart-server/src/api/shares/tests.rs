@@ -20,7 +20,9 @@ fn create_table(max_connection_count: usize) -> Arc<ShareTable> {
 
 /// Returns a lease of a new connection, in a table with the default limits.
 pub(in crate::api) fn create_test_lease(class: RequestClass) -> Arc<Lease> {
-    DEFAULT_TABLE.acquire_lease(class, DEFAULT_TABLE.add_connection().0, 1).unwrap()
+    DEFAULT_TABLE
+        .acquire_lease(class, DEFAULT_TABLE.add_connection(Default::default()).0, 1)
+        .unwrap()
 }
 
 pub(in crate::api) fn create_default_table() -> Arc<ShareTable> {
@@ -34,7 +36,8 @@ fn is_closed(close_signal: &mut oneshot::Receiver<()>) -> bool {
 
 /// Opens connections with one lease each until `class` refuses.
 fn fill_connections(table: &Arc<ShareTable>, class: RequestClass) -> Vec<Arc<Lease>> {
-    let acquire_lease = || table.acquire_lease(class, table.add_connection().0, 1).ok();
+    let acquire_lease =
+        || table.acquire_lease(class, table.add_connection(Default::default()).0, 1).ok();
     std::iter::from_fn(acquire_lease).collect()
 }
 
@@ -42,7 +45,7 @@ fn fill_connections(table: &Arc<ShareTable>, class: RequestClass) -> Vec<Arc<Lea
 fn each_connection_gets_its_guarantee_whatever_earlier_ones_hold() {
     let (table, mut connections) = (create_table(1024), Vec::new());
     for connection_count in 1..=100 {
-        let (id, close_signal) = table.add_connection();
+        let (id, close_signal) = table.add_connection(Default::default());
         let leases: Vec<_> =
             std::iter::from_fn(|| table.acquire_lease(Write, id, 1).ok()).collect();
         let expected_amounts = SHARE_AMOUNT / (2 * connection_count)..=SHARE_AMOUNT / 2;
@@ -66,7 +69,7 @@ fn no_class_takes_the_connections_that_another_has_reserved() {
     let leases = [Stream, Write, LivePage, PointRead, History, Health]
         .map(|class| fill_connections(&table, class));
     assert_eq!(leases.each_ref().map(Vec::len), [44, 4, 4, 4, 4, 4]);
-    assert!(table.acquire_lease(Refusal, table.add_connection().0, 1).is_ok());
+    assert!(table.acquire_lease(Refusal, table.add_connection(Default::default()).0, 1).is_ok());
     drop(leases);
     assert_eq!(fill_connections(&table, History).len(), 32);
 }
@@ -74,7 +77,8 @@ fn no_class_takes_the_connections_that_another_has_reserved() {
 #[test]
 fn the_longest_idle_connection_is_closed_unless_it_is_new() {
     let (table, started_at) = (create_table(64), Instant::now());
-    let [mut busy, mut reused, mut refused] = [(); 3].map(|()| table.add_connection());
+    let [mut busy, mut reused, mut refused] =
+        [(); 3].map(|()| table.add_connection(Default::default()));
     let _leases = [(Write, busy.0), (Refusal, refused.0)]
         .map(|(class, id)| table.acquire_lease(class, id, 1).unwrap());
     drop(table.acquire_lease(Write, reused.0, 1).unwrap());
@@ -89,7 +93,7 @@ fn the_longest_idle_connection_is_closed_unless_it_is_new() {
 fn leases_of_closed_and_evicted_connections_stay_charged() {
     let table = create_table(1024);
     let acquire_and_close = |amount| {
-        let id = table.add_connection().0;
+        let id = table.add_connection(Default::default()).0;
         let lease = table.acquire_lease(Write, id, amount).ok();
         table.remove_connection(id);
         lease
@@ -107,7 +111,8 @@ fn leases_of_closed_and_evicted_connections_stay_charged() {
 fn each_reserved_connection_can_hold_a_submission_of_a_browser() {
     let table = create_default_table();
     let submit_event = |_| {
-        let lease = table.acquire_lease(Write, table.add_connection().0, 6000).unwrap();
+        let lease =
+            table.acquire_lease(Write, table.add_connection(Default::default()).0, 6000).unwrap();
         lease.reserve(2000).map(|()| lease)
     };
     let leases: Result<Vec<_>, _> = (0..16_384).map(submit_event).collect();
@@ -117,7 +122,7 @@ fn each_reserved_connection_can_hold_a_submission_of_a_browser() {
 #[test]
 fn requests_do_not_restart_the_idle_time_while_a_socket_is_needed() {
     let table = create_table(64);
-    let (id, mut close_signal) = table.add_connection();
+    let (id, mut close_signal) = table.add_connection(Default::default());
     let closable_at = Instant::now() + MIN_IDLE_DURATION;
     let mut wait = Box::pin(table.wait_for_socket(pending::<()>()));
     assert!((&mut wait).now_or_never().is_none() && table.is_socket_needed());
@@ -153,12 +158,47 @@ fn only_requests_that_have_started_a_page_count_as_readers() {
     assert_eq!(leases[2].get_page_count(), 1);
 }
 
-/// No rule can tell the connections of one client from those of many.
+/// Returns a lease of a new connection of `client_id`.
+fn acquire_for_client(
+    table: &Arc<ShareTable>,
+    class: RequestClass,
+    client_id: u32,
+) -> Option<Arc<Lease>> {
+    table.acquire_lease(class, table.add_connection(ClientId(client_id)).0, 1).ok()
+}
+
+#[test]
+fn a_second_client_gets_half_of_a_class_that_one_client_has_filled() {
+    for (table, class) in [(create_table(64), LivePage), (create_default_table(), Stream)] {
+        let leases = fill_connections(&table, class);
+        let other_leases: Vec<_> =
+            std::iter::from_fn(|| acquire_for_client(&table, class, 1)).collect();
+        assert_eq!(other_leases.len(), leases.len() / 2);
+        assert!(fill_connections(&table, class).is_empty());
+        drop((leases, other_leases));
+        assert!(table.0.lock().shares[class as usize].clients.is_empty());
+    }
+}
+
+#[test]
+fn many_connections_of_one_client_do_not_shrink_the_part_of_another() {
+    let table = create_table(4096);
+    let _leases = fill_connections(&table, Write);
+    assert!(acquire_for_client(&table, Write, 1).unwrap().reserve(SHARE_AMOUNT / 4 - 1).is_ok());
+}
+
+#[test]
+fn a_client_is_an_ipv4_address_or_an_ipv6_prefix() {
+    let get_id = |text: &str| ClientId::from_address(text.parse().unwrap());
+    assert!(get_id("::1") == get_id("::2") && get_id("::ffff:127.0.0.1") == get_id("127.0.0.1"));
+    assert!(get_id("::ffff:127.0.0.1") != get_id("::ffff:127.0.0.2"));
+}
+
 #[test]
 #[should_panic(expected = "known issue K17")]
-fn long_polls_of_one_client_leave_a_connection_of_their_class() {
+fn long_polls_from_many_addresses_leave_a_connection_of_their_class() {
     let table = create_table(64);
-    let _leases = fill_connections(&table, LivePage);
-    let result = table.acquire_lease(LivePage, table.add_connection().0, 1);
-    assert!(result.is_ok(), "known issue K17: complete requests that wait fill their class");
+    let _leases: Vec<_> = (1..).map_while(|id| acquire_for_client(&table, LivePage, id)).collect();
+    let lease = acquire_for_client(&table, LivePage, 0);
+    assert!(lease.is_some(), "known issue K17: each connection has its own address");
 }

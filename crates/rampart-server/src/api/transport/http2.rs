@@ -48,10 +48,14 @@ impl Http2Server {
         Self { connections, charges: StreamCharges::new(shares) }
     }
 
-    /// Returns a permit of `connections`. At the limit, it closes an idle connection for that.
-    async fn reserve_connection(&self, now: Instant) -> anyhow::Result<SemaphorePermit<'_>> {
+    /// Returns a permit of `connections`. At the limit, it tries to close another connection for `id`.
+    async fn reserve_connection(
+        &self,
+        id: ConnectionId,
+        now: Instant,
+    ) -> anyhow::Result<SemaphorePermit<'_>> {
         match self.connections.try_acquire() {
-            Err(_) if self.charges.close_idle_connection(now) => {
+            Err(_) if self.charges.replace_connection(id, now) => {
                 Ok(self.connections.acquire().await?)
             }
             result => Ok(result?),
@@ -66,9 +70,9 @@ impl Http2Server {
         socket: impl Socket,
         prefix: Bytes,
     ) -> anyhow::Result<()> {
-        let _permit = self.reserve_connection(Instant::now()).await?;
+        let _permit = self.reserve_connection(id, Instant::now()).await?;
         let monitor = SocketMonitor::new();
-        let socket = MonitoredSocket { socket, prefix, monitor: monitor.clone() };
+        let socket = MonitoredSocket::new(socket, prefix, monitor.clone());
         let executor = Http2Executor::new(self.charges.clone(), id);
         let mut connection = Builder::new(executor.clone())
             .max_concurrent_streams(MAX_STREAM_COUNT)
@@ -202,15 +206,15 @@ impl Body for Leased<ReplyBody> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::shares::{RequestClass, create_default_table};
+    use crate::api::shares::{ClientId, RequestClass, create_default_table};
 
     /// Opens the most connections, with a request on each if `has_requests`. Returns whether a
-    /// further connection is served one minute later.
-    async fn try_open_beyond_limit(has_requests: bool) -> bool {
+    /// further connection of `client_id` is served one minute later.
+    async fn try_open_beyond_limit(has_requests: bool, client_id: ClientId) -> bool {
         let shares = create_default_table();
         let server = Http2Server::new(shares.clone());
         let open_connection = |_| {
-            let (id, close_signal) = shares.add_connection();
+            let (id, close_signal) = shares.add_connection(Default::default());
             let lease = has_requests.then(|| shares.acquire_lease(RequestClass::LivePage, id, 1));
             let executor = Http2Executor::new(server.charges.clone(), id);
             let resources = (server.connections.try_acquire().unwrap(), executor, lease);
@@ -218,23 +222,21 @@ mod tests {
         };
         let mut connections =
             futures::future::join_all((0..MAX_CONNECTION_COUNT).map(open_connection));
+        let (id, _) = shares.add_connection(client_id);
         tokio::select! {
-            result = server.reserve_connection(Instant::now() + Duration::from_secs(60)) => result.is_ok(),
+            result = server.reserve_connection(id, Instant::now() + Duration::from_secs(60)) => result.is_ok(),
             _ = &mut connections => unreachable!("only one connection is closed"),
         }
     }
 
     #[tokio::test]
     async fn a_new_connection_replaces_an_idle_one() {
-        assert!(try_open_beyond_limit(false).await);
+        assert!(try_open_beyond_limit(false, ClientId::default()).await);
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue K16")]
     async fn long_polls_leave_a_connection_for_another_client() {
-        assert!(
-            try_open_beyond_limit(true).await,
-            "known issue K16: all connections have requests"
-        );
+        assert!(try_open_beyond_limit(true, ClientId(1)).await);
+        assert!(!try_open_beyond_limit(true, ClientId::default()).await);
     }
 }

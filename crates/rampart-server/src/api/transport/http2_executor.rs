@@ -33,9 +33,13 @@ impl StreamCharges {
         Arc::new(Self { shares, state: Mutex::default() })
     }
 
-    /// Closes the longest idle HTTP/2 connection, and returns whether there was one.
-    pub fn close_idle_connection(&self, now: Instant) -> bool {
-        self.shares.close_idle_connection_among(self.state.lock().counts.keys().copied(), now)
+    /// Closes the longest idle HTTP/2 connection, or else one of a client that has more than the
+    /// client of `new_id`. Returns whether there was one.
+    pub fn replace_connection(&self, new_id: ConnectionId, now: Instant) -> bool {
+        let state = self.state.lock();
+        let ids = state.counts.keys().copied();
+        self.shares.close_idle_connection_among(ids.clone(), now)
+            || self.shares.close_excess_connection_among(ids, new_id)
     }
 
     /// Charges `id` for one stream. Beyond the limit it closes the connection with the highest
@@ -155,7 +159,7 @@ mod tests {
         let shares = create_default_table();
         let charges = StreamCharges::new(shares.clone());
         let [(large_id, large_signal), (small_id, small_signal)] =
-            [(); 2].map(|()| shares.add_connection());
+            [(); 2].map(|()| shares.add_connection(Default::default()));
         let [large, small] = [large_id, small_id].map(|id| Http2Executor::new(charges.clone(), id));
         assert!((0..SHARED_STREAM_COUNT).all(|_| large.0.lock().try_add_stream()));
         assert!((0..100).all(|_| small.0.lock().try_add_stream()));

@@ -1,6 +1,6 @@
 //! The socket of an HTTP/2 connection, which limits what `h2` can read and buffer.
 
-use super::Socket;
+use super::{Socket, http2_header_timer::HeaderTimer};
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use std::io::{self, IoSlice};
@@ -41,10 +41,19 @@ impl SocketMonitor {
 /// A socket that records its progress. It reads nothing while writes are blocked,
 /// so a client that does not read cannot make replies accumulate.
 pub(super) struct MonitoredSocket<S> {
-    pub socket: S,
+    socket: S,
     /// The bytes that were read to select the HTTP version.
-    pub prefix: Bytes,
-    pub monitor: Arc<SocketMonitor>,
+    prefix: Bytes,
+    monitor: Arc<SocketMonitor>,
+    header_timer: HeaderTimer,
+}
+
+impl<S> MonitoredSocket<S> {
+    pub fn new(socket: S, prefix: Bytes, monitor: Arc<SocketMonitor>) -> Self {
+        let mut header_timer = HeaderTimer::new();
+        header_timer.observe_input(&prefix);
+        Self { socket, prefix, monitor, header_timer }
+    }
 }
 
 impl<S: Socket> AsyncRead for MonitoredSocket<S> {
@@ -64,7 +73,12 @@ impl<S: Socket> AsyncRead for MonitoredSocket<S> {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        std::task::ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        let result = Pin::new(&mut self.socket).poll_read(context, buffer);
+        if result.is_pending() && self.header_timer.has_expired(context) {
+            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        }
+        std::task::ready!(result)?;
+        self.header_timer.observe_input(&buffer.filled()[old_length..]);
         self.monitor.set_read_budget(budget.saturating_sub(buffer.filled().len() - old_length));
         *self.monitor.active_at.lock() = Instant::now();
         Poll::Ready(Ok(()))
@@ -119,7 +133,7 @@ mod tests {
         client.write_all(&[0; 100]).await.unwrap();
         socket.readable().await.unwrap();
         socket.writable().await.unwrap();
-        let mut socket = MonitoredSocket { socket, prefix: Bytes::new(), monitor: monitor.clone() };
+        let mut socket = MonitoredSocket::new(socket, Bytes::new(), monitor.clone());
         tokio::time::pause();
         let mut silence = Box::pin(monitor.wait_for_silence(TIMEOUT));
         assert!((&mut silence).now_or_never().is_none());

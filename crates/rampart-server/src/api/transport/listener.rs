@@ -2,9 +2,10 @@
 
 use super::http1_reader::Http1Reader;
 use super::http2::Http2Server;
-use super::{HEADER_TIMEOUT, Socket, http1, stream_threads};
-use crate::api::{Api, shares::ConnectionId};
+use super::{HEADER_TIMEOUT, HTTP2_PREFACE, Socket, http1, stream_threads};
+use crate::api::{Api, shares::ClientId, shares::ConnectionId};
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -18,7 +19,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The limit on a socket's unsent bytes in the kernel, whose TCP memory the peer links need too.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 << 10;
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// The sockets on which clients connect.
 pub struct ApiListeners {
@@ -33,7 +33,7 @@ struct HttpServer {
     stream_runtime: Handle,
 }
 
-/// Serves each connection in a task of its own. Client addresses are discarded here.
+/// Serves each connection in a task of its own. Only a [`ClientId`] remains of its address.
 pub(in crate::api) async fn accept_connections(
     listeners: ApiListeners,
     api: &Arc<Api>,
@@ -45,12 +45,20 @@ pub(in crate::api) async fn accept_connections(
     let accept_tcp = async {
         loop {
             let result = listeners.tcp.accept().await;
-            server.start_connection(result.map(|(socket, _)| configure_tcp(socket))).await;
+            server
+                .start_connection(
+                    result.map(|(socket, address)| (configure_tcp(socket), address.ip())),
+                )
+                .await;
         }
     };
     let accept_unix = async {
         while let Some(listener) = &listeners.unix {
-            server.start_connection(listener.accept().await.map(|(socket, _)| socket)).await;
+            // A local proxy uses both listeners.
+            let result = listener.accept().await;
+            server
+                .start_connection(result.map(|(socket, _)| (socket, Ipv4Addr::LOCALHOST.into())))
+                .await;
         }
     };
     tokio::join!(accept_tcp, accept_unix);
@@ -65,16 +73,16 @@ fn configure_tcp(socket: TcpStream) -> TcpStream {
 }
 
 impl HttpServer {
-    async fn start_connection(self: &Arc<Self>, result: io::Result<impl Socket>) {
-        let socket = match result {
-            Ok(socket) => socket,
+    async fn start_connection(self: &Arc<Self>, result: io::Result<(impl Socket, IpAddr)>) {
+        let (socket, client_id) = match result {
+            Ok((socket, address)) => (socket, ClientId::from_address(address)),
             Err(error) => {
                 tracing::debug!(%error, "cannot accept an API connection");
                 return sleep(ACCEPT_RETRY_DELAY).await;
             }
         };
         let permit = self.reserve_socket().await;
-        let (id, close_signal) = self.api.shares.add_connection();
+        let (id, close_signal) = self.api.shares.add_connection(client_id);
         let (server, has_stream) = (self.clone(), Arc::new(AtomicBool::new(false)));
         let stream_flag = has_stream.clone();
         let connection = async move {

@@ -4,6 +4,7 @@ mod http1;
 mod http1_reader;
 mod http2;
 mod http2_executor;
+mod http2_header_timer;
 mod http2_socket;
 mod listener;
 mod stream_threads;
@@ -25,6 +26,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(90);
 /// The size limit of a request's headers, and of the unsent data of one reply over HTTP/2.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// A connected TCP or Unix socket.
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {
