@@ -6,7 +6,8 @@
 
 **Cause.** A duplicate does not count toward its account, because the meter cannot tell whether the account or a Byzantine server repeated it.
 
-**Fix.** None. If duplicates counted, one Byzantine server could close any account's quota.
+**Fix.** None. If duplicates counted, one Byzantine server could close any account's quota. An event does not sign its recipient, and a liar can
+submit a copy to every honest server, so even copies from `n` honest authors prove nothing about the account. Each server still admits at most one quota.
 
 **Tests.** `copies_of_an_event_that_all_servers_admit_count_toward_the_quota_of_its_account` is expected to fail. It tests the quotas alone; the case
 was not run on processes.

@@ -1,4 +1,4 @@
-# history/02: a restart renewed every account's burst (open)
+# history/02: a restart renewed every account's burst (partly open)
 
 **Found by** an independent check of clients' histories, by a model.
 
@@ -10,8 +10,13 @@
 burst of local admissions, and its excess is no longer capped at 256 MiB. A process assumes at its start that the young accounts' burst is used up.
 
 **Failed and undone.** Assuming the same of every account made the case hold, but refused unused accounts for 262 s after each restart (fix-api-02), which is worse.
-The next thing to try is to store the accounts that have a debt.
+
+**Fix.** `data/account-debts` holds the debts from 64 KiB on, with a position and the time since boot. A start loads them and counts the later entries of its
+own log, so a crash loses none. That costs one thread, and an unsynced write every 5 s.
+
+**Open.** Entries that were saved while the server was down do not count. They have no time, and after a reboot the downtime is unknown, so counting them could refuse honest accounts.
 
 **Rejected.** Reading the log's tail: entries have no time, and 262 s are 1.8 GB at the peak.
 
-**Tests.** `entries_of_a_catch_up_count_with_the_refill_of_the_absence`; expected to fail: `a_restart_renews_no_burst`.
+**Tests.** `entries_of_a_catch_up_count_with_the_refill_of_the_absence`; `a_crash_renews_no_burst`.
+Expected to fail: `a_burst_during_the_downtime_of_a_server_is_not_renewed`.

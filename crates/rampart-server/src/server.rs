@@ -120,7 +120,7 @@ async fn serve_until_signal(
     let (drivers, threads) =
         start_threads(&handle, &secrets, storage, stamp.is_copy, peer_listener, extensions)?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listeners, handle.clone(), api_descriptor_count, stream_runtime) => {
+        result = crate::api::serve(api_listeners, handle.clone(), home.get_data_directory(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
         }
         _ = join4(

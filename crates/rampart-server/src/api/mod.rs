@@ -69,6 +69,7 @@ struct Api {
 pub async fn serve(
     listeners: ApiListeners,
     handle: ServerHandle,
+    data_directory: std::path::PathBuf,
     descriptor_count: usize,
     stream_runtime: tokio::runtime::Handle,
 ) -> std::io::Result<()> {
@@ -93,11 +94,17 @@ pub async fn serve(
         limits,
         handle,
     });
+    let debt_file_pool = WorkerPool::new("api-debts", Priority::Normal, 1)?;
     tokio::join!(
         transport::accept_connections(listeners, &api, stream_runtime),
         submission_queue::admit_submissions(&api, submission_receiver),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()),
-        quotas::measure_log(&api, api.handle.subscribe_blocks()),
+        quotas::measure_log(
+            &api,
+            api.handle.subscribe_blocks(),
+            debt_file_pool,
+            data_directory.into()
+        ),
     );
     Ok(())
 }

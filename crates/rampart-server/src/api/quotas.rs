@@ -3,6 +3,7 @@
 //! Servers exchange nothing for this: each one measures in its commits what all have admitted. A quota
 //! closes once the log shows more than its rate, and stays closed until the excess is made up.
 
+mod debt_file;
 mod meter;
 
 pub(super) use meter::measure_log;
@@ -111,6 +112,10 @@ fn get_burst_bytes(bucket: &TokenBucket, min_burst_bytes: usize) -> usize {
 
 fn get_balance(bucket: &TokenBucket, min_burst_bytes: usize, now: Timestamp) -> usize {
     bucket.get_balance(get_burst_bytes(bucket, min_burst_bytes), now)
+}
+
+fn get_debt(bucket: &TokenBucket, now: Timestamp) -> usize {
+    usize::MAX - bucket.get_balance(usize::MAX, now)
 }
 
 /// Spends `byte_count` tokens, but only up to a debt of `max_debt_bytes`.
@@ -267,12 +272,11 @@ impl Quotas {
         ordered_at: Timestamp,
         now: Timestamp,
     ) {
-        let get_debt = |bucket: &TokenBucket| usize::MAX - bucket.get_balance(usize::MAX, now);
         let AccountQuota { quota, sustained } = self.get_account_quota(event, now);
         // Only the account's own signatures cause this excess, so it needs no limit.
         quota.logged.spend(byte_count, ordered_at);
         // What other servers have admitted also shortens the burst of this one.
-        let logged_debt = get_debt(&quota.logged);
+        let logged_debt = get_debt(&quota.logged, now);
         spend_up_to(&mut quota.admitted, logged_debt, logged_debt, now);
         if age == AccountAge::Aged {
             spend_up_to(sustained, byte_count, 2 * MIN_BURST_BYTES, ordered_at);

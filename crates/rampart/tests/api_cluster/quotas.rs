@@ -114,3 +114,18 @@ fn young_accounts_leave_half_of_the_queue_to_aged_ones() {
     });
     assert_eq!(statuses, [202, 202, 202, 429, 202, 202, 202, 429]);
 }
+
+#[test]
+fn a_crash_renews_no_burst() {
+    let mut cluster = start_cluster();
+    let count_saved = |cluster: &TestCluster, account_index| {
+        let sign_post = || sign_event(cluster, account_index, EventKind::Post, MAX_BODY_BYTES);
+        (0..200).take_while(|_| cluster.post_event(0, &sign_post(), 60_000).status == 200).count()
+    };
+    assert!(count_saved(&cluster, 0) > 35);
+    cluster.restart(0);
+    cluster.wait_until_current(&[0]);
+    // The margin covers the error of the samples, and the refill.
+    assert!(count_saved(&cluster, 0) < 35);
+    assert!(count_saved(&cluster, 1) > 35);
+}

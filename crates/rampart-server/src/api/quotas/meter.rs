@@ -4,24 +4,31 @@
 //! account only once, because a Byzantine server can order any event again. A duplicate of a saved
 //! event counts toward no quota, because an honest retry causes one.
 
-use super::{AccountAge, Quotas};
+use super::{AccountAge, Quotas, debt_file::AccountDebts};
 use crate::api::Api;
 use crate::handle::OrderedBatches;
-use crate::{ServerHandle, read_clock};
+use crate::{ServerHandle, pool::WorkerPool, read_clock};
 use foldhash::fast::RandomState;
 use parking_lot::Mutex;
 use rampart_core::Timestamp;
 use rampart_core::ledger::CertifiedBlock;
 use rampart_types::api::ServerState;
-use rampart_types::{CommitIndex, Day, Entry, EntryContent, Event, EventId, MAX_EVENT_BYTES};
+use rampart_types::{
+    CommitIndex, Day, Entry, EntryContent, Event, EventId, MAX_EVENT_BYTES, Position,
+};
 use std::collections::HashSet;
-use std::{hash::BuildHasher, sync::Arc};
+use std::{hash::BuildHasher, io::ErrorKind, path::Path, sync::Arc, time::Duration};
 use tokio::sync::broadcast::{self, error::RecvError, error::TryRecvError};
 
 /// The mean distance between the sampled bytes of the log. A sample costs an account lookup.
 const SAMPLE_INTERVAL_BYTES: usize = 16 << 10;
 /// The sampled events without a position that are remembered. They stand for 1 GiB or more.
 const MAX_DROPPED_ID_COUNT: usize = 1 << 16;
+/// The shortest time between two writes of the accounts' debts.
+const DEBT_WRITE_INTERVAL: Duration = Duration::from_secs(5);
+/// A start counts the entries after the stored debts in this many reads of 1 MiB at most, which cover
+/// that interval at the peak load.
+const MAX_RECOUNT_READ_COUNT: usize = 64;
 
 /// Selects bytes of the log at random distances, which no client can predict.
 #[derive(Default)]
@@ -95,7 +102,7 @@ impl Sample {
         if self.account_bytes > 0 {
             quotas.count_for_account((&self.event, age), self.account_bytes, ordered_at, now);
         }
-        if age == AccountAge::Young {
+        if age == AccountAge::Young && self.young_bytes > 0 {
             quotas.count_for_young(&self.event, self.young_bytes, ordered_at);
         }
     }
@@ -148,11 +155,18 @@ fn get_event(entry: &Entry) -> Option<&Event> {
 pub(in crate::api) async fn measure_log(
     api: &Api,
     mut blocks: broadcast::Receiver<Arc<CertifiedBlock>>,
+    file_pool: Arc<WorkerPool>,
+    data_directory: Arc<Path>,
 ) {
     let (handle, mut sampler) = (&api.handle, LogSampler::default());
     let (receiver, served_index) = (handle.subscribe_commits(), CommitIndex::default());
     let mut commit_reader = CommitReader { receiver, next_commit: None, served_index };
     let (mut current_at, mut has_missed_block) = (None, false);
+    let mut counted_position = handle.get_label().committed_position;
+    let (job_handle, quotas, directory) =
+        (handle.clone(), api.quotas.clone(), data_directory.clone());
+    file_pool.spawn_job(move || restore_debts(&job_handle, &quotas, &directory, counted_position));
+    let mut next_write_at = Timestamp::ZERO;
     loop {
         if current_at.is_none() {
             let reader = handle.get_log_reader();
@@ -173,8 +187,18 @@ pub(in crate::api) async fn measure_log(
         if std::mem::take(&mut has_missed_block) {
             commits.clear();
         }
+        let position = std::mem::replace(&mut counted_position, checkpoint.log_size);
+        let mut write_job = None;
         if handle.get_label().state == ServerState::Current {
-            current_at = Some(read_clock());
+            let now = *current_at.insert(read_clock());
+            if now >= next_write_at
+                && position < counted_position
+                && file_pool.get_queue_length() == 0
+            {
+                next_write_at = now + DEBT_WRITE_INTERVAL;
+                let (quotas, directory) = (api.quotas.clone(), data_directory.clone());
+                write_job = Some(move || store_debts(&quotas, &directory, counted_position));
+            }
         }
         // A server that catches up serves entries faster than they were admitted. They count from
         // the last time at which it was current, so all the refill since then is credited.
@@ -188,11 +212,56 @@ pub(in crate::api) async fn measure_log(
             .filter_map(|(event, has_position)| sampler.draw_sample(event, has_position))
             .filter(|sample| !api.quotas.lock().is_exempt(&sample.event))
             .collect();
-        if !samples.is_empty() {
+        if !samples.is_empty() || write_job.is_some() {
             let (job_handle, quotas, day) = (handle.clone(), api.quotas.clone(), checkpoint.day);
-            let count = move || count_samples(&job_handle, &quotas, &samples, day, ordered_at);
-            handle.0.workers.spawn_job(count);
+            let file_pool = file_pool.clone();
+            handle.0.workers.spawn_job(move || {
+                count_samples(&job_handle, &quotas, &samples, day, ordered_at);
+                write_job.into_iter().for_each(|job| file_pool.spawn_job(job));
+            });
         }
+    }
+}
+
+fn store_debts(quotas: &Mutex<Quotas>, directory: &Path, position: Position) {
+    let debts = AccountDebts::from_quotas(&quotas.lock(), position, read_clock());
+    if let Err(error) = debts.write_file(directory) {
+        tracing::debug!(%error, "cannot write account-debts");
+    }
+}
+
+/// Adds the stored debts to `quotas`, and counts the later entries up to `log_size`.
+fn restore_debts(
+    handle: &ServerHandle,
+    quotas: &Mutex<Quotas>,
+    directory: &Path,
+    log_size: Position,
+) {
+    let debts = match AccountDebts::read_file(directory, read_clock()) {
+        Ok(debts) => debts,
+        Err(error) if error.kind() == ErrorKind::NotFound => return,
+        Err(error) => {
+            return tracing::warn!(%error, "cannot read account-debts; all bursts are renewed");
+        }
+    };
+    debts.add_to_quotas(&mut quotas.lock());
+    let (mut position, mut sampler) = (debts.position, LogSampler::default());
+    for _ in 0..MAX_RECOUNT_READ_COUNT {
+        if position >= log_size {
+            return;
+        }
+        let Ok(entries) = handle.get_log_reader().read_entries(position + 1..=log_size, 1 << 20)
+        else {
+            return;
+        };
+        position = entries.last().map_or(log_size, |entry| entry.position);
+        let samples: Vec<_> = (entries.iter().filter_map(get_event))
+            .filter_map(|event| sampler.draw_sample(event, true))
+            .filter(|sample| !quotas.lock().is_exempt(&sample.event))
+            // `Quotas::assume_used` covers the young accounts.
+            .map(|sample| Sample { young_bytes: 0, ..sample })
+            .collect();
+        count_samples(handle, quotas, &samples, handle.get_label().day, debts.captured_at);
     }
 }
 

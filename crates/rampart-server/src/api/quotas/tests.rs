@@ -1,5 +1,6 @@
 //! The quotas of 400 servers with a common log, in simulated time.
 
+use super::debt_file::AccountDebts;
 use super::meter::{LogSampler, list_dropped_events};
 use super::{AccountAge::*, *};
 use rampart_types::{EventHeader, EventKind, FederationId, Nonce, Position, Signature};
@@ -215,13 +216,6 @@ fn an_unused_account_has_its_burst_after_a_restart() {
     assert_eq!(count_admitted_after_restart(), 63);
 }
 
-/// A new process cannot tell an exhausted account from an unused one.
-#[test]
-#[should_panic(expected = "known issue history/02")]
-fn a_restart_renews_no_burst() {
-    assert!(count_admitted_after_restart() <= 1, "known issue history/02: the burst is renewed");
-}
-
 #[test]
 fn entries_of_a_catch_up_count_with_the_refill_of_the_absence() {
     for (absence_seconds, expected_count) in [(6, 1), (300, 63)] {
@@ -294,15 +288,26 @@ fn copies_of_an_event_that_all_servers_admit_count_toward_the_quota_of_its_accou
 }
 
 #[test]
-#[should_panic(expected = "known issue api/16")]
 fn a_restart_keeps_the_excess_of_an_account() {
-    const LOGGED_BYTES: usize = 32 << 20;
-    let event = build_event_of_new_key(16 << 10);
-    let [mut running, mut restarted] = [(); 2].map(|()| Quotas::new(&Config::default(), 4));
-    running.count_for_account((&event, Aged), LOGGED_BYTES, Timestamp::ZERO, Timestamp::ZERO);
-    restarted.assume_used(LOGGED_BYTES, Timestamp::ZERO);
-    let now = Duration::from_secs(300);
-    assert_eq!(count_admitted(&mut running, &event, now), 0);
-    let admitted_count = count_admitted(&mut restarted, &event, now);
-    assert!(admitted_count == 0, "known issue api/16: {admitted_count} events were admitted");
+    let (event, directory) = (build_event_of_new_key(16 << 10), tempfile::tempdir().unwrap());
+    let (mut running, now) = (Quotas::new(&Config::default(), 4), Duration::from_secs(1000));
+    running.count_for_account((&event, Aged), 32 << 20, now, now);
+    AccountDebts::from_quotas(&running, Position(1), now).write_file(directory.path()).unwrap();
+    // The first time follows a reboot.
+    for (seconds, expected_count) in [(300, 0), (1300, 0), (10_000, 63)] {
+        let (mut restarted, now) =
+            (Quotas::new(&Config::default(), 4), Duration::from_secs(seconds));
+        AccountDebts::read_file(directory.path(), now).unwrap().add_to_quotas(&mut restarted);
+        assert_eq!(count_admitted(&mut restarted, &event, now), expected_count);
+        assert_eq!(count_admitted(&mut restarted, &build_event_of_new_key(16 << 10), now), 63);
+    }
+    std::fs::write(directory.path().join("account-debts"), [0; 52]).unwrap();
+    assert!(AccountDebts::read_file(directory.path(), now).is_err());
+}
+
+/// A process counts no entry that it downloads before it is first `current`.
+#[test]
+#[should_panic(expected = "known issue history/02")]
+fn a_burst_during_the_downtime_of_a_server_is_not_renewed() {
+    assert!(count_admitted_after_restart() <= 1, "known issue history/02: the burst is renewed");
 }

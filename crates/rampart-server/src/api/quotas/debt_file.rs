@@ -1,0 +1,72 @@
+//! Keeps the debts of single accounts across a restart, in `data/account-debts`.
+
+use super::{Quotas, get_debt};
+use rampart_core::Timestamp;
+use rampart_storage::atomic_file::create_no_follow_options;
+use rampart_types::{AccountKey, Position};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::Path;
+
+const FILE_NAME: &str = "account-debts";
+const TEMPORARY_FILE_NAME: &str = "account-debts.new";
+const CHECKSUM_CONTEXT: &str = "rampart/account_debts/v1";
+/// Smaller debts are not stored, so the file omits the accounts with only a few samples.
+const MIN_DEBT_BYTES: usize = 64 << 10;
+
+/// The debts after the entries up to `position`.
+pub(super) struct AccountDebts {
+    pub position: Position,
+    pub captured_at: Timestamp,
+    /// Each account's debts in `admitted`, `logged` and `sustained`.
+    accounts: Vec<(AccountKey, [usize; 3])>,
+}
+
+impl AccountDebts {
+    pub fn from_quotas(quotas: &Quotas, position: Position, now: Timestamp) -> Self {
+        let accounts = (quotas.accounts.iter())
+            .map(|(key, it)| (*key, [it.quota.admitted, it.quota.logged, it.sustained]))
+            .map(|(key, buckets)| (key, buckets.map(|bucket| get_debt(&bucket, now))))
+            .filter(|(_, debts)| debts.iter().any(|debt| *debt >= MIN_DEBT_BYTES))
+            .collect();
+        Self { position, captured_at: now, accounts }
+    }
+
+    pub fn add_to_quotas(&self, quotas: &mut Quotas) {
+        for (key, debts) in &self.accounts {
+            let account = quotas.accounts.entry(*key).or_insert(quotas.unused_account_quota);
+            let buckets =
+                [&mut account.quota.admitted, &mut account.quota.logged, &mut account.sustained];
+            std::iter::zip(buckets, debts).for_each(|(it, debt)| it.spend(*debt, self.captured_at));
+        }
+    }
+
+    /// Replaces the file without an fsync, because its loss only renews the bursts.
+    pub fn write_file(&self, directory: &Path) -> io::Result<()> {
+        let fields = (self.position, self.captured_at.as_millis() as u64, &self.accounts);
+        let mut bytes = borsh::to_vec(&fields)?;
+        bytes.extend(blake3::derive_key(CHECKSUM_CONTEXT, &bytes));
+        let path = directory.join(TEMPORARY_FILE_NAME);
+        create_no_follow_options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .open(&path)?
+            .write_all(&bytes)?;
+        std::fs::rename(path, directory.join(FILE_NAME))
+    }
+
+    /// The clock starts at each boot, so after a reboot only a part of the downtime refills the buckets.
+    pub fn read_file(directory: &Path, now: Timestamp) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        create_no_follow_options()
+            .read(true)
+            .open(directory.join(FILE_NAME))?
+            .read_to_end(&mut bytes)?;
+        let (fields, _) = (bytes.split_last_chunk())
+            .filter(|(fields, checksum)| blake3::derive_key(CHECKSUM_CONTEXT, fields) == **checksum)
+            .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "the checksum does not match"))?;
+        let (position, captured_at_ms, accounts) = borsh::from_slice(fields)?;
+        let captured_at = Some(Timestamp::from_millis(captured_at_ms)).filter(|time| *time <= now);
+        Ok(Self { position, captured_at: captured_at.unwrap_or_default(), accounts })
+    }
+}
