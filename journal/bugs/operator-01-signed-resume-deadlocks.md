@@ -16,7 +16,7 @@ the previous release has left in this deadlock.
 `random_orders::`, which draws steps of up to four attempts, crashes, two lost disks and corrupt entries. CI runs 16 seeds, and 400 have passed. Copies of both cases hold. Case 01 needed `--discard-after` for its first plan,
 which K2's fix refuses. Case 01b no longer requires a refusal of a short log, because the download now succeeds. Signatures by the previous release, then `follow`, completed with every receipt.
 
-**Changed test.** `operators_upgrade_long_waves_and_an_absent_server_joins` let signers join without `finish`, which the procedure never offered: its step 5 is for every operator. The table of causes of 0.2.0 did tell such a server to wait for the download, and now names `finish`. They now serve the old log, and then finish.
-`split_attempts::finish_keeps_*` still check that three servers download an epoch's first block from the only one that has it.
+**Changed test.** `operators_upgrade_long_waves_and_an_absent_server_joins` let signers join without `finish`, which the procedure never offered: its step 5 is for every operator. The table of causes of 0.2.0 did tell such a server to wait for the download, and now names `finish`. They now serve the old log, and then finish without storing the epoch's first block.
+As before, the four running servers must download that block from the only one that has it, and become `current` without a restart.
 
 **Cost.** `epoch.json` has version 2, and the resume's files too. Both versions are read. The previous release refuses version 2, as it must: it would sign.

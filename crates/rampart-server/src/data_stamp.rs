@@ -8,7 +8,7 @@ use crate::{Home, ServerHandle, generate_seed};
 use anyhow::Context as _;
 use rampart_core::consensus::Admission;
 use rampart_storage::atomic_file::create_no_follow_options;
-use rampart_types::Digest;
+use rampart_types::{Digest, Epoch};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -29,6 +29,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct Stamp {
     #[serde(skip_serializing_if = "Option::is_none")]
     data_id: Option<Digest>,
+    /// Beside `data_id`, the last epoch that the directory has entered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    entered_epoch: Option<Epoch>,
     generation: u64,
     /// Whether the home had a stamp. If it has lost that, `data/` may be a snapshot of any age.
     #[serde(default)]
@@ -95,13 +98,36 @@ impl DataStamp {
         if let Some(id) = self.read_original_id() {
             return Ok(id);
         }
-        let (id, path) = (Digest(generate_seed()?), self.get_id_path());
-        write_stamp(
-            &path,
-            Stamp { data_id: Some(id), generation: self.generation, ..Stamp::default() },
-        )
-        .with_context(|| format!("cannot write {}", path.display()))?;
+        let id = Digest(generate_seed()?);
+        self.write_id_stamp(Stamp {
+            data_id: Some(id),
+            generation: self.generation,
+            ..Stamp::default()
+        })?;
         Ok(id)
+    }
+
+    /// Returns the last epoch that `data/` has entered under its ID.
+    pub fn read_entered_epoch(&self) -> Epoch {
+        self.read_id_stamp().and_then(|(stamp, _)| stamp.entered_epoch).unwrap_or_default()
+    }
+
+    /// Durably records that the server may sign in `epoch`. The record shares a file with the ID,
+    /// so that no loss keeps the ID without it.
+    pub fn write_entered_epoch(&self, epoch: Epoch) -> anyhow::Result<()> {
+        match self.read_id_stamp() {
+            Some((stamp, FileOrigin::Original))
+                if stamp.entered_epoch.unwrap_or_default() < epoch =>
+            {
+                self.write_id_stamp(Stamp { entered_epoch: Some(epoch), ..stamp })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn write_id_stamp(&self, stamp: Stamp) -> anyhow::Result<()> {
+        let path = self.get_id_path();
+        write_stamp(&path, stamp).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn read_id_stamp(&self) -> Option<(Stamp, FileOrigin)> {

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::consensus::DagExcerpt;
 use rampart_storage::atomic_file::replace_file;
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, FederationId,
+    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, FederationId, Position,
     ServerIndex, SignatureShare, encode,
 };
 use std::{
@@ -59,7 +59,15 @@ pub(super) struct Plan {
     pub checkpoint: Checkpoint,
     pub excerpts: Vec<DagExcerpt>,
     #[borsh(deserialize_with = "read_appended_field")]
+    pub lineage: PlanLineage,
+}
+
+/// What a planned log continues. No signature covers it.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct PlanLineage {
     pub sources: Vec<PlanSource>,
+    /// For each earlier epoch, the size up to which the planned log has that epoch's entries.
+    pub epoch_ends: Vec<(Epoch, Position)>,
 }
 
 /// A data directory that existed when a plan was computed.
@@ -72,7 +80,17 @@ pub(super) struct PlanSource {
 
 impl Plan {
     pub fn find_source(&self, data_id: Option<Digest>) -> Option<&PlanSource> {
-        self.sources.iter().find(|source| Some(source.data_id) == data_id)
+        self.lineage.sources.iter().find(|source| Some(source.data_id) == data_id)
+    }
+
+    /// Returns whether the planned log extends the certified `checkpoint`, unless its epoch has forked.
+    pub fn continues_checkpoint(&self, checkpoint: Checkpoint) -> bool {
+        if checkpoint.log_size >= self.checkpoint.log_size {
+            return checkpoint.log_root == self.checkpoint.log_root;
+        }
+        self.lineage.epoch_ends.iter().any(|(epoch, log_size)| {
+            *epoch == checkpoint.commit_index.get_epoch() && checkpoint.log_size <= *log_size
+        })
     }
 }
 

@@ -118,7 +118,8 @@ impl<'a> Objections<'a> {
         } else {
             self.add(format!(
                 "servers {lost:?} have lost their disks and make a quorum with the absent servers \
-                 {absent:?}, so only those may have later certified entries; wait for their exports"
+                 {absent:?}, so only those may have later certified entries; wait until they have \
+                 exported and signed"
             ));
         }
     }

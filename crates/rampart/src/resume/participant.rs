@@ -1,6 +1,6 @@
 //! The stopped server of one operator in a resume.
 
-use super::files::{Plan, PlanSource, read_file, write_file};
+use super::files::{Plan, PlanLineage, PlanSource, read_file, write_file};
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::Context;
 use rampart_core::consensus::{CommitReplay, DagExcerpt};
@@ -125,7 +125,13 @@ impl Participant {
 
     /// Returns whether this server may have signed commits that `own` lacks.
     pub fn has_lost_disk(&self, own: &OwnReplay) -> bool {
-        self.is_recovering() || self.stamp.is_copy || own.detached_round.is_some()
+        let (signing_floor, is_recovering) = self.wal_contents.get_signing_state();
+        // A recovered server lacks what it signed before, until its log has passed those rounds.
+        let gc_round = self.get_head().map(|head| head.gc_round).unwrap_or_default();
+        is_recovering
+            || gc_round < signing_floor
+            || self.stamp.is_copy
+            || own.detached_round.is_some()
     }
 
     /// Returns whether the write-ahead log is known to be empty, stale or damaged.
@@ -160,7 +166,8 @@ impl Participant {
             data_id: self.stamp.read_or_create_id()?,
             kept_checkpoint: self.get_head(),
         };
-        let plan = &Plan { checkpoint, excerpts, sources: vec![source] };
+        let lineage = PlanLineage { sources: vec![source], epoch_ends: Vec::new() };
+        let plan = &Plan { checkpoint, excerpts, lineage };
         let marker_path = self.get_signer_marker_path();
         let epoch = plan.checkpoint.commit_index.get_epoch();
         replace_file(&marker_path, epoch.to_string().as_bytes())
@@ -181,6 +188,7 @@ impl Participant {
             let marker = std::fs::read_to_string(self.get_signer_marker_path()).ok();
             let signed_epoch = marker.and_then(|text| text.parse().ok()).map(Epoch);
             let is_first_entry = signed_epoch >= Some(epoch)
+                && self.stamp.read_entered_epoch() < epoch
                 && plan.find_source(self.stamp.read_original_id()).is_some();
             self.wal_contents =
                 self.wal.start_epoch(epoch, self.is_recovering() && !is_first_entry)?;
@@ -193,6 +201,35 @@ impl Participant {
         self.write_epochs()
     }
 
+    /// Returns the size at which the stored log leaves each of its earlier epochs, up to the first
+    /// unreadable certificate.
+    pub fn list_epoch_ends(&self, store: &LogStore) -> Vec<(Epoch, Position)> {
+        let find_checkpoint = |position| {
+            let state = store.find_state(position).ok()?;
+            state.map(|it| it.certificate.checkpoint).or(self.get_head())
+        };
+        let find_end = |first: Position| {
+            let epoch = find_checkpoint(first)?.commit_index.get_epoch();
+            if epoch == self.get_log_epoch() {
+                return None;
+            }
+            let (mut last, mut next) = (first, self.get_log_size() + 1);
+            while last + 1 < next {
+                let middle = Position(last.0.midpoint(next.0));
+                match find_checkpoint(middle)?.commit_index.get_epoch() == epoch {
+                    true => last = middle,
+                    false => next = middle,
+                }
+            }
+            // The first block of an epoch holds the uncertified commits of the previous one.
+            let Checkpoint { commit_index, log_size, .. } = find_checkpoint(next)?;
+            let is_first_block = commit_index == commit_index.get_epoch().get_start_index();
+            Some(((epoch, if is_first_block { log_size } else { last }), next))
+        };
+        let ends = std::iter::successors(find_end(Position(1)), |(_, next)| find_end(*next));
+        ends.map(|(end, _)| end).collect()
+    }
+
     /// Returns a checkpoint beyond the stored log that the log of `plan` is known to extend, if no
     /// certificate behind the damaged block follows or contradicts it.
     pub fn find_kept_detached_checkpoint(&self, plan: &Plan) -> Option<Checkpoint> {
@@ -200,7 +237,7 @@ impl Participant {
         let signed_plan = self.signed_plan.as_ref().filter(|it| it.checkpoint == plan.checkpoint);
         (signed_plan.into_iter().chain([plan]))
             .filter_map(|plan| plan.find_source(self.stamp.read_stored_id())?.kept_checkpoint)
-            .chain(detached.filter(|it| it.log_root == plan.checkpoint.log_root))
+            .chain(detached.filter(|it| plan.continues_checkpoint(*it)))
             .filter(|kept| {
                 (self.get_log_size() + 1..=plan.checkpoint.log_size).contains(&kept.log_size)
             })
@@ -215,7 +252,9 @@ impl Participant {
         self.home.get_data_directory().join("signed-epoch")
     }
 
+    /// Stores `epochs`, which lets the server start in that epoch.
     pub fn write_epochs(&self) -> Result<()> {
+        self.stamp.write_entered_epoch(self.epochs.epoch)?;
         self.home.write_epoch_state(self.context.federation.id, self.epochs)
     }
 }

@@ -2,7 +2,8 @@
 
 use super::exports::{ExportSummary, Exports, get_export_path};
 use super::files::{
-    Export, Plan, PlanSignature, ServerHistory, read_file, read_plan, read_server_files, write_file,
+    Export, Plan, PlanLineage, PlanSignature, ServerHistory, read_file, read_plan,
+    read_server_files, write_file,
 };
 use super::objections::Objections;
 use super::participant::{OwnReplay, Participant, apply_excerpts};
@@ -132,9 +133,11 @@ impl Resume {
             "the plan would start epoch {epoch}; the last is {}",
             Epoch::MAX
         );
+        let mut epoch_ends = participant.list_epoch_ends(&store);
         let start =
             self.execute_commits(&participant, store, take(&mut own.replay.commits), epoch)?;
         let checkpoint = start.get_checkpoint();
+        epoch_ends.push((log_epoch, checkpoint.log_size));
         for export in &exports.summaries {
             check_export(export, log_epoch, own.replay.get_index())?;
         }
@@ -165,8 +168,12 @@ impl Resume {
         objections.resolve(self.discard_after)?;
         ensure!(ready.len() >= quorum, "a quorum is {quorum} servers, but only {summary}");
         let path = self.get_plan_path();
-        let (excerpts, sources) = (own.replay.excerpts, exports.list_sources(&start));
-        write_file(&path, federation, &Plan { checkpoint, excerpts, sources })?;
+        let lineage = PlanLineage { sources: exports.list_sources(&start), epoch_ends };
+        write_file(
+            &path,
+            federation,
+            &Plan { checkpoint, excerpts: own.replay.excerpts, lineage },
+        )?;
         Ok(build_report(checkpoint, Some(path), &summary))
     }
 
@@ -176,9 +183,14 @@ impl Resume {
         let context = participant.context.clone();
         let plan = read_plan(&self.get_plan_path(), &context.federation)?;
         let checkpoint = plan.checkpoint;
+        let path = self.get_share_path(context.own_index);
         let has_lost_disk = if participant.is_bound_to(checkpoint) {
             participant.write_epochs()?;
-            participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?)
+            // `finish` clears the mark of a lost disk, which other signers must still see.
+            let has_entered = participant.epochs.epoch >= checkpoint.commit_index.get_epoch();
+            let previous = read_file::<PlanSignature>(&path, &context.federation);
+            (has_entered && previous.ok().is_none_or(|it| it.has_lost_disk))
+                || participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?)
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
                 match self.aggregate_shares(&context, checkpoint) {
@@ -193,7 +205,6 @@ impl Resume {
             participant.store_signed_plan(checkpoint, own.replay.excerpts)?;
             has_lost_disk
         };
-        let path = self.get_share_path(context.own_index);
         let share = context.signer.sign_statement(&Statement::Checkpoint(checkpoint));
         write_file(&path, &context.federation, &PlanSignature { share, has_lost_disk })?;
         let quorum = context.federation.committee.get_quorum();
@@ -343,8 +354,15 @@ impl Resume {
         if quorum.intact_signers.len() < federation.committee.get_quorum() {
             let (own, exporters) = replay_plan(&participant, plan, &exports)?;
             objections.check_own_signatures(&participant, &own)?;
-            let mut present = quorum.signers | exports.select_servers(|_| true);
-            let mut intact = quorum.intact_signers | exports.select_servers(|it| !it.has_lost_disk);
+            let (mut present, mut intact) = (quorum.signers, quorum.intact_signers);
+            // Only a signature ends signing. Other servers may have certified more after their
+            // exports, together with signers that have lost their disks since.
+            let reported_losses = exports.select_servers(|it| it.has_lost_disk) & present;
+            let unbound = federation.members - intact - reported_losses;
+            if unbound.len() < federation.committee.get_quorum() {
+                present |= exports.select_servers(|_| true);
+                intact |= exports.select_servers(|it| !it.has_lost_disk);
+            }
             present.insert(*own_index);
             if !participant.has_lost_disk(&own) {
                 intact.insert(*own_index);

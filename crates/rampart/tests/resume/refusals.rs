@@ -116,6 +116,19 @@ fn an_absent_server_reattaches_no_voided_block() {
     federation.expect_complete_logs();
 }
 
+#[test]
+fn an_absent_server_reattaches_no_block_that_an_earlier_resume_has_voided() {
+    let mut federation = lose_two_disks(10);
+    federation.download_log(&[1, 2, 3]);
+    assert!(federation.corrupt_entry(0, Position(1)));
+    resume_discarding(&mut federation, &[1, 2, 3], Position(1));
+    federation.save_events(&[1, 2, 3], 20);
+    federation.resume(1, &[1, 2, 3]);
+    let report = federation.try_step(FINISH, 1, 0).unwrap();
+    assert!(report.message.contains("data/archived-2-*"), "{}", report.message);
+    federation.expect_complete_logs();
+}
+
 /// Returns a federation whose epoch 1 has voided entries of server 0, with that server's receipts.
 fn void_receipts_of_server_0() -> LocalFederation {
     let mut federation = lose_two_disks(40);

@@ -3,7 +3,7 @@
 use crate::copy_directory;
 use crate::local_federation::*;
 use rampart_server::{Home, STAMP_FILE_NAME};
-use rampart_types::Position;
+use rampart_types::{Epoch, Position};
 use std::fs;
 
 fn is_recovering(home: &Home) -> bool {
@@ -93,4 +93,95 @@ fn an_empty_disk_that_repeats_the_steps_of_a_started_epoch_does_not_pass_for_int
         steps.iter().for_each(|step| federation.run_steps(*step, 0, &[1]));
         assert!(is_recovering(home), "the server must recover before it signs");
     }
+}
+
+/// Deletes `epoch.json` and the files in `data/` whose names start with one of `prefixes`.
+fn delete_epoch_and_files(home: &Home, prefixes: &[&str]) {
+    fs::remove_file(home.get_epoch_path()).unwrap();
+    for entry in fs::read_dir(home.get_data_directory()).unwrap().map(Result::unwrap) {
+        if prefixes.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix)) {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_has_lost_its_write_ahead_log_does_not_enter_its_epoch_again_as_intact() {
+    for prefixes in [&["wal-"][..], &["wal-", "log-"]] {
+        let mut federation = LocalFederation::create();
+        federation.resume(0, &ALL_SERVERS);
+        federation.save_events(&[0, 1, 2], 1);
+        for (index, steps) in [(1, &[FINISH][..]), (2, &[SIGN, FINISH])] {
+            delete_epoch_and_files(&federation.homes[index], prefixes);
+            // `sign` refuses a log of the plan's epoch.
+            steps.iter().for_each(|step| drop(federation.try_step(*step, 0, index)));
+            assert!(is_recovering(&federation.homes[index]), "server {index} lost {prefixes:?}");
+        }
+        assert!(!federation.try_save_events(&[1, 2, 3], 1));
+    }
+}
+
+#[test]
+fn a_server_counts_as_lost_in_a_resume_until_commits_have_passed_its_signing_floor() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.wipe(2);
+    let home = federation.homes[2].clone();
+    let has_recovered = (10..200).any(|tick_count| {
+        federation.run_under_load(&ALL_SERVERS, tick_count);
+        !is_recovering(&home)
+    });
+    assert!(has_recovered);
+    federation.wipe(3);
+    federation.download_log(&[1, 2, 3]);
+    federation.run_steps(EXPORT, 0, &[1, 2, 3]);
+    federation.expect_refusal(PLAN, 0, 1, "servers {2, 3} have lost their disks");
+}
+
+#[test]
+fn a_server_counts_as_intact_in_a_resume_after_commits_have_passed_its_signing_floor() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.wipe(2);
+    federation.save_events(&ALL_SERVERS, 20);
+    federation.wipe(3);
+    federation.download_log(&[1, 2, 3]);
+    federation.resume(0, &[1, 2, 3]);
+}
+
+#[test]
+fn exports_from_before_the_loss_of_the_signers_disks_do_not_replace_a_signature() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.save_events(&[0, 2, 3], 1);
+    [2, 3].into_iter().for_each(|index| federation.wipe(index));
+    federation.download_log(&[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    let objection = "make a quorum with the absent servers {0}";
+    (1..4).for_each(|index| federation.expect_refusal(FINISH, 0, index, objection));
+}
+
+#[test]
+fn a_signature_that_is_repeated_after_finish_still_reports_the_lost_disk() {
+    let mut federation = restore_two_copies();
+    federation.discard_after = Some(Position(1));
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.run_steps(FINISH, 0, &[2]);
+    federation.run_steps(SIGN, 0, &[2]);
+    federation.discard_after = None;
+    federation.expect_refusal(FINISH, 0, 1, "make a quorum with the absent servers {0}");
+}
+
+#[test]
+fn a_follower_confirms_no_lost_disk_and_keeps_its_own_mark() {
+    let mut federation = LocalFederation::create();
+    federation.resume(0, &ALL_SERVERS);
+    federation.save_events(&ALL_SERVERS, 1);
+    [0, 1].into_iter().for_each(|index| federation.wipe(index));
+    fs::remove_file(federation.homes[0].get_epoch_path()).unwrap();
+    federation.follow_epoch(0, Epoch(1)).unwrap();
+    assert!(!federation.try_save_events(&ALL_SERVERS, 1));
+    assert!(federation.homes[..2].iter().all(is_recovering));
 }

@@ -150,6 +150,28 @@ fn finish_keeps_detached_blocks_of_a_lagging_exporter() {
     expect_repair_from_detached_block(federation);
 }
 
+#[test]
+fn finish_keeps_detached_blocks_of_an_absent_server() {
+    let mut federation = create_federation(20);
+    federation.save_events(&[0, 1, 2], 40);
+    federation.create_plan(0, &[0, 1, 2]);
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    expect_repair_from_detached_block(federation);
+}
+
+#[test]
+fn finish_keeps_detached_blocks_of_a_server_that_has_missed_several_resumes() {
+    let mut federation = create_federation(20);
+    for attempt in [2, 1] {
+        federation.save_events(&[0, 1, 2], 20);
+        federation.resume(attempt, &[0, 1, 2]);
+    }
+    federation.save_events(&[0, 1, 2], 2);
+    federation.create_plan(0, &[0, 1, 2]);
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    expect_repair_from_detached_block(federation);
+}
+
 /// Finishes attempt 0 while the only copy of position 6 is behind a damaged block of server 3.
 fn expect_repair_from_detached_block(mut federation: LocalFederation) {
     for (index, position) in [6, 6, 6, 2].into_iter().enumerate() {

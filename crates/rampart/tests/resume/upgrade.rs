@@ -113,8 +113,20 @@ fn operators_upgrade_long_waves_and_an_absent_server_joins() {
     cluster.wait_for_cause(1, "epoch_not_started");
     cluster.expect_entry(1, &receipts[0]);
     (1..5).for_each(|index| cluster.kill(index));
-    cluster.run_steps("finish", 0..5);
-    (0..5).for_each(|index| cluster.restart(index));
+    // A crash in `finish` leaves these servers in the new epoch without its first block.
+    for index in 1..5 {
+        let segment = cluster.get_home(index).join(format!("data/log-{:020}", 0));
+        let legacy_log = fs::read(&segment).unwrap();
+        cluster.run_steps("finish", [index]);
+        fs::write(segment, legacy_log).unwrap();
+        cluster.restart(index);
+    }
+    for index in 1..5 {
+        cluster.wait_for_cause(index, "epoch_not_started");
+        assert!(cluster.fetch_status(index)["committed_position"].as_u64() < Some(36));
+    }
+    cluster.run_steps("finish", [0]);
+    cluster.restart(0);
     cluster.wait_until_current(&[0, 1, 2, 3, 4]);
 
     cluster.wait_for_cause(5, "peer_epoch_mismatch");
