@@ -20,14 +20,15 @@ struct CertifiedPosition {
     /// The index and label of a server that replied, and of a `current` one if there is any.
     server_index: usize,
     label: Label,
+    catching_up_indexes: Vec<usize>,
 }
 
 impl FederationClient {
     /// Returns the highest position that the servers prove with a certificate.
     ///
     /// No server can raise it, and `f + 1` replies of `current` servers include a recent one.
-    /// With fewer, the other servers get 3 s after the first. The preferred server is replaced
-    /// unless it replies as `current`.
+    /// With fewer, the other servers get 3 s after the first, or a third of the submit timeout if
+    /// that is less. The preferred server is replaced unless it replies as `current`.
     pub async fn fetch_certified_position(&self) -> Result<Position, ClientError> {
         Ok(self.poll_checkpoints().await?.position)
     }
@@ -37,38 +38,43 @@ impl FederationClient {
     /// If none does within the attempt timeout after the first replies, a server that takes part in
     /// the live rounds suffices, as on a very slow network. Otherwise the code is `unavailable`.
     pub async fn fetch_current_position(&self) -> Result<Position, ClientError> {
-        let mut deadline = None;
-        loop {
-            let CertifiedPosition { position, server_index, label } =
-                self.poll_checkpoints().await?;
-            if label.state == ServerState::Current {
-                return Ok(position);
-            }
-            let deadline =
-                *deadline.get_or_insert(Instant::now() + self.retry_config.attempt_timeout);
+        let mut result = self.poll_checkpoints().await?;
+        let deadline = Instant::now() + self.retry_config.attempt_timeout;
+        while result.label.state != ServerState::Current {
             if Instant::now() + self.retry_config.retry_delay >= deadline {
                 // A server that was paused has learned by now that it is behind.
-                if label.state == ServerState::CatchingUp
-                    && self.is_in_live_rounds(server_index).await
-                {
-                    return Ok(position);
-                }
-                let code = ErrorCode::Unavailable;
-                let message = format!("no listed server is current; this one is {}", label.state);
-                let (http_status, error) =
-                    (code.get_http_status(), ErrorReply { code, message, id: None });
-                let reply = RefusedReply { http_status, label, error, retry_after: None };
-                return self.servers[server_index]
-                    .attribute_error(Err(ErrorCause::Refused(Box::new(reply))));
+                return self.fetch_live_position(result).await;
             }
             tokio::time::sleep(self.retry_config.retry_delay).await;
+            result = self.poll_checkpoints().await.unwrap_or(result);
         }
+        Ok(result.position)
     }
 
-    async fn is_in_live_rounds(&self, index: usize) -> bool {
-        self.servers[index].get_status().await.is_ok_and(|status| {
-            status.body.is_accepting_events && status.body.catch_up_target.is_none()
-        })
+    /// Returns the position once one of the servers that are catching up is in the live rounds.
+    async fn fetch_live_position(
+        &self,
+        result: CertifiedPosition,
+    ) -> Result<Position, ClientError> {
+        let CertifiedPosition { position, server_index, label, catching_up_indexes } = result;
+        let fetch_if_live = async |index: usize| {
+            let status = self.servers[index].get_status().await.ok()?.body;
+            (status.is_accepting_events && status.catch_up_target.is_none()).then_some(())?;
+            // The polled checkpoint can be from a download that has ended since.
+            self.fetch_checkpoint(index).await.ok()
+        };
+        let mut replies: FuturesUnordered<_> =
+            catching_up_indexes.into_iter().map(fetch_if_live).collect();
+        while let Some(reply) = replies.next().await {
+            if let Some((live_position, _)) = reply {
+                return Ok(position.max(live_position));
+            }
+        }
+        let code = ErrorCode::Unavailable;
+        let message = format!("no listed server is current; this one is {}", label.state);
+        let (http_status, error) = (code.get_http_status(), ErrorReply { code, message, id: None });
+        let reply = RefusedReply { http_status, label, error, retry_after: None };
+        self.servers[server_index].attribute_error(Err(ErrorCause::Refused(Box::new(reply))))
     }
 
     async fn poll_checkpoints(&self) -> Result<CertifiedPosition, ClientError> {
@@ -78,6 +84,7 @@ impl FederationClient {
         let preferred_index = self.get_preferred_index();
         let (mut result, mut current_indexes) = (Err(ClientError::NoServers), Vec::new());
         let mut awaited_indexes = self.list_responsive_indexes();
+        let reply_timeout = OTHER_REPLY_TIMEOUT.min(self.retry_config.submit_timeout / 3);
         let mut deadline: Option<Instant> = None;
         while deadline.is_none() || !awaited_indexes.is_empty() {
             let reply = match deadline {
@@ -88,12 +95,18 @@ impl FederationClient {
             awaited_indexes.remove(&server_index);
             match reply {
                 Ok((position, label)) => {
-                    let mut highest =
-                        result.unwrap_or(CertifiedPosition { position, server_index, label });
+                    let mut highest = result.unwrap_or(CertifiedPosition {
+                        position,
+                        server_index,
+                        label,
+                        catching_up_indexes: Vec::new(),
+                    });
                     highest.position = highest.position.max(position);
                     if label.state == ServerState::Current {
                         (highest.server_index, highest.label) = (server_index, label);
                         current_indexes.push(server_index);
+                    } else if label.state == ServerState::CatchingUp {
+                        highest.catching_up_indexes.push(server_index);
                     }
                     result = Ok(highest);
                     self.lock_silence_times()[server_index] = None;
@@ -101,7 +114,7 @@ impl FederationClient {
                 Err(error) => result = result.or(Err(error)),
             }
             if !current_indexes.is_empty() {
-                deadline.get_or_insert(Instant::now() + OTHER_REPLY_TIMEOUT);
+                deadline.get_or_insert(Instant::now() + reply_timeout);
             }
             if current_indexes.len() >= self.get_weak_quorum() {
                 awaited_indexes.retain(|index| *index == preferred_index);

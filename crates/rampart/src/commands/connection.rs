@@ -8,7 +8,7 @@ use rampart_client::{ClientError, FederationClient, RetryConfig, ServerClient};
 use rampart_types::{Federation, api::ReceiptVerifier};
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-/// The time after which the other servers are asked for the genesis too.
+/// The longest time after which the other servers are asked for the genesis too.
 const GENESIS_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
@@ -26,18 +26,21 @@ impl ConnectionArguments {
     pub async fn connect(&self, retry_config: RetryConfig) -> Result<FederationClient> {
         let federation = match &self.genesis_path {
             Some(path) => read_federation(path)?,
-            None => self.fetch_federation().await?,
+            None => {
+                let hedge_delay = GENESIS_HEDGE_DELAY.min(retry_config.submit_timeout / 3);
+                self.fetch_federation(hedge_delay).await?
+            }
         };
         let verifier = Arc::new(ReceiptVerifier::new(Arc::new(federation))?);
         Ok(FederationClient::with_config(verifier, self.servers.clone(), retry_config)?)
     }
 
     /// Returns the first genesis that arrives. The first listed server is asked alone at first.
-    async fn fetch_federation(&self) -> Result<Federation, ClientError> {
+    async fn fetch_federation(&self, hedge_delay: Duration) -> Result<Federation, ClientError> {
         let mut last_error = ClientError::NoServers;
         let mut requests = self.servers.iter().map(ServerClient::get_federation);
         let mut replies: FuturesUnordered<_> = requests.next().into_iter().collect();
-        match tokio::time::timeout(GENESIS_HEDGE_DELAY, replies.next()).await {
+        match tokio::time::timeout(hedge_delay, replies.next()).await {
             Ok(Some(Ok(reply))) => return Ok(reply.body),
             Ok(Some(Err(error))) => last_error = error,
             Ok(None) | Err(_) => {}

@@ -98,8 +98,10 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
         arguments.event_path.map(|path| read_json(&path, "signed event")).transpose()?;
     let account = arguments.key_path.map(|path| read_key_file(&path)).transpose()?;
     let deadline = Instant::now() + Duration::from_secs(arguments.timeout_seconds);
+    let create_retry_config =
+        || RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
     let preparation = async {
-        let client = arguments.connection.connect(RetryConfig::default()).await?;
+        let client = arguments.connection.connect(create_retry_config()).await?;
         let event = match (signed_event, account, arguments.kind) {
             (Some(event), ..) => event.to_event(&client.get_federation().id)?,
             (None, Some(account), Some(kind)) => {
@@ -108,9 +110,7 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
             }
             _ => unreachable!("the parser requires --key and --kind without --event"),
         };
-        let config =
-            RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
-        Ok((client.with_retry_config(config), event))
+        Ok((client.with_retry_config(create_retry_config()), event))
     };
     timeout_at(deadline, preparation)
         .await

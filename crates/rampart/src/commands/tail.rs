@@ -5,7 +5,8 @@ use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
 use rampart_client::{ClientError, RetryConfig};
-use rampart_types::{Entry, MAX_JSON_INTEGER, Position, api::JsonEntry};
+use rampart_types::api::{ErrorCode, JsonEntry};
+use rampart_types::{Entry, MAX_JSON_INTEGER, Position};
 use std::{
     io::{self, ErrorKind, Write},
     time::Duration,
@@ -29,12 +30,17 @@ pub struct TailArguments {
 /// Prints verified entries, one on each line.
 pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<()> {
     let client = arguments.connection.connect(RetryConfig::default()).await?;
-    // This fails on a wrong URL or genesis, which the retries below would hide.
-    client.fetch_certified_position().await?;
+    // The first request fails on a wrong URL or genesis, which retries would hide.
     let first_position = match arguments.first_position {
-        Some(position) => Position(position),
+        Some(position) => client.fetch_certified_position().await.map(|_| Position(position))?,
         // The log of a server that is not `current` may be old.
-        None => retry_request(async || client.fetch_current_position().await).await + 1,
+        None => match client.fetch_current_position().await {
+            Err(error) if error.get_code() == Some(ErrorCode::Unavailable) => {
+                warn_of_retry(&error);
+                retry_request(async || client.fetch_current_position().await).await + 1
+            }
+            result => result? + 1,
+        },
     };
     let mut feed = client.follow_feed(first_position);
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
@@ -56,14 +62,16 @@ async fn retry_request<T>(mut request: impl AsyncFnMut() -> Result<T, ClientErro
     loop {
         match request().await {
             Ok(result) => return result,
-            Err(error) if !has_warned => {
-                print_diagnostic(format_args!("warning: {error}; retrying"))
-            }
+            Err(error) if !has_warned => warn_of_retry(&error),
             Err(_) => {}
         }
         has_warned = true;
         tokio::time::sleep(RECONNECT_DELAY).await;
     }
+}
+
+fn warn_of_retry(error: &ClientError) {
+    print_diagnostic(format_args!("warning: {error}; retrying"));
 }
 
 fn print_entries(entries: &[Entry], output: Output) -> io::Result<()> {

@@ -224,6 +224,45 @@ async fn position_waits_only_once_for_a_frozen_server_and_not_less_for_a_paused_
     assert_eq!(client.fetch_current_position().await.unwrap(), Position(2));
 }
 
+#[tokio::test]
+async fn position_is_neither_later_than_the_first_poll_nor_older_than_the_live_status() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let old_reply = fetch_status_with_certificate(&cluster).await.to_string();
+    cluster.save_events(&cluster.sign_votes(0..1)).await;
+    cluster.wait_for_position(0, Position(2)).await;
+    let mut new_reply = fetch_status_with_certificate(&cluster).await;
+    (new_reply["is_accepting_events"], new_reply["catch_up_target"]) = (true.into(), Value::Null);
+    let server = connect_server(&cluster.get_url(0), TIMEOUT);
+    let page = encode(&server.get_page(Position(2), 1, Duration::ZERO).await.unwrap().body);
+    // The log of this server grows right after its first reply.
+    let start_server = |state| {
+        let (replies, page) = ([old_reply.clone(), new_reply.to_string()], page.clone());
+        let request_count = AtomicUsize::new(0);
+        start_mock_server(move |request| {
+            let reply = &replies[request_count.fetch_add(1, Ordering::SeqCst).min(1)];
+            let body = if request.contains("from=2&") { &page[..] } else { reply.as_bytes() };
+            Some(build_reply(200, state, body))
+        })
+    };
+    let client = connect_without_timeouts(&cluster, &[start_server("catching_up")], SHORT_TIMEOUT);
+    assert_eq!(client.fetch_current_position().await.unwrap(), Position(2));
+
+    let url = start_server("current");
+    let arguments = format!("tail --server {url} --genesis genesis.json --count 1 --json");
+    assert_eq!(run_rampart(cluster.get_directory(), &arguments).expect_json(0)["position"], 2);
+}
+
+#[tokio::test]
+async fn position_leaves_most_of_a_short_submit_timeout_beside_a_frozen_server() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let reply = fetch_status_with_certificate(&cluster).await.to_string();
+    let url = start_mock_server(move |_| Some(build_reply(200, "current", reply.as_bytes())));
+    let client = connect_without_timeouts(&cluster, &[url, start_frozen_server()], TIMEOUT)
+        .with_retry_config(RetryConfig { submit_timeout: SHORT_TIMEOUT, ..Default::default() });
+    let position = timeout(Duration::from_secs(3), client.fetch_current_position()).await;
+    assert_eq!(position.unwrap().unwrap(), Position(1));
+}
+
 /// Starts a proxy to `url`. All proxies with one `link` share `bytes_per_second`, and count their
 /// bytes in it.
 fn start_slow_proxy(url: &str, link: &Arc<Mutex<usize>>, bytes_per_second: u32) -> String {
