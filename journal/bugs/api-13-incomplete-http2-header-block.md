@@ -11,4 +11,7 @@ and 75 s after it.
 
 **Tests.** `only_a_pause_inside_a_header_block_expires` checks the time, and `an_incomplete_http2_header_block_is_closed_after_the_header_timeout` a real process.
 
+**Second reading**, by another model. The fix had raised that test's limit from 16 s to 45 s, which was less strict. The limit is now 1 s after the
+15 s timeout of an HTTP/1 connection to the same process.
+
 **Cost.** Not measured.

@@ -10,6 +10,9 @@
 17 of 63 events are saved in 4.6 s, and the rest are refused at once.
 
 **Tests.** `a_server_on_a_slow_link_admits_only_the_start_of_a_large_request`. The request of
-`edge_case_signatures_get_one_verdict_alone_in_a_batch_and_forwarded` was at the new bound of its uplink, and is now half as large.
+`edge_case_signatures_get_one_verdict_alone_in_a_batch_and_forwarded` was at the new bound of its uplink, and now has half as many bytes.
+
+**Second reading**, by another model. The fix had halved that request's 480 events, and so the signatures that one batch verifies: less strict. All 480 are
+restored, with bodies of 42 bytes instead of 200. No verdict depends on a body's length, and the test still asserts that events are forwarded.
 
 **Cost.** Below about 12 Mbit/s, or in congestion, a client must retry the end of a request of 1 MiB.

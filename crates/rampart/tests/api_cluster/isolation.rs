@@ -351,7 +351,11 @@ fn an_incomplete_http2_header_block_is_closed_after_the_header_timeout() {
     read_until_frame(&stream, PING_FRAME).unwrap();
     // The frame lacks END_HEADERS, and no CONTINUATION follows.
     stream.write_all(&encode_frame(HEADERS_FRAME, 0, 1, &[0x82])).unwrap();
-    stream.set_read_timeout(Some(std::time::Duration::from_secs(45))).unwrap();
+    // The header timeout of HTTP/1 measures the 15 s, because a slow machine delays both alike.
+    let mut reference_stream = cluster.open_connection(0);
+    reference_stream.write_all(b"GET / HTTP/1.1\r\n").unwrap();
+    reference_stream.read_to_end(&mut Vec::new()).unwrap();
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
     let result = stream.read_to_end(&mut Vec::new());
-    assert!(result.is_ok(), "the connection is open after 45 s: {result:?}");
+    assert!(result.is_ok(), "the connection is open 1 s after the header timeout: {result:?}");
 }

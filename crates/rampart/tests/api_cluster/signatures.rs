@@ -35,7 +35,7 @@ fn build_event(
     let signature: Signature = format!("{point}{scalar}").parse().unwrap();
     let (expiry_position, nonce) = (Position(1_000_000), Nonce(nonce.to_le_bytes()));
     let header = EventHeader { account, kind, expiry_position, nonce };
-    Event::new(&cluster.federation.id, &header, &[0; 200], |_| signature).unwrap()
+    Event::new(&cluster.federation.id, &header, &[0; 42], |_| signature).unwrap()
 }
 
 #[tokio::test]
@@ -51,8 +51,8 @@ async fn edge_case_signatures_get_one_verdict_alone_in_a_batch_and_forwarded() {
         saved_count += u64::from(case.4);
     }
 
-    // The valid events take 1.5 s of that uplink, so admission has room for all.
-    let cases = EDGE_CASES.repeat(30);
+    // The 240 valid events of 158 bytes take 1.5 s of that uplink, so admission has room for all.
+    let cases = EDGE_CASES.repeat(60);
     let events: Vec<_> =
         (100..).zip(&cases).map(|(nonce, case)| build_event(&cluster, nonce, *case)).collect();
     let other_events = cluster.sign_votes(0..50);
