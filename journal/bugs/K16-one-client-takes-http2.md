@@ -9,7 +9,7 @@
 **Fix.** A connection counts only after its whole preface. A new one replaces the longest idle one. The limit on streams closes the connection with
 the most.
 
-Connections with open requests still took all 4,096. A new one now replaces the newest of the client with the most, as in [K17](K17-one-client-fills-its-class.md).
+Connections with open requests still took all 4,096. Other clients now get 256 more, as in [K17](K17-one-client-fills-its-class.md).
 
 **Tests.** `a_new_connection_replaces_an_idle_one`, `the_limit_on_streams_closes_the_connection_with_the_most` and
 `long_polls_leave_a_connection_for_another_client`.

@@ -3,7 +3,10 @@
 //!
 //! Each of `k` connections can always hold `1 / 2k` of a share. A connection gets more only while
 //! half of the share is free. If that guarantee needs memory that others hold, the connection that
-//! holds the most is closed. A full class closes a connection of the [`ClientId`] that holds the most.
+//! holds the most is closed.
+//!
+//! Those rules ignore addresses, because one address may stand for many users. If one [`ClientId`] has
+//! filled a class, other clients get an additional [`Tier::Overflow`], which is divided by client.
 //!
 //! Only dropping a lease releases its amount, so work that outlives its connection stays charged.
 
@@ -19,6 +22,8 @@ use tokio::sync::oneshot;
 
 /// The denominator of [`ShareLimit::reserved_connection_parts`].
 const CONNECTION_PART_COUNT: usize = 64;
+/// The overflow of a limit is that limit divided by this.
+pub(super) const OVERFLOW_DIVISOR: usize = 16;
 /// A connection is not replaced sooner, because its request may be on the way or not read yet.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 
@@ -35,6 +40,15 @@ pub(super) enum RequestClass {
     Health,
     /// The 429 reply to a request that its own class has refused.
     Refusal,
+}
+
+/// Selects one of the two shares of a class.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tier {
+    Main,
+    /// For requests that `Main` refuses while another client holds much more of it. It borrows only
+    /// connections that are unused, and returns them when `Main` needs them.
+    Overflow,
 }
 
 /// Distinguishes the connections of one process.
@@ -87,6 +101,7 @@ pub(super) struct ShareLimit {
 }
 
 struct Share {
+    tier: Tier,
     limit: ShareLimit,
     used_amount: usize,
     /// The amount of each connection that holds any.
@@ -111,8 +126,8 @@ struct Connection {
 }
 
 struct TableState {
-    /// Indexed by [`RequestClass`].
-    shares: [Share; RequestClass::ALL.len()],
+    /// Indexed by [`Tier`] and [`RequestClass`].
+    shares: [[Share; RequestClass::ALL.len()]; 2],
     max_connection_count: usize,
     connections: ConnectionMap<Connection>,
     /// The connections without an admitted request, longest idle first.
@@ -130,7 +145,10 @@ pub(super) struct Lease {
     table: Arc<ShareTable>,
     pub class: RequestClass,
     pub connection_id: ConnectionId,
-    amount: AtomicUsize,
+    /// The tier that has admitted the request.
+    tier: Tier,
+    /// Indexed by [`Tier`].
+    amounts: [AtomicUsize; 2],
     has_page: AtomicBool,
 }
 
@@ -152,8 +170,12 @@ impl ShareTable {
         max_connection_count: usize,
         get_limit: impl Fn(RequestClass) -> ShareLimit,
     ) -> Arc<Self> {
-        let create_share = |class| Share {
-            limit: get_limit(class),
+        let create_share = |tier, limit: ShareLimit| Share {
+            tier,
+            limit: match tier {
+                Tier::Main => limit,
+                Tier::Overflow => ShareLimit { amount: limit.amount / OVERFLOW_DIVISOR, ..limit },
+            },
             used_amount: 0,
             holders: HashMap::default(),
             clients: HashMap::default(),
@@ -162,7 +184,8 @@ impl ShareTable {
             page_count: 0,
         };
         Arc::new(Self(Mutex::new(TableState {
-            shares: RequestClass::ALL.map(create_share),
+            shares: [Tier::Main, Tier::Overflow]
+                .map(|tier| RequestClass::ALL.map(|class| create_share(tier, get_limit(class)))),
             max_connection_count,
             connections: HashMap::default(),
             idle_connections: BTreeSet::new(),
@@ -215,15 +238,18 @@ impl ShareTable {
         new_id: ConnectionId,
     ) -> bool {
         let mut state = self.0.lock();
-        let get_client_id = |id| state.connections.get(&id).map(|it| it.client_id);
-        let mut clients = HashMap::<_, _, foldhash::fast::RandomState>::default();
-        for (client_id, id) in ids.filter_map(|id| Some((get_client_id(id)?, id))) {
-            let (count, newest_id) = clients.entry(client_id).or_insert((0, id));
-            (*count, *newest_id) = (*count + 1, id.max(*newest_id));
-        }
-        let own_count = get_client_id(new_id).and_then(|it| clients.get(&it)).map_or(0, |it| it.0);
-        let largest = clients.into_values().max().filter(|(count, _)| *count > own_count + 1);
-        largest.map(|(_, id)| state.remove_connection(id)).is_some()
+        let excess_id = state.find_excess_connection(ids, new_id, 1);
+        excess_id.map(|id| state.remove_connection(id)).is_some()
+    }
+
+    /// Returns whether some client has over `margin` more of `ids` than the client of `new_id`.
+    pub fn has_larger_client_among(
+        &self,
+        ids: impl Iterator<Item = ConnectionId>,
+        new_id: ConnectionId,
+        margin: usize,
+    ) -> bool {
+        self.0.lock().find_excess_connection(ids, new_id, margin).is_some()
     }
 
     /// Awaits the `permit` of an accepted socket. Meanwhile no request restarts the idle time of its
@@ -252,15 +278,16 @@ impl ShareTable {
         amount: usize,
     ) -> Result<Arc<Lease>, ErrorReply> {
         let state = &mut *self.0.lock();
-        state.reserve(class, connection_id, amount)?;
+        let tier = state.reserve_with_overflow(class, connection_id, amount)?;
         if class != RequestClass::Refusal
             && let Some(connection) = state.connections.get_mut(&connection_id)
         {
             connection.lease_count += 1;
             state.idle_connections.remove(&(connection.idle_since, connection_id));
         }
-        let (table, amount, has_page) = (self.clone(), amount.into(), false.into());
-        Ok(Arc::new(Lease { table, class, connection_id, amount, has_page }))
+        let (table, mut amounts, has_page) = (self.clone(), [0.into(), 0.into()], false.into());
+        amounts[tier as usize] = amount.into();
+        Ok(Arc::new(Lease { table, class, connection_id, tier, amounts, has_page }))
     }
 
     pub fn get_connection_count(&self) -> usize {
@@ -268,7 +295,7 @@ impl ShareTable {
     }
 
     pub fn get_used_amount(&self, class: RequestClass) -> usize {
-        self.0.lock().shares[class as usize].used_amount
+        self.0.lock().shares.iter().map(|shares| shares[class as usize].used_amount).sum()
     }
 }
 
@@ -276,9 +303,11 @@ impl Share {
     fn get_available_amount(&self, id: ConnectionId) -> usize {
         let Some(holder) = self.holders.get(&id) else { return 0 };
         let half = self.limit.amount / 2;
-        let divisor = self.clients.len() * self.clients[&holder.client_id].connection_count;
-        let guaranteed_amount =
-            (half / divisor.min(self.holders.len())).max(self.limit.min_connection_amount);
+        let divisor = match self.tier {
+            Tier::Main => self.holders.len(),
+            Tier::Overflow => self.clients.len() * self.clients[&holder.client_id].connection_count,
+        };
+        let guaranteed_amount = (half / divisor).max(self.limit.min_connection_amount);
         half.saturating_sub(self.used_amount).max(guaranteed_amount.saturating_sub(holder.amount))
     }
 
@@ -304,6 +333,19 @@ impl Share {
         Some(holder)
     }
 
+    fn release_amount(&mut self, id: ConnectionId, amount: usize) {
+        if amount == 0 {
+            return;
+        }
+        match self.remove_holder(id) {
+            None => self.evicted_amount -= amount,
+            Some(holder) if holder.amount > amount => {
+                self.insert_holder(id, Holder { amount: holder.amount - amount, ..holder });
+            }
+            Some(_) => {}
+        }
+    }
+
     /// Returns the client with the highest `get_usage`, if that exceeds the one of `client_id` by
     /// more than `increment`.
     fn find_larger_client(
@@ -317,10 +359,22 @@ impl Share {
         (get_usage(usage) > new_usage).then_some(*other_id)
     }
 
-    /// Returns the amount and the ID of the largest holder of `client_id`, and the newest of equal ones.
-    fn find_largest_holder(&self, client_id: ClientId) -> Option<(usize, ConnectionId)> {
-        let holders = self.holders.iter().filter(|(_, holder)| holder.client_id == client_id);
-        holders.map(|(id, holder)| (holder.amount, *id)).max()
+    /// Returns the amount and the ID of the largest holder, and the newest of equal ones. `Some`
+    /// restricts the search to one client.
+    fn find_largest_holder(&self, client_id: Option<ClientId>) -> Option<(usize, ConnectionId)> {
+        (self.holders.iter())
+            .filter(|(_, holder)| client_id.is_none_or(|it| it == holder.client_id))
+            .map(|(id, holder)| (holder.amount, *id))
+            .max()
+    }
+
+    /// Returns the connection to close so that `holder` can get the last `increment` of its amount.
+    fn select_eviction(&self, holder: Holder, increment: usize) -> Option<ConnectionId> {
+        let client_id = (self.tier == Tier::Overflow).then_some(holder.client_id);
+        let other_id =
+            client_id.and_then(|id| self.find_larger_client(id, increment, |it| it.amount));
+        let (amount, id) = self.find_largest_holder(other_id.or(client_id))?;
+        (self.may_evict() && (other_id.is_some() || amount > holder.amount)).then_some(id)
     }
 
     fn may_evict(&self) -> bool {
@@ -335,61 +389,107 @@ impl Share {
 }
 
 impl TableState {
-    fn reserve(
+    fn get_share(&mut self, tier: Tier, class: RequestClass) -> &mut Share {
+        &mut self.shares[tier as usize][class as usize]
+    }
+
+    /// Returns the tier that has granted `amount`.
+    fn reserve_with_overflow(
         &mut self,
         class: RequestClass,
         id: ConnectionId,
         amount: usize,
+    ) -> Result<Tier, ErrorReply> {
+        let Err(error) = self.reserve(Tier::Main, class, id, amount) else { return Ok(Tier::Main) };
+        let client_id = self.connections.get(&id).map(|it| it.client_id);
+        let share = self.get_share(Tier::Main, class);
+        let margin = share.used_amount / OVERFLOW_DIVISOR;
+        let is_granted = class != RequestClass::Refusal
+            && client_id
+                .and_then(|id| share.find_larger_client(id, margin, |it| it.amount))
+                .is_some()
+            && self.reserve(Tier::Overflow, class, id, amount).is_ok();
+        if is_granted { Ok(Tier::Overflow) } else { Err(error) }
+    }
+
+    fn reserve(
+        &mut self,
+        tier: Tier,
+        class: RequestClass,
+        id: ConnectionId,
+        amount: usize,
     ) -> Result<(), ErrorReply> {
-        let share = &self.shares[class as usize];
+        let share = &self.shares[tier as usize][class as usize];
         let holder = match (share.holders.get(&id), self.connections.get(&id)) {
             (Some(holder), _) if amount <= share.get_available_amount(id) => {
                 Holder { amount: holder.amount + amount, ..*holder }
             }
             (None, Some(&Connection { client_id, .. })) => {
-                if self.check_new_holder(class).is_err() {
-                    self.evict_for_new_holder(class, client_id, Instant::now());
-                    self.check_new_holder(class)?;
+                if self.check_new_holder(tier, class).is_err() {
+                    self.evict_for_new_holder(tier, class, client_id, Instant::now());
+                    self.check_new_holder(tier, class)?;
                 }
                 Holder { client_id, amount }
             }
             _ => return Err(share.build_refusal()),
         };
         loop {
-            let share = &mut self.shares[class as usize];
+            let share = self.get_share(tier, class);
             if share.used_amount + amount <= share.limit.amount {
                 share.insert_holder(id, holder);
+                self.reclaim_connection();
                 return Ok(());
             }
-            let largest = match share.find_larger_client(holder.client_id, amount, |it| it.amount) {
-                Some(other_id) => share.find_largest_holder(other_id),
-                None => share
-                    .find_largest_holder(holder.client_id)
-                    .filter(|(held_amount, _)| *held_amount > holder.amount),
-            };
-            match largest {
-                Some((_, largest_id)) if share.may_evict() => self.evict_holder(class, largest_id),
-                _ => return Err(share.build_refusal()),
-            }
+            let evicted_id =
+                share.select_eviction(holder, amount).ok_or_else(|| share.build_refusal())?;
+            self.evict_holder(tier, class, evicted_id);
+        }
+    }
+
+    /// Returns the number of holders in both tiers, without those of refusals.
+    fn count_holders(&self) -> usize {
+        let shares = self.shares.iter().flat_map(|it| &it[..RequestClass::Refusal as usize]);
+        shares.map(|share| share.holders.len()).sum()
+    }
+
+    /// Evicts a holder of the overflow if the main tier has taken the connection that it borrowed.
+    fn reclaim_connection(&mut self) {
+        let find_holder = |class| {
+            let share = &self.shares[Tier::Overflow as usize][class as usize];
+            Some((class, share.find_largest_holder(None)?.1))
+        };
+        if self.count_holders() > self.max_connection_count
+            && let Some((class, id)) = RequestClass::ALL.into_iter().rev().find_map(find_holder)
+        {
+            self.evict_holder(Tier::Overflow, class, id);
         }
     }
 
     /// Checks that `class` may use one more connection: a reserved one, or one that no class has
-    /// reserved.
-    fn check_new_holder(&self, class: RequestClass) -> Result<(), ErrorReply> {
+    /// reserved. The overflow may use any that is free.
+    fn check_new_holder(&self, tier: Tier, class: RequestClass) -> Result<(), ErrorReply> {
         let limit = self.max_connection_count;
         let count_reserved =
             |share: &Share| limit * share.limit.reserved_connection_parts / CONNECTION_PART_COUNT;
-        let shares = self.shares[..RequestClass::Refusal as usize].iter();
+        let shares = self.shares[Tier::Main as usize][..RequestClass::Refusal as usize].iter();
         let used_count: usize = shares.clone().map(|share| share.holders.len()).sum();
         let taken_count: usize =
             shares.map(|share| share.holders.len().max(count_reserved(share))).sum();
-        let share = &self.shares[class as usize];
-        let has_room = class == RequestClass::Refusal
-            || share.holders.len() < count_reserved(share)
-            || taken_count < limit
-                && used_count * CONNECTION_PART_COUNT
-                    < limit * share.limit.shedding_connection_parts;
+        let share = &self.shares[tier as usize][class as usize];
+        let has_room = match tier {
+            Tier::Main => {
+                class == RequestClass::Refusal
+                    || share.holders.len() < count_reserved(share)
+                    || taken_count < limit
+                        && used_count * CONNECTION_PART_COUNT
+                            < limit * share.limit.shedding_connection_parts
+            }
+            Tier::Overflow => {
+                share.holders.len() < limit / OVERFLOW_DIVISOR
+                    && self.count_holders() < limit
+                    && share.evicted_amount < share.limit.amount
+            }
+        };
         if !has_room {
             let message =
                 format!("requests of this kind use their part of the limit of {limit} connections");
@@ -403,23 +503,48 @@ impl TableState {
         self.idle_connections.remove(&(connection.idle_since, id));
     }
 
+    /// Returns the newest of the connections `ids` of the client that has the most, if it has over
+    /// `margin` more than the client of `new_id`.
+    fn find_excess_connection(
+        &self,
+        ids: impl Iterator<Item = ConnectionId>,
+        new_id: ConnectionId,
+        margin: usize,
+    ) -> Option<ConnectionId> {
+        let get_client_id = |id| self.connections.get(&id).map(|it| it.client_id);
+        let mut clients = HashMap::<_, _, foldhash::fast::RandomState>::default();
+        for (client_id, id) in ids.filter_map(|id| Some((get_client_id(id)?, id))) {
+            let (count, newest_id) = clients.entry(client_id).or_insert((0, id));
+            (*count, *newest_id) = (*count + 1, id.max(*newest_id));
+        }
+        let own_count = get_client_id(new_id).and_then(|it| clients.get(&it)).map_or(0, |it| it.0);
+        let (count, id) = clients.into_values().max()?;
+        (count > own_count + margin).then_some(id)
+    }
+
     fn close_if_idle(&mut self, candidate: Option<(Instant, ConnectionId)>, now: Instant) -> bool {
         let candidate = candidate.filter(|(idle_since, _)| now >= *idle_since + MIN_IDLE_DURATION);
         candidate.map(|(_, id)| self.remove_connection(id)).is_some()
     }
 
     /// Closes the connection `id`, and gives its part of the share of `class` to others at once.
-    fn evict_holder(&mut self, class: RequestClass, id: ConnectionId) {
+    fn evict_holder(&mut self, tier: Tier, class: RequestClass, id: ConnectionId) {
         self.remove_connection(id);
-        let share = &mut self.shares[class as usize];
+        let share = self.get_share(tier, class);
         let amount = share.remove_holder(id).map_or(0, |holder| holder.amount);
         share.evicted_amount += amount;
     }
 
-    /// Evicts the holder whose body has stalled longest, if for [`MIN_IDLE_DURATION`] at `now`, or else
-    /// one of a client with at least two connections more than `client_id`.
-    fn evict_for_new_holder(&mut self, class: RequestClass, client_id: ClientId, now: Instant) {
-        let share = &mut self.shares[class as usize];
+    /// Evicts the holder whose body has stalled longest, if for [`MIN_IDLE_DURATION`] at `now`. The
+    /// overflow otherwise evicts one of a client with at least two connections more than `client_id`.
+    fn evict_for_new_holder(
+        &mut self,
+        tier: Tier,
+        class: RequestClass,
+        client_id: ClientId,
+        now: Instant,
+    ) {
+        let share = self.get_share(tier, class);
         if !share.may_evict() {
             return;
         }
@@ -427,12 +552,12 @@ impl TableState {
             && now >= progressed_at + MIN_IDLE_DURATION
         {
             share.uploads.pop_first();
-            self.evict_holder(class, id);
-        } else if let Some(other_id) =
-            share.find_larger_client(client_id, 1, |it| it.connection_count)
-            && let Some((_, id)) = share.find_largest_holder(other_id)
+            self.evict_holder(tier, class, id);
+        } else if tier == Tier::Overflow
+            && let Some(other_id) = share.find_larger_client(client_id, 1, |it| it.connection_count)
+            && let Some((_, id)) = share.find_largest_holder(Some(other_id))
         {
-            self.evict_holder(class, id);
+            self.evict_holder(tier, class, id);
         }
     }
 }
@@ -440,8 +565,12 @@ impl TableState {
 impl Lease {
     /// Adds `amount` to the lease.
     pub fn reserve(&self, amount: usize) -> Result<(), ErrorReply> {
-        self.table.0.lock().reserve(self.class, self.connection_id, amount)?;
-        self.amount.fetch_add(amount, Relaxed);
+        let (state, class, id) = (&mut *self.table.0.lock(), self.class, self.connection_id);
+        let tier = match self.tier {
+            Tier::Main => state.reserve_with_overflow(class, id, amount)?,
+            Tier::Overflow => state.reserve(self.tier, class, id, amount).map(|()| self.tier)?,
+        };
+        self.amounts[tier as usize].fetch_add(amount, Relaxed);
         Ok(())
     }
 
@@ -452,10 +581,10 @@ impl Lease {
         progressed_at: Instant,
         part: impl Future<Output = T>,
     ) -> T {
-        let (index, key) = (self.class as usize, (progressed_at, self.connection_id));
-        self.table.0.lock().shares[index].uploads.insert(key);
+        let key = (progressed_at, self.connection_id);
+        self.table.0.lock().get_share(self.tier, self.class).uploads.insert(key);
         let _guard = scopeguard::guard((), |()| {
-            self.table.0.lock().shares[index].uploads.remove(&key);
+            self.table.0.lock().get_share(self.tier, self.class).uploads.remove(&key);
         });
         part.await
     }
@@ -463,31 +592,30 @@ impl Lease {
     /// Counts the request among those that read or send a page, until the lease ends.
     pub fn start_page(&self) {
         let is_new = !self.has_page.swap(true, Relaxed);
-        self.table.0.lock().shares[self.class as usize].page_count += usize::from(is_new);
+        self.table.0.lock().get_share(self.tier, self.class).page_count += usize::from(is_new);
     }
 
     /// Returns the number of requests of this class that read or send a page.
     pub fn get_page_count(&self) -> usize {
-        self.table.0.lock().shares[self.class as usize].page_count
+        self.table.0.lock().get_share(self.tier, self.class).page_count
     }
 
-    /// Returns the largest amount that [`Self::reserve`] grants now.
+    /// Returns an amount that [`Self::reserve`] grants now.
     pub fn get_available_amount(&self) -> usize {
-        self.table.0.lock().shares[self.class as usize].get_available_amount(self.connection_id)
+        self.table
+            .0
+            .lock()
+            .get_share(self.tier, self.class)
+            .get_available_amount(self.connection_id)
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
         let (state, id) = (&mut *self.table.0.lock(), self.connection_id);
-        let (share, amount) = (&mut state.shares[self.class as usize], *self.amount.get_mut());
-        share.page_count -= usize::from(*self.has_page.get_mut());
-        let Some(holder) = share.remove_holder(id) else {
-            share.evicted_amount -= amount;
-            return;
-        };
-        if holder.amount > amount {
-            share.insert_holder(id, Holder { amount: holder.amount - amount, ..holder });
+        state.get_share(self.tier, self.class).page_count -= usize::from(*self.has_page.get_mut());
+        for (shares, amount) in std::iter::zip(&mut state.shares, &mut self.amounts) {
+            shares[self.class as usize].release_amount(id, *amount.get_mut());
         }
         let Some(connection) = state.connections.get_mut(&id) else { return };
         if self.class == RequestClass::Refusal {

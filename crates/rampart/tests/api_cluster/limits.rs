@@ -48,6 +48,30 @@ fn subscribers_beyond_their_limit_get_429() {
     wait_until("a subscriber is admitted again", || open_stream().status == 200);
 }
 
+/// Only Linux has a second loopback address by default.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_second_address_gets_a_stream_and_closes_none_of_the_first() {
+    use std::io::Write;
+    let cluster = TestCluster::start_with(1, |spec| {
+        spec.set_config("api_max_subscriber_count", 16);
+    });
+    let open_stream = || read_head(cluster.send_request(0, "GET /v1/stream", "", b""));
+    let streams = [(); 17].map(|()| open_stream());
+    assert_eq!(streams.iter().position(|stream| stream.status != 200), Some(16));
+
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let address = cluster.get_url(0).trim_start_matches("http://").parse().unwrap();
+    let mut socket = socket.connect(address).await.unwrap().into_std().unwrap();
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(crate::TIMEOUT)).unwrap();
+    socket.write_all(b"GET /v1/stream HTTP/1.0\r\n\r\n").unwrap();
+    let other_stream = read_head(socket);
+    assert_eq!(other_stream.status, 200);
+    assert_eq!(cluster.get_metric(0, "api_subscribers").await, 17.0);
+}
+
 #[test]
 fn a_current_server_that_has_missed_some_rounds_refuses_nothing() {
     let mut cluster = TestCluster::start_with(4, |spec| {

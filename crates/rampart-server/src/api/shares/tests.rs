@@ -59,7 +59,7 @@ fn each_connection_gets_its_guarantee_whatever_earlier_ones_hold() {
         }
     }
     drop(connections);
-    let share = &table.0.lock().shares[Write as usize];
+    let share = &table.0.lock().shares[Tier::Main as usize][Write as usize];
     assert_eq!((share.used_amount, share.evicted_amount, share.holders.len()), (0, 0, 0));
 }
 
@@ -101,7 +101,7 @@ fn leases_of_closed_and_evicted_connections_stay_charged() {
     let mut leases: Vec<_> = [100; 50].into_iter().filter_map(acquire_and_close).collect();
     assert_eq!(leases.len(), SHARE_AMOUNT / 100);
     leases.extend([10; 500].into_iter().filter_map(acquire_and_close));
-    let total_amount: usize = leases.iter().map(|lease| lease.amount.load(Relaxed)).sum();
+    let total_amount: usize = leases.iter().map(|lease| lease.amounts[0].load(Relaxed)).sum();
     assert_eq!(total_amount, SHARE_AMOUNT * 3 / 2);
     drop(leases);
     assert!(acquire_and_close(SHARE_AMOUNT).is_some());
@@ -167,24 +167,73 @@ fn acquire_for_client(
     table.acquire_lease(class, table.add_connection(ClientId(client_id)).0, 1).ok()
 }
 
+/// Opens connections of `client_id` with one lease each until `class` refuses.
+fn fill_for_client(
+    table: &Arc<ShareTable>,
+    class: RequestClass,
+    client_id: u32,
+) -> Vec<Arc<Lease>> {
+    std::iter::from_fn(|| acquire_for_client(table, class, client_id)).collect()
+}
+
+fn count_open(table: &ShareTable, leases: &[Arc<Lease>]) -> usize {
+    let state = table.0.lock();
+    leases.iter().filter(|lease| state.connections.contains_key(&lease.connection_id)).count()
+}
+
 #[test]
-fn a_second_client_gets_half_of_a_class_that_one_client_has_filled() {
-    for (table, class) in [(create_table(64), LivePage), (create_default_table(), Stream)] {
-        let leases = fill_connections(&table, class);
-        let other_leases: Vec<_> =
-            std::iter::from_fn(|| acquire_for_client(&table, class, 1)).collect();
-        assert_eq!(other_leases.len(), leases.len() / 2);
+fn other_clients_divide_the_overflow_of_a_class_that_one_client_has_filled() {
+    for (table, class, overflow_count) in
+        [(create_table(64), LivePage, 4), (create_default_table(), Stream, 128)]
+    {
+        let leases = [0, 1, 2].map(|client_id| fill_for_client(&table, class, client_id));
+        assert_eq!([leases[1].len(), leases[2].len()], [overflow_count, overflow_count / 2]);
+        assert_eq!(count_open(&table, &leases[1]), overflow_count / 2);
         assert!(fill_connections(&table, class).is_empty());
-        drop((leases, other_leases));
-        assert!(table.0.lock().shares[class as usize].clients.is_empty());
+        drop(leases);
+        for share in table.0.lock().shares.as_flattened() {
+            assert!(share.clients.is_empty() && share.used_amount + share.evicted_amount == 0);
+        }
     }
 }
 
 #[test]
-fn many_connections_of_one_client_do_not_shrink_the_part_of_another() {
-    let table = create_table(4096);
-    let _leases = fill_connections(&table, Write);
-    assert!(acquire_for_client(&table, Write, 1).unwrap().reserve(SHARE_AMOUNT / 4 - 1).is_ok());
+fn the_users_behind_one_address_keep_their_connections_in_a_full_class() {
+    for (table, class) in [(create_table(64), LivePage), (create_default_table(), Stream)] {
+        let mut leases = fill_connections(&table, class);
+        let _other_leases: Vec<_> =
+            (1..3000).filter_map(|id| acquire_for_client(&table, class, id)).collect();
+        assert_eq!(count_open(&table, &leases), leases.len());
+        leases.pop();
+        assert!(acquire_for_client(&table, class, 0).is_some());
+    }
+}
+
+#[test]
+fn the_overflow_returns_the_connections_that_other_classes_have_reserved() {
+    let table = create_table(64);
+    let _leases = fill_connections(&table, Stream);
+    let overflow_leases = fill_for_client(&table, Stream, 1);
+    let leases =
+        [Write, LivePage, PointRead, History, Health].map(|class| fill_connections(&table, class));
+    assert_eq!(leases.each_ref().map(Vec::len), [4; 5]);
+    assert_eq!((overflow_leases.len(), count_open(&table, &overflow_leases)), (4, 0));
+    assert!(acquire_for_client(&table, Stream, 1).is_none());
+}
+
+#[test]
+fn many_connections_of_one_client_leave_room_for_a_bulk_request_of_another() {
+    for connection_count in [20_000, usize::MAX] {
+        let table = create_default_table();
+        let acquire_lease =
+            || table.acquire_lease(Write, table.add_connection(ClientId(0)).0, 6000).ok();
+        let leases: Vec<_> = std::iter::from_fn(acquire_lease).take(connection_count).collect();
+        let lease = acquire_for_client(&table, Write, 1).unwrap();
+        assert!((0..128).all(|_| lease.reserve(16 << 10).is_ok()));
+        assert_eq!(count_open(&table, &leases), leases.len());
+        drop((lease, leases));
+        assert_eq!(table.get_used_amount(Write), 0);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::http1::build_head_refusal;
 use super::http1_reader::HeadError;
 use super::http2_executor::{Http2Executor, StreamCharges};
+use super::http2_slots::{ConnectionSlots, MAX_CONNECTION_COUNT};
 use super::http2_socket::{MonitoredSocket, SocketMonitor};
 use super::{MAX_BUFFER_BYTES, Socket, WRITE_TIMEOUT};
 use crate::api::reply::{Reply, ReplyBody};
@@ -22,10 +23,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use std::{convert::Infallible, future::poll_fn, io, pin::Pin};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// An HTTP/2 connection has much larger buffers than an HTTP/1 connection.
-const MAX_CONNECTION_COUNT: usize = 4096;
 const MAX_STREAM_COUNT: u32 = 16_384;
 /// Covers a 200 Mbit/s upload with a round trip of 300 ms.
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
@@ -38,28 +36,13 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS + 15_000);
 
 /// The limits that all HTTP/2 connections share.
 pub(super) struct Http2Server {
-    connections: Semaphore,
+    slots: ConnectionSlots,
     charges: Arc<StreamCharges>,
 }
 
 impl Http2Server {
     pub fn new(shares: Arc<ShareTable>) -> Self {
-        let connections = Semaphore::new(MAX_CONNECTION_COUNT);
-        Self { connections, charges: StreamCharges::new(shares) }
-    }
-
-    /// Returns a permit of `connections`. At the limit, it tries to close another connection for `id`.
-    async fn reserve_connection(
-        &self,
-        id: ConnectionId,
-        now: Instant,
-    ) -> anyhow::Result<SemaphorePermit<'_>> {
-        match self.connections.try_acquire() {
-            Err(_) if self.charges.replace_connection(id, now) => {
-                Ok(self.connections.acquire().await?)
-            }
-            result => Ok(result?),
-        }
+        Self { slots: ConnectionSlots::new(shares.clone()), charges: StreamCharges::new(shares) }
     }
 
     /// Serves `socket`, from which `prefix` has been read.
@@ -70,7 +53,9 @@ impl Http2Server {
         socket: impl Socket,
         prefix: Bytes,
     ) -> anyhow::Result<()> {
-        let _permit = self.reserve_connection(id, Instant::now()).await?;
+        let Some(_slot) = self.slots.acquire_slot(id, Instant::now()).await else {
+            anyhow::bail!("all HTTP/2 connections are in use");
+        };
         let monitor = SocketMonitor::new();
         let socket = MonitoredSocket::new(socket, prefix, monitor.clone());
         let executor = Http2Executor::new(self.charges.clone(), id);
@@ -88,8 +73,7 @@ impl Http2Server {
             );
         for silence_timeout in [WRITE_TIMEOUT, SHUTDOWN_TIMEOUT] {
             let poll_connection = poll_fn(|context| {
-                let open_count = MAX_CONNECTION_COUNT - self.connections.available_permits();
-                monitor.set_read_budget(SHARED_READ_BYTES / open_count);
+                monitor.set_read_budget(SHARED_READ_BYTES / self.slots.get_open_count());
                 connection.poll_unpin(context)
             });
             tokio::select! {
@@ -200,43 +184,5 @@ impl Body for Leased<ReplyBody> {
 
     fn is_end_stream(&self) -> bool {
         self.content.get_length() == Some(0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::api::shares::{ClientId, RequestClass, create_default_table};
-
-    /// Opens the most connections, with a request on each if `has_requests`. Returns whether a
-    /// further connection of `client_id` is served one minute later.
-    async fn try_open_beyond_limit(has_requests: bool, client_id: ClientId) -> bool {
-        let shares = create_default_table();
-        let server = Http2Server::new(shares.clone());
-        let open_connection = |_| {
-            let (id, close_signal) = shares.add_connection(Default::default());
-            let lease = has_requests.then(|| shares.acquire_lease(RequestClass::LivePage, id, 1));
-            let executor = Http2Executor::new(server.charges.clone(), id);
-            let resources = (server.connections.try_acquire().unwrap(), executor, lease);
-            close_signal.map(|_| drop(resources))
-        };
-        let mut connections =
-            futures::future::join_all((0..MAX_CONNECTION_COUNT).map(open_connection));
-        let (id, _) = shares.add_connection(client_id);
-        tokio::select! {
-            result = server.reserve_connection(id, Instant::now() + Duration::from_secs(60)) => result.is_ok(),
-            _ = &mut connections => unreachable!("only one connection is closed"),
-        }
-    }
-
-    #[tokio::test]
-    async fn a_new_connection_replaces_an_idle_one() {
-        assert!(try_open_beyond_limit(false, ClientId::default()).await);
-    }
-
-    #[tokio::test]
-    async fn long_polls_leave_a_connection_for_another_client() {
-        assert!(try_open_beyond_limit(true, ClientId(1)).await);
-        assert!(!try_open_beyond_limit(true, ClientId::default()).await);
     }
 }

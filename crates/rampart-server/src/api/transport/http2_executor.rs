@@ -7,7 +7,7 @@ use crate::api::shares::{ConnectionId, ConnectionMap, ShareTable};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::{future::poll_fn, task::Poll, time::Instant};
+use std::{future::poll_fn, task::Poll};
 
 /// The streams for which a connection is not charged.
 const GUARANTEED_STREAM_COUNT: usize = 16;
@@ -31,15 +31,6 @@ struct ChargeState {
 impl StreamCharges {
     pub fn new(shares: Arc<ShareTable>) -> Arc<Self> {
         Arc::new(Self { shares, state: Mutex::default() })
-    }
-
-    /// Closes the longest idle HTTP/2 connection, or else one of a client that has more than the
-    /// client of `new_id`. Returns whether there was one.
-    pub fn replace_connection(&self, new_id: ConnectionId, now: Instant) -> bool {
-        let state = self.state.lock();
-        let ids = state.counts.keys().copied();
-        self.shares.close_idle_connection_among(ids.clone(), now)
-            || self.shares.close_excess_connection_among(ids, new_id)
     }
 
     /// Charges `id` for one stream. Beyond the limit it closes the connection with the highest

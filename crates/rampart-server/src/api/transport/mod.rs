@@ -5,6 +5,7 @@ mod http1_reader;
 mod http2;
 mod http2_executor;
 mod http2_header_timer;
+mod http2_slots;
 mod http2_socket;
 mod listener;
 mod stream_threads;
