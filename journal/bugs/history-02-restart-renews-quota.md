@@ -14,9 +14,12 @@ burst of local admissions, and its excess is no longer capped at 256 MiB. A proc
 **Fix.** `data/account-debts` holds the debts from 64 KiB on, with a position and the time since boot. A start loads them and counts the later entries of its
 own log, so a crash loses none. That costs one thread, and an unsynced write every 5 s.
 
-**Open.** Entries that were saved while the server was down do not count. They have no time, and after a reboot the downtime is unknown, so counting them could refuse honest accounts.
+Entries that were saved while the server was down count from the time in that file. They leave room for one event, because a reboot hides a part of the
+downtime. So an account that added 1 MiB during a downtime with a reboot may have only its rate on that server, until 262 s after the boot.
+
+**Open.** Those entries count for one burst at most, which a downtime of 262 s refills. They have no time, so a late burst looks like an early one.
 
 **Rejected.** Reading the log's tail: entries have no time, and 262 s are 1.8 GB at the peak.
 
 **Tests.** `entries_of_a_catch_up_count_with_the_refill_of_the_absence`; `a_crash_renews_no_burst`.
-Expected to fail: `a_burst_during_the_downtime_of_a_server_is_not_renewed`.
+`a_burst_during_the_downtime_of_a_server_is_not_renewed`. Expected to fail: `an_excess_during_a_long_downtime_is_kept`.

@@ -93,6 +93,8 @@ pub(super) struct Quotas {
     unused_account_quota: AccountQuota,
     max_exempt_body_bytes: Option<u64>,
     cleaned_at: Timestamp,
+    /// When the previous process stored the debts that this one has loaded.
+    debts_captured_at: Option<Timestamp>,
 }
 
 impl AccountAge {
@@ -172,6 +174,7 @@ impl Quotas {
             },
             max_exempt_body_bytes: config.api_quota_exempt_body_bytes,
             cleaned_at: Timestamp::ZERO,
+            debts_captured_at: None,
         }
     }
 
@@ -281,6 +284,22 @@ impl Quotas {
         if age == AccountAge::Aged {
             spend_up_to(sustained, byte_count, 2 * MIN_BURST_BYTES, ordered_at);
         }
+    }
+
+    /// Counts `byte_count` bytes that were saved while this server was down against the account of
+    /// `event`. A reboot hides a part of the downtime and its refill, so room for one event remains.
+    fn count_for_downtime(&mut self, event: &Event, byte_count: usize, now: Timestamp) {
+        let Some(captured_at) = self.debts_captured_at else { return };
+        let logged = self.get_account_quota(event, now).quota.logged;
+        let max_byte_count =
+            get_balance(&logged, MIN_BURST_BYTES, captured_at).saturating_sub(MAX_EVENT_BYTES);
+        // `Young` leaves `sustained` unchanged, which has no such limit.
+        self.count_for_account(
+            (event, AccountAge::Young),
+            byte_count.min(max_byte_count),
+            captured_at,
+            now,
+        );
     }
 
     /// Counts `byte_count` bytes, ordered at or after `ordered_at`, against all young accounts.

@@ -7,7 +7,7 @@ use rampart_types::{Event, EventKind, MAX_BODY_BYTES, MAX_EVENT_BYTES, Nonce, Po
 use std::time::Instant;
 
 const SERVER_COUNT: usize = 4;
-const AGED_ACCOUNT_COUNT: u64 = 2;
+const AGED_ACCOUNT_COUNT: u64 = 3;
 /// The events of one request of a flood.
 const FLOOD_EVENT_COUNT: u64 = 10;
 
@@ -118,14 +118,19 @@ fn young_accounts_leave_half_of_the_queue_to_aged_ones() {
 #[test]
 fn a_crash_renews_no_burst() {
     let mut cluster = start_cluster();
-    let count_saved = |cluster: &TestCluster, account_index| {
+    let count_saved = |cluster: &TestCluster, server_index, account_index| {
         let sign_post = || sign_event(cluster, account_index, EventKind::Post, MAX_BODY_BYTES);
-        (0..200).take_while(|_| cluster.post_event(0, &sign_post(), 60_000).status == 200).count()
+        (0..200)
+            .take_while(|_| cluster.post_event(server_index, &sign_post(), 60_000).status == 200)
+            .count()
     };
-    assert!(count_saved(&cluster, 0) > 35);
-    cluster.restart(0);
+    assert!(count_saved(&cluster, 0, 0) > 35);
+    cluster.kill(0);
+    assert!(count_saved(&cluster, 1, 2) > 35);
+    cluster.start_server(0);
     cluster.wait_until_current(&[0]);
     // The margin covers the error of the samples, and the refill.
-    assert!(count_saved(&cluster, 0) < 35);
-    assert!(count_saved(&cluster, 1) > 35);
+    assert!(count_saved(&cluster, 0, 0) < 35);
+    assert!(count_saved(&cluster, 0, 2) < 35);
+    assert!(count_saved(&cluster, 0, 1) > 35);
 }

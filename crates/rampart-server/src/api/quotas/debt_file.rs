@@ -32,6 +32,7 @@ impl AccountDebts {
     }
 
     pub fn add_to_quotas(&self, quotas: &mut Quotas) {
+        quotas.debts_captured_at = Some(self.captured_at);
         for (key, debts) in &self.accounts {
             let account = quotas.accounts.entry(*key).or_insert(quotas.unused_account_quota);
             let buckets =

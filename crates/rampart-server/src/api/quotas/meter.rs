@@ -26,6 +26,8 @@ const SAMPLE_INTERVAL_BYTES: usize = 16 << 10;
 const MAX_DROPPED_ID_COUNT: usize = 1 << 16;
 /// The shortest time between two writes of the accounts' debts.
 const DEBT_WRITE_INTERVAL: Duration = Duration::from_secs(5);
+/// An idle server writes this much later, because the time of the write bounds its next downtime.
+const IDLE_DEBT_WRITE_DELAY: Duration = Duration::from_secs(25);
 /// A start counts the entries after the stored debts in this many reads of 1 MiB at most, which cover
 /// that interval at the peak load.
 const MAX_RECOUNT_READ_COUNT: usize = 64;
@@ -163,9 +165,12 @@ pub(in crate::api) async fn measure_log(
     let mut commit_reader = CommitReader { receiver, next_commit: None, served_index };
     let (mut current_at, mut has_missed_block) = (None, false);
     let mut counted_position = handle.get_label().committed_position;
-    let (job_handle, quotas, directory) =
-        (handle.clone(), api.quotas.clone(), data_directory.clone());
-    file_pool.spawn_job(move || restore_debts(&job_handle, &quotas, &directory, counted_position));
+    // The entries of the downtime count from the time in the file, so no block may precede this read.
+    let (quotas, directory) = (api.quotas.clone(), data_directory.clone());
+    if let Some(debts) = file_pool.run_job(move || restore_debts(&quotas, &directory)).await {
+        let (handle, quotas) = (handle.clone(), api.quotas.clone());
+        file_pool.spawn_job(move || recount_entries(&handle, &quotas, &debts, counted_position));
+    }
     let mut next_write_at = Timestamp::ZERO;
     loop {
         if current_at.is_none() {
@@ -192,7 +197,7 @@ pub(in crate::api) async fn measure_log(
         if handle.get_label().state == ServerState::Current {
             let now = *current_at.insert(read_clock());
             if now >= next_write_at
-                && position < counted_position
+                && (position < counted_position || now >= next_write_at + IDLE_DEBT_WRITE_DELAY)
                 && file_pool.get_queue_length() == 0
             {
                 next_write_at = now + DEBT_WRITE_INTERVAL;
@@ -202,8 +207,16 @@ pub(in crate::api) async fn measure_log(
         }
         // A server that catches up serves entries faster than they were admitted. They count from
         // the last time at which it was current, so all the refill since then is credited.
-        let Some(ordered_at) = current_at else { continue };
         let saved = block.entries.iter().filter_map(get_event);
+        let Some(ordered_at) = current_at else {
+            let (mut quotas, now) = (api.quotas.lock(), read_clock());
+            for sample in saved.filter_map(|event| sampler.draw_sample(event, true)) {
+                if !quotas.is_exempt(&sample.event) {
+                    quotas.count_for_downtime(&sample.event, sample.account_bytes, now);
+                }
+            }
+            continue;
+        };
         let batches = commits.iter().flat_map(|commit| commit.batches.iter());
         let dropped = list_dropped_events(batches.flat_map(|batch| &batch.events), saved.clone());
         let events =
@@ -230,21 +243,28 @@ fn store_debts(quotas: &Mutex<Quotas>, directory: &Path, position: Position) {
     }
 }
 
-/// Adds the stored debts to `quotas`, and counts the later entries up to `log_size`.
-fn restore_debts(
+/// Adds the stored debts to `quotas`, and returns them.
+fn restore_debts(quotas: &Mutex<Quotas>, directory: &Path) -> Option<AccountDebts> {
+    match AccountDebts::read_file(directory, read_clock()) {
+        Ok(debts) => {
+            debts.add_to_quotas(&mut quotas.lock());
+            Some(debts)
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        Err(error) => {
+            tracing::warn!(%error, "cannot read account-debts; all bursts are renewed");
+            None
+        }
+    }
+}
+
+/// Counts the entries after `debts`, up to `log_size`.
+fn recount_entries(
     handle: &ServerHandle,
     quotas: &Mutex<Quotas>,
-    directory: &Path,
+    debts: &AccountDebts,
     log_size: Position,
 ) {
-    let debts = match AccountDebts::read_file(directory, read_clock()) {
-        Ok(debts) => debts,
-        Err(error) if error.kind() == ErrorKind::NotFound => return,
-        Err(error) => {
-            return tracing::warn!(%error, "cannot read account-debts; all bursts are renewed");
-        }
-    };
-    debts.add_to_quotas(&mut quotas.lock());
     let (mut position, mut sampler) = (debts.position, LogSampler::default());
     for _ in 0..MAX_RECOUNT_READ_COUNT {
         if position >= log_size {

@@ -305,9 +305,27 @@ fn a_restart_keeps_the_excess_of_an_account() {
     assert!(AccountDebts::read_file(directory.path(), now).is_err());
 }
 
-/// A process counts no entry that it downloads before it is first `current`.
+/// Returns the events of 16 KiB that are admitted from an account that has added `byte_count`
+/// bytes during a downtime of `seconds`.
+fn count_admitted_after_downtime(byte_count: usize, seconds: u64) -> usize {
+    let (mut quotas, now) = (Quotas::new(&Config::default(), 4), Duration::from_secs(seconds));
+    AccountDebts::from_quotas(&quotas, Position(0), Timestamp::ZERO).add_to_quotas(&mut quotas);
+    let event = build_event_of_new_key(16 << 10);
+    (0..64).for_each(|_| quotas.count_for_downtime(&event, byte_count / 64, now));
+    count_admitted(&mut quotas, &event, now)
+}
+
+#[test]
+fn a_burst_during_the_downtime_of_a_server_is_not_renewed() {
+    for (seconds, expected_count) in [(0, 1), (100, 25), (300, 63)] {
+        assert_eq!(count_admitted_after_downtime(MIN_BURST_BYTES, seconds), expected_count);
+    }
+    assert_eq!(count_admitted_after_downtime(MAX_EVENT_BYTES, 0), 62);
+}
+
 #[test]
 #[should_panic(expected = "known issue history/02")]
-fn a_burst_during_the_downtime_of_a_server_is_not_renewed() {
-    assert!(count_admitted_after_restart() <= 1, "known issue history/02: the burst is renewed");
+fn an_excess_during_a_long_downtime_is_kept() {
+    let admitted_count = count_admitted_after_downtime(32 << 20, 300);
+    assert!(admitted_count == 0, "known issue history/02: {admitted_count} events were admitted");
 }
