@@ -20,3 +20,5 @@ nothing wrong and keeps asking (`an_entry_that_is_corrupt_on_all_servers_is_neve
 only two damaged copies and adjacent corrupt entries, a random attempt succeeds about once in as many tries as the frame has entries.
 
 **Cost.** Peer protocol 6. While a range has no copy, a server fetches it about once in 1.6 s.
+
+**Second reading, by a model.** The simulator draws the damage of `3138a72` to a log with the same odds again, and unreadable pages, damaged entries and damaged fields in addition. No check was removed.

@@ -14,6 +14,10 @@ Freeing them needs a scan of all frames that could refer to them, damaged and de
 **Tests.** `batches_that_are_never_ordered_leave_the_disk_after_their_rounds` now counts allocated pages, not file lengths. The three tests behind it in `shared_payloads.rs` cover the bound and the pin.
 `unordered_batches_of_the_last_rounds_before_a_restart_leave_the_disk` is expected to fail.
 
+**Second reading, by a model.** The changed test keeps its bound, and the fixtures' unlimited `max_unreferenced_payload_bytes` keeps earlier tests on the paths that they had. No test had called `fallocate`;
+`deallocation_clears_only_its_range_and_keeps_the_length` does. The pin had a race: it was clamped to the store's length, so a batch that was appended between the pin and the read
+could get a reference without one. Such a frame now supplies no offsets. The window has no disk operation at which a test could stop, so that change has no test.
+
 **Rerun.** With allocated blocks counted, after further rounds, one run each: the liar left 69.6 MB more on one server on `d7558e2`, and 0.2 MB now. All audits pass.
 
 **Cost.** One `fallocate` for each range of unordered batches, on the write-ahead log's thread; not timed. Many duplicates make a server write events twice, as without the setting. No format change.

@@ -13,3 +13,6 @@
 **Rerun.** The longest delay was 6.7 s on an overloaded machine, within the case's 10 s.
 
 **Cost.** Each feed sends up to `f` checkpoint requests every 1.5 s, if it lists that many servers. A change of server downloads about a quarter of a page more, and up to `f` certificates. With 7 honest servers behind 400 kB/s, an entry took 247 bytes instead of 220; behind 60 kB/s, 250 instead of 232 (one run each).
+
+**Second reading, by a model.** The former expected failure's assertion holds on the fix. Its replacement, with 20 liars, counts 2 or 3 probe intervals, and 14 without the fix, but permits 5.
+"the successor of a withholding server gets no probe interval of its own" therefore restores the tighter bound, by the order of requests. Without the fix it did not end in 40 s.

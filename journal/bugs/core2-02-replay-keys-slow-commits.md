@@ -13,3 +13,5 @@
 **Rerun.** One run each: up to 13% of submissions failed on `d7558e2`, and the slowest took 4.7 s. Now none fails, and the slowest takes under 1 s.
 
 **Cost.** A power loss can lose the newest files, or many while the disk cannot keep up, which lengthens the next start. No format change.
+
+**Second reading, by a model.** The fix added tests and changed none.

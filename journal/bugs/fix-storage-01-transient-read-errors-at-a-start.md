@@ -18,3 +18,5 @@ after the same delays, with a warning, and fail in an outage of the device. Othe
 **Rerun.** No loss with 6 or 12 errors. The case was adapted: its errors no longer recur with each scan, and it waits 12 s for the start instead of 3 s.
 
 **Cost.** The start that finds a bad sector takes 7 s and three scans longer, and holds two scans in memory. Bad sectors in other files add up to 14 s to the start, and stall the ledger as long in each later step that meets new ones. No format change.
+
+**Second reading, by a model.** `short_outage_of_the_log_at_a_start_drops_no_block` is stricter than its expected failure: 7 s of errors in place of 1 s, the payload store too, and the start must succeed.

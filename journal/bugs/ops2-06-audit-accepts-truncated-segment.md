@@ -1,10 +1,16 @@
-# ops2-06: `audit` accepts a log whose last segment was truncated after the snapshot
+# ops2-06: `audit` accepted a log whose last segment was truncated after the snapshot
 
-**Open. Found by** an independent test of the operator's tools, by a model. The audit exited 0 with 4,826 of 4,987 entries, and with none.
+**Found by** an independent test of the operator's tools, by a model. The audit exited 0 with 4,826 of 4,987 entries, and with none.
 
-**Cause.** Nothing records the log's length after the snapshot, so the truncated segment equals that of an earlier time with a torn tail. What the audit verifies and counts is correct.
+**Cause.** Nothing recorded the log's length after the snapshot, so the truncated segment equalled that of an earlier time with a torn tail. A missing last segment passed for the same reason.
 
-**Why it is not fixed.** No fix was attempted. `frames` ends at the snapshot, and a later day proof also exists beside a log that a repair has shortened. An exact answer needs
-the durable length in a second file, written after each `fdatasync` and reset at each repair and resume. A server fetches the missing blocks from its peers.
+**Fix.** After each `fdatasync` of the log, and before its entries are served, the server writes the last commit index and position to `synced-end`. A log that ends before that commit fails the audit,
+and a start warns. The record names a commit and no offset, so it stays true through a repair. It falls only when a resume archives the blocks beyond the log. It decides nothing in recovery, so it needs no fsync.
 
-**Test.** `truncation_of_the_last_segment_after_the_snapshot_is_reported` is expected to fail.
+**Limit.** Damage that also removes the record, or a power loss before the kernel has written it, hides the blocks that only that record covered. The directory then equals an earlier one.
+A directory of an earlier release gets its record at the first start.
+
+**Tests.** All of `truncated_log.rs`. Two tests of `audit.rs` imitate an earlier moment by shortening a synced segment; they now also restore the latest record that the server can have had then.
+`appended_block_is_served_after_one_sync` counts the additional write.
+
+**Cost.** One cached write of 21 B for each `fdatasync` of the log, and one open file; not timed. Earlier releases ignore the file.

@@ -16,3 +16,5 @@ verified against the root as before, and their decoder no longer trusts a frame'
 **Tests.** `blocks_behind_a_zeroed_header_are_reattached`, `certified_state_behind_a_zeroed_log_is_found` and `event_body_behind_a_torn_header_supplies_no_uncertified_state`, on the data that release 0.1.0 wrote.
 
 **Cost.** Up to a few hundred signature verifications for each damaged header of version 2.
+
+**Second reading, by a model.** The former expected failure keeps its damage and its assertion. The fix had one regression, storage/16.

@@ -11,3 +11,6 @@
 **Tests.** `zeroed_frame_index_with_a_corrupt_certificate_header_fails_no_read`; the case holds on processes. `corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart` flips two bits now, to reach the same path.
 
 **Cost.** A start on a zeroed `frames` reads every header before it serves.
+
+**Second reading, by a model.** `corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart` keeps its assertions, with two flipped bits in place of one. No test had one bit
+in an entry frame's header any more, so `flipped_bit_of_an_entry_header_with_a_corrupt_index_record_heals_without_a_restart` restores that case.

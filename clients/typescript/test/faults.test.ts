@@ -150,6 +150,22 @@ test("f servers that prove an entry and withhold it delay it once in all", TEST_
   ]);
 });
 
+test("the successor of a withholding server gets no probe interval of its own", TEST_OPTIONS, async (context) => {
+  const requestKinds: string[] = [];
+  const withholdPages: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? serveLog(request, response) : requestKinds.push("withheld");
+  const recordRequest: RequestListener = (request, response) => {
+    requestKinds.push(request.url === "/v1/checkpoint" ? "probe" : "page");
+    // Without a checkpoint from this server, the second liar is the successor.
+    if (request.url === "/v1/checkpoint") response.destroy();
+    else serveLog(request, response);
+  };
+  await readFeedUntil(new Client(log.federation, await startServers(context, [withholdPages, withholdPages, recordRequest])), 1);
+  const earlierKinds = requestKinds.slice(0, requestKinds.indexOf("page")).join(" ");
+  // One probe may be open at the change of server.
+  assert.doesNotMatch(earlierKinds, /withheld.*withheld.*probe.*probe/);
+});
+
 test("servers that withhold a backlog delay it once in all", TEST_OPTIONS, async (context) => {
   const limits: number[] = [];
   const withholdPages: RequestListener = (request, response) => request.url === "/v1/checkpoint" && serveLog(request, response);

@@ -176,9 +176,16 @@ impl PayloadStore {
 
     /// Keeps the stored bytes before `end_offset`, for a reference that [`Self::find_offsets`] has not
     /// returned. After the loss of a file, a detached frame can match a batch that was stored again.
-    pub fn pin_bytes(&self, end_offset: u64) {
-        let mut pinned_length = self.pinned_length.lock();
-        *pinned_length = end_offset.min(self.get_length()).max(*pinned_length);
+    ///
+    /// Returns `false` and pins nothing if `end_offset` is beyond the store, which may grow at any time.
+    #[must_use]
+    pub fn try_pin_bytes(&self, end_offset: u64) -> bool {
+        let is_stored = end_offset <= self.get_length();
+        if is_stored {
+            let mut pinned_length = self.pinned_length.lock();
+            *pinned_length = end_offset.max(*pinned_length);
+        }
+        is_stored
     }
 
     /// Returns the offset of each slice that points into a recently appended batch. The caller

@@ -165,7 +165,8 @@ impl DetachedFile {
                 self.required_size = preceding_size;
                 break;
             }
-            self.required_size = header.last_position;
+            // An event body can hold a copy of an earlier state, which must not lower this.
+            self.required_size = self.required_size.max(header.last_position);
             let frame = log.expand_frame(header, scanner.read_frame(header)?)?;
             if !header.is_state() {
                 let decoded = frame.and_then(|frame| frame.decode_entries(&log.federation_id));

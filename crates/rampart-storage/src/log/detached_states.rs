@@ -1,6 +1,6 @@
 //! Finds the certified states behind a damaged block, and archives their files at a resume.
 
-use super::{LogStore, entries::format_day_record_name, frame_scanner::FrameScanner};
+use super::{LogStore, SyncedEnd, entries::format_day_record_name, frame_scanner::FrameScanner};
 use crate::Disk;
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_types::{CertifiedState, CommitIndex, Day, Epoch};
@@ -31,6 +31,9 @@ impl LogStore {
         log.guard_write(|| {
             if std::mem::take(&mut self.has_unused_tail) {
                 self.detached_files.detach_tail(&log, self.tip.end_offset)?;
+            }
+            if let Some(file) = &log.synced_end_file {
+                file.lock().lower_record(SyncedEnd::from_tip(&self.tip))?;
             }
             Ok(())
         })?;

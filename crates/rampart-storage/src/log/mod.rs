@@ -23,6 +23,7 @@ mod segments;
 mod shared_frame;
 mod snapshot;
 mod store;
+mod synced_end;
 mod tree;
 mod unsalted_states;
 mod validation;
@@ -49,9 +50,10 @@ use std::{
     ops::RangeInclusive,
     sync::{Arc, OnceLock, atomic::AtomicBool},
 };
+use synced_end::{SyncedEnd, SyncedEndFile};
 
-/// The state that the writer, the readers and maintenance share. Only `maintenance_state` and
-/// `sync_lock` are locked during disk operations, and readers take neither.
+/// The state that the writer, the readers and maintenance share. Only `maintenance_state`,
+/// `sync_lock` and `synced_end_file` are locked during disk operations, and readers take none.
 struct Log {
     disk: Arc<ZeroFillDisk>,
     config: StorageConfig,
@@ -88,6 +90,8 @@ struct Log {
     is_snapshot_invalid: AtomicBool,
     /// Of two concurrent fsyncs of a file, only one would report a write error.
     sync_lock: Mutex<()>,
+    /// `None` in a read-only log.
+    synced_end_file: Option<Mutex<SyncedEndFile>>,
     /// The first failed write, which ends all writing.
     failure: OnceLock<StoreError>,
 }
@@ -126,6 +130,11 @@ impl Log {
     fn sync_segment(&self, end_offset: u64) -> Result<(), StoreError> {
         let _guard = self.sync_lock.lock();
         self.guard_write(|| Ok(self.segments.locate(end_offset - 1)?.0.sync()?))
+    }
+
+    /// Records that the log is durable up to `end`.
+    fn record_synced_end(&self, end: SyncedEnd) -> io::Result<()> {
+        self.synced_end_file.as_ref().map_or(Ok(()), |file| file.lock().advance_record(end))
     }
 
     /// Runs `write` unless an earlier write has failed, and records its failure.

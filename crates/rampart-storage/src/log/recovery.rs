@@ -11,6 +11,7 @@ use super::{
     run::is_run_file_name,
     segments::Segments,
     snapshot::{FRAME_INDEX_FILE_NAME, SNAPSHOT_FILE_NAME, Snapshot, TREE_FILE_NAME},
+    synced_end::{SyncedEnd, SyncedEndFile},
     tree::{Tree, count_stored_nodes},
     unsalted_states::UnsaltedStateVerifier,
     validation::are_record_files_valid,
@@ -50,7 +51,8 @@ pub(crate) fn recover_log(
     report_loss: &mut dyn FnMut(String) -> Result<(), OpenError>,
 ) -> Result<LogStore, OpenError> {
     let is_writable = options.salt.is_some();
-    // The listing follows the snapshot, so that it covers the snapshot while a server is writing.
+    // The listing follows these two reads, so that it covers both while a server is writing.
+    let synced_end = SyncedEnd::read_record(&*disk)?;
     let mut snapshot = read_sealed_file::<Snapshot>(&*disk, SNAPSHOT_FILE_NAME)?;
     let files = &disk.list_files()?;
     let (segments, stored_length) = Segments::new(disk.clone(), SEGMENT_FILE_PREFIX, files);
@@ -88,7 +90,7 @@ pub(crate) fn recover_log(
         file.evict_cache(0..file.get_length()?)?;
     }
 
-    let log = open_log(disk, segments, payloads, snapshot, &mut options)?;
+    let log = open_log(disk, segments, payloads, snapshot, synced_end, &mut options)?;
     log.rebuild_last_frame_records();
     log.validate_runs();
     if log.is_snapshot_invalid.load(Ordering::SeqCst) {
@@ -103,9 +105,21 @@ pub(crate) fn recover_log(
     let replay_end = replayer.replay_blocks(&mut store)?;
     log.has_corrupt_tail.store(replay_end == ReplayEnd::CorruptFrame, Ordering::Relaxed);
     let end_offset = store.tip.end_offset;
-    if replay_end == ReplayEnd::WrongRoot || replayer.is_durable(&store.tip, end_offset)? {
-        report_loss(format!("the block after position {} is corrupt", store.tip.get_log_size()))?;
+    let end = SyncedEnd::from_tip(&store.tip);
+    let lost_end = synced_end.filter(|synced_end| *synced_end > end);
+    if replay_end == ReplayEnd::WrongRoot
+        || (replay_end == ReplayEnd::CorruptFrame && lost_end.is_some())
+        || replayer.is_durable(&store.tip, end_offset)?
+    {
+        report_loss(format!("the block after position {} is corrupt", end.log_size))?;
+    } else if let Some(lost_end) = lost_end {
+        report_loss(format!(
+            "the log ends at commit {} and position {}, but was durable up to commit {} and \
+             position {}",
+            end.commit_index, end.log_size, lost_end.commit_index, lost_end.log_size
+        ))?;
     }
+    log.record_synced_end(end)?;
     if is_writable && last_start.is_none() {
         log.segments.create_segment(0)?;
     }
@@ -147,6 +161,7 @@ fn open_log(
     segments: Segments,
     payloads: Arc<PayloadStore>,
     snapshot: Snapshot,
+    synced_end: Option<SyncedEnd>,
     options: &mut LogOptions,
 ) -> io::Result<Log> {
     let LogOptions { federation, config, salt, .. } = *options;
@@ -192,6 +207,9 @@ fn open_log(
         has_corrupt_tail: Default::default(),
         is_snapshot_invalid: Default::default(),
         sync_lock: Default::default(),
+        synced_end_file: (is_writable.then(|| SyncedEndFile::open(&*disk, synced_end)))
+            .transpose()?
+            .map(Into::into),
         failure: Default::default(),
         disk,
     })

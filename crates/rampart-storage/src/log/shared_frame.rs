@@ -176,7 +176,9 @@ impl Log {
         let Ok(shared) = borsh::from_slice::<SharedFrame>(&frame.payload) else { return Ok(()) };
         let end_offsets =
             shared.runs.iter().map(|run| run.offset.saturating_add(run.length.into()));
-        self.payloads.pin_bytes(end_offsets.max().unwrap_or(0));
+        if !self.payloads.try_pin_bytes(end_offsets.max().unwrap_or(0)) {
+            return Ok(());
+        }
         let Some(payload) = shared.expand(&self.payloads)? else { return Ok(()) };
         let stored_entries =
             Frame { header: frame.header, payload }.decode_entries(&self.federation_id);

@@ -7,6 +7,7 @@ use super::{
     frame::{FrameHeader, HEADER_BYTES, encode_entries, hash_leaves},
     proofs::NodeReader,
     shared_frame::{encode_frame_payload, find_event_offsets},
+    synced_end::SyncedEnd,
 };
 use crate::{
     checksum::{write_sealed_file, write_sealed_file_unsynced},
@@ -289,6 +290,7 @@ impl LedgerStore for LogStore {
             return PendingSync(Box::new(move || log.guard_write(|| Ok(()))));
         }
         self.freeze_tip();
+        let synced_end = SyncedEnd::from_tip(&self.tip);
         let cached_bytes = log.config.cached_tail_bytes;
         let added_bytes = end_offset - self.evicted_offset;
         let is_eviction_due = added_bytes >= cached_bytes / 4;
@@ -298,6 +300,7 @@ impl LedgerStore for LogStore {
         PendingSync(Box::new(move || {
             log.sync_segment(end_offset)?;
             log.guard_write(|| {
+                log.record_synced_end(synced_end)?;
                 if is_eviction_due {
                     let (file, last_offset) = log.segments.locate(end_offset - 1)?;
                     file.evict_cache(select_aged_range(

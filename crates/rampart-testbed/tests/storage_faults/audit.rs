@@ -1,8 +1,9 @@
 //! The audit reports all damage, and no write of a running server.
 
 use crate::fixtures::{
-    REPLAY_WINDOW, build_federation, create_disk, list_frames, open_disk, read_file,
+    REPLAY_WINDOW, StoredFrame, build_federation, create_disk, list_frames, open_disk, read_file,
 };
+use crate::truncated_log::RECORD_FILE_NAME;
 use crate::{log_corruption::FIRST_SEGMENT_NAME, log_model::LogModel};
 use rampart_core::ledger::{AccountRules, CertifiedBlock, DayRecordKey, LedgerStore};
 use rampart_storage::audit::{Audit, AuditReport};
@@ -92,11 +93,23 @@ fn corrupt_day_proof_fails_the_audit_and_an_absent_one_does_not() {
     assert_eq!(run_audit(&disk).unwrap().recomputed_day_count, 1);
 }
 
+/// Writes the latest record that a server can have while its first segment has `length` bytes.
+/// `records` holds the one after each number of blocks.
+fn rewind_record(disk: &MemoryDisk, records: &[Vec<u8>], length: u64) {
+    let is_complete_state = |frame: &&StoredFrame| frame.is_state && frame.offsets.end <= length;
+    let frames = list_frames(disk);
+    let frames = frames.iter().filter(|frame| frame.name == FIRST_SEGMENT_NAME);
+    let record = &records[frames.filter(is_complete_state).count()];
+    disk.create_file(RECORD_FILE_NAME).unwrap().write_at(0, record).unwrap();
+}
+
 #[test]
 fn write_that_a_killed_server_left_incomplete_passes_the_audit() {
     let original = write_quiet_log(2, |_| {});
+    let records = [0, 1].map(|count| read_file(&write_quiet_log(count, |_| {}), RECORD_FILE_NAME));
     for length in (0..read_file(&original, FIRST_SEGMENT_NAME).len() as u64).step_by(19) {
         let disk = original.copy();
+        rewind_record(&disk, &records, length);
         disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(length).unwrap();
         run_audit(&disk).unwrap();
     }
@@ -126,9 +139,15 @@ struct GrowingDisk {
 fn blocks_written_after_the_listing_are_no_damage() {
     let (model, disk) = (LogModel::new(6), create_disk());
     let mut store = open_disk(&disk).unwrap().log_store;
-    model.blocks.iter().for_each(|block| store.append(block).and(store.sync()).unwrap());
+    let mut records = Vec::new();
+    for block in &model.blocks {
+        records.push(read_file(&disk, RECORD_FILE_NAME));
+        store.append(block).and(store.sync()).unwrap();
+    }
     let mut files = disk.list_files().unwrap();
     for length in (0..files[FIRST_SEGMENT_NAME]).step_by(41) {
+        // The audit reads the record before the listing.
+        rewind_record(&disk, &records, length);
         files.insert(FIRST_SEGMENT_NAME.to_owned(), length);
         let disk = Arc::new(GrowingDisk { disk: disk.clone(), files: files.clone() });
         let result =

@@ -142,6 +142,18 @@ fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
 }
 
 #[test]
+fn flipped_bit_of_an_entry_header_with_a_corrupt_index_record_heals_without_a_restart() {
+    let model = LogModel::new(40);
+    let disk = create_written_disk(&model);
+    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * list_frames(&disk)[1].offsets.start + 80);
+    disk.flip_bit("frames", 8 * FRAME_HEADER_BYTES + 80);
+    let mut storage = open_disk(&disk).unwrap();
+    assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
+    heal_log(&model, &mut storage);
+    model.check_intact(&open_disk(&disk).unwrap().log_reader, 1);
+}
+
+#[test]
 fn zeroed_frame_index_with_a_corrupt_certificate_header_fails_no_read() {
     let model = LogModel::new(40);
     let original = create_written_disk(&model);
@@ -158,15 +170,4 @@ fn zeroed_frame_index_with_a_corrupt_certificate_header_fails_no_read() {
         let errors = model.check_reads(&reader, 3);
         assert!(errors.is_empty(), "{is_running} {bit_count}: {:?}", errors[0]);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue ops2-06")]
-fn truncation_of_the_last_segment_after_the_snapshot_is_reported() {
-    let disk = create_written_disk(&LogModel::new(3));
-    disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(0).unwrap();
-    assert!(
-        is_damage_reported(&disk),
-        "known issue ops2-06: a truncated log passes for a shorter one"
-    );
 }

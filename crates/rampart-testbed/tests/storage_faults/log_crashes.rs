@@ -112,7 +112,8 @@ fn appended_block_is_served_after_one_sync() {
     assert_eq!(storage.log_reader.find_entry(&model.entries[0].get_id()).unwrap(), None);
     assert_eq!(storage.log_reader.get_head(), None);
     storage.log_store.sync().unwrap();
-    assert_eq!(disk.get_operation_count() - operation_count, 3 + 1);
+    // Three blocks, one fsync, and the unsynced write of `synced-end`.
+    assert_eq!(disk.get_operation_count() - operation_count, 3 + 1 + 1);
     assert_eq!(count_blocks(&storage.log_reader), 3);
     model.check_intact(&storage.log_reader, 1);
 }

@@ -14,6 +14,7 @@ mod read_errors;
 mod shared_payloads;
 mod stale_files;
 mod transient_errors;
+mod truncated_log;
 mod version_2;
 mod version_3;
 mod wal;

@@ -3,6 +3,7 @@
 //! The release binary of commit 920c0be wrote `version_2_home` as server 0 of a development cluster.
 
 use crate::fixtures::{list_frames, read_file};
+use crate::log_corruption::FIRST_SEGMENT_NAME;
 use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore};
 use rampart_server::Home;
 use rampart_storage::{AccountFile, Disk, FORMAT_VERSION, Storage, StorageConfig, open_storage};
@@ -87,6 +88,33 @@ fn event_body_behind_a_torn_header_supplies_no_uncertified_state() {
         }
         assert_eq!(open_home_disk(&disk).log_store.find_last_detached_state().unwrap(), None);
     }
+}
+
+#[test]
+fn copy_of_an_earlier_state_in_an_event_body_deletes_no_detached_block() {
+    let (disk, peer) = (load_disk(), open_home_disk(&load_disk()).log_reader);
+    let states: Vec<_> = peer.iter_states().map(Result::unwrap).collect();
+    // Frame 7 holds entry 2. State 5 is the last one before it, and the log ends with state 4.
+    let (frames, mut bytes) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
+    bytes[frames[8].offsets.start as usize..frames[10].offsets.start as usize].fill(0);
+    let body_offset = frames[8].offsets.start + 200;
+    let body = forge_unsalted_state_frame(body_offset, &states[5]);
+    bytes[body_offset as usize..][..body.len()].copy_from_slice(&body);
+    let start_offset = frames[7].offsets.start;
+    let file = disk.create_file(&format!("detached-{start_offset:020}-0")).unwrap();
+    file.write_at(0, &bytes[start_offset as usize..]).unwrap();
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(frames[6].offsets.start).unwrap();
+
+    let Storage { mut log_store, log_reader, .. } = open_home_disk(&disk);
+    assert!(log_store.read_detached_block().unwrap().is_none());
+    let entries = peer.read_entries(Position(2)..=Position(2), usize::MAX).unwrap();
+    let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+    let mut next_block = Some(CertifiedBlock { entries, leaf_hashes, state: states[6].clone() });
+    while let Some(block) = next_block {
+        log_store.append(&block).and(log_store.sync()).unwrap();
+        next_block = log_store.read_detached_block().unwrap();
+    }
+    assert_eq!(log_reader.get_log_size().0 as usize, ENTRY_COUNT);
 }
 
 #[test]
