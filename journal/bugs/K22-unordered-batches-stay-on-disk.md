@@ -9,7 +9,14 @@ Its whole pages are deallocated once the group that prunes its segment of the wr
 What cannot be freed is counted, and above 8 MiB and a sixteenth of the log's growth, batches stay in the write-ahead log.
 
 **Still open.** A start forgets which batches of the retained rounds have references, so the unordered ones among them stay, and the 8 MiB are renewed. The loss grows with restarts, and no longer with time.
-Freeing them needs a scan of all frames that could refer to them, damaged and detached ones included, and a mistake there destroys saved events. It was not built.
+A fix is possible, and was not built: it must prove after a start that no frame refers to a batch, and a mistake destroys saved events on every server that has the setting.
+
+| Option, on paper | Why not |
+|---|---|
+| Collect the references during the start's replay | It covers only batches that follow the snapshot. Frames before it can refer to the others |
+| Scan the log backwards | No frame says how long the store was when it was written, so the scan has no end before the first segment |
+| Store the log's offset in each group, and scan from there | Changes the format of the write-ahead log. A repair moves frames, and a corrupt or truncated one hides its references |
+| Free them at a shutdown | The write-ahead log still needs them, and a crash skips it |
 
 **Tests.** `batches_that_are_never_ordered_leave_the_disk_after_their_rounds` now counts allocated pages, not file lengths. The three tests behind it in `shared_payloads.rs` cover the bound and the pin.
 `unordered_batches_of_the_last_rounds_before_a_restart_leave_the_disk` is expected to fail.

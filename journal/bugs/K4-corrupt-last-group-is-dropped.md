@@ -17,6 +17,7 @@
 A power loss during that write leaves some of its pages, and S1 requires that all servers at once can sign again from such a disk. Damage to the other pages after the message has left gives the
 same bytes, so the start must take the same decision. A second `fdatasync` would double the latency of each group commit, and only change which pages the damage must hit.
 The evidence is with the peers, which each start asks (R2). `loss_of_two_pages_of_the_last_group_and_of_its_marker_is_reported` is expected to fail.
+A second model checked this argument, and that of K9, against the recovery code and found no further fix. A record without an fsync, such as `synced-end`, is lost with the marker.
 
 | On 4 processes, without the marker, one run each | Result |
 |---|---|

@@ -13,4 +13,6 @@ A directory of an earlier release gets its record at the first start.
 **Tests.** All of `truncated_log.rs`. Two tests of `audit.rs` imitate an earlier moment by shortening a synced segment; they now also restore the latest record that the server can have had then.
 `appended_block_is_served_after_one_sync` counts the additional write.
 
+**Rerun.** On 4 processes, one server's segment was cut to 97%, 50% and nothing. All three audits passed before the fix. Now all fail, each start warns, and the audit passes once the server has caught up.
+
 **Cost.** One cached write of 21 B for each `fdatasync` of the log, and one open file; not timed. Earlier releases ignore the file.
