@@ -6,7 +6,7 @@ Found by an independent test of the clients, by a model. With two frozen servers
 **Cause.** Attempts ran in sequence, and a silent server cost 10 s.
 
 **Fix.** After `attempt_timeout`, or a third of `submit_timeout` if that is shorter, `f` more
-servers get the events while earlier requests stay open. A full bulk request gets twice as long, so
+servers get the events while earlier requests stay open. A large request gets twice as long, so
 that its copies do not compete with it for the uplink.
 
 **Test.** In `api_cluster/client_faults.rs`:

@@ -17,6 +17,8 @@ const SUBMIT_WAIT_MS = 5000;
 const HEDGE_DELAY_MS = 5000;
 /** The limit on each hedge after `f + 1` servers have the event, because each server may propose a duplicate. */
 const MAX_LATE_HEDGE_SIZE = 8;
+/** The length of a body in hex from which the client's uplink is a plausible cause of a late reply. */
+const LARGE_BODY_LENGTH = 8192;
 /** The limit on `Retry-After`. */
 const MAX_RETRY_DELAY_MS = 2000;
 
@@ -77,9 +79,11 @@ export class Submission {
   }
 
   private async hedgeRequests(delayMs: number): Promise<void> {
+    // A large event may still be on a slow uplink, where `f` copies would starve it, so its first delay is twice as long.
+    const firstDelayMs = this.event.body.length >= LARGE_BODY_LENGTH ? 2 * delayMs : delayMs;
     for (let delayCount = 0; !this.signal.aborted && this.unusedUrls.length > 0; delayCount++) {
       this.addServers(computeHedgeSize(delayCount, this.federation.maxFaultyCount));
-      await sleepFor(delayMs, this.signal);
+      await sleepFor(delayCount === 0 ? firstDelayMs : delayMs, this.signal);
     }
   }
 

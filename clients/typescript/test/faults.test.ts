@@ -194,6 +194,16 @@ test("a submission asks f further servers after one delay", () => {
   assert.deepEqual([0, 1, 2, 3].map((delayCount) => computeHedgeSize(delayCount, 133)), [1, 133, 8, 8]);
 });
 
+test("a large event has the uplink to itself for two delays", TEST_OPTIONS, async (context) => {
+  const requestTimes: number[] = [];
+  const urls = await startServers(context, new Array<RequestListener>(4).fill(() => requestTimes.push(performance.now())));
+  const largeEvent = new Account().signEvent(log.federation, { kind: "post", body: "x".repeat(4096), expiryPosition: 1 });
+  const startTime = performance.now();
+  await new Client(log.federation, urls).submitEvent(largeEvent, { timeoutMs: 8000 });
+  assert.ok(requestTimes.length >= 3);
+  assert.ok(requestTimes[1]! - startTime > 3900, "the second server is asked before the second delay has ended");
+});
+
 test("one liar with two URLs cannot prove an expiry", TEST_OPTIONS, async (context) => {
   const [firstUrl, secondUrl, invalidUrl, honestUrl] = await startServers(context, [
     ...[2, 3, 999].map((serverIndex) => createExpiryLiar(serverIndex)),

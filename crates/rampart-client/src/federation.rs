@@ -21,8 +21,8 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
 pub struct RetryConfig {
     /// The time after which a submission returns, whatever its outcome.
     pub submit_timeout: Duration,
-    /// The time that one server gets to save an event before `f` more are tried too. A full
-    /// bulk request gets twice as long, and none gets more than a third of `submit_timeout`.
+    /// The time that one server gets to save an event before `f` more are tried too, at most
+    /// a third of `submit_timeout`. From 8 KiB on, the first server gets twice as long.
     pub attempt_timeout: Duration,
     /// The delay after all servers were tried, unless `Retry-After` asks for a longer one.
     pub retry_delay: Duration,

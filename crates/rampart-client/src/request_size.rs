@@ -7,6 +7,8 @@ use tokio::time::Instant;
 
 const MIN_REQUEST_BYTES: usize = 1 << 10;
 const SHRINK_FACTOR: usize = 8;
+/// The size from which the client's uplink is a plausible cause of a late reply.
+pub(crate) const LARGE_REQUEST_BYTES: usize = SHRINK_FACTOR * MIN_REQUEST_BYTES;
 
 /// The size limit of a request, which all submissions of a client share. One event always fits.
 pub(crate) struct RequestSize(AtomicUsize);
@@ -47,7 +49,7 @@ impl Drop for Upload<'_> {
     fn drop(&mut self) {
         let speed_factor = self.target_duration.div_duration_f64(self.start_time.elapsed());
         // The failure of a small request is the server's, and says nothing about the uplink.
-        let is_large = self.byte_count >= SHRINK_FACTOR * MIN_REQUEST_BYTES;
+        let is_large = self.byte_count >= LARGE_REQUEST_BYTES;
         if self.is_accepted {
             self.size.0.fetch_max((self.byte_count as f64 * speed_factor) as usize, Relaxed);
         } else if speed_factor < 1.0 && is_large {

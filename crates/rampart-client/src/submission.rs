@@ -1,6 +1,7 @@
 //! The failover and retries of one request's events.
 
 use crate::attempt::Attempt;
+use crate::request_size::LARGE_REQUEST_BYTES;
 use crate::{ClientError, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::{
@@ -124,13 +125,15 @@ impl EventProgress {
 ///
 /// It starts with one server, and replaces a server that fails at once. After each `hedge_delay`
 /// it adds `f` concurrent attempts and keeps the earlier ones open, so `f` faulty servers cost one
-/// such delay in all.
+/// such delay in all. A large request may still be on a slow uplink, where `f` copies would starve
+/// it, so its first delay is twice as long.
 pub(crate) struct Submission<'a> {
     client: &'a FederationClient,
     events: &'a [Event],
     progress: Vec<EventProgress>,
     retry_delay: Duration,
     hedge_delay: Duration,
+    is_large: bool,
     max_attempt_count: usize,
     /// The servers with an attempt in flight.
     active_servers: BTreeSet<usize>,
@@ -154,15 +157,14 @@ impl<'a> Submission<'a> {
             is_expired: false,
         };
         let config = client.retry_config;
-        // A large request gets longer, so that its copies do not compete with it for the uplink.
         let byte_count: usize = events.iter().map(|event| event.as_bytes().len()).sum();
-        let size_factor = 1.0 + byte_count as f64 / MAX_BULK_REQUEST_BYTES as f64;
         Self {
             client,
             events,
             progress: vec![progress; events.len()],
             retry_delay: Duration::ZERO,
-            hedge_delay: config.attempt_timeout.mul_f64(size_factor).min(config.submit_timeout / 3),
+            hedge_delay: config.attempt_timeout.min(config.submit_timeout / 3),
+            is_large: byte_count >= LARGE_REQUEST_BYTES,
             max_attempt_count: 1,
             active_servers: BTreeSet::new(),
             queued_servers: VecDeque::new(),
@@ -184,7 +186,8 @@ impl<'a> Submission<'a> {
 
     async fn retry_until(&mut self, deadline: Instant) {
         let mut attempts = FuturesUnordered::new();
-        let mut hedge_time = Instant::now() + self.hedge_delay;
+        let first_delay = if self.is_large { 2 * self.hedge_delay } else { self.hedge_delay };
+        let mut hedge_time = Instant::now() + first_delay;
         if self.client.is_stalled.load(Ordering::Relaxed) {
             self.raise_concurrency();
         }
@@ -216,6 +219,12 @@ impl<'a> Submission<'a> {
                 });
                 if let Err(error) = &is_open {
                     self.record_error(&attempt.event_indexes, error);
+                }
+                // Copies would slow a series of requests that makes progress on a slow uplink.
+                if attempt.event_indexes.iter().all(|index| self.progress[*index].outcome.is_some())
+                {
+                    let last_time = deadline - self.hedge_delay;
+                    hedge_time = hedge_time.max(last_time.min(Instant::now() + first_delay));
                 }
                 if matches!(is_open, Ok(true)) {
                     attempts.push(attempt.read_next_frame(self.client));
@@ -435,7 +444,10 @@ impl Drop for Submission<'_> {
         if self.has_receipt {
             self.client.is_stalled.store(false, Ordering::Relaxed);
         } else if !self.active_servers.is_empty() && self.progress.iter().any(is_unanswered) {
-            self.client.is_stalled.store(true, Ordering::Relaxed);
+            // If `f + 1` attempts at once have failed, the cause is not a faulty server.
+            let has_used_few_servers =
+                self.max_attempt_count < self.client.get_weak_quorum().max(2);
+            self.client.is_stalled.store(has_used_few_servers || !self.is_large, Ordering::Relaxed);
             if let Some(untried_index) = self.queued_servers.front() {
                 self.client.prefer_server(*untried_index);
             }

@@ -263,6 +263,41 @@ async fn position_leaves_most_of_a_short_submit_timeout_beside_a_frozen_server()
     assert_eq!(position.unwrap().unwrap(), Position(1));
 }
 
+/// Submits a large event to silent servers, as on an uplink that is too slow for it, and returns
+/// the times from the start to the first three requests.
+async fn time_large_requests(delay: Duration) -> [Duration; 3] {
+    let cluster = TestCluster::start(7, 1);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let servers = [(); 4].map(|()| {
+        let sender = sender.clone();
+        let url = start_mock_server(move |_| sender.send(Instant::now()).ok().and(None));
+        connect_server(&url, delay)
+    });
+    let config = RetryConfig { attempt_timeout: delay, ..Default::default() };
+    let client =
+        FederationClient::with_config(Arc::new(cluster.create_verifier()), servers.into(), config);
+    let (event, start_time) = (cluster.sign_event(0, 1, &[0; 16_000]), Instant::now());
+    tokio::spawn(async move { client.unwrap().submit(&event).await });
+    let read_times = move || [(); 3].map(|()| receiver.recv_timeout(TIMEOUT).unwrap() - start_time);
+    tokio::task::spawn_blocking(read_times).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_large_event_has_the_uplink_to_itself_for_two_delays() {
+    assert!(time_large_requests(SHORT_TIMEOUT).await[1] >= 2 * SHORT_TIMEOUT);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue client3-04")]
+async fn the_retry_of_a_large_request_has_the_uplink_to_itself() {
+    let delay = Duration::from_secs(3);
+    let [_, second_time, third_time] = time_large_requests(delay).await;
+    assert!(
+        third_time >= second_time + 2 * delay,
+        "known issue client3-04: copies share the uplink"
+    );
+}
+
 /// Starts a proxy to `url`. All proxies with one `link` share `bytes_per_second`, and count their
 /// bytes in it.
 fn start_slow_proxy(url: &str, link: &Arc<Mutex<usize>>, bytes_per_second: u32) -> String {
