@@ -1,23 +1,20 @@
-# fix-consensus-02: After a restart, a server with fsyncs of 350 ms never becomes `current`
+# fix-consensus-02: After a restart, a server with fsyncs of 350 ms never became `current`
 
-**Open, and no test shows it.** Found on processes by an independent test of the consensus fixes, by a model. The fix of K13 is incomplete; `3138a72` already fails at 300 ms.
+**Found by** an independent test of the consensus fixes, by a model, on processes. The fix of K13 was incomplete; `3138a72` already fails at 300 ms.
 
-**How it showed.** Four servers with default settings took 60 events/s. The one with slow fsyncs was killed, and started 3 s later. The machine was busy, but the controls ran beside the failing runs.
-No data was lost, the others kept committing, and the server recovered once its disk was fast.
+**How it showed.** Four servers took 60 events/s. The one with slow fsyncs was killed, and started 3 s later. It was not `current`, and refused submissions, to the end of 4 of 4 runs (68 to 89 s).
+At 300 ms it recovered after 22 to 34 s, and at 200 ms after 8 s. Its stored commit trailed by 22 to 33, and following ends only at 20 or less.
 
-| Fsync | Variant | The slow server |
-|---|---|---|
-| 350 ms | Restart | Not `current`, and refused submissions, to the end of 4 of 4 runs (68 to 89 s) |
-| 300 ms | Restart | Recovered after 22 to 34 s |
-| 200 ms | Restart | Recovered after 8 s |
-| 350 ms | No restart | Saved events throughout, and was `current` in 81% of samples |
-| 350 ms | Restart, `gc_depth` 80 | Accepted events after 17 and 32 s |
+**Cause.** That of [core2-01](core2-01-day-proofs-delay-return.md). With days of 3 s, the fsyncs of proofs and progress kept the ledger's thread busy for most of the time, and the download waited behind them.
+With days of 20 s the same server was `current` after 10 s.
 
-**Probable cause**, by reading and from the `gc_depth` control. Pacing allows for two group commits, but not for the fsyncs of the downloaded log. The stored commit trails by 22 to 33 during the download,
-and `CatchUpController::observe_lag` ends following only at `gc_depth / 2` = 20 or less. Meanwhile all peers keep the longer rounds.
+**Fix.** That of core2-01. The rules for the lag are unchanged.
 
-**Failed attempt at a test.** The simulator does not show it. The same scenario ran with mean group commits of 350 and 700 ms, absences of 3 and 20 s, and six seeds each.
-In all 24 runs the server was `current` and admitted events within 15 s of its restart. At 700 ms it later lost `current` for up to 5 s at a time, as it does without a restart.
-A possible reason, not verified: the simulator charges a poll of the ledger one exponentially distributed operation, however many fsyncs that poll makes.
+**Failed attempts at a test.** The simulator charged a poll of the ledger one operation, however many fsyncs it made, and passed 24 runs. With a charge for each fsync it failed for a wrong reason:
+its segments of 16 KiB cost fsyncs that segments of 1 GiB do not. With real sizes and days of 20 s it passed again.
 
-**Proposed fix, not tried.** Exclude commits that are downloaded but not yet fsynced from the lag, or report the download's storage time too. Initialize the reported mean with its first sample.
+**Test.** `distance::a_server_with_slow_fsyncs_participates_after_a_restart`. Before the fix, 7 of 8 seeds were still not steadily `current` after 60 s.
+
+**Rerun.** Four processes, days of 3 s, fsyncs of 350 ms, one run each: not `current` in 60 s before, and now after 6.3 s, of which the start takes 3.8 s. It stayed `current`.
+
+**Cost.** See core2-01.

@@ -59,7 +59,8 @@ impl Drivers {
             prover: WorkerPool::new("prover", Priority::Normal, 1)?,
             idle_prover: IdleProver::new()?,
             proof_relays: WorkerPool::new("proof-relay", Priority::Normal, thread_count)?,
-            log_syncer: WorkerPool::new("log-sync", Priority::Normal, 1)?,
+            // The second thread starts when a write of day records overlaps the log's fsync.
+            log_syncer: WorkerPool::new("log-sync", Priority::Normal, 2)?,
             is_stopped: AtomicBool::new(false),
             is_forked: AtomicBool::new(false),
         }))
@@ -240,7 +241,7 @@ impl Drivers {
             JobKind::Chain => &self.prover,
             JobKind::ProofVerification => &self.proof_relays,
             JobKind::Download => &self.handle.0.workers,
-            JobKind::Sync => &self.log_syncer,
+            JobKind::Sync | JobKind::DayRecords => &self.log_syncer,
         };
         let idle_prover = self.idle_prover.clone();
         pool.spawn_job(move || {
@@ -250,6 +251,9 @@ impl Drivers {
                 JobKind::Download => job.run(&shared.context),
                 JobKind::Sync => {
                     shared.health.log_sync.watch_operation(|| job.run(&shared.context))
+                }
+                JobKind::DayRecords => {
+                    shared.health.day_record_write.watch_operation(|| job.run(&shared.context))
                 }
             };
             shared.inboxes.ledger.push(LedgerInput::JobCompleted(result).into());

@@ -86,12 +86,28 @@ pub(crate) fn write_sealed_file_unsynced(
     disk.create_file(name)?.write_at(0, &seal_value(value, compute_file_seed(name)))
 }
 
-/// Replaces a file atomically and durably. The next call overwrites the temporary file of a crash.
+/// Like [`write_sealed_file`] for each name and value, with one fsync of the directory.
+pub(crate) fn write_sealed_files(
+    disk: &dyn Disk,
+    files: impl IntoIterator<Item = (String, impl BorshSerialize)>,
+) -> io::Result<()> {
+    for (name, value) in files {
+        replace_contents(disk, &name, &seal_value(&value, compute_file_seed(&name)))?;
+    }
+    disk.sync_directory()
+}
+
+/// Replaces a file atomically and durably.
 pub(crate) fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    replace_contents(disk, name, bytes)?;
+    disk.sync_directory()
+}
+
+/// Replaces a file atomically. The next call overwrites the temporary file of a crash.
+fn replace_contents(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let temporary_name = format!("{name}.tmp");
     let file = disk.create_file(&temporary_name)?;
     file.write_at(0, bytes)?;
     file.sync()?;
-    disk.rename_file(&temporary_name, name)?;
-    disk.sync_directory()
+    disk.rename_file(&temporary_name, name)
 }

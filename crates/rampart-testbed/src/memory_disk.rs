@@ -24,6 +24,7 @@ struct DiskState {
     synced_files: BTreeMap<String, Inode>,
     unsynced_changes: Vec<DirectoryChange>,
     operation_count: u64,
+    sync_count: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
@@ -98,6 +99,11 @@ impl MemoryDisk {
     /// Returns the number of modifying operations attempted so far.
     pub fn get_operation_count(&self) -> u64 {
         self.0.lock().operation_count
+    }
+
+    /// Returns the number of syncs of files and of the directory.
+    pub fn get_sync_count(&self) -> u64 {
+        self.0.lock().sync_count
     }
 
     /// Limits the total length of all files. A write that exceeds it is partial and fails.
@@ -351,6 +357,7 @@ impl Disk for MemoryDisk {
     fn sync_directory(&self) -> io::Result<()> {
         let state = &mut *self.0.lock();
         state.begin_operation()?;
+        state.sync_count += 1;
         state.unsynced_changes.drain(..).for_each(|change| change.apply(&mut state.synced_files));
         Ok(())
     }
@@ -402,6 +409,7 @@ impl DiskFile for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         self.disk.0.lock().begin_operation()?;
+        self.disk.0.lock().sync_count += 1;
         self.inode.lock().unsynced_changes.clear();
         Ok(())
     }

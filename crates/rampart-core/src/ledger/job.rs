@@ -18,6 +18,8 @@ pub enum JobKind {
     Download,
     /// The log's fsync, for a thread that may block. At most one is outstanding.
     Sync,
+    /// The durable write of day records, for another such thread. At most one is outstanding.
+    DayRecords,
 }
 
 #[derive(Debug)]
@@ -27,6 +29,7 @@ pub(super) enum Work {
     Segments(SegmentsJob),
     Chunk(ChunkJob),
     Sync(PendingSync),
+    DayRecords(PendingSync),
 }
 
 #[derive(Debug)]
@@ -36,6 +39,7 @@ pub(super) enum WorkResult {
     Segments(SegmentsResult),
     Chunk(ChunkResult),
     Sync(Result<(), StoreError>),
+    DayRecords(Result<(), StoreError>),
 }
 
 /// Work for a worker thread.
@@ -46,6 +50,13 @@ pub struct LedgerJob(pub(super) Work);
 #[derive(Debug)]
 pub struct LedgerJobResult(pub(super) WorkResult);
 
+impl LedgerJobResult {
+    /// Returns whether the store has failed, for which the ledger halts.
+    pub fn is_failed_write(&self) -> bool {
+        matches!(self.0, WorkResult::Sync(Err(_)) | WorkResult::DayRecords(Err(_)))
+    }
+}
+
 impl LedgerJob {
     /// Returns the kind of the job.
     pub fn get_kind(&self) -> JobKind {
@@ -54,6 +65,7 @@ impl LedgerJob {
             Work::Recomputation { .. } | Work::Segments(_) => JobKind::ProofVerification,
             Work::Chunk(_) => JobKind::Download,
             Work::Sync(_) => JobKind::Sync,
+            Work::DayRecords(_) => JobKind::DayRecords,
         }
     }
 
@@ -62,7 +74,7 @@ impl LedgerJob {
         match &self.0 {
             Work::Chain { step_count, .. } | Work::Recomputation { step_count, .. } => *step_count,
             Work::Segments(job) => job.get_iteration_count(),
-            Work::Chunk(_) | Work::Sync(_) => 0,
+            Work::Chunk(_) | Work::Sync(_) | Work::DayRecords(_) => 0,
         }
     }
 
@@ -87,6 +99,7 @@ impl LedgerJob {
             Work::Segments(job) => WorkResult::Segments(job.run()),
             Work::Chunk(job) => WorkResult::Chunk(job.run(context)),
             Work::Sync(sync) => WorkResult::Sync(sync.0()),
+            Work::DayRecords(write) => WorkResult::DayRecords(write.0()),
         })
     }
 }

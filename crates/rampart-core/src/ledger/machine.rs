@@ -1,6 +1,6 @@
 //! Routes the ledger's inputs to its components, and polls them in order of urgency.
 
-use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder};
+use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
 use super::fork_detector::ForkDetector;
 use super::job::WorkResult;
@@ -12,6 +12,7 @@ use super::{
 };
 use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
+use rampart_types::day_proof::DayProver;
 use rampart_types::{Day, ServerIndex};
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ pub struct Ledger {
     missing_proofs: MissingProofs,
     past_days: PastDays,
     progress_recorder: ProgressRecorder,
+    record_writer: RecordWriter,
     sources: Sources,
     catch_up: CatchUp,
     repair: Repair,
@@ -57,13 +59,9 @@ impl Ledger {
         let day = log.get_head().day;
         let mut current_day =
             CurrentDay::new(federation.clone(), config.chain_job_iterations, day, now);
-        let progress_recorder = ProgressRecorder::open(
-            &*log.store,
-            federation.get_parameters(),
-            &mut current_day,
-            now,
-        )?;
-        let verified_day = progress_recorder.get_stored_verified_day().min(day);
+        let progress_recorder =
+            ProgressRecorder::open(&*log.store, context.clone(), &mut current_day, now)?;
+        let verified_day = progress_recorder.get_stored_verified_day();
         let day_iterations = federation.get_parameters().day_iterations;
         let max_job_count = config.max_verification_job_count;
         let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
@@ -74,6 +72,7 @@ impl Ledger {
             missing_proofs: MissingProofs::new(federation.clone(), &config),
             past_days: PastDays::new(day_iterations, max_job_count, verified_day),
             progress_recorder,
+            record_writer: RecordWriter::default(),
             sources: Sources::new(federation.committee, &config, source_seed),
             repair: Repair::new(federation.id, &config, source_seed),
             fork_detector: ForkDetector::new(context.clone()),
@@ -119,6 +118,10 @@ impl Ledger {
                 WorkResult::Sync(result) => {
                     result?;
                     self.log.complete_sync(effects)?;
+                }
+                WorkResult::DayRecords(result) => {
+                    result?;
+                    self.record_writer.complete_job();
                 }
                 WorkResult::Chunk(result) => {
                     self.catch_up.handle_result(result, &mut self.sources, effects);
@@ -192,10 +195,12 @@ impl Ledger {
     }
 
     fn poll_components(&mut self) -> Result<(), HaltReason> {
-        let Self { log, sources, effects, .. } = self;
+        let Self { log, record_writer, sources, effects, .. } = self;
         // A day's clock starts only once its first position is durable.
         if log.get_served_day() > self.current_day.get_day() {
-            self.past_days.record_computed_proof(&self.current_day);
+            if let Some(proof) = self.current_day.get_prover().and_then(DayProver::get_proof) {
+                self.past_days.record_computed_proof(proof);
+            }
             self.current_day.start_day(log.get_served_day(), effects.now);
             self.day_shares.start_day(log.get_served_day(), effects);
         }
@@ -208,8 +213,8 @@ impl Ledger {
         log.rebuild_replay_set(effects)?;
         log.execute_commits(effects)?;
         log.store_replay_keys()?;
-        self.missing_proofs.poll(log, sources, effects)?;
-        self.past_days.poll(&*log.store, &self.missing_proofs, effects)?;
+        self.missing_proofs.poll(log, record_writer, sources, effects)?;
+        self.past_days.poll(&*log.store, &self.missing_proofs, record_writer, effects)?;
         // A reply that contradicts this log may be valid on another branch.
         self.fork_detector.send_state(log, sources.take_excluded_peers(), effects);
         if self.fork_detector.is_fork_proven() {
@@ -219,6 +224,7 @@ impl Ledger {
         } else {
             effects.schedule_poll(effects.now);
         }
+        self.record_writer.start_job(&mut *self.log.store, &mut self.effects);
         self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
         self.sources.send_requests(&mut self.effects);
         self.report_status();
@@ -226,12 +232,13 @@ impl Ledger {
     }
 
     fn poll_current_day(&mut self) -> Result<(), StoreError> {
-        let (store, effects) = (&mut *self.log.store, &mut self.effects);
-        if let Some(proof_digest) = self.current_day.poll(store, effects)? {
+        let (store, writer, effects) =
+            (&*self.log.store, &mut self.record_writer, &mut self.effects);
+        if let Some(proof_digest) = self.current_day.poll(store, writer, effects)? {
             self.day_shares.sign_and_collect(proof_digest, effects);
         }
         let verified_day = self.past_days.get_verified_day();
-        self.progress_recorder.poll(store, &self.current_day, verified_day, effects)
+        self.progress_recorder.poll(store, writer, &self.current_day, verified_day, effects)
     }
 
     fn report_status(&mut self) {
@@ -243,7 +250,7 @@ impl Ledger {
                 is_signed: self.day_shares.is_signed(),
                 share_count: self.day_shares.get_share_count(),
             },
-            verified_day: self.past_days.get_verified_day(),
+            verified_day: self.progress_recorder.get_stored_verified_day(),
             catch_up_target: self.catch_up.get_target_size(),
             is_rebuilding_replay_set: self.log.is_rebuilding_replay_set(),
             counters: self.effects.counters,

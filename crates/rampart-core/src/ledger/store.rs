@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Event, Position};
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// The reason that a storage operation failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -46,7 +46,7 @@ pub enum DayRecordKey {
     ReplayKeys(u64),
 }
 
-/// An fsync of the log that has not run yet.
+/// An fsync of the log, or a durable write of day records, that has not run yet.
 pub struct PendingSync(pub Box<dyn FnOnce() -> Result<(), StoreError> + Send>);
 
 impl std::fmt::Debug for PendingSync {
@@ -120,6 +120,10 @@ pub trait LedgerStore: Send {
 
     /// Replaces a day record atomically and durably, except that a crash may lose recent replay keys.
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError>;
+
+    /// Returns the durable write of `records`, which any thread may run. It replaces each record
+    /// atomically. No other write of their keys may start before it ends.
+    fn start_day_record_write(&mut self, records: BTreeMap<DayRecordKey, Vec<u8>>) -> PendingSync;
 
     /// Returns a block that follows the last appended one, if an earlier process has stored it
     /// behind a block that was damaged since. Its root is verified.

@@ -24,6 +24,7 @@ const FATAL_STALL_FACTOR: u32 = 12;
 pub(crate) struct Health {
     pub wal_write: StallDetector,
     pub log_sync: StallDetector,
+    pub day_record_write: StallDetector,
     pub consensus_step: StallDetector,
     pub ledger_step: StallDetector,
     pub chain_speed: ChainSpeed,
@@ -74,10 +75,15 @@ impl Health {
     }
 
     /// Returns each detector with the code of its stall and the name of its operation.
-    fn list_detectors(&self) -> [(&StallDetector, CauseCode, &'static str); 5] {
+    fn list_detectors(&self) -> [(&StallDetector, CauseCode, &'static str); 6] {
         [
             (&self.wal_write, CauseCode::DiskStalled, "a write of the write-ahead log"),
             (&self.log_sync, CauseCode::DiskStalled, "an fsync of the log"),
+            (
+                &self.day_record_write,
+                CauseCode::DiskStalled,
+                "a write of a day's proof or progress",
+            ),
             (&self.consensus_step, CauseCode::ThreadStalled, "a step of the consensus thread"),
             (&self.ledger_step, CauseCode::ThreadStalled, "a step or a write of the ledger thread"),
             (&self.log_output, CauseCode::LogOutputBlocked, "a write to standard error"),

@@ -10,7 +10,7 @@ use super::{
     synced_end::SyncedEnd,
 };
 use crate::{
-    checksum::{write_sealed_file, write_sealed_file_unsynced},
+    checksum::{write_sealed_file, write_sealed_file_unsynced, write_sealed_files},
     file_disk::MAX_FOLIO_BYTES,
 };
 use borsh::BorshSerialize;
@@ -23,7 +23,7 @@ use rampart_types::{
     Position, merkle::MerkleFrontier,
 };
 use std::ops::{Range, RangeInclusive};
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 /// The limit on snapshots that wait for maintenance. Beyond it, the writer flushes by itself.
 const MAX_PENDING_TIP_COUNT: usize = 3;
@@ -382,6 +382,14 @@ impl LedgerStore for LogStore {
         log.guard_write(|| Ok(write_sealed_file_unsynced(&*log.disk, &name, &value)?))?;
         log.unsynced_file_names.lock().insert(name);
         Ok(())
+    }
+
+    fn start_day_record_write(&mut self, records: BTreeMap<DayRecordKey, Vec<u8>>) -> PendingSync {
+        let log = self.log.clone();
+        let files = records.into_iter().map(|(key, value)| (format_day_record_name(key), value));
+        PendingSync(Box::new(move || {
+            log.guard_write(|| Ok(write_sealed_files(&*log.disk, files)?))
+        }))
     }
 
     fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError> {

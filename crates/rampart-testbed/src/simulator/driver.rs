@@ -7,6 +7,7 @@ use super::server::{Clock, MachineKind, MachineThread, Process, ProcessView};
 use super::simulation::{Action, Task};
 use super::{CrashKind, NetworkModel, PlantedBug, Simulation};
 use crate::byzantine::{LiarPlan, LyingConsensus, LyingLedger};
+use rampart_core::Timestamp;
 use rampart_core::consensus::{
     Consensus, ConsensusInput, ConsensusOutput, ConsensusStatus, VerificationJob,
 };
@@ -55,7 +56,7 @@ impl Simulation {
         let accounts = AccountFile::default();
         // Every second server writes large batches to the payload store.
         let min_shared_payload_bytes = (server.0 % 2 == 1).then_some(512);
-        let config = StorageConfig { min_shared_payload_bytes, ..StorageConfig::small() };
+        let config = StorageConfig { min_shared_payload_bytes, ..self.scenario.storage_config };
         open_storage(disk, &self.keys.federation, accounts, &secret.0, config)
     }
 
@@ -146,6 +147,7 @@ impl Simulation {
             connected_peers: ServerSet::EMPTY,
             has_outstanding_write: false,
             outstanding_job_count: 0,
+            has_met_full_disk: false,
             suspended_actions: Vec::new(),
             view: ProcessView { served, ..ProcessView::default() },
         })
@@ -201,9 +203,14 @@ impl Simulation {
             }
             Task::Write(pending) => {
                 let has_wal = !self.scenario.shares_data;
+                let initial_sync_time = self.compute_sync_time(server);
                 let wal = &mut self.get_process(server).wal;
                 match pending.complete(|write| if has_wal { wal.write(write) } else { Ok(()) }) {
-                    Ok(envelopes) => self.schedule_operation(server, Task::Release(envelopes)),
+                    Ok(envelopes) => {
+                        let sync_time = self.compute_sync_time(server) - initial_sync_time;
+                        let time = now + sync_time + self.draw_operation_duration(server);
+                        self.schedule_task(server, time, Task::Release(envelopes));
+                    }
                     Err(error) => self.handle_storage_error(server, error)?,
                 }
             }
@@ -221,9 +228,20 @@ impl Simulation {
                 self.run_verification(server, job, idle_duration)
             }
             Task::RunLedgerJob(job) => {
-                self.get_process(server).outstanding_job_count -= 1;
+                let initial_sync_time = self.compute_sync_time(server);
                 let result = job.run(self.get_context(server));
-                self.push_ledger_input(server, LedgerInput::JobCompleted(result));
+                if result.is_failed_write() && self.servers[server.as_usize()].is_disk_full {
+                    self.get_process(server).has_met_full_disk = true;
+                }
+                let task = Task::CompleteLedgerJob(Box::new(result));
+                match self.compute_sync_time(server) - initial_sync_time {
+                    Duration::ZERO => self.run_task(server, task)?,
+                    sync_time => self.schedule_task(server, now + sync_time, task),
+                }
+            }
+            Task::CompleteLedgerJob(result) => {
+                self.get_process(server).outstanding_job_count -= 1;
+                self.push_ledger_input(server, LedgerInput::JobCompleted(*result));
             }
             Task::Maintain => match self.get_process(server).maintenance.run_step() {
                 Ok(true) => self.schedule_operation(server, Task::Maintain),
@@ -359,11 +377,13 @@ impl Simulation {
         let now = self.get_time();
         let disk = self.servers[server.as_usize()].disk.clone();
         let operation_count = disk.get_operation_count();
-        let process = self.get_process(server);
-        let (outputs, deadline) = process.ledger.poll(process.clock.read(now));
-        let mut poll_at = process.clock.to_simulated_time(deadline).max(now) + POLL_DURATION;
+        let initial_sync_time = self.compute_sync_time(server);
+        let (outputs, deadline) = self.run_ledger_step(server);
+        let mut poll_at =
+            self.get_process(server).clock.to_simulated_time(deadline).max(now) + POLL_DURATION;
         if disk.get_operation_count() != operation_count {
-            let busy_until = now + self.draw_operation_duration(server);
+            let sync_time = self.compute_sync_time(server) - initial_sync_time;
+            let busy_until = now + sync_time + self.draw_operation_duration(server);
             self.get_process(server).ledger.schedule.busy_until = busy_until;
             poll_at = poll_at.max(busy_until);
             if self.random.random_bool(0.2) {
@@ -401,6 +421,26 @@ impl Simulation {
         Ok(())
     }
 
+    /// Polls the ledger. A run that shares its data models no disk but this step's one operation, so
+    /// it completes the write of day records within the step.
+    fn run_ledger_step(&mut self, server: ServerIndex) -> (Vec<LedgerOutput>, Timestamp) {
+        let now = self.get_time();
+        let process = self.get_process(server);
+        let (mut outputs, deadline) = process.ledger.poll(process.clock.read(now));
+        let is_record_write = |output: &LedgerOutput| matches!(output, LedgerOutput::Job(job) if job.get_kind() == JobKind::DayRecords);
+        if self.scenario.shares_data
+            && let Some(index) = outputs.iter().position(is_record_write)
+            && let LedgerOutput::Job(job) = outputs.remove(index)
+        {
+            let input = LedgerInput::JobCompleted(job.run(self.get_context(server)));
+            self.get_process(server).ledger.inbox.push(input);
+            let (later_outputs, deadline) = self.run_ledger_step(server);
+            outputs.extend(later_outputs);
+            return (outputs, deadline);
+        }
+        (outputs, deadline)
+    }
+
     fn start_ledger_job(&mut self, server: ServerIndex, job: LedgerJob) {
         let mut duration = self.draw_operation_duration(server);
         if job.get_kind() == JobKind::Chain {
@@ -432,7 +472,9 @@ impl Simulation {
         error: impl Display,
     ) -> Result<(), Violation> {
         let state = &self.servers[server.as_usize()];
-        let kind = state.armed_crash.or(state.is_disk_full.then_some(CrashKind::Kill));
+        let is_disk_full =
+            state.is_disk_full || state.process.as_ref().is_some_and(|it| it.has_met_full_disk);
+        let kind = state.armed_crash.or(is_disk_full.then_some(CrashKind::Kill));
         let kind = kind.ok_or_else(|| Violation::Halted { server, reason: error.to_string() })?;
         self.crash_server(server, kind);
         Ok(())
@@ -451,6 +493,12 @@ impl Simulation {
         let state = &self.servers[server.as_usize()];
         let mean = state.hardware.mean_operation_duration * state.slowdown_factor;
         draw_exponential(&mut self.random, mean)
+    }
+
+    /// Returns the sum of `sync_duration` over all fsyncs of the disk of `server`.
+    fn compute_sync_time(&self, server: ServerIndex) -> Duration {
+        let state = &self.servers[server.as_usize()];
+        state.hardware.sync_duration * state.disk.get_sync_count() as u32
     }
 
     fn schedule_operation(&mut self, server: ServerIndex, task: Task) {

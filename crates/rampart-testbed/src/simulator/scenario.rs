@@ -4,6 +4,7 @@ use super::{Fault, FaultKind, LinkEffect, MessageClass, NetworkModel, Phase};
 use super::{fault::draw_faults, log_faults::draw_log_faults};
 use crate::byzantine::Behaviour;
 use rampart_core::{consensus::ConsensusConfig, ledger::LedgerConfig};
+use rampart_storage::StorageConfig;
 use rampart_types::{Committee, Parameters, Round, ServerIndex, ServerSet};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -44,6 +45,8 @@ pub struct Hardware {
     pub max_poll_delay: Duration,
     /// The mean duration of an fsync, and of a job other than the chain.
     pub mean_operation_duration: Duration,
+    /// The time for which each fsync of a group commit or of the ledger blocks its thread in addition.
+    pub sync_duration: Duration,
     /// The time that a verification job takes in addition, for each payload byte.
     pub verification_byte_duration: Duration,
     /// The multiple of the modelled CPU time that all other work takes.
@@ -121,6 +124,7 @@ pub struct Scenario {
     /// Settings that replace `consensus_config`. These servers' uplinks are paced to their setting.
     pub server_configs: BTreeMap<ServerIndex, ConsensusConfig>,
     pub ledger_config: LedgerConfig,
+    pub storage_config: StorageConfig,
     pub uses_real_cryptography: bool,
     /// Whether all servers share one log and have no write-ahead log, and replies skip the wire
     /// encoding. That saves memory and time, but no server may restart after it has signed.
@@ -169,6 +173,7 @@ impl Scenario {
             chain_duration: ROUND_INTERVAL * 10,
             max_poll_delay: ROUND_INTERVAL / 10,
             mean_operation_duration: ROUND_INTERVAL / 50,
+            sync_duration: Duration::ZERO,
             verification_byte_duration: Duration::ZERO,
             cpu_cost_factor: 0.0,
         };
@@ -193,6 +198,7 @@ impl Scenario {
                 ..ConsensusConfig::for_committee(committee)
             },
             server_configs: BTreeMap::new(),
+            storage_config: StorageConfig::small(),
             ledger_config: LedgerConfig {
                 chain_job_iterations: 16,
                 request_timeout: ROUND_INTERVAL * 5,

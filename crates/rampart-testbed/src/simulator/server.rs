@@ -126,6 +126,8 @@ pub struct Process {
     pub connected_peers: ServerSet,
     pub has_outstanding_write: bool,
     pub outstanding_job_count: usize,
+    /// Whether a job has failed on a full disk. The ledger may get its result after that fault's end.
+    pub has_met_full_disk: bool,
     /// Actions that became due during a pause.
     pub suspended_actions: Vec<Action>,
     pub view: ProcessView,

@@ -14,7 +14,11 @@ use rampart_types::{
     AccountKey, Batch, BatchHeader, CertifiedState, Day, DayEnd, Digest, Entry, Event, EventKind,
     Federation, Position,
 };
-use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 /// The limit on the chunks that are kept for further readers.
 const MAX_CACHED_CHUNK_COUNT: usize = 256;
@@ -213,6 +217,10 @@ impl LedgerStore for LogPrefix {
 
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError> {
         self.own_store.write_day_record(key, value)
+    }
+
+    fn start_day_record_write(&mut self, records: BTreeMap<DayRecordKey, Vec<u8>>) -> PendingSync {
+        self.own_store.start_day_record_write(records)
     }
 
     fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError> {

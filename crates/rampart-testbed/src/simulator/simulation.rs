@@ -12,7 +12,7 @@ use super::workload::Workload;
 use super::{ROUND_INTERVAL, RuleId, Scenario};
 use rampart_core::Context;
 use rampart_core::consensus::VerificationJob;
-use rampart_core::ledger::LedgerJob;
+use rampart_core::ledger::{LedgerJob, LedgerJobResult};
 use rampart_core::protocol::{Envelope, Message, PendingWrite};
 use rampart_types::{ServerIndex, ServerSet, VerifiedEvent};
 use rand_chacha::ChaCha8Rng;
@@ -35,6 +35,7 @@ pub enum Task {
         idle_duration: Duration,
     },
     RunLedgerJob(Box<LedgerJob>),
+    CompleteLedgerJob(Box<LedgerJobResult>),
     /// Merges the log's indexes.
     Maintain,
 }

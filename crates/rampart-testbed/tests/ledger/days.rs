@@ -1,9 +1,11 @@
 //! The length of days under fast hardware, racing clocks, lost messages and restarts.
 
-use crate::federation::{DAY_DURATION, TestFederation};
-use rampart_core::ledger::DayRecordKey;
+use crate::epochs::open_log_store;
+use crate::federation::{DAY_DURATION, DAY_ITERATIONS, TestFederation};
+use rampart_core::ledger::{DayRecordKey, LedgerStore};
 use rampart_core::protocol::LedgerMessage;
-use rampart_types::{Day, SignatureShare};
+use rampart_types::day_proof::{DayProver, compute_next_seed};
+use rampart_types::{Day, SignatureShare, encode};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
@@ -138,4 +140,62 @@ fn slow_server_verifies_only_the_certified_proof() {
         federation.network.get_process(server).log.read_day_record(DayRecordKey::Proof(Day(1)))
     };
     assert_eq!(read_proof(3).unwrap().unwrap(), read_proof(0).unwrap().unwrap());
+}
+
+fn read_progress_record(federation: &TestFederation, index: usize) -> Vec<u8> {
+    let log = &federation.network.get_process(index).log;
+    log.read_day_record(DayRecordKey::Progress).unwrap().unwrap()
+}
+
+/// Restarts server 3 with `record`. No verification of a proof completes afterwards.
+fn restart_with_progress_record(federation: &mut TestFederation, record: &[u8]) {
+    federation.network.verification_duration = 100 * DAY_DURATION;
+    federation.network.stop(3);
+    open_log_store(federation, 3).write_day_record(DayRecordKey::Progress, record).unwrap();
+    federation.network.start(3);
+}
+
+/// Returns a federation in the middle of day 2. `commit_count` determines the seeds after day 0.
+fn run_into_third_day(commit_count: usize) -> TestFederation {
+    let mut federation = TestFederation::start(4, 4);
+    federation.commit_votes(commit_count, 1);
+    (0..2).for_each(|_| _ = federation.finish_day());
+    federation.network.run_for(DAY_DURATION / 2);
+    federation
+}
+
+/// Returns the `verified_day` of server 3, and whether it has counted time and computed steps.
+fn get_resumed_progress(federation: &TestFederation) -> (Day, bool, bool) {
+    let status = &federation.network.get_process(3).status;
+    let progress = status.day_progress;
+    (status.verified_day, !progress.counted_duration.is_zero(), progress.completed_iterations > 0)
+}
+
+#[test]
+fn progress_record_of_another_server_or_log_is_ignored() {
+    for (commit_count, index, expected) in [
+        (0, 3, (Day(2), true, true)),
+        (0, 0, (Day(0), false, false)),
+        (1, 3, (Day(0), false, false)),
+    ] {
+        let record = read_progress_record(&run_into_third_day(commit_count), index);
+        let mut federation = run_into_third_day(0);
+        restart_with_progress_record(&mut federation, &record);
+        assert_eq!(get_resumed_progress(&federation), expected, "{commit_count}, server {index}");
+    }
+}
+
+#[test]
+fn progress_record_of_version_1_counts_only_for_its_log() {
+    for (commit_count, expected) in [(0, (Day(2), true, true)), (1, (Day(0), false, false))] {
+        let source = run_into_third_day(commit_count);
+        let day_end = open_log_store(&source, 0).read_day_end(Day(1)).unwrap().unwrap();
+        let seed = compute_next_seed(&source.federation.id, &day_end);
+        let mut prover = DayProver::new(Day(2), seed, DAY_ITERATIONS);
+        prover.advance(DAY_ITERATIONS / 2);
+        let record = encode(&(1u8, Day(2), 5_000u64, Day(2), Some(prover)));
+        let mut federation = run_into_third_day(0);
+        restart_with_progress_record(&mut federation, &record);
+        assert_eq!(get_resumed_progress(&federation), expected, "{commit_count}");
+    }
 }

@@ -27,7 +27,7 @@ fn create_histories_with_an_idle_branch() -> (TestFederation, TestFederation) {
     (voided, start_epoch(resumed))
 }
 
-fn open_log_store(federation: &TestFederation, index: usize) -> LogStore {
+pub fn open_log_store(federation: &TestFederation, index: usize) -> LogStore {
     let (server, accounts) = (&federation.network.servers[index], &federation.network.accounts);
     let (disk, config) = (Arc::new(server.disk.clone()), StorageConfig::small());
     let storage =

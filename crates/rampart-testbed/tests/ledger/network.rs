@@ -272,7 +272,7 @@ impl Network {
                     JobKind::Chain => server.chain_step_duration * job.get_iteration_count() as u32,
                     JobKind::ProofVerification => self.verification_duration,
                     JobKind::Download => Duration::from_millis(1),
-                    JobKind::Sync => self.sync_duration,
+                    JobKind::Sync | JobKind::DayRecords => self.sync_duration,
                 };
                 let input = LedgerInput::JobCompleted(job.run(&server.context));
                 self.schedule_input(duration, index, input);

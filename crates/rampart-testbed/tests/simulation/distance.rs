@@ -3,6 +3,7 @@
 use crate::support::*;
 use rampart_core::consensus::{Admission, ConsensusConfig};
 use rampart_core::ledger::LedgerConfig;
+use rampart_storage::StorageConfig;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
     CrashKind, LinkEffect, LinkRule, NetworkModel, Scenario, Simulation,
@@ -207,6 +208,50 @@ fn a_server_with_a_slow_disk_participates() -> TestResult {
     assert_participation(&mut simulation, "group commits of 300 ms")
 }
 
+/// Returns four servers with days of 3 s and the default sizes of segments. Each fsync of
+/// [`DISTANT_SERVER`] takes `sync_ms`.
+fn create_slow_fsync_scenario(sync_ms: u64) -> Scenario {
+    let mut scenario = create_nearby_scenario(4, 0, &[]);
+    scenario.storage_config = StorageConfig::default();
+    scenario.parameters.day_min_duration_ms = 3000;
+    scenario.load.events_per_second = 60.0;
+    scenario.hardware[0].sync_duration = Duration::from_millis(sync_ms);
+    scenario
+}
+
+#[test]
+fn a_server_with_slow_fsyncs_participates_after_a_restart() -> TestResult {
+    for (sync_ms, absence_seconds) in [(350, 3), (350, 20), (450, 3)] {
+        let mut simulation = start_with_distance(create_slow_fsync_scenario(sync_ms), 0)?;
+        simulation.crash_server(DISTANT_SERVER, CrashKind::Kill);
+        simulation.run_for(Duration::from_secs(absence_seconds))?;
+        simulation.start_server(DISTANT_SERVER)?;
+        assert_participation(&mut simulation, &format!("{sync_ms} ms, {absence_seconds} s"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_server_with_slow_fsyncs_participates_before_it_has_stored_the_missed_day_proofs() -> TestResult
+{
+    for sync_ms in [100, 350] {
+        let mut scenario = create_slow_fsync_scenario(sync_ms);
+        scenario.parameters.day_min_duration_ms = 500;
+        // Longer rounds make the absence cheaper to simulate.
+        scenario.consensus_config.round_interval = Duration::from_millis(40);
+        let mut simulation = start_with_distance(scenario, 0)?;
+        simulation.crash_server(DISTANT_SERVER, CrashKind::Kill);
+        simulation.run_for(Duration::from_secs(120))?;
+        simulation.start_server(DISTANT_SERVER)?;
+        assert_participation(&mut simulation, &format!("{sync_ms} ms"))?;
+        simulation.run_until("all proofs are verified", |it| {
+            let status = &get_view(it, DISTANT_SERVER.0).ledger;
+            status.verified_day + 2 >= status.day_progress.day
+        })?;
+    }
+    Ok(())
+}
+
 /// The mechanism on four servers: the round trip stands for the time in which all of 400 servers
 /// fetch the hidden vertices from their only holder.
 #[test]
@@ -227,8 +272,13 @@ fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
 #[test]
 #[should_panic(expected = "known issue stalls/01")]
 fn a_server_with_a_round_trip_of_a_second_returns_with_f_cut_links() {
-    let mut simulation = return_after_absence(create_nearby_scenario(7, 0, &[]), 1000).unwrap();
-    simulation.add_rule(LinkRule::new(build_set([0]), build_set(1..3), LinkEffect::Disconnect));
-    simulation.run_for(Duration::from_secs(20)).unwrap();
-    assert_participation(&mut simulation, "known issue stalls/01").unwrap();
+    for (server_count, seed) in [7, 4].into_iter().flat_map(|it| (1..5).map(move |seed| (it, seed)))
+    {
+        let scenario = Scenario { seed, ..create_nearby_scenario(server_count, 0, &[]) };
+        let peers = build_set(1..=scenario.committee.get_max_faulty() as u16);
+        let mut simulation = return_after_absence(scenario, 1000).unwrap();
+        simulation.add_rule(LinkRule::new(build_set([0]), peers, LinkEffect::Disconnect));
+        simulation.run_for(Duration::from_secs(20)).unwrap();
+        assert_participation(&mut simulation, "known issue stalls/01").unwrap();
+    }
 }

@@ -1,10 +1,10 @@
 //! The two conditions for signing the end of the current day: its chain and its clock (D3).
 
-use super::{read_proof, read_seed, write_proof};
+use super::{RecordWriter, read_proof, read_seed};
 use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
-use crate::ledger::{LedgerStore, StoreError};
+use crate::ledger::{DayRecordKey, LedgerStore, StoreError};
 use rampart_types::day_proof::DayProver;
 use rampart_types::{Day, Digest, Federation};
 use std::{sync::Arc, time::Duration};
@@ -22,7 +22,7 @@ pub(in crate::ledger) struct CurrentDay {
     is_job_outstanding: bool,
     /// Whether the records of an earlier process wait for their comparison with the day's seed.
     has_unchecked_records: bool,
-    /// Set once the whole chain is computed and stored.
+    /// Set once the whole chain is computed, and its proof is stored or pending.
     proof_digest: Option<Digest>,
     /// What earlier processes counted toward `day_min_duration`.
     inherited_duration: Duration,
@@ -90,14 +90,18 @@ impl CurrentDay {
     /// Advances the chain. Returns the proof's digest once this server may sign it.
     pub fn poll(
         &mut self,
-        store: &mut dyn LedgerStore,
+        store: &dyn LedgerStore,
+        writer: &mut RecordWriter,
         effects: &mut Effects,
     ) -> Result<Option<Digest>, StoreError> {
         if self.has_unchecked_records {
             self.check_stored_records(store)?;
         }
         if !self.has_unchecked_records && self.proof_digest.is_none() && !self.is_job_outstanding {
-            self.advance_chain(store, effects)?;
+            self.advance_chain(store, writer, effects)?;
+        }
+        if writer.is_pending(DayRecordKey::Proof(self.day)) {
+            return Ok(None);
         }
         let remaining = self.get_min_duration().saturating_sub(self.inherited_duration);
         Ok(self.proof_digest.filter(|_| effects.check_deadline(self.counting_since + remaining)))
@@ -121,7 +125,8 @@ impl CurrentDay {
 
     fn advance_chain(
         &mut self,
-        store: &mut dyn LedgerStore,
+        store: &dyn LedgerStore,
+        writer: &mut RecordWriter,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
         let day_iterations = self.federation.get_parameters().day_iterations;
@@ -131,7 +136,7 @@ impl CurrentDay {
         }
         let Some(prover) = &self.prover else { return Ok(()) };
         if let Some(proof) = prover.get_proof() {
-            write_proof(store, proof)?;
+            writer.queue_proof(proof);
             self.proof_digest = Some(proof.compute_digest());
         } else {
             let step_count = self.job_iterations.min(day_iterations - prover.get_completed_steps());

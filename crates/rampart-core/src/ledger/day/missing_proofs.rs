@@ -1,12 +1,12 @@
 //! Obtains the proof of every ended day that the store lacks, from a peer or by recomputing it.
 
-use super::{read_proof, read_seed, write_proof};
+use super::{RecordWriter, read_proof, read_seed};
 use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::log::{Log, ignore_corruption};
 use crate::ledger::sync::Sources;
-use crate::ledger::{HaltReason, LedgerConfig, LedgerStore, StoreError};
+use crate::ledger::{DayRecordKey, HaltReason, LedgerConfig, LedgerStore, StoreError};
 use crate::protocol::DataRequest;
 use rampart_types::day_proof::{DayProof, DayProver};
 use rampart_types::{Day, Digest, Federation, ServerIndex};
@@ -34,7 +34,7 @@ pub(in crate::ledger) struct MissingProofs {
     federation: Arc<Federation>,
     job_iterations: u64,
     fetch_timeout: Duration,
-    /// Each earlier day has a stored proof or is in `queue`.
+    /// Each earlier day has a stored or pending proof, or is in `queue`.
     first_unchecked_day: Day,
     /// The first proofs are requested. One that no peer supplies in time moves to the end.
     queue: VecDeque<MissingProof>,
@@ -54,8 +54,10 @@ impl MissingProofs {
     }
 
     /// Returns whether `day` has ended and its certified proof is known to be stored.
-    pub fn is_stored(&self, day: Day) -> bool {
-        day < self.first_unchecked_day && self.queue.iter().all(|missing| missing.day != day)
+    pub fn is_stored(&self, day: Day, writer: &RecordWriter) -> bool {
+        day < self.first_unchecked_day
+            && !writer.is_pending(DayRecordKey::Proof(day))
+            && self.queue.iter().all(|missing| missing.day != day)
     }
 
     /// Accepts a solicited proof if it has the certified digest.
@@ -95,24 +97,27 @@ impl MissingProofs {
         Ok(())
     }
 
-    /// Finds missing proofs, stores an obtained one, and requests the others.
+    /// Finds missing proofs, stores the obtained ones, and requests the others.
     pub fn poll(
         &mut self,
         log: &mut Log,
+        writer: &mut RecordWriter,
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
-        if let Some(day) = log.store.take_unreadable_proof_day().filter(|day| self.is_stored(*day))
+        if let Some(day) = log.store.take_unreadable_proof_day()
+            && self.is_stored(day, writer)
         {
             self.check_day(&*log.store, day)?;
         }
         if self.first_unchecked_day < log.get_served_day()
+            && !writer.is_pending(DayRecordKey::Proof(self.first_unchecked_day))
             && self.check_day(&*log.store, self.first_unchecked_day)?
         {
             self.first_unchecked_day = self.first_unchecked_day + 1;
             effects.schedule_poll(effects.now);
         }
-        self.store_obtained_proof(&mut *log.store, effects)?;
+        self.store_obtained_proofs(writer)?;
         self.expire_fetch(effects);
         self.start_recomputation(effects);
         for missing in self.queue.iter_mut().take(MAX_REQUESTED_PROOF_COUNT) {
@@ -146,29 +151,27 @@ impl MissingProofs {
         Ok(true)
     }
 
-    /// Stores one proof at most, because each costs an fsync.
-    fn store_obtained_proof(
-        &mut self,
-        store: &mut dyn LedgerStore,
-        effects: &mut Effects,
-    ) -> Result<(), HaltReason> {
-        let index = self.queue.iter().position(|missing| missing.obtained_proof.is_some());
-        if let Some(missing) = index.and_then(|index| self.queue.remove(index))
+    /// Passes obtained proofs to `writer` until it is full.
+    fn store_obtained_proofs(&mut self, writer: &mut RecordWriter) -> Result<(), HaltReason> {
+        while !writer.is_full()
+            && let Some(index) = self.queue.iter().position(|it| it.obtained_proof.is_some())
+            && let Some(missing) = self.queue.remove(index)
             && let Some(proof) = missing.obtained_proof
         {
             if (proof.day, proof.seed) != (missing.day, missing.seed) {
                 return Err(HaltReason::InvalidDayProof(missing.day));
             }
-            write_proof(store, &proof)?;
-            effects.schedule_poll(effects.now);
+            writer.queue_proof(&proof);
         }
         Ok(())
     }
 
-    /// Moves the first proof to the end of the queue once its fetch has timed out.
+    /// Moves the first proof to the end of the queue once its fetch has timed out. An obtained
+    /// one stays, so that a slow disk limits the requests.
     fn expire_fetch(&mut self, effects: &mut Effects) {
         let is_expired = |missing: &mut MissingProof| {
-            missing.fetch_deadline.is_some_and(|deadline| effects.check_deadline(deadline))
+            missing.obtained_proof.is_none()
+                && missing.fetch_deadline.is_some_and(|deadline| effects.check_deadline(deadline))
         };
         let Some(missing) = self.queue.pop_front_if(is_expired) else { return };
         self.queue.push_back(MissingProof { fetch_deadline: None, is_overdue: true, ..missing });

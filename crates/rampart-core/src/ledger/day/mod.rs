@@ -4,12 +4,14 @@ mod current_day;
 mod missing_proofs;
 mod past_days;
 mod progress;
+mod record_writer;
 mod shares;
 
 pub(super) use current_day::CurrentDay;
 pub(super) use missing_proofs::MissingProofs;
 pub(super) use past_days::{PastDays, SegmentsJob, SegmentsResult};
 pub(super) use progress::ProgressRecorder;
+pub(super) use record_writer::RecordWriter;
 pub(super) use shares::DayShares;
 
 use super::log::ignore_corruption;
@@ -34,8 +36,4 @@ fn read_seed(
 fn read_proof(store: &dyn LedgerStore, day: Day) -> Result<Option<DayProof>, StoreError> {
     let record = store.read_day_record(DayRecordKey::Proof(day))?;
     Ok(record.and_then(|record| borsh::from_slice(&record).ok()))
-}
-
-fn write_proof(store: &mut dyn LedgerStore, proof: &DayProof) -> Result<(), StoreError> {
-    store.write_day_record(DayRecordKey::Proof(proof.day), &rampart_types::encode(proof))
 }

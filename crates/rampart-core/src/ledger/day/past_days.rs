@@ -1,16 +1,18 @@
 //! Verifies the stored proofs of ended days that this server has not computed (R3).
 
-use super::{CurrentDay, MissingProofs, read_proof};
+use super::{MissingProofs, RecordWriter, read_proof};
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::{HaltReason, LedgerStore, StoreError};
-use rampart_types::day_proof::{DayProof, DayProver, SEGMENT_GROUP_SIZE, get_segment_count};
+use rampart_types::day_proof::{DayProof, SEGMENT_GROUP_SIZE, get_segment_count};
 use rampart_types::{Day, Digest};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// The limit on the days from `verified_day` on that are verified at once.
 const MAX_OPEN_DAY_COUNT: usize = 32;
+/// The limit on the computed proofs that wait for the verification of earlier days.
+const MAX_COMPUTED_DIGEST_COUNT: usize = 4096;
 
 /// Verifies one group of a proof's segments.
 #[derive(Debug)]
@@ -72,9 +74,9 @@ impl PastDays {
         self.verified_day
     }
 
-    /// Exempts the proof of `ended_day` from verification if this server has completed its chain.
-    pub fn record_computed_proof(&mut self, ended_day: &CurrentDay) {
-        if let Some(proof) = ended_day.get_prover().and_then(DayProver::get_proof) {
+    /// Exempts `proof` from verification, unless [`MAX_COMPUTED_DIGEST_COUNT`] others are exempt.
+    pub fn record_computed_proof(&mut self, proof: &DayProof) {
+        if self.computed_digests.len() < MAX_COMPUTED_DIGEST_COUNT {
             self.computed_digests.insert(proof.day, proof.compute_digest());
         }
     }
@@ -93,11 +95,12 @@ impl PastDays {
         &mut self,
         store: &dyn LedgerStore,
         missing_proofs: &MissingProofs,
+        writer: &RecordWriter,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
         while self.open_days.len() < MAX_OPEN_DAY_COUNT
             && let day = self.verified_day + self.open_days.len() as u32
-            && missing_proofs.is_stored(day)
+            && missing_proofs.is_stored(day, writer)
             && let Some(proof) = read_proof(store, day)?
         {
             let is_computed = self.computed_digests.remove(&day) == Some(proof.compute_digest());
@@ -133,4 +136,21 @@ impl PastDays {
 
 fn get_group_count(day_iterations: u64) -> usize {
     get_segment_count(day_iterations).div_ceil(SEGMENT_GROUP_SIZE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rampart_types::day_proof::DayProver;
+
+    #[test]
+    fn computed_digests_are_bounded_while_an_earlier_day_is_unverified() {
+        let mut past_days = PastDays::new(1, 1, Day(0));
+        for day in 1..=2 * MAX_COMPUTED_DIGEST_COUNT as u32 {
+            let mut prover = DayProver::new(Day(day), Digest::default(), 1);
+            prover.advance(1);
+            past_days.record_computed_proof(prover.get_proof().unwrap());
+        }
+        assert_eq!(past_days.computed_digests.len(), MAX_COMPUTED_DIGEST_COUNT);
+    }
 }

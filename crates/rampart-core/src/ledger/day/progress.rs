@@ -1,16 +1,16 @@
 //! Stores the progress of the day's chain and clock, so that restarts cannot starve a day (D3).
 
-use super::CurrentDay;
-use crate::Timestamp;
+use super::{CurrentDay, RecordWriter, read_seed};
 use crate::ledger::effects::Effects;
 use crate::ledger::{DayRecordKey, LedgerStore, StoreError};
+use crate::{Context, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::day_proof::DayProver;
-use rampart_types::{Day, Parameters, encode};
+use rampart_types::{Day, Digest, ServerIndex, encode};
 use std::time::Duration;
 
-/// The format version of the progress record.
-const PROGRESS_VERSION: u8 = 1;
+/// The format version of the progress record. Version 1 has no [`Origin`].
+const PROGRESS_VERSION: u8 = 2;
 /// The first write follows the start by 1/32 of a day, within these limits.
 const FIRST_INTERVAL_LIMITS_MS: (u64, u64) = (20, 1_000);
 /// A process that has run for long writes four times a day, within these limits.
@@ -24,10 +24,47 @@ struct Progress {
     prover: Option<DayProver>,
 }
 
+/// The server and the log to which a [`Progress`] belongs.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Origin {
+    server: ServerIndex,
+    /// The seed of `verified_day`, which depends on the proofs of all earlier days.
+    verified_seed: Digest,
+}
+
+/// Returns the stored progress if it is this server's. `verified_day` is 0 unless the log has the
+/// seed that the record names. [`CurrentDay`] checks the seed of the chain and its clock.
+fn read_progress(store: &dyn LedgerStore, context: &Context) -> Result<Progress, StoreError> {
+    let record = store.read_day_record(DayRecordKey::Progress)?.unwrap_or_default();
+    let (mut progress, day_seed) = if let Ok((PROGRESS_VERSION, progress, origin)) =
+        borsh::from_slice::<(u8, Progress, Origin)>(&record)
+        && origin.server == context.own_index
+    {
+        let day_seed = (progress.verified_day, origin.verified_seed);
+        (progress, Some(day_seed))
+    } else if let Ok((1, progress)) = borsh::from_slice::<(u8, Progress)>(&record) {
+        let day_seed = progress.prover.as_ref().map(|it| (it.get_day(), it.get_seed()));
+        (progress, day_seed)
+    } else {
+        (Progress::default(), None)
+    };
+    let is_of_this_log = match day_seed {
+        Some((day, seed)) => read_seed(store, &context.federation.id, day)? == Some(seed),
+        None => false,
+    };
+    if !is_of_this_log {
+        progress.verified_day = Day(0);
+    }
+    Ok(progress)
+}
+
 /// Writes progress at intervals of half the process's uptime, within limits. A server that
 /// restarts often keeps at least half of its work, and a stable one rarely fsyncs.
 pub(in crate::ledger) struct ProgressRecorder {
+    context: Context,
+    /// The progress of the last write, which may be pending.
     stored_progress: Progress,
+    durable_verified_day: Day,
     started_at: Timestamp,
     min_interval: Duration,
     max_interval: Duration,
@@ -38,23 +75,22 @@ impl ProgressRecorder {
     /// Reads the stored progress, and resumes `current_day` from it. A lost record costs time only.
     pub fn open(
         store: &dyn LedgerStore,
-        parameters: &Parameters,
+        context: Context,
         current_day: &mut CurrentDay,
         now: Timestamp,
     ) -> Result<Self, StoreError> {
-        let record = store.read_day_record(DayRecordKey::Progress)?;
-        let progress = match record.map(|record| borsh::from_slice::<(u8, Progress)>(&record)) {
-            Some(Ok((PROGRESS_VERSION, progress))) => progress,
-            _ => Progress::default(),
-        };
+        let progress = read_progress(store, &context)?;
         let prover = progress.prover.clone().filter(|_| progress.day == current_day.get_day());
         let counted_ms = if prover.is_some() { progress.counted_ms } else { 0 };
         current_day.resume(prover, Duration::from_millis(counted_ms));
+        let day_ms = context.federation.get_parameters().day_min_duration_ms;
         let divide_day = |divisor: u64, (min_ms, max_ms)| {
-            Duration::from_millis((parameters.day_min_duration_ms / divisor).clamp(min_ms, max_ms))
+            Duration::from_millis((day_ms / divisor).clamp(min_ms, max_ms))
         };
         let min_interval = divide_day(32, FIRST_INTERVAL_LIMITS_MS);
         Ok(Self {
+            context,
+            durable_verified_day: progress.verified_day,
             stored_progress: progress,
             started_at: now,
             min_interval,
@@ -63,19 +99,25 @@ impl ProgressRecorder {
         })
     }
 
+    /// Returns the `verified_day` from which a restart continues.
     pub fn get_stored_verified_day(&self) -> Day {
-        self.stored_progress.verified_day
+        self.durable_verified_day
     }
 
     /// Writes the progress if it has changed: `verified_day` at once, the rest when a write is due.
     pub fn poll(
         &mut self,
-        store: &mut dyn LedgerStore,
+        store: &dyn LedgerStore,
+        writer: &mut RecordWriter,
         current_day: &CurrentDay,
         verified_day: Day,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
-        let is_verified_day_stored = verified_day == self.stored_progress.verified_day;
+        if writer.is_pending(DayRecordKey::Progress) {
+            return Ok(());
+        }
+        self.durable_verified_day = self.stored_progress.verified_day;
+        let is_verified_day_stored = verified_day == self.durable_verified_day;
         if is_verified_day_stored && !effects.check_deadline(self.next_write_at) {
             return Ok(());
         }
@@ -89,8 +131,12 @@ impl ProgressRecorder {
             prover: current_day.get_prover().cloned(),
         };
         if progress != self.stored_progress {
-            let record = encode(&(PROGRESS_VERSION, &progress));
-            store.write_day_record(DayRecordKey::Progress, &record)?;
+            // If a corrupt entry hides the seed, a restart verifies all proofs again.
+            let seed = read_seed(store, &self.context.federation.id, verified_day)?;
+            let origin =
+                Origin { server: self.context.own_index, verified_seed: seed.unwrap_or_default() };
+            let record = encode(&(PROGRESS_VERSION, &progress, origin));
+            writer.queue_record(DayRecordKey::Progress, record);
             self.stored_progress = progress;
         }
         Ok(())
