@@ -3,7 +3,7 @@
 //! The Merkle tree cannot grow past a damaged block, and a copy from a peer need not have the same
 //! length. The first append after the start therefore moves the rest of the log to detached files.
 
-use super::{Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner};
+use super::{Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner, salvage::iter_headers};
 use crate::{Disk, DiskFile};
 use rampart_core::ledger::CertifiedBlock;
 use rampart_types::{CertifiedState, Entry, Position};
@@ -153,11 +153,12 @@ impl DetachedFile {
         let (log_size, mut offset) = (tip.get_log_size(), self.next_offset);
         let mut entries = Vec::new();
         while let Some(header) = scanner.find_header(offset)? {
-            if entries.is_empty() {
+            let preceding_size = *header.get_positions().start() - 1;
+            // The search behind a damaged header passes over entry frames, which a repair may need.
+            if entries.is_empty() && preceding_size <= log_size {
                 self.next_offset = header.offset;
             }
             offset = header.get_end_offset();
-            let preceding_size = *header.get_positions().start() - 1;
             if preceding_size < log_size && header.last_position <= log_size {
                 continue;
             }
@@ -178,6 +179,12 @@ impl DetachedFile {
                 let leaf_hashes = Entry::compute_leaf_hashes(&entries);
                 let block = CertifiedBlock { entries, leaf_hashes, state };
                 return Ok(tip.extend_tree(&block).is_ok().then_some(block));
+            }
+        }
+        if self.required_size <= log_size {
+            // Entries can follow a damaged header without any state behind them.
+            for header in iter_headers(&scanner, self.next_offset, log_size) {
+                self.required_size = self.required_size.max(header?.last_position);
             }
         }
         Ok(None)

@@ -102,7 +102,7 @@ fn measure_entries(id: &FederationId, mut bytes: Bytes, max_count: usize) -> (us
 
 /// Iterates over the headers from `offset` on, before which the log presumably had `log_size`. A damaged
 /// header is inferred from its neighbours.
-fn iter_headers(
+pub(super) fn iter_headers(
     scanner: &FrameScanner,
     mut offset: u64,
     mut log_size: Position,

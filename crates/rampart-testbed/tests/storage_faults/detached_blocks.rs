@@ -2,7 +2,8 @@
 
 use crate::{
     fixtures::{
-        create_disk, is_damage_reported, list_files, open_disk, read_file, recover_with_crashes,
+        create_disk, is_damage_reported, list_files, list_frames, open_disk, read_file,
+        recover_with_crashes,
     },
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
@@ -12,7 +13,7 @@ use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_storage::{Disk, Storage};
 use rampart_testbed::forged_frames::{forge_group_headers, forge_state_header};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::Round;
+use rampart_types::{Position, Round};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -84,6 +85,44 @@ fn power_loss_at_every_operation_keeps_the_detached_blocks() {
         let mut storage = recover_with_crashes(&disk, seed);
         assert!(count_fetched_blocks(&model, &mut storage).unwrap() <= 2, "seed {seed}");
         assert!(model.check_reads(&storage.log_reader, 17).is_empty());
+    }
+}
+
+/// Appends the blocks before `block_index` as the ledger does, and returns the entries of that block
+/// that the store then supplies from intact frames, or from frames with only a damaged header.
+fn salvage_block(model: &LogModel, storage: &mut Storage, block_index: usize) -> Vec<u8> {
+    let Storage { log_store, log_reader, .. } = storage;
+    while count_blocks(log_reader) < block_index {
+        let block = log_store.read_detached_block().unwrap();
+        let block = block.as_ref().unwrap_or(&model.blocks[count_blocks(log_reader)]);
+        log_store.append(block).and(log_store.sync()).unwrap();
+    }
+    log_store.read_detached_block().unwrap();
+    let salvage_entry =
+        |position: Position| log_store.salvage_entries(position..=position).unwrap();
+    let entries = model.blocks[block_index].entries.iter();
+    entries.filter_map(|entry| salvage_entry(entry.position)).flat_map(|it| it.bytes).collect()
+}
+
+#[test]
+fn entries_behind_a_damaged_header_of_a_detached_file_are_salvaged() {
+    let model = LogModel::new(40);
+    let original = create_disk_without_snapshot(&model);
+    original.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
+    let frames = list_frames(&original);
+    let state_indexes: Vec<_> = (0..frames.len()).filter(|index| frames[*index].is_state).collect();
+    for (block_index, block) in model.blocks.iter().enumerate().skip(3) {
+        let (previous, own) = (state_indexes[block_index - 1], state_indexes[block_index]);
+        let mut expected = Vec::new();
+        block.entries.iter().for_each(|entry| entry.encode_into(&mut expected));
+        for frame_indexes in [&[previous][..], &[previous + 1], &[previous, own]] {
+            let disk = original.copy();
+            for frame in frame_indexes.iter().map(|index| &frames[*index]) {
+                (80..82).for_each(|bit| disk.flip_bit(&frame.name, 8 * frame.offsets.start + bit));
+            }
+            let actual = salvage_block(&model, &mut open_disk(&disk).unwrap(), block_index);
+            assert!(actual == expected, "block {block_index}, frames {frame_indexes:?}");
+        }
     }
 }
 
