@@ -8,10 +8,10 @@ use futures::StreamExt;
 use rampart_types::api::{Labelled, ReceiptVerifier, Status};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Event, EventKind, Federation, Nonce, Position};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::collections::{BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::{collections::HashSet, time::Duration};
-use tokio::time::Instant;
+use std::time::Duration;
 
 /// The limit on the requests that one bulk submission has in flight.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
@@ -53,8 +53,10 @@ pub struct FederationClient {
     /// Whether the last submission ended without any receipt while a request was in flight.
     pub(crate) is_stalled: Arc<AtomicBool>,
     pub(crate) request_size: Arc<RequestSize>,
-    /// For each server, the last time that the wait for its checkpoint ended without a reply.
-    pub(crate) silence_times: Arc<Mutex<Vec<Option<Instant>>>>,
+    /// The servers that gave no checkpoint in a recent poll, and have not replied since.
+    pub(crate) silent_indexes: Arc<Mutex<BTreeSet<usize>>>,
+    /// The highest log size in a checkpoint or a receipt that this client has verified.
+    pub(crate) known_position: Arc<AtomicU64>,
 }
 
 impl FederationClient {
@@ -80,7 +82,8 @@ impl FederationClient {
             return Err(ClientError::NoServers);
         }
         let client = Self {
-            silence_times: Arc::new(Mutex::new(vec![None; servers.len()])),
+            silent_indexes: Arc::default(),
+            known_position: Arc::default(),
             request_size: Arc::new(RequestSize::new()),
             servers: servers.into(),
             retry_config,

@@ -4,15 +4,18 @@ use crate::{ClientError, ErrorCause, FederationClient, RefusedReply};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::Position;
 use rampart_types::api::{ErrorCode, ErrorReply, Label, ServerState};
-use std::{collections::BTreeSet, sync::MutexGuard, time::Duration};
-use tokio::time::{Instant, timeout_at};
+use std::sync::{MutexGuard, atomic::Ordering};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// The time that the preferred server gets after `f + 1` replies of `current` servers.
 const PREFERRED_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that the other servers get after the first reply of a `current` server.
 const OTHER_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
-/// The time for which a server that has missed that timeout is asked, but not waited for.
+/// The longest time for which a server without a reply is asked, but not waited for.
 const SILENCE_MEMORY: Duration = Duration::from_secs(30);
+/// The interval between the requests that detect the return of such a server.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The highest verified log size among the replies.
 struct CertifiedPosition {
@@ -24,7 +27,7 @@ struct CertifiedPosition {
 }
 
 impl FederationClient {
-    /// Returns the highest position that the servers prove with a certificate.
+    /// Returns the highest position that the servers have proven to this client with a certificate.
     ///
     /// No server can raise it, and `f + 1` replies of `current` servers include a recent one.
     /// With fewer, the other servers get 3 s after the first, or a third of the submit timeout if
@@ -45,7 +48,7 @@ impl FederationClient {
                 // A server that was paused has learned by now that it is behind.
                 return self.fetch_live_position(result).await;
             }
-            tokio::time::sleep(self.retry_config.retry_delay).await;
+            sleep(self.retry_config.retry_delay).await;
             result = self.poll_checkpoints().await.unwrap_or(result);
         }
         Ok(result.position)
@@ -78,12 +81,25 @@ impl FederationClient {
     }
 
     async fn poll_checkpoints(&self) -> Result<CertifiedPosition, ClientError> {
-        let fetch_reply = async |index| (index, self.fetch_checkpoint(index).await);
+        let silent_indexes = self.lock_silent_indexes().clone();
+        let fetch_reply = async |index| {
+            let mut reply = self.fetch_checkpoint(index).await;
+            // One transient error of an honest server would leave only a liar's old certificate.
+            let is_timeout =
+                |error: &ClientError| matches!(error.get_cause(), Some(ErrorCause::Timeout));
+            if self.servers.len() > 1 && reply.as_ref().is_err_and(|error| !is_timeout(error)) {
+                sleep(self.retry_config.retry_delay).await;
+                reply = self.fetch_checkpoint(index).await;
+            }
+            (index, reply)
+        };
         let mut replies: FuturesUnordered<_> =
             self.list_server_indexes().map(fetch_reply).collect();
         let preferred_index = self.get_preferred_index();
         let (mut result, mut current_indexes) = (Err(ClientError::NoServers), Vec::new());
-        let mut awaited_indexes = self.list_responsive_indexes();
+        let mut awaited_indexes: BTreeSet<_> =
+            self.list_server_indexes().filter(|index| !silent_indexes.contains(index)).collect();
+        let mut failed_indexes = BTreeSet::new();
         let reply_timeout = OTHER_REPLY_TIMEOUT.min(self.retry_config.submit_timeout / 3);
         let mut deadline: Option<Instant> = None;
         while deadline.is_none() || !awaited_indexes.is_empty() {
@@ -101,7 +117,7 @@ impl FederationClient {
                         label,
                         catching_up_indexes: Vec::new(),
                     });
-                    highest.position = highest.position.max(position);
+                    highest.position = self.raise_known_position(position);
                     if label.state == ServerState::Current {
                         (highest.server_index, highest.label) = (server_index, label);
                         current_indexes.push(server_index);
@@ -109,9 +125,11 @@ impl FederationClient {
                         highest.catching_up_indexes.push(server_index);
                     }
                     result = Ok(highest);
-                    self.lock_silence_times()[server_index] = None;
                 }
-                Err(error) => result = result.or(Err(error)),
+                Err(error) => {
+                    failed_indexes.insert(server_index);
+                    result = result.or(Err(error));
+                }
             }
             if !current_indexes.is_empty() {
                 deadline.get_or_insert(Instant::now() + reply_timeout);
@@ -121,10 +139,8 @@ impl FederationClient {
                 deadline = deadline.min(Some(Instant::now() + PREFERRED_REPLY_TIMEOUT));
             }
         }
-        if current_indexes.len() < self.get_weak_quorum() {
-            for index in awaited_indexes {
-                self.lock_silence_times()[index] = Some(Instant::now());
-            }
+        if (1..self.get_weak_quorum()).contains(&current_indexes.len()) {
+            awaited_indexes.union(&failed_indexes).for_each(|index| self.mark_silent(*index));
         }
         if let Some(index) = self.list_server_indexes().find(|i| current_indexes.contains(i)) {
             self.prefer_server(index);
@@ -132,15 +148,30 @@ impl FederationClient {
         result
     }
 
-    fn list_responsive_indexes(&self) -> BTreeSet<usize> {
-        let times = self.lock_silence_times();
-        let is_responsive =
-            |index: &usize| times[*index].is_none_or(|it| it.elapsed() > SILENCE_MEMORY);
-        (0..times.len()).filter(is_responsive).collect()
+    /// Records a verified log size, and returns the highest one that this client has seen.
+    pub(crate) fn raise_known_position(&self, position: Position) -> Position {
+        Position(self.known_position.fetch_max(position.0, Ordering::Relaxed)).max(position)
     }
 
-    fn lock_silence_times(&self) -> MutexGuard<'_, Vec<Option<Instant>>> {
-        self.silence_times.lock().expect("no holder of the lock panics")
+    /// Exempts a server from the waits until it replies again, for at most `SILENCE_MEMORY`.
+    fn mark_silent(&self, index: usize) {
+        if !self.lock_silent_indexes().insert(index) {
+            return;
+        }
+        let client = self.clone();
+        tokio::spawn(async move {
+            let wait_for_reply = async {
+                while client.fetch_checkpoint(index).await.is_err() {
+                    sleep(PROBE_INTERVAL).await;
+                }
+            };
+            let _ = timeout(SILENCE_MEMORY, wait_for_reply).await;
+            client.lock_silent_indexes().remove(&index);
+        });
+    }
+
+    fn lock_silent_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.silent_indexes.lock().expect("no holder of the lock panics")
     }
 
     /// Returns a server's verified log size, and its label.

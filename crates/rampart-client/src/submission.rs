@@ -359,6 +359,7 @@ impl<'a> Submission<'a> {
             BulkOutcomes::Saved(group) => {
                 let group = self.client.get_verifier().verify_saved_group(*group, &attempt.events);
                 let group = Arc::new(server.attribute_error(group)?);
+                self.client.raise_known_position(group.get_certificate().checkpoint.log_size);
                 for (entry_index, index) in indexes.into_iter().enumerate() {
                     let saved = SavedEvent { group: Arc::clone(&group), entry_index };
                     self.progress[index].outcome = Some(SubmitOutcome::Saved(saved));

@@ -58,7 +58,10 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
     match outcome.unwrap_or(SubmitOutcome::Unknown(interruption)) {
         SubmitOutcome::Saved(saved) => {
             let receipt = saved.build_receipt();
-            output.print_result(&receipt, serde_json::to_string_pretty(&receipt)?)?;
+            let text = serde_json::to_string_pretty(&receipt)?;
+            if let Err(error) = output.print_result(&receipt, text) {
+                return report_lost_result(&event, error);
+            }
             if !output.is_json {
                 print_diagnostic(format_args!("Saved: {}", describe_entry(saved.get_entry())));
             }
@@ -83,13 +86,25 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
             );
             print_diagnostic(format_args!("unknown: {message}"));
             // The caller needs the signed event for a retry that cannot take a second position.
-            let (id, event) = (event.get_id(), JsonEvent::from(&event));
+            let (id, json_event) = (event.get_id(), JsonEvent::from(&event));
             let result =
-                json!({ "outcome": "unknown", "message": message, "id": id, "event": event });
-            output.print_result(&result, serde_json::to_string(&event)?)?;
-            Ok(UNKNOWN_EXIT_CODE.into())
+                json!({ "outcome": "unknown", "message": message, "id": id, "event": json_event });
+            match output.print_result(&result, serde_json::to_string(&json_event)?) {
+                Ok(()) => Ok(UNKNOWN_EXIT_CODE.into()),
+                Err(error) => report_lost_result(&event, error),
+            }
         }
     }
+}
+
+/// Prints the event on stderr, because the caller has not received an outcome that may be "saved".
+fn report_lost_result(event: &Event, error: anyhow::Error) -> Result<ExitCode> {
+    print_diagnostic(format_args!(
+        "unknown: cannot write to standard output: {error:#}; retry this event with --event, \
+         and do not sign anew:\n{}",
+        serde_json::to_string(&JsonEvent::from(event))?
+    ));
+    Ok(UNKNOWN_EXIT_CODE.into())
 }
 
 /// Returns the event, and a client whose submit timeout is what remains of `--timeout-seconds`.

@@ -263,6 +263,38 @@ async fn position_leaves_most_of_a_short_submit_timeout_beside_a_frozen_server()
     assert_eq!(position.unwrap().unwrap(), Position(1));
 }
 
+#[tokio::test]
+async fn a_liar_cannot_lower_the_position_after_a_fault_of_the_honest_server() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let old_reply = fetch_status_with_certificate(&cluster).await.to_string();
+    let liar = start_mock_server(move |_| Some(build_reply(200, "current", old_reply.as_bytes())));
+    cluster.save_events(&cluster.sign_votes(0..1)).await;
+    cluster.wait_for_position(0, Position(2)).await;
+    let new_reply = fetch_status_with_certificate(&cluster).await.to_string();
+    // The honest server fails its first request with `first_reply`, and is slower than the liar.
+    let connect = |first_reply: Option<Vec<u8>>| {
+        let (new_reply, request_count) = (new_reply.clone(), AtomicUsize::new(0));
+        let url = start_mock_server(move |_| match request_count.fetch_add(1, Ordering::SeqCst) {
+            0 => first_reply.clone(),
+            _ => {
+                thread::sleep(SHORT_TIMEOUT);
+                Some(build_reply(200, "current", new_reply.as_bytes()))
+            }
+        });
+        connect_without_timeouts(&cluster, &[url, liar.clone()], TIMEOUT)
+    };
+    let client = connect(Some(b"HTTP/1.1 502 Bad Gateway\r\nConnection: close\r\n\r\n".to_vec()));
+    assert_eq!(client.fetch_current_position().await.unwrap(), Position(2));
+
+    let client = connect(None);
+    let wait_for_new_position = async {
+        while client.fetch_current_position().await.unwrap() < Position(2) {
+            tokio::time::sleep(SHORT_TIMEOUT).await;
+        }
+    };
+    timeout(Duration::from_secs(20), wait_for_new_position).await.unwrap();
+}
+
 /// Submits a large event to silent servers, as on an uplink that is too slow for it, and returns
 /// the times from the start to the first three requests.
 async fn time_large_requests(delay: Duration) -> [Duration; 3] {
@@ -529,12 +561,23 @@ fn commands_escape_untrusted_text_and_keep_their_exit_codes_and_timeout() {
 
     let (reader, closed_pipe) = std::io::pipe().unwrap();
     drop(reader);
-    let output = Command::new(env!("CARGO_BIN_EXE_rampart"))
-        .args(["submit", "--server", &cluster.get_url(0), "--key", "a.key", "--kind", "vote"])
-        .current_dir(cluster.get_directory())
-        .stderr(closed_pipe)
-        .output();
+    let build_command = || {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rampart"));
+        command
+            .args(["submit", "--server", &cluster.get_url(0), "--key", "a.key", "--kind", "vote"])
+            .current_dir(cluster.get_directory());
+        command
+    };
+    let output = build_command().stderr(closed_pipe).output();
     assert_eq!(output.unwrap().status.code(), Some(0));
+
+    let full_device = fs::File::options().write(true).open("/dev/full").unwrap();
+    let output = build_command().stdout(full_device).output().unwrap();
+    assert_eq!(output.status.code(), Some(4));
+    let event_line = String::from_utf8(output.stderr).unwrap().lines().last().unwrap().to_owned();
+    fs::write(cluster.get_directory().join("event.json"), event_line).unwrap();
+    let arguments = format!("submit --server {} --event event.json --json", cluster.get_url(0));
+    assert_eq!(run(&arguments).expect_json(0)["entry"]["position"], 2);
 }
 
 #[tokio::test]
