@@ -6,8 +6,13 @@
 
 1. Overdue events pass closed windows. That emptied the queue every second, and admission, which watched only the queue, reopened even if nothing committed.
 2. A hot server whose window was above half of the author rate counted as uncongested, and kept a queue of two maximum events although its batches were late.
+3. The smallest admission limits of all servers totalled 800 kB with the default genesis. That is 3,700 events, or 2 to 5 s of the CPUs below, for as long as the
+   overload lasted. The model's tests scale genesis down, and so never showed it.
 
-**Fix.** Own batches beyond a congested window count as waiting, and late acknowledgements halve the limit at any rate.
+**Fix.** Own batches beyond a congested window count as waiting, and late acknowledgements halve the limit at any rate. For 4.5 s after a refusal, the
+smallest limit is a quarter as large, so a load that was never refused is admitted as before.
+
+Causes 1 and 2:
 
 | Case, one run each | Before: admitted, p99 | After |
 |---|---|---|
@@ -20,13 +25,32 @@
 
 The model's figures are predictions. Other work disturbed the real runs, whose p99 was 4.5 s before the overload.
 
-**Failed.** Refusing while the verification queue is 1.2 or 1.8 s old (7.6 s in the first row), or while an own batch is 2 s old (7.0 s).
+Cause 3, in the model of 13 servers with the default genesis, for 20 s after a step from 100 events a second:
 
-**Open.** Until a batch is late, a server has no evidence against the rate of genesis, and admits about a second of it. At 15 times the CPU capacity
-that is 8 s of work. Smaller first limits would refuse the bursts of [fix-api-03](fix-api-03-idle-server-refuses-bursts.md). The real run also stayed
-near 8 s after its first seconds, which is not explained. 400 servers were not run again.
+| CPU, rate | Before: admitted, p99 | After |
+|---|---|---|
+| 4%, 2,000/s, seeds 0 to 5 | 31,000 to 31,900, 5.0 to 5.4 s | 30,100 to 30,900, 3.9 to 4.4 s |
+| 4%, 5,000/s | 37,710, 7.3 s | 32,622, 5.8 s |
+| 6%, 10,000/s | 82,075, 5.2 s | 77,194, 5.0 s |
+| 3%, 900/s | 15,557, 6.9 s | 13,097, 6.1 s |
 
-**Tests.** `servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds`. Expected to fail:
+**Failed.**
+
+| Attempt, in the model | Step to 15 times the capacity (8.4 s) | Cost |
+|---|---|---|
+| First windows of a tenth of the genesis rate | 6.7 s | Healthy servers refuse 22% of a load that they carry |
+| A verification backlog from 16 kB on, while a job runs | 7.1 s | Contended machines refuse 1,142 events instead of 368, with a p99 under 5 s either way |
+| Smallest windows of a sixteenth the size | Not run. The row of 3% above: 5.4 s | That row admits 58% fewer events |
+
+Refusing while the verification queue is 1.2 or 1.8 s old gave 7.6 s in the first row of the first table, and while an own batch is 2 s old 7.0 s.
+
+**Open.** Until batches have reached the peers and their verification is late, a server has no evidence against the rate of genesis. At 15 times the
+capacity, a third of a second of that load is 5 s of work. In that time the server sees what it sees of a burst on fast machines, which G8 makes it admit. Its own
+CPU does not decide either, because the slowest of a quorum sets the rate. So no rule at admission removes the first seconds; a `round_payload_bytes` that fits the hardware
+bounds them. Where rounds alone take over 90% of the CPU time, the model also stays at 6 to 8 s. It lacks the pacing by CPU time of real servers. 400 servers were not run again.
+
+**Tests.** `servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds` and
+`a_lasting_shortage_of_cpu_time_keeps_no_queue_of_the_size_that_genesis_implies`. Expected to fail:
 `the_first_second_at_15_times_the_cpu_capacity_commits_in_5_seconds`.
 
-**Cost.** Up to 24% fewer events are admitted in these modelled overloads.
+**Cost.** Up to 24% fewer events are admitted in these modelled overloads for causes 1 and 2, and up to 20% for cause 3.

@@ -97,6 +97,16 @@ fn servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds()
     assert!(report.admitted_count > 5 * 100 && report.quantiles[1] < MAX_LATENCY, "{report:?}");
 }
 
+/// The genesis of 200 Mbit/s implies a far higher rate than these CPUs verify.
+#[test]
+fn a_lasting_shortage_of_cpu_time_keeps_no_queue_of_the_size_that_genesis_implies() {
+    let report =
+        run_model("--uplink-mbit 200 --cpu-percent 4 --warm-up-rate 100 --rate 2000 --seconds 20");
+    assert!(report.refused_count > 0 && report.admitted_count > 20 * 1200, "{report:?}");
+    assert!(report.quantiles[0] < Duration::from_millis(2800), "{report:?}");
+    assert!(report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
+
 #[test]
 fn a_general_shortage_of_cpu_time_causes_few_retries() {
     let report = run_model(

@@ -20,6 +20,10 @@ pub(super) const MAX_COMMIT_DELAY: Duration = Duration::from_millis(4500);
 const BURST_DURATION: Duration = Duration::from_millis(500);
 /// The share of the relays' spare rate that a burst may expect. Forwarding starts with small windows.
 const BURST_SHARE_OF_RELAYS: f64 = 0.25;
+/// The smallest limit in congestion, in smallest windows. One late batch then causes no refusal.
+const MIN_WINDOWS_IN_CONGESTION: f64 = 2.0;
+/// The same after a refusal. That window follows genesis, and can be seconds of a slow CPU's work.
+const MIN_WINDOWS_IN_OVERLOAD: f64 = 0.5;
 
 /// The own events that wait.
 #[derive(Clone, Copy)]
@@ -158,7 +162,12 @@ impl AdmissionLimit {
         match controller.is_congested() || controller.are_acknowledgements_late() {
             // Congestion adds its own delay to that of the queue.
             true => {
-                (bytes.max(idle_bytes) / 2.0).max(2.0 * controller.get_min_window_bytes() as f64)
+                let window_count = match view.now < self.overloaded_until {
+                    true => MIN_WINDOWS_IN_OVERLOAD,
+                    false => MIN_WINDOWS_IN_CONGESTION,
+                };
+                let min_bytes = window_count * controller.get_min_window_bytes() as f64;
+                (bytes.max(idle_bytes) / 2.0).max(min_bytes)
             }
             // One large event must not close admission, nor two if they take under a second.
             false => {
