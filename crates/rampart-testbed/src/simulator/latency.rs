@@ -65,6 +65,7 @@ pub fn measure_latency(
     scenario: Scenario,
     warm_up_duration: Duration,
     duration: Duration,
+    has_maximal_bursts: bool,
 ) -> Result<LatencyReport, Violation> {
     let stopped_servers = scenario.stopped_servers;
     let absent_servers = scenario.absent_servers;
@@ -88,6 +89,9 @@ pub fn measure_latency(
     simulation.traffic.write_count = 0;
     simulation.record_messages();
     let initial_cpu_times = simulation.list_cpu_times(servers);
+    if has_maximal_bursts {
+        servers.iter().for_each(|server| simulation.submit_maximal_burst(server));
+    }
     let return_durations = simulation.run_and_time_returns(absent_servers, duration)?;
     let cpu_cores: Vec<_> = std::iter::zip(simulation.list_cpu_times(servers), initial_cpu_times)
         .map(|(time, initial_time)| time.saturating_sub(initial_time).div_duration_f64(duration))

@@ -36,6 +36,9 @@ pub struct WideAreaArguments {
     /// workload has 2.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
     burst_factor: u32,
+    /// Gives every honest server the largest burst that it admits, when the measurement starts.
+    #[arg(long)]
+    maximal_bursts: bool,
     /// The simulated duration of the measurement.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
@@ -166,7 +169,12 @@ impl WideAreaArguments {
         let duration = Duration::from_secs(self.seconds.max(1).into());
         let warm_up_duration =
             Duration::from_secs(self.warm_up_seconds.into()) + self.get_outage_duration();
-        Ok(measure_latency(self.build_scenario()?, warm_up_duration, duration)?)
+        Ok(measure_latency(
+            self.build_scenario()?,
+            warm_up_duration,
+            duration,
+            self.maximal_bursts,
+        )?)
     }
 
     /// Returns the time between the warm-up and the measurement.

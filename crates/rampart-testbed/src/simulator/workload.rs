@@ -127,6 +127,19 @@ impl Simulation {
         Some(event)
     }
 
+    /// Submits events of 1 kB to `server` up to its `max_submitted_bytes`, as the API does with
+    /// simultaneous bulk requests. `server` must not have restarted.
+    pub(super) fn submit_maximal_burst(&mut self, server: ServerIndex) {
+        let max_bytes = self.get_view(server).map_or(0, |view| view.consensus.max_submitted_bytes);
+        let obligations = self.workload.obligations.iter().filter(|it| it.server == server);
+        let mut submitted_bytes: usize = obligations.map(|it| it.event.as_bytes().len()).sum();
+        while (submitted_bytes as u64) < max_bytes
+            && let Some(event) = self.submit_sized_event(server, Some(884))
+        {
+            submitted_bytes += event.as_bytes().len();
+        }
+    }
+
     pub(super) fn submit_new_event(&mut self) {
         let load = self.scenario.load.clone();
         if self.workload.is_stopped || load.events_per_second == 0.0 {

@@ -97,6 +97,18 @@ fn the_first_second_at_15_times_the_cpu_capacity_commits_in_5_seconds() {
     assert_latency("K29", "--warm-up-rate 100 --rate 5000", "", "--cpu-percent 3");
 }
 
+/// Each server counts on the others as relays. In the control, their uplinks leave little for that.
+#[test]
+#[should_panic(expected = "known issue fix-api-03")]
+fn maximal_bursts_on_all_servers_commit_in_5_seconds() {
+    assert_latency(
+        "fix-api-03",
+        "--maximal-bursts --rate 20 --seconds 1",
+        "--servers 4 --uplink-mbit 20",
+        "--servers 31 --uplink-mbit 15",
+    );
+}
+
 /// A server's packets grow with the committee, so 31 servers with 31/400 and 31/1,000 of a
 /// machine's 26,000 packets a second stand for those sizes. The uplink and the rate scale alike.
 #[test]

@@ -155,7 +155,7 @@ fn wide_area_latency_covers_a_wave_of_intercontinental_rounds() -> TestResult {
         packet_loss_probability: 0.001,
     };
     scenario.stopped_servers = build_set([0, 1, 2]);
-    let report = measure_latency(scenario, Duration::from_secs(4), Duration::from_secs(3))?;
+    let report = measure_latency(scenario, Duration::from_secs(4), Duration::from_secs(3), false)?;
     let [median, _, _, maximum] = report.quantiles;
     assert!(report.admitted_count > 50, "{report:?}");
     assert!(median > Duration::from_millis(6 * 75) && maximum < Duration::MAX, "{report:?}");
