@@ -19,4 +19,4 @@ The three that remain have 7 servers and 1,000 ms. They had joined the DAG, and 
 **Tests.** `distance::a_distant_server_returns_while_every_quorum_contains_twins` and `a_distant_server_returns_with_f_cut_links`. The seed is `exclusions::a_lagging_server_proposes_again_under_endless_twins`.
 It stalls at `3138a72`, but it already passed after the earlier changes to timing, so the scripts are the evidence.
 
-**Cost.** One more edge hash for each such pending vertex. A chain of twins that only its own author references is still fetched round by round, which took up to 18 s at 600 ms; it ends at the floor.
+**Cost.** One more edge hash for each such pending vertex. For a chain of twins that only its own author references, see [core2-04](core2-04-absence-beside-liars.md).

@@ -28,6 +28,7 @@ impl ConsensusMessage {
             Self::VerticesRequest { .. }
             | Self::VersionsRequest(_)
             | Self::ParentsRequest(_)
+            | Self::ChainRequest { .. }
             | Self::VersionCheck(_)
             | Self::AttestationRequest { .. }
             | Self::AncestryRequest { .. }
@@ -129,6 +130,8 @@ pub enum ConsensusMessage {
     Ancestry { vertex: Arc<Vertex>, parent_digests: Vec<[u8; 32]> },
     /// The mean duration of the sender's group commits, or 0 once they fit a round again (V4).
     WriteDuration { duration_ms: u16 },
+    /// Asks for the ancestors that the authors of `ids` have signed in the `round_count` rounds below them.
+    ChainRequest { ids: Vec<VertexId>, round_count: u8 },
 }
 
 /// A server's vote on a vertex that it has accepted (V9).

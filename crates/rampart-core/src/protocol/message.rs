@@ -86,6 +86,11 @@ impl Message {
                 *max_count -= ids.len();
                 (!others.is_empty()).then_some(ConsensusMessage::VersionsRequest(others))
             }
+            // Only the reply shows its number of vertices, so it ends the turn.
+            Self::Consensus(ConsensusMessage::ChainRequest { .. }) => {
+                *max_count = 0;
+                None
+            }
             _ => None,
         };
         remainder.map(Self::Consensus)

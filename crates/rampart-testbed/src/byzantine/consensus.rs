@@ -117,6 +117,7 @@ impl LyingConsensus {
             (
                 VerticesRequest { .. }
                 | VersionsRequest(_)
+                | ChainRequest { .. }
                 | ParentsRequest { .. }
                 | AttestationRequest { .. }
                 | AncestryRequest { .. }

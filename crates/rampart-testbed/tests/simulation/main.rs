@@ -17,6 +17,7 @@ mod partial_batches;
 mod puppet;
 mod queues;
 mod restarts;
+mod returns_beside_liars;
 mod round_trips;
 mod seeds;
 mod support;

@@ -107,7 +107,7 @@ impl BatchFetcher {
         let overdue_policy = RequestPolicy {
             timeout: OVERDUE_TIMEOUT_ROUNDS * view.timing.get_active_round_duration(),
             fan_out: 1..=1,
-            max_requests_per_source: 1,
+            max_requests_per_source: self.compute_overdue_request_count(view),
             ..urgent_policy
         };
         let get_sources = |proposal: Proposal| {
@@ -128,6 +128,16 @@ impl BatchFetcher {
                 send_request(effects, peer, proposal.header, is_urgent);
             }
         }
+    }
+
+    /// Returns the limit on the overdue requests to one source: what it supplies in a round at the
+    /// author rate. With one small batch in each round trip, a backlog would expire unacknowledged.
+    fn compute_overdue_request_count(&self, view: &View) -> usize {
+        let round_bytes =
+            self.source_bytes_per_second * view.timing.get_pacing_interval().as_secs_f64();
+        let max_size = self.overdue.iter_keys().map(|proposal| proposal.get_size()).max();
+        (round_bytes as usize / max_size.unwrap_or_default().max(1))
+            .clamp(1, MAX_BATCH_REQUEST_COUNT)
     }
 
     /// Allows for the time in which `f + 1` holders supply all urgent batches. Requests that

@@ -118,6 +118,7 @@ impl Consensus {
             request @ (ConsensusMessage::VerticesRequest { .. }
             | ConsensusMessage::VersionsRequest(_)
             | ConsensusMessage::ParentsRequest { .. }
+            | ConsensusMessage::ChainRequest { .. }
             | ConsensusMessage::VersionCheck(_)
             | ConsensusMessage::AttestationRequest { .. }
             | ConsensusMessage::AncestryRequest { .. }

@@ -22,7 +22,7 @@ pub struct QuorumWait {
     rare_count: Option<usize>,
     /// When the DAG last accepted a vertex that the quorum can use.
     arrived_at: Timestamp,
-    /// The latest round in which a wait for connected peers has timed out. No wait starts again for
+    /// The latest round in which a wait for lagging peers has timed out. No wait starts again for
     /// a peer that has not reached it.
     timed_out_round: Round,
     /// The microseconds of [`MAX_WAITING_SHARE`].
@@ -66,8 +66,9 @@ impl QuorumWait {
         let lowest_round = self.timed_out_round.max(round - PENDING_WINDOW_ROUNDS);
         let is_proposing =
             |peer: &ServerIndex| view.authors.get_latest_round(*peer) >= lowest_round;
-        let peers =
-            (view.peers.get_reachable() - paused_peers).iter().filter(is_proposing).collect();
+        // A peer without a link counts, because a restart is shorter than the fetch of the twins.
+        let peers = view.get_other_servers() - view.peers.get_banned() - paused_peers;
+        let peers = peers.iter().filter(is_proposing).collect();
         let timeout = view.timing.get_paced_stall_timeout();
         // The honest vertices end the first two waits, so those need no budget.
         let deadline = if next_count >= view.get_committee().get_weak_quorum() {

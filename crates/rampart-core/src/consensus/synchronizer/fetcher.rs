@@ -4,6 +4,7 @@ use super::allowance::Allowances;
 use super::intake::PENDING_WINDOW_ROUNDS;
 use super::parents::build_request;
 use super::pending::{PendingSet, PendingVertex};
+use super::twin_chains::ChainRequests;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::ServerMatrix;
@@ -75,6 +76,7 @@ pub struct Fetcher {
     /// The earliest time of the next request for overdue vertices.
     overdue_due_at: Timestamp,
     twin_requests: BTreeMap<ServerIndex, TwinRequests>,
+    chain_requests: ChainRequests,
     /// The sources that get no request in this repair interval.
     suspended: ServerSet,
     /// Whether a vertex of suspended sources has been passed over since the last stall.
@@ -93,6 +95,7 @@ impl Fetcher {
             rounds: RequestTracker::new(committee, !seed),
             overdue_due_at: Timestamp::ZERO,
             twin_requests: BTreeMap::new(),
+            chain_requests: ChainRequests::default(),
             suspended: ServerSet::EMPTY,
             has_skipped_vertex: false,
         }
@@ -209,6 +212,8 @@ impl Fetcher {
                     if let Some(mut ids) = list_missing_twins(view, pending_set, pending, depth) {
                         self.twin_requests.entry(peer).or_default().retain_new(view, &mut ids);
                         request_versions(effects, peer, class, &ids);
+                        let suppliers = find_chain_suppliers(view, allowances, pending);
+                        self.request_ancestors(view, effects, (peer, suppliers), class, &ids);
                     } else if let Some(request) = build_request(
                         view,
                         pending_set,
@@ -231,6 +236,25 @@ impl Fetcher {
         }
         for ((peer, round), authors) in slots {
             request_slots(effects, peer, round, authors);
+        }
+    }
+
+    /// Asks one of `suppliers`, preferably `peer`, for the ancestors of `twins`.
+    fn request_ancestors(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        (peer, suppliers): (ServerIndex, ServerSet),
+        class: TrafficClass,
+        twins: &[VertexId],
+    ) {
+        let supplier = suppliers.contains(peer).then_some(peer);
+        let Some(supplier) = supplier.or_else(|| suppliers.iter().choose(&mut effects.random))
+        else {
+            return;
+        };
+        if let Some(request) = self.chain_requests.take_request(view, twins) {
+            send_request(effects, supplier, class, request);
         }
     }
 
@@ -335,6 +359,7 @@ impl Fetcher {
     /// Forgets the requests for the rounds at or below `floor`.
     pub fn raise_floor(&mut self, floor: Round) {
         self.claims = self.claims.split_off(&(floor + 1));
+        self.chain_requests.raise_floor(floor);
         self.twin_requests.retain(|_, it| it.ids.last().is_some_and(|id| id.round > floor));
         self.dependencies.retain(|dependency| match dependency {
             Dependency::Slot(round, _) => round > floor,
@@ -410,6 +435,19 @@ fn list_missing_twins(
         ids.filter(|id| view.dag.find_node(id).is_none() && pending_set.get(id).is_none())
             .collect(),
     )
+}
+
+/// Returns the sources of `pending` that are asked for the chain of twins behind it.
+fn find_chain_suppliers(
+    view: &View,
+    allowances: &Allowances,
+    pending: &PendingVertex,
+) -> ServerSet {
+    let excluded = view.get_excluded();
+    if !excluded.contains(pending.vertex.author) {
+        return ServerSet::EMPTY;
+    }
+    allowances.filter_suppliers(view, (pending.sources & view.peers.get_reachable()) - excluded)
 }
 
 /// Returns the authors with an accepted or pending vertex in `round`.

@@ -7,6 +7,7 @@ mod parents;
 mod pending;
 mod proofs;
 mod replies;
+mod twin_chains;
 mod version_check;
 
 pub use fetcher::ROUND_FETCH_LAG;

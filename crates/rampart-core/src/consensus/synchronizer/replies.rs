@@ -1,6 +1,7 @@
 //! Answers requests for vertices and for their parents (V6).
 
 use super::fetcher::MAX_REQUESTED_VERSION_COUNT;
+use super::twin_chains::list_chain;
 use crate::consensus::common::{Effects, View};
 use crate::protocol::{ConsensusMessage, TrafficClass};
 use rampart_types::{ServerIndex, Vertex};
@@ -29,6 +30,15 @@ pub fn answer_vertex_request(
             let vertices = ids.clone().filter_map(|id| Some(&dag.find_node(id)?.1.vertex));
             send_vertices(effects, peer, vertices);
             ids.any(|id| id.round <= floor && dag.find_node(id).is_none())
+        }
+        ConsensusMessage::ChainRequest { ids, round_count } => {
+            let ids = list_chain(dag, ids, *round_count);
+            send_vertices(
+                effects,
+                peer,
+                ids.iter().filter_map(|id| Some(&dag.find_node(id)?.1.vertex)),
+            );
+            false
         }
         ConsensusMessage::ParentsRequest(request) => {
             let Some(parents) = dag.find_parents(&request.vertex, request.depth) else {

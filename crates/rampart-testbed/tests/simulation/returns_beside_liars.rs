@@ -1,0 +1,83 @@
+//! An honest server that is briefly absent while `f` others lie, so that every quorum needs its return.
+
+use crate::bandwidth::MAX_LATENCY;
+use crate::distance::create_nearby_scenario;
+use crate::support::*;
+use rampart_testbed::byzantine::Behaviour;
+use rampart_testbed::simulator::{CrashKind, Scenario, Simulation};
+use rampart_types::{EventId, ServerIndex};
+use std::time::Duration;
+
+const ABSENT_SERVER: ServerIndex = ServerIndex(0);
+const SUBMISSION_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns ten servers, of which three lie.
+fn create_ten_servers(behaviours: &[Behaviour]) -> Scenario {
+    create_nearby_scenario(10, 3, behaviours)
+}
+
+/// Runs `scenario` with a one-way delay of `delay_ms`, and stops a server for `absence_ms`. Returns the
+/// time from its start until the events of its absence are saved.
+fn measure_recovery(
+    mut scenario: Scenario,
+    delay_ms: u64,
+    absence_ms: u64,
+) -> TestResult<Duration> {
+    let delay = Duration::from_millis(delay_ms);
+    scenario.distances = scenario.committee.iter().map(|server| (server, delay)).collect();
+    scenario.load.events_per_second = 100.0;
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(Duration::from_secs(8))?;
+    simulation.crash_server(ABSENT_SERVER, CrashKind::Kill);
+    let (returned_at, mut ids) =
+        (simulation.get_time() + Duration::from_millis(absence_ms), vec![]);
+    while simulation.get_time() < returned_at {
+        ids.extend(simulation.submit_event(ServerIndex(1)).map(|event| event.get_id()));
+        simulation.run_for(SUBMISSION_INTERVAL)?;
+    }
+    assert!(ids.len() >= 10, "only {} events were admitted", ids.len());
+    simulation.start_server(ABSENT_SERVER)?;
+    simulation.run_until("the events are saved", |simulation| {
+        ids.iter().all(|id: &EventId| simulation.get_checker().find_position(id).is_some())
+    })?;
+    Ok(simulation.get_time() - returned_at)
+}
+
+#[test]
+fn a_restart_makes_no_quorum_reference_excluded_authors() -> TestResult {
+    let duration = measure_recovery(create_ten_servers(&[Behaviour::ForkBomb]), 60, 2000)?;
+    assert!(duration < Duration::from_millis(1500), "{duration:?}");
+    Ok(())
+}
+
+/// The absence outlasts the wait, so each honest server references its own chain of twins. At two
+/// round trips a round, its 43 rounds take 10 s.
+#[test]
+fn chains_of_twins_are_fetched_many_rounds_at_a_time() -> TestResult {
+    let scenario = create_nearby_scenario(4, 1, &[Behaviour::EquivocatePerServer]);
+    let duration = measure_recovery(scenario, 60, 6000)?;
+    assert!(duration < MAX_LATENCY, "{duration:?}");
+    Ok(())
+}
+
+/// With three such chains for each server, some exceed the limit on exposure, and their peers wait for them.
+#[test]
+#[should_panic(expected = "known issue core2-04")]
+fn commits_resume_within_5_seconds_of_a_long_absence_beside_f_excluded_authors() {
+    for seed in 1..9 {
+        for behaviour in [Behaviour::ForkBomb, Behaviour::EquivocateRandomly] {
+            let scenario = Scenario { seed, ..create_ten_servers(&[behaviour]) };
+            let duration = measure_recovery(scenario, 60, 6000).unwrap();
+            assert!(duration < MAX_LATENCY, "known issue core2-04: {behaviour:?}, {duration:?}");
+        }
+    }
+}
+
+/// These liars acknowledge nothing in time, so every batch of the absence needs the returning server.
+#[test]
+fn a_returning_server_acknowledges_the_missed_batches_within_5_seconds() -> TestResult {
+    let scenario = create_ten_servers(&[Behaviour::SlowVertices, Behaviour::WideVertices]);
+    let duration = measure_recovery(scenario, 100, 3500)?;
+    assert!(duration < MAX_LATENCY, "{duration:?}");
+    Ok(())
+}

@@ -1,0 +1,33 @@
+# core2-04: a short absence beside `f` liars delayed commits by 6 to 18 s
+
+**Found by** an independent test of the core, by a model, on ten processes with link delays of 60 ms. Three lied, and an honest one was absent for 1 to 2 s.
+A rerun with a kill of 1.5 s had a p99 of 16.5 s under `fork-bomb`, and of 6.3 s under `slow-vertices,wide-vertices`. The third reported case, `no-acks,reveal-selectively`, did not repeat: 2.8 s on processes, and at most 3 s in over 100 simulated runs.
+
+**Causes.** The finder suspected the waits for excluded authors. They are the cause only of what remains, and a frozen server, for which they apply, delayed nothing.
+
+1. Those waits were only for connected peers. So when a link closed, every server at once referenced the excluded authors, and with them its own chain of their versions, back to the floor.
+2. Each peer fetched those chains at two round trips a round: 10 s for 43 rounds.
+3. Beside liars that do not acknowledge, every batch of the absence needs the returning server. It requested one batch per source and round trip, however small, so many expired first.
+
+**Fix.**
+
+1. A quorum waits for a disconnected peer as it does for a frozen one.
+2. The new `ChainRequest` asks for the ancestors of a twin, over as many rounds as the chain has had so far, and for at most 48 vertices.
+3. A source gets up to three such requests for batches, if the author rate covers them in a round.
+
+| Simulated, from the return until the events of the absence are saved | Before | After |
+|---|---|---|
+| `fork-bomb`, absent for 2 s | 11 to 12 s | Under 1.5 s |
+| `fork-bomb` or `equivocate-per-server`, absent for 6 s | 12 to 13 s | Mostly 3 to 5 s, and up to 7.6 s |
+| `slow-vertices,wide-vertices`, absent for 3.5 s, with delays of 100 ms | 5.3 to 5.9 s | 3.3 to 3.6 s |
+
+**Tests.** `returns_beside_liars` has one for each cause, and an expected failure for what remains. `parent_selection::an_equivocator_completes_a_quorum_only_after_16_…` expected no wait for a disconnected peer, and now expects it.
+
+**Failed attempts.** Requesting the supplier's first versions of the lower rounds needs no new message, but misses whenever that supplier holds the chain as twins.
+Three requests for batches of any size were not kept, because large ones would queue on a saturated link.
+Not waiting for blocked peers added edges to twins in every round, and stopped commits in four of eight seeds of [X7](X7-referenced-wide-twins.md).
+
+**What remains.** After an absence that outlasts the wait, commits can take up to 7.6 s from the return. In one traced run the chains blocked three servers at the limit on exposure. They needed the next edges of their peers, which waited 4 s for them.
+A `ChainRequest` covers `48 / e` rounds with `e` excluded authors, so it gains nothing above 48 of them.
+
+**Cost.** A new peer message. If excluded and stopped servers together exceed `f`, commits pause once for 80 pacing intervals, at least 4 s, as they did beside a frozen server.
