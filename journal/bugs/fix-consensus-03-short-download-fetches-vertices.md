@@ -1,17 +1,20 @@
-# fix-consensus-03: After an absence of 400 round intervals, a server is sent more vertices than the released test allowed
+# fix-consensus-03: After an absence of 400 round intervals, a server fetched vertices that its download made obsolete
 
-**Open.** An independent review of changed tests, by a model, found that this workload had been replaced by one of 700 intervals (see stalls/02).
+**Found by** an independent review of changed tests, by a model: this workload had been replaced by one of 700 intervals (see stalls/02).
 
-**How it shows.** In the simulator, peers send the returning server 18 vertices of other authors before its first proposal. The limit at `3138a72` was fewer than 4.
-The other checks hold: 5 batches (fewer than 10), a download of 8.8 s (more than 4 s), and the server becomes `current`.
+**How it showed.** In the simulator, peers sent the returning server 18 vertices of other authors before its first proposal. The limit at `3138a72` was fewer than 4.
 
-**Probable cause.** Rounds are slower, so the download spans 62 rounds, where the test assumed 80. The server then needs vertices from before its return, and fetches them. The commit that caused it was not bisected.
+**Cause.** Requests for vertices resumed at a lag of `gc_depth / 2`. After a download of about 60 rounds the DAG's floor was then still before the return, although the target's was not.
 
-| Absence in intervals | 400 | 450 | 500 | 550 | 600 | 700 |
-|---|---|---|---|---|---|---|
-| Rounds of the download | 62 | 70 | 69 | 73 | 84 | 101 |
-| Vertices | 18 | 0 | 0 | 4 | 0 | 0 |
+**Fix.** Requests also wait while the running download is going to raise the floor past the round of the return.
 
-**Test.** `absences::a_download_after_400_intervals_replaces_the_batches_and_ends_with_the_live_dag` is expected to fail on the vertex limit. It waits for the first proposal, not for round 200 as at `3138a72`.
+**Test.** `absences::a_download_after_400_intervals_replaces_the_batches_and_ends_with_the_live_dag`, with its workload and limits unchanged.
 
-**Cost.** Those vertices' bytes. The effect on the time to return was not measured.
+| Absence in intervals | 300 | 330 | 360 | 380 | 400 | 420 | 450 | 500 |
+|---|---|---|---|---|---|---|---|---|
+| Vertices before | 31 | 56 | 5 | 25 | 17 | 9 | 4 | 0 |
+| Vertices now | 29 | 41 | 0 | 11 | 0 | 0 | 0 | 0 |
+
+A server whose target does not yet cover its return still fetches those vertices, because it cannot know that the download will last long enough.
+
+**Cost.** Other missing vertices are requested up to `gc_depth / 2` commits later. In these runs the first proposal came between 0.6 s earlier and 0.2 s later.

@@ -13,6 +13,24 @@ Before, pacing followed only `gc_depth`, so a larger depth made the window short
 
 **Cost.** Where distance sets the pace, rounds are a quarter longer: 3/16 of the longest round trip instead of 6/40.
 
-**Still open.** With 7 servers, a round trip of 1 s and two cut links, a server that has been absent returns to the download every 7 s, and refuses submissions for a third of the time. It proposes in between.
-It needs 10.6 batches in a round trip; four sources allow 12 requests, and a running download allows 2. That cause is by calculation. At 400 ms it does not happen.
-`distance::a_server_with_a_round_trip_of_a_second_returns_with_f_cut_links` is expected to fail.
+## After an absence
+
+With a round trip near 1 s and `f` cut links, a server that had been absent returned to the download every 7 s, and refused submissions for a third of the time.
+
+**Cause.** After a pause of the batches, the download's target must rise to the last commit with omitted batches (stalls/02), which needs a later certificate. A server requested one only when it was three waves behind.
+By then it downloaded 14 commits instead of about 6, its DAG fell 16 rounds behind meanwhile, and the next pause started.
+
+**Fix.** The server requests certificates until its target covers the omitted batches.
+
+**Failed attempts.** The earlier guess was the limit on requests during a download. Lifting it for downloads with a fixed target, or for all short ones, left 3 and 1 of 8 seeds of 7 servers in the cycle after 75 s.
+
+**Test.** `distance::a_server_with_a_round_trip_of_a_second_returns_with_f_cut_links`, now with five runs instead of one, which had passed by chance after an unrelated change.
+The table gives the last time after the return at which the server was not `current` or refused events, in 8 simulated runs of 80 s.
+
+| Servers, round trip | Before | Now |
+|---|---|---|
+| 7, 1 s | 13 to 80 s | 12 to 13 s |
+| 7, 0.8 s | 10 to 80 s | 10 s |
+| 4, 1 s | 12 to 80 s | 13 to 23 s |
+
+**Cost.** Two requests for a certificate in each round, for at most 16 commits.

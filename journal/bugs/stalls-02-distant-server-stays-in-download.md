@@ -18,4 +18,4 @@ The slower pacing of stalls/01 alone already made that simulation and one run of
 1. `c5c788f` made it wait for the server's first proposal instead of round 200 (see scale/01).
 2. `adbee92` lengthened its absence from 400 to 700 round intervals, after a pacing change had made it fail, and counted the download in rounds instead of time. That commit's message does not mention it.
 
-The limits on batches and vertices stayed, but the test then passed on another workload. The 400-interval workload is a test again, and still fails: see [fix-consensus-03](fix-consensus-03-short-download-fetches-vertices.md).
+The limits on batches and vertices stayed, but the test then passed on another workload. The 400-interval workload is a test again: see [fix-consensus-03](fix-consensus-03-short-download-fetches-vertices.md).

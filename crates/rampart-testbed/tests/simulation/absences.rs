@@ -268,16 +268,14 @@ fn a_long_download_replaces_the_batches_and_ends_with_the_live_dag() -> TestResu
     run_until_current(&mut simulation, 3)
 }
 
-/// The download lasts fewer than 80 rounds, and peers send more vertices than the limit allows.
 #[test]
-#[should_panic(expected = "known issue fix-consensus-03")]
 fn a_download_after_400_intervals_replaces_the_batches_and_ends_with_the_live_dag() {
     let (mut simulation, DownloadReport { duration, counts, .. }) = measure_download(400).unwrap();
     let [batch_count, vertex_count] = counts;
     assert!(duration > ROUND_INTERVAL * 80, "the download took only {duration:?}");
     assert!(batch_count < 10, "peers sent {batch_count} batches");
     run_until_current(&mut simulation, 3).unwrap();
-    assert!(vertex_count < 4, "known issue fix-consensus-03: peers sent {vertex_count} vertices");
+    assert!(vertex_count < 4, "peers sent {vertex_count} vertices");
 }
 
 #[test]

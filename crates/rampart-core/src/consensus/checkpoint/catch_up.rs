@@ -21,6 +21,10 @@ pub struct CatchUpController {
     paused_index: CommitIndex,
     /// Whether the highest certificate is more than `gc_depth / 2` commits ahead of execution.
     is_far_behind: bool,
+    /// The estimated newest round when following started. Later vertices have arrived unrequested.
+    return_round: Round,
+    /// Whether the DAG's floor is below `return_round`, and that of the highest certificate is not.
+    is_gap_covered: bool,
     /// The lowest lag in commits since that was last true, and the certificate's index at that lag.
     lowest_lag: (u64, CommitIndex),
     /// Since when that certificate has been ahead of execution without a download.
@@ -41,7 +45,13 @@ impl CatchUpController {
     /// Returns whether this server requests no vertices, because the download will raise its floor
     /// above them.
     pub fn skips_vertices(&self) -> bool {
-        self.is_following && self.is_far_behind
+        self.is_following && (self.is_far_behind || self.is_gap_covered)
+    }
+
+    /// Returns whether commits with omitted batches are neither executed nor within the target,
+    /// which only a later certificate can raise.
+    pub fn has_uncovered_pause(&self, executed_index: CommitIndex) -> bool {
+        self.target_index.max(executed_index) < self.paused_index
     }
 
     /// Starts or extends the download if that is due. `f + 1` authors have reached `network_round`.
@@ -62,14 +72,18 @@ impl CatchUpController {
             self.observe_lag(view.get_parameters(), index, (index - executed_index.0).0);
         let is_behind =
             self.is_far_behind || network_round > view.get_base_round() + PENDING_WINDOW_ROUNDS;
+        let certified_round = highest.checkpoint.gc_round + view.get_parameters().gc_depth;
         if self.is_following {
             // Batches resume a round trip after the request, and a round has one commit.
             let resumed_round =
                 network_round + view.timing.count_rounds(view.peers.get_round_trip_bound());
-            let certified_round = highest.checkpoint.gc_round + view.get_parameters().gc_depth;
             self.paused_index =
                 index + (resumed_round - certified_round.0).0.min(PENDING_WINDOW_ROUNDS);
+        } else {
+            self.return_round = certified_round + view.get_parameters().wave_length;
         }
+        self.is_gap_covered =
+            (view.dag.get_floor() + 1..=highest.checkpoint.gc_round).contains(&self.return_round);
         self.is_following = highest.checkpoint.gc_round > view.get_base_round()
             || match self.is_following {
                 // The rest of the download shares the link with the batches, so it must be short.
@@ -77,8 +91,7 @@ impl CatchUpController {
                 false => is_behind && is_downloading,
             };
         // Single requests for the omitted batches would take so long that the next pause starts.
-        let is_extending =
-            self.is_following || self.target_index.max(executed_index) < self.paused_index;
+        let is_extending = self.is_following || self.has_uncovered_pause(executed_index);
         if index <= executed_index || is_downloading && !is_extending {
             self.behind_since = None;
             return;

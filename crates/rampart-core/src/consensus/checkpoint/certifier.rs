@@ -290,7 +290,7 @@ impl Certifier {
     }
 
     /// Asks a nearby peer for its certificate while this server's own is overdue, or while it
-    /// `is_lagging` behind the other servers' rounds.
+    /// `is_lagging` behind the other servers' rounds or needs a later target for its download.
     pub fn request_overdue(&mut self, view: &View, effects: &mut Effects, is_lagging: bool) {
         if (self.is_overdue(view) || is_lagging) && view.now >= self.next_request_at {
             self.next_request_at = view.now + view.timing.get_round_duration() / 2;

@@ -158,8 +158,9 @@ impl Consensus {
         self.schedule.next_repair_at = self.view.now + self.view.timing.get_repair_interval();
         let network_round = self.network_round;
         let parameters = self.view.get_parameters();
-        let is_lagging =
-            network_round > self.stored.resume_state.round + 3 * parameters.wave_length;
+        let is_lagging = network_round
+            > self.stored.resume_state.round + 3 * parameters.wave_length
+            || self.catch_up.has_uncovered_pause(self.certifier.get_executed_index());
         self.certifier.request_overdue(&self.view, &mut self.effects, is_lagging);
         self.retry_late_forwards();
     }
