@@ -204,8 +204,9 @@ impl PayloadStore {
             batch.and_then(|batch| batch.reference_slice(slice)).or_else(|| {
                 let (_, offset) =
                     recent.offsets_by_address.range(..=slice.as_ptr().addr()).next_back()?;
+                // The preceding batch depends on the allocator, unless it contains `slice`.
+                let slice_offset = recent.by_offset[offset].reference_slice(slice)?;
                 let batch = batch.insert(&recent.by_offset[offset]);
-                let slice_offset = batch.reference_slice(slice)?;
                 recent.logged_batches.push_back((*offset, batch.bytes.len() as u64));
                 recent.logged_bytes += batch.bytes.len() as u64;
                 Some(slice_offset)
@@ -292,5 +293,23 @@ impl RecentBatch {
             self.unreferenced_bytes.update(|byte_count| byte_count.saturating_sub(slice.len()));
             self.offset + start as u64
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::file_disk::FileDisk;
+
+    #[test]
+    fn a_batch_counts_as_logged_after_a_slice_whose_address_follows_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let store = PayloadStore::open(disk, &BTreeMap::new(), StorageConfig::default());
+        let buffer = Bytes::from(vec![1; 200]);
+        store.append(&[(Round(1), &buffer.slice(..100))]).unwrap();
+        let offsets = store.find_offsets([Some(&buffer[100..]), Some(&buffer[..100])].into_iter());
+        assert_eq!(offsets, [None, Some(0)]);
+        assert_eq!(store.recent_batches.lock().logged_bytes, 100);
     }
 }
