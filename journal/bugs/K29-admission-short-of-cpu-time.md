@@ -54,3 +54,6 @@ bounds them. Where rounds alone take over 90% of the CPU time, the model also st
 `the_first_second_at_15_times_the_cpu_capacity_commits_in_5_seconds`.
 
 **Cost.** Up to 24% fewer events are admitted in these modelled overloads for causes 1 and 2, and up to 20% for cause 3.
+
+**The first plain test held only for some seeds**, before the fix of cause 3; it was not measured again. With the options of `servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds`, the p99 exceeds 5 s for 10 of the seeds 0 to 15 (at most 6.3 s),
+and for 13 of 16 after a shift of the simulator's random stream (at most 7.6 s). The test's seed 0 has 4.8 s.

@@ -8,7 +8,7 @@
 
 **Fix.** Requests also wait while the running download is going to raise the floor past the round of the return.
 
-**Test.** `absences::a_download_after_400_intervals_replaces_the_batches_and_ends_with_the_live_dag`, with its workload and limits unchanged.
+**Test.** `absences::a_download_after_400_intervals_replaces_the_batches_and_ends_with_the_live_dag`, with its workload and limits unchanged, and `no_vertex_is_requested_while_the_download_raises_the_floor_past_the_return`.
 
 | Absence in intervals | 300 | 330 | 360 | 380 | 400 | 420 | 450 | 500 |
 |---|---|---|---|---|---|---|---|---|
@@ -16,5 +16,6 @@
 | Vertices now | 29 | 41 | 0 | 11 | 0 | 0 | 0 | 0 |
 
 A server whose target does not yet cover its return still fetches those vertices, because it cannot know that the download will last long enough.
+The workload of 400 intervals is near that boundary: 390 gives 7 vertices, and another execution of 400 gave 9 (see [ledger/08](ledger-08-simulation-depends-on-addresses.md)). A change of the simulator's random stream can therefore fail the first test.
 
 **Cost.** Other missing vertices are requested up to `gc_depth / 2` commits later. In these runs the first proposal came between 0.6 s earlier and 0.2 s later.

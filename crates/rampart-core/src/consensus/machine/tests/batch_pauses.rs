@@ -122,3 +122,21 @@ fn a_download_continues_after_a_pause_until_it_covers_the_omitted_batches() {
     assert_eq!(receive_certificate(108, 99), (false, 108));
     assert_eq!(receive_certificate(110, 100), (false, 108));
 }
+
+#[test]
+fn no_vertex_is_requested_while_the_download_raises_the_floor_past_the_return() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    // The server returns in round 104.
+    for (index, stored_index, expected) in
+        [(100, 50, true), (130, 115, false), (150, 135, true), (160, 145, false)]
+    {
+        let certify_commit = |index| fixture.certify_commit(index, Round(index - 40));
+        let message = ConsensusMessage::Certificate(Box::new(certify_commit(index).certificate));
+        receive_message(&mut server, Timestamp::ZERO, 1, message);
+        server.advance_to_stored(&certify_commit(stored_index));
+        server.poll_outputs(Timestamp::ZERO);
+        assert!(server.catch_up.is_following(), "at commit {index}");
+        assert_eq!(server.catch_up.skips_vertices(), expected, "at commit {index}");
+    }
+}

@@ -1,4 +1,4 @@
-# core2-03: `day-progress` was not bound to its server and its log
+# ledger/06: `day-progress` was not bound to its server and its log
 
 **Found by** a model, by reading; the tests below confirmed it.
 

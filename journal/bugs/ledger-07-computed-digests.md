@@ -1,4 +1,4 @@
-# core2-04: the digests of a server's own proofs grew without bound
+# ledger/07: the digests of a server's own proofs grew without bound
 
 **Found by** a model, by reading. It was not run on processes.
 
