@@ -26,13 +26,13 @@ export class SyntheticLog {
   private readonly subtreeHashes = new Map<string, Buffer>();
   private readonly certificate: Buffer;
 
-  constructor(serverCount: number, entryCount: number) {
+  constructor(serverCount: number, entryCount: number, bodyByteCount = 40) {
     const genesis = JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, "docs/vectors/genesis.json"), "utf8")) as Genesis;
     const servers = Array.from({ length: serverCount }, (_, index) => {
       return { ...genesis.servers[0], certificate_key: bls12_381.G2.Point.BASE.multiplyUnsafe(BigInt(index + 1)).toHex() };
     });
     this.federation = new Federation({ ...genesis, servers });
-    for (let position = 1; position <= entryCount; position++) this.appendVote(position);
+    for (let position = 1; position <= entryCount; position++) this.appendVote(position, bodyByteCount);
     this.certificate = this.signCheckpoint(serverCount);
   }
 
@@ -62,9 +62,9 @@ export class SyntheticLog {
     return concatenate(header, encodeU32(entries.length), entries);
   }
 
-  private appendVote(position: number): void {
-    const [account, signature, body] = [Buffer.alloc(32, position), Buffer.alloc(64, position), Buffer.alloc(40, position)];
-    const fields = concatenate("\x01", account, "\x01", encodeU64(position), encodeU64(0), Uint8Array.of(body.length, 0));
+  private appendVote(position: number, bodyByteCount: number): void {
+    const [account, signature, body] = [Buffer.alloc(32, position), Buffer.alloc(64, position), Buffer.alloc(bodyByteCount, position)];
+    const fields = concatenate("\x01", account, "\x01", encodeU64(position), encodeU64(0), encodeU32(body.length).subarray(0, 2));
     const id = computeHash("\x10rampart/event/v1", decodeHex(this.federation.id), fields, computeHash(body));
     const leafHash = computeHash("\x00", encodeU64(position), encodeU32(0), "\x00", id, signature);
     this.entries.push(concatenate(encodeU32(0), "\x00", fields, signature, body));
