@@ -19,6 +19,8 @@ that is corrupt on all servers, and a frame whose only copy lies behind another 
 nothing wrong and keeps asking (`an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_requests`). A block above 128 MiB is not assembled. With
 only two damaged copies and adjacent corrupt entries, a random attempt succeeds about once in as many tries as the frame has entries.
 
+Many damaged frames in one block are core3-01, a liar is core3-02, and the payload store is core3-03.
+
 **Cost.** Peer protocol 6. While a range has no copy, a server fetches it about once in 1.6 s.
 
 **Second reading, by a model.** The simulator draws the damage of `3138a72` to a log with the same odds again, and unreadable pages, damaged entries and damaged fields in addition. No check was removed.

@@ -33,6 +33,13 @@ pub struct SalvagedEntries {
     pub is_intact: bool,
 }
 
+/// The comparison of a repair's entries with the digest in a stored frame header.
+#[derive(Debug)]
+pub struct FrameComparison {
+    pub positions: RangeInclusive<Position>,
+    pub is_equal: bool,
+}
+
 /// Small values that the ledger stores beside the log, in its own encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DayRecordKey {
@@ -139,6 +146,15 @@ pub trait LedgerStore: Send {
         _positions: RangeInclusive<Position>,
     ) -> Result<Option<SalvagedEntries>, StoreError> {
         Ok(None)
+    }
+
+    /// Compares `leaf_hashes`, which follow the last appended block, with each frame among them that
+    /// an earlier process has stored and whose header is intact.
+    fn compare_detached_frames(
+        &self,
+        _leaf_hashes: &[Digest],
+    ) -> Result<Vec<FrameComparison>, StoreError> {
+        Ok(Vec::new())
     }
 
     /// Returns the ranges that any reader has found corrupt and that are not repaired yet.

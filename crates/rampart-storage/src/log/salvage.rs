@@ -2,11 +2,11 @@
 //!
 //! Nothing here is trusted, not even a frame boundary. The reader verifies the result against a digest.
 
-use super::frame::{Frame, FrameHeader, HEADER_BYTES, MAX_FRAME_BYTES};
+use super::frame::{Frame, FrameHeader, HEADER_BYTES, MAX_FRAME_BYTES, hash_leaves};
 use super::{Log, LogResult, LogStore, frame_scanner::FrameScanner};
 use bytes::Bytes;
-use rampart_core::ledger::SalvagedEntries;
-use rampart_types::{Entry, FederationId, Position};
+use rampart_core::ledger::{FrameComparison, SalvagedEntries};
+use rampart_types::{Digest, Entry, FederationId, Position};
 use std::{io, ops::RangeInclusive};
 
 /// The limit on the frames that one call passes. The ledger needs only the first ones behind its log.
@@ -46,6 +46,32 @@ impl LogStore {
             }
         }
         Ok(damaged_copy)
+    }
+
+    /// Compares `leaf_hashes`, which follow the tip, with the headers behind the tip.
+    pub(super) fn compare_frame_digests(
+        &self,
+        leaf_hashes: &[Digest],
+    ) -> LogResult<Vec<FrameComparison>> {
+        let (log_size, mut comparisons) = (self.tip.get_log_size(), Vec::new());
+        for result in self.iter_detached_scanners() {
+            let (scanner, offset) = result?;
+            for header in iter_headers(&scanner, offset, log_size).take(MAX_SCANNED_FRAME_COUNT) {
+                let header = header?;
+                let end_index = header.last_position.0.saturating_sub(log_size.0) as usize;
+                let Some(prefix) = leaf_hashes.get(..end_index) else { break };
+                // An inferred header has no digest.
+                if !header.is_state()
+                    && header.leaves_digest != [0; 16]
+                    && let Some(start_index) = end_index.checked_sub(header.entry_count as usize)
+                {
+                    let is_equal = hash_leaves(&prefix[start_index..]) == header.leaves_digest;
+                    comparisons
+                        .push(FrameComparison { positions: header.get_positions(), is_equal });
+                }
+            }
+        }
+        Ok(comparisons)
     }
 }
 

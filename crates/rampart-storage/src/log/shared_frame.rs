@@ -89,6 +89,23 @@ impl EventRun {
     fn get_end_offset(&self) -> u64 {
         self.offset + u64::from(self.length)
     }
+
+    /// Appends the entries of the events in `bytes`. Stops with `None` at a malformed event.
+    fn append_entries(
+        &self,
+        mut bytes: &[u8],
+        payload: &mut Vec<u8>,
+        entry_offsets: &mut Vec<[u8; 2]>,
+    ) -> Option<()> {
+        while !bytes.is_empty() {
+            let event = bytes.split_off(..Event::get_encoded_length(bytes).ok()?)?;
+            entry_offsets.push((payload.len() as u16).to_le_bytes());
+            payload.extend(self.day.0.to_le_bytes());
+            payload.push(self.verdict);
+            payload.extend_from_slice(event);
+        }
+        Some(())
+    }
 }
 
 impl SharedFrame {
@@ -115,24 +132,55 @@ impl SharedFrame {
         Ok(Some(events))
     }
 
+    /// Iterates over the runs, each with its part of the concatenated `events`.
+    fn iter_runs<'a>(
+        &'a self,
+        mut events: &'a [u8],
+    ) -> impl Iterator<Item = (&'a EventRun, &'a [u8])> {
+        self.runs.iter().map_while(move |run| Some((run, events.split_off(..run.length as usize)?)))
+    }
+
     fn build_payload(&self, events: &[u8]) -> Option<Bytes> {
         let (mut payload, mut entry_offsets) = (Vec::with_capacity(events.len() * 9 / 8), vec![]);
-        let mut remaining_events = events;
-        for run in &self.runs {
-            let mut run_bytes;
-            (run_bytes, remaining_events) = remaining_events.split_at(run.length as usize);
-            while !run_bytes.is_empty() {
-                let length = Event::get_encoded_length(run_bytes).ok()?;
-                entry_offsets.push((payload.len() as u16).to_le_bytes());
-                payload.extend(run.day.0.to_le_bytes());
-                payload.push(run.verdict);
-                payload.extend_from_slice(&run_bytes[..length]);
-                run_bytes = &run_bytes[length..];
-            }
+        for (run, bytes) in self.iter_runs(events) {
+            run.append_entries(bytes, &mut payload, &mut entry_offsets)?;
         }
         payload.extend_from_slice(entry_offsets.as_flattened());
         Some(payload.into())
     }
+
+    /// Like [`Self::build_payload`] for damaged `events`. Their lengths lead to the entries before
+    /// the first malformed event, and the table of `entry_count` offsets to those after the last.
+    fn build_damaged_payload(&self, events: &[u8], entry_count: usize) -> Bytes {
+        let (mut payload, mut entry_offsets) = (Vec::new(), Vec::new());
+        for (run, bytes) in self.iter_runs(events) {
+            let (damaged_bytes, suffix) = bytes.split_at(find_well_formed_suffix(bytes));
+            if !damaged_bytes.is_empty() {
+                run.append_entries(damaged_bytes, &mut payload, &mut entry_offsets);
+                // No entry starts with these bytes, so a reader of the lengths stops here.
+                payload.extend([SHARED_TAG; ENTRY_PREFIX_BYTES]);
+                entry_offsets.clear();
+            }
+            run.append_entries(suffix, &mut payload, &mut entry_offsets);
+        }
+        let unknown_count = entry_count.saturating_sub(entry_offsets.len());
+        payload.extend(u16::MAX.to_le_bytes().repeat(unknown_count.min(MAX_FRAME_BYTES)));
+        payload.extend_from_slice(entry_offsets.as_flattened());
+        payload.into()
+    }
+}
+
+/// Returns the first offset from which well-formed events lead exactly to the end of `bytes`.
+fn find_well_formed_suffix(bytes: &[u8]) -> usize {
+    let (mut leads_to_end, mut first_offset) = (vec![true; bytes.len() + 1], bytes.len());
+    for offset in (0..bytes.len()).rev() {
+        leads_to_end[offset] = Event::get_encoded_length(&bytes[offset..])
+            .is_ok_and(|length| leads_to_end[offset + length]);
+        if leads_to_end[offset] {
+            first_offset = offset;
+        }
+    }
+    first_offset
 }
 
 impl Log {
@@ -201,13 +249,14 @@ impl Log {
     }
 
     /// Expands an intact shared `frame` whose events fail their checksum. The result is empty if
-    /// their lengths are damaged.
+    /// the payload store lacks some of their bytes.
     pub(super) fn expand_damaged_events(&self, frame: &Frame) -> io::Result<Bytes> {
         let Ok(shared) = borsh::from_slice::<SharedFrame>(&frame.payload) else {
             return Ok(Bytes::new());
         };
         let events = shared.read_events(&self.payloads)?;
-        Ok(events.and_then(|events| shared.build_payload(&events)).unwrap_or_default())
+        let entry_count = frame.header.entry_count as usize;
+        Ok(events.map(|it| shared.build_damaged_payload(&it, entry_count)).unwrap_or_default())
     }
 
     /// Durably replaces the frame of `header` by `payload`, that of an ordinary frame.

@@ -16,7 +16,8 @@ use crate::{
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rampart_core::ledger::{
-    CertifiedBlock, DayRecordKey, LedgerStore, PendingSync, SalvagedEntries, StoreError,
+    CertifiedBlock, DayRecordKey, FrameComparison, LedgerStore, PendingSync, SalvagedEntries,
+    StoreError,
 };
 use rampart_types::{
     AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EntryContent, Event, EventKind,
@@ -406,6 +407,13 @@ impl LedgerStore for LogStore {
         positions: RangeInclusive<Position>,
     ) -> Result<Option<SalvagedEntries>, StoreError> {
         Ok(self.salvage_frame(positions)?)
+    }
+
+    fn compare_detached_frames(
+        &self,
+        leaf_hashes: &[Digest],
+    ) -> Result<Vec<FrameComparison>, StoreError> {
+        Ok(self.compare_frame_digests(leaf_hashes)?)
     }
 
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>> {

@@ -5,6 +5,7 @@ use crate::network::Network;
 use crate::serving::{corrupt_event, locate_signature};
 use rampart_core::protocol::LedgerMessage;
 use rampart_storage::Disk;
+use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Entry, Event, Position};
 use std::time::Duration;
 
@@ -123,6 +124,89 @@ fn different_entries_of_one_block_are_repaired_on_all_servers() {
         );
         damage_one_block([0, 9, 18, 27].map(|index| (index, FRAME_HEADER)), has_snapshot);
         damage_one_block([(9, FRAME_HEADER); 4], has_snapshot);
+    }
+}
+
+const VOTES_PER_FRAME: usize = 9;
+const LARGE_BLOCK_FRAME_COUNT: usize = 36;
+
+/// Applies `damage_frame` to the votes of each frame of one large block on servers 0 to 2, and
+/// returns the time until their logs are complete. Server 3 alters every repair reply if
+/// `has_liar`, and is down otherwise.
+fn time_block_repair(
+    has_liar: bool,
+    damage_frame: impl Fn(&MemoryDisk, usize, usize, &[Event]),
+) -> Duration {
+    let mut federation = TestFederation::start(4, 4);
+    federation.commit_votes(1, 5);
+    let votes = federation.create_votes(VOTES_PER_FRAME * LARGE_BLOCK_FRAME_COUNT);
+    federation.commit(&votes);
+    federation.commit_votes(2, 40);
+    let (expected, network) = (federation.read_log(0), &mut federation.network);
+    (0..4).for_each(|server| network.stop(server));
+    for server in 0..3 {
+        let disk = &network.servers[server].disk;
+        for (frame_index, votes) in votes.chunks(VOTES_PER_FRAME).enumerate() {
+            damage_frame(disk, server, frame_index, votes);
+        }
+        disk.remove_file("snapshot").unwrap();
+    }
+    // The liar's own log ends before the block too, so it supplies one frame at a time.
+    corrupt_event(&network.servers[3].disk, &votes[votes.len() - 1]);
+    network.servers[3].disk.remove_file("snapshot").unwrap();
+    network.link_model = Box::new(|sender, _, message| match message {
+        LedgerMessage::UnverifiedEntries { entries, is_intact, .. } if sender == 3 => {
+            let mut bytes = entries.0.to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            (entries.0, *is_intact) = (bytes.into(), true);
+            Some(Duration::from_millis(1))
+        }
+        LedgerMessage::Entries { .. } if sender == 3 => None,
+        _ => Some(Duration::from_millis(10)),
+    });
+    (0..3 + usize::from(has_liar)).for_each(|server| network.start(server));
+    network.run_until(|network| {
+        (0..3).all(|it| network.get_process(it).log.get_log_size().0 == expected.len() as u64)
+    })
+}
+
+fn destroy_frame(disk: &MemoryDisk, votes: &[Event]) {
+    const FRAME_PREFIX_BYTES: u64 = 57 + 5 + 52;
+    let (name, offset) = locate_signature(disk, &votes[0]);
+    disk.open_file(&name).unwrap().write_at(offset - FRAME_PREFIX_BYTES, &[0; 1024]).unwrap();
+}
+
+#[test]
+fn block_with_damage_in_every_copy_of_many_frames_is_assembled() {
+    let duration = time_block_repair(false, |disk, server, _, votes| {
+        corrupt_event(disk, &votes[1 + 3 * server])
+    });
+    assert!(duration < Duration::from_secs(60), "{duration:?}");
+}
+
+#[test]
+fn block_is_assembled_beside_a_liar_that_alters_frames() {
+    let duration = time_block_repair(true, |disk, server, frame_index, votes| {
+        if frame_index % 3 == server {
+            corrupt_event(disk, &votes[4]);
+        }
+    });
+    assert!(duration < Duration::from_secs(20), "{duration:?}");
+}
+
+#[test]
+fn block_whose_damaged_frames_have_no_headers_is_assembled() {
+    for has_liar in [false, true] {
+        let duration = time_block_repair(has_liar, |disk, server, frame_index, votes| {
+            // The server with the only intact copy follows no rotation.
+            let offset = 1 + frame_index.count_ones() as usize % 2;
+            if frame_index % 3 == server {
+                destroy_frame(disk, votes);
+            } else if frame_index % 3 == (server + offset) % 3 {
+                corrupt_event(disk, &votes[0]);
+            }
+        });
+        assert!(duration < Duration::from_secs(120), "has_liar {has_liar}: {duration:?}");
     }
 }
 

@@ -245,6 +245,34 @@ fn bytes_in_the_payload_store_make_a_snapshot_due() {
     assert_eq!(list_files(&disk, "snapshot").len(), 1);
 }
 
+#[test]
+fn zeroed_event_header_hides_no_other_entry_of_its_frame_from_a_repair() {
+    let (mut model, original) = (LogModel::new(3), create_disk());
+    let batch = move_into_batch(&mut model.blocks[2].entries);
+    model.wal_writes.push(build_write(1, [batch.clone(), build_unordered_batch(9001)]));
+    model.append_blocks(&mut open_disk(&original).unwrap());
+    let entries = &model.blocks[2].entries;
+    for (damaged_entry, damaged_range) in entries.iter().flat_map(|it| [(it, 0..60), (it, 50..60)])
+    {
+        let disk = original.copy();
+        let event_bytes = damaged_entry.get_event().unwrap().as_bytes();
+        let offset = event_bytes.as_ptr().addr() - batch.as_ptr().addr() + damaged_range.start;
+        let file = disk.open_file(FIRST_PAYLOAD_NAME).unwrap();
+        file.write_at(offset as u64, &vec![0; damaged_range.len()]).unwrap();
+        let store = open_disk(&disk).unwrap().log_store;
+        for entry in entries.iter().filter(|entry| entry.position != damaged_entry.position) {
+            let mut expected = Vec::new();
+            entry.encode_into(&mut expected);
+            let actual = store.salvage_entries(entry.position..=entry.position).unwrap();
+            let positions = (entry.position, damaged_entry.position);
+            assert!(
+                actual.is_some_and(|it| it.bytes == expected),
+                "{positions:?} {damaged_range:?}"
+            );
+        }
+    }
+}
+
 fn open_with_small_payload_limit(disk: &MemoryDisk) -> Storage {
     let max_bytes = StorageConfig::small().max_unreferenced_payload_bytes;
     open_with_payload_limit(Arc::new(disk.clone()), max_bytes).unwrap()

@@ -5,11 +5,14 @@ use super::chunk::{ReplyError, decode_entries};
 use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
-use crate::ledger::{CertifiedBlock, HaltReason, LedgerConfig, SalvagedEntries};
+use crate::ledger::{CertifiedBlock, FrameComparison, HaltReason, LedgerConfig, SalvagedEntries};
 use crate::link::Backoff;
 use crate::protocol::{DataRequest, Payload, PositionRange};
-use rampart_types::{CertifiedState, CommitIndex, Entry, FederationId, ServerIndex, ServerSet};
-use rand::{RngExt, SeedableRng};
+use bytes::Bytes;
+use rampart_types::{
+    CertifiedState, CommitIndex, Entry, FederationId, Position, ServerIndex, ServerSet,
+};
+use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,16 +27,26 @@ const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TURN_COUNT: u32 = 5;
 /// The time for which a repair asks other peers before those that have replied.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
+/// The share of damaged copies that an attempt with `has_unlocated_error` discards for other ones.
+const DISCARD_PROBABILITY: f64 = 7.0 / 8.0;
 
-/// The download of one range. Only the whole range can be verified.
+/// The download of one range, which is a corrupt frame or a damaged block.
 ///
 /// If every copy is damaged, each attempt joins random parts of different copies. It succeeds if
-/// no part is corrupt.
+/// no part is corrupt. A failed attempt keeps the frames that match their stored headers.
 #[derive(Default)]
 struct RangeRepair {
     range: PositionRange,
     entries: Vec<Entry>,
     byte_count: usize,
+    /// The last position and the encoded entries of each kept frame, by first position. They are
+    /// disjoint.
+    kept_frames: BTreeMap<Position, (Position, Bytes)>,
+    /// Whether the last attempt was wrong only in frames without a stored header. All of those
+    /// must be right in one attempt.
+    has_unlocated_error: bool,
+    /// The peers that this attempt leaves out, since one of them may have caused that error.
+    suspected_peers: ServerSet,
     /// Whether a peer has sent a damaged copy, so that a wrong result shows no lie.
     has_damaged_copies: bool,
     /// Whether the own disk has had its chance to supply the next entries.
@@ -48,8 +61,39 @@ struct RangeRepair {
 }
 
 impl RangeRepair {
+    /// Returns the next positions of the attempt, which end before the next kept frame.
     fn get_missing_range(&self) -> PositionRange {
-        PositionRange { first: self.range.first + self.entries.len() as u64, ..self.range }
+        let first = self.range.first + self.entries.len() as u64;
+        let next_frame = self.kept_frames.range(first + 1..).next();
+        PositionRange { first, last: next_frame.map_or(self.range.last, |(start, _)| *start - 1) }
+    }
+
+    /// Keeps the correct frames among the `entries` of a failed attempt.
+    fn keep_frames(&mut self, entries: &[Entry], comparisons: &[FrameComparison], now: Timestamp) {
+        let mut has_new_frame = false;
+        for FrameComparison { positions, .. } in comparisons.iter().filter(|it| it.is_equal) {
+            let (first, last) = positions.clone().into_inner();
+            if self.kept_frames.range(..=last).next_back().is_none_or(|(_, (end, _))| *end < first)
+            {
+                // A copy, because the entries would keep their whole replies in memory.
+                let mut bytes = Vec::new();
+                let frame_entries = &entries[(first.0 - self.range.first.0) as usize..];
+                (frame_entries.iter().take_while(|entry| entry.position <= last))
+                    .for_each(|entry| entry.encode_into(&mut bytes));
+                self.kept_frames.insert(first, (last, bytes.into()));
+                has_new_frame = true;
+            }
+        }
+        let kept_count: u64 =
+            self.kept_frames.iter().map(|(first, (last, _))| last.0 + 1 - first.0).sum();
+        if kept_count == self.range.get_entry_count() {
+            // The root is wrong nevertheless, so a header belongs to another log.
+            self.kept_frames.clear();
+        } else if has_new_frame {
+            (self.backoff, self.paused_until) = (Backoff::default(), now + RETRY_DELAY);
+            self.progress.1 = now;
+        }
+        self.has_unlocated_error = comparisons.iter().all(|it| it.is_equal);
     }
 
     fn add_entries(
@@ -126,6 +170,12 @@ impl Repair {
         repair.has_damaged_copies |= !entries.is_intact;
         repair.avoided_peers.insert(sender);
         repair.avoided_until = effects.now + AVOIDANCE_DURATION;
+        if repair.has_unlocated_error
+            && !entries.is_intact
+            && self.random.random_bool(DISCARD_PROBABILITY)
+        {
+            return;
+        }
         if let Err(error) =
             repair.add_entries(&self.federation_id, entries, &mut self.random, effects.now)
         {
@@ -146,7 +196,7 @@ impl Repair {
         let missing_range = repair.get_missing_range();
         if missing_range.get_entry_count() == 0 {
             effects.schedule_poll(effects.now);
-            return self.complete_attempt(log, effects);
+            return self.complete_attempt(log, sources, effects);
         }
         if repair.range.first > log.get_head().log_size && repair.byte_count > self.max_block_bytes
         {
@@ -158,8 +208,15 @@ impl Repair {
         }
         if !std::mem::replace(&mut repair.is_own_copy_used, true) {
             let positions = missing_range.first..=missing_range.last;
-            if let Some(entries) = ignore_read_error(log.store.salvage_entries(positions)).flatten()
-                && (entries.is_intact || repair.has_damaged_copies && self.random.random())
+            let kept_entries = (repair.kept_frames.get(&missing_range.first))
+                .map(|(_, bytes)| SalvagedEntries { bytes: bytes.clone(), is_intact: true });
+            let damaged_copy_probability =
+                if repair.has_unlocated_error { 1.0 - DISCARD_PROBABILITY } else { 0.5 };
+            if let Some(entries) = kept_entries
+                .or_else(|| ignore_read_error(log.store.salvage_entries(positions)).flatten())
+                && (entries.is_intact
+                    || repair.has_damaged_copies
+                        && self.random.random_bool(damaged_copy_probability))
                 && repair
                     .add_entries(&self.federation_id, entries, &mut self.random, effects.now)
                     .is_ok()
@@ -168,18 +225,31 @@ impl Repair {
                 return Ok(());
             }
         }
-        if sources.get_reachable().is_subset(&repair.avoided_peers)
-            || effects.check_deadline(repair.avoided_until)
-        {
+        if (sources.get_reachable() - repair.suspected_peers).is_subset(&repair.avoided_peers) {
             repair.avoided_peers = ServerSet::EMPTY;
         }
+        if !(repair.avoided_peers | repair.suspected_peers).is_empty()
+            && effects.check_deadline(repair.avoided_until)
+        {
+            // The peers that have replied are asked again before the suspected ones.
+            if std::mem::take(&mut repair.avoided_peers).is_empty() {
+                repair.suspected_peers = ServerSet::EMPTY;
+            }
+            repair.avoided_until = effects.now + AVOIDANCE_DURATION;
+            effects.schedule_poll(repair.avoided_until);
+        }
         let request = DataRequest::UnverifiedEntries(missing_range);
-        sources.request_data_avoiding(request, repair.avoided_peers);
+        sources.request_data_avoiding(request, repair.avoided_peers | repair.suspected_peers);
         Ok(())
     }
 
     /// Stores the entries of the current range if they are the certified ones.
-    fn complete_attempt(&mut self, log: &mut Log, effects: &mut Effects) -> Result<(), HaltReason> {
+    fn complete_attempt(
+        &mut self,
+        log: &mut Log,
+        sources: &Sources,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
         let Some(repair) = &mut self.current else { return Ok(()) };
         let (PositionRange { first, last }, entries) =
             (repair.range, repair.take_entries(effects.now));
@@ -188,6 +258,15 @@ impl Repair {
                 (Entry::compute_leaf_hashes(&entries), log.read_stored_frontier()?);
             frontier.extend(&leaf_hashes);
             if frontier.compute_root() != state.certificate.checkpoint.log_root {
+                let comparisons =
+                    ignore_read_error(log.store.compare_detached_frames(&leaf_hashes));
+                repair.keep_frames(&entries, &comparisons.unwrap_or_default(), effects.now);
+                let is_liar_assumed = repair.has_unlocated_error && self.random.random();
+                let suspected_count = if is_liar_assumed { sources.get_max_faulty() } else { 0 };
+                let peers =
+                    sources.get_reachable().iter().sample(&mut self.random, suspected_count);
+                repair.suspected_peers = peers.into_iter().collect();
+                repair.avoided_until = repair.paused_until + AVOIDANCE_DURATION;
                 return Ok(());
             }
             log.append_downloaded(CertifiedBlock { entries, leaf_hashes, state })?;

@@ -94,6 +94,10 @@ impl Sources {
         self.peers.get_reachable()
     }
 
+    pub fn get_max_faulty(&self) -> usize {
+        self.max_faulty_count
+    }
+
     /// Starts the window of a new download at one full chunk.
     pub fn open_window(&mut self, now: Timestamp) {
         self.recent_replies.push_back((now, self.max_chunk_bytes));

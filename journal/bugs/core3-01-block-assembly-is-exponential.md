@@ -1,0 +1,16 @@
+# core3-01: the assembly of a block took a time that was exponential in its damaged frames
+
+**Found by** an independent test of the core, by a model. With 6 or 8 flipped bits in different entries of one block on each running server, commits did not resume in 420 s.
+
+**Cause.** Only the root of the whole block was checked, and a wrong one discarded the attempt. Every frame without an intact copy had to be guessed right at once.
+
+**Fix.** After a wrong root, each frame is compared with the `leaves_digest` of the server's own header, and the matching ones are kept. The root still decides what enters the log.
+If only frames without a header can be wrong, the attempts discard 7 of 8 damaged copies, so that an intact one at another peer is mostly taken.
+
+**Limit.** Frames that have lost the server's own header and have no intact copy on any server must still be guessed right at once. Nothing on that disk can verify one of them alone.
+
+**Tests.** `block_with_damage_in_every_copy_of_many_frames_is_assembled`: 36 frames take 9 s of simulated time, and over 600 s without the fix. `block_whose_damaged_frames_have_no_headers_is_assembled` fails without the discarding.
+
+**Rerun.** Commits resume after 4.2 s with 6 bits on each of 3 servers, and after 4.3 s with 8 on each of 4 (one run each).
+
+**Cost.** A second copy of the kept frames in memory, at most 128 MiB. Up to 8 times the requests for frames without a header. No message changed.
