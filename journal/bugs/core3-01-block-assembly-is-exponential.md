@@ -7,7 +7,8 @@
 **Fix.** After a wrong root, each frame is compared with the `leaves_digest` of the server's own header, and the matching ones are kept. The root still decides what enters the log.
 If only frames without a header can be wrong, the attempts discard 7 of 8 damaged copies, so that an intact one at another peer is mostly taken.
 
-**Limit.** Frames that have lost the server's own header and have no intact copy on any server must still be guessed right at once. Nothing on that disk can verify one of them alone.
+**Still open.** Frames that have lost the server's own header and have no intact copy on any server must still be guessed right at once. Nothing on that disk can verify one of them alone.
+A vote among the copies of each entry would help, and was not built. `block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled` is expected to fail.
 
 **Tests.** `block_with_damage_in_every_copy_of_many_frames_is_assembled`: 36 frames take 9 s of simulated time, and over 600 s without the fix. `block_whose_damaged_frames_have_no_headers_is_assembled` fails without the discarding.
 

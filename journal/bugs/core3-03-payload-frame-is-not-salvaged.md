@@ -6,7 +6,8 @@
 
 **Fix.** The expansion keeps the well-formed events before the damage. It finds those behind it as the longest chain of well-formed events that ends with the run, and numbers them from the frame's end.
 
-**Limit.** A server cannot number the events between two malformed ones of a frame, and supplies nothing of a frame whose bytes are partly missing from a short file. Those come from other servers.
+**Still open.** A server cannot number the events between two malformed ones of a frame, and supplies nothing of a frame whose bytes are partly missing from a short file. Those come from other servers.
+`entry_between_two_malformed_events_of_a_frame_is_salvaged` is expected to fail.
 
 **Test.** `zeroed_event_header_hides_no_other_entry_of_its_frame_from_a_repair`.
 

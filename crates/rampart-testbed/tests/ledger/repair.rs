@@ -127,12 +127,15 @@ fn different_entries_of_one_block_are_repaired_on_all_servers() {
     }
 }
 
+/// The bytes of a frame before the signature of its first event.
+const FRAME_PREFIX_BYTES: u64 = 57 + 5 + 52;
 const VOTES_PER_FRAME: usize = 9;
 const LARGE_BLOCK_FRAME_COUNT: usize = 36;
+const BLOCK_REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Applies `damage_frame` to the votes of each frame of one large block on servers 0 to 2, and
-/// returns the time until their logs are complete. Server 3 alters every repair reply if
-/// `has_liar`, and is down otherwise.
+/// returns the time until their logs are complete, or the timeout. Server 3 alters every repair
+/// reply if `has_liar`, and is down otherwise.
 fn time_block_repair(
     has_liar: bool,
     damage_frame: impl Fn(&MemoryDisk, usize, usize, &[Event]),
@@ -165,13 +168,15 @@ fn time_block_repair(
         _ => Some(Duration::from_millis(10)),
     });
     (0..3 + usize::from(has_liar)).for_each(|server| network.start(server));
+    let deadline = network.now + BLOCK_REPAIR_TIMEOUT;
     network.run_until(|network| {
-        (0..3).all(|it| network.get_process(it).log.get_log_size().0 == expected.len() as u64)
+        network.now >= deadline
+            || (0..3)
+                .all(|it| network.get_process(it).log.get_log_size().0 == expected.len() as u64)
     })
 }
 
 fn destroy_frame(disk: &MemoryDisk, votes: &[Event]) {
-    const FRAME_PREFIX_BYTES: u64 = 57 + 5 + 52;
     let (name, offset) = locate_signature(disk, &votes[0]);
     disk.open_file(&name).unwrap().write_at(offset - FRAME_PREFIX_BYTES, &[0; 1024]).unwrap();
 }
@@ -206,8 +211,25 @@ fn block_whose_damaged_frames_have_no_headers_is_assembled() {
                 corrupt_event(disk, &votes[0]);
             }
         });
-        assert!(duration < Duration::from_secs(120), "has_liar {has_liar}: {duration:?}");
+        assert!(duration < BLOCK_REPAIR_TIMEOUT, "has_liar {has_liar}: {duration:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue core3-01")]
+fn block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled() {
+    let duration = time_block_repair(false, |disk, server, frame_index, votes| {
+        if frame_index % 2 == 0 {
+            let (name, offset) = locate_signature(disk, &votes[0]);
+            let file = disk.open_file(&name).unwrap();
+            file.write_at(offset - FRAME_PREFIX_BYTES, &[0; 40]).unwrap();
+            corrupt_event(disk, &votes[1 + 3 * server]);
+        }
+    });
+    assert!(
+        duration < BLOCK_REPAIR_TIMEOUT,
+        "known issue core3-01: frames without a header must all be right in one attempt"
+    );
 }
 
 #[test]

@@ -273,6 +273,25 @@ fn zeroed_event_header_hides_no_other_entry_of_its_frame_from_a_repair() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue core3-03")]
+fn entry_between_two_malformed_events_of_a_frame_is_salvaged() {
+    let (mut model, disk) = (LogModel::new(3), create_disk());
+    let batch = move_into_batch(&mut model.blocks[2].entries);
+    model.wal_writes.push(build_write(1, [batch, build_unordered_batch(9001)]));
+    model.append_blocks(&mut open_disk(&disk).unwrap());
+    let entries = &model.blocks[2].entries;
+    let lengths = entries[..2].iter().map(|entry| entry.get_event().unwrap().as_bytes().len());
+    for offset in [0, lengths.sum::<usize>() as u64] {
+        disk.open_file(FIRST_PAYLOAD_NAME).unwrap().write_at(offset, &[0]).unwrap();
+    }
+    let (store, position) = (open_disk(&disk).unwrap().log_store, entries[1].position);
+    assert!(
+        store.salvage_entries(position..=position).unwrap().is_some(),
+        "known issue core3-03: neither end of the frame gives the entry's position"
+    );
+}
+
 fn open_with_small_payload_limit(disk: &MemoryDisk) -> Storage {
     let max_bytes = StorageConfig::small().max_unreferenced_payload_bytes;
     open_with_payload_limit(Arc::new(disk.clone()), max_bytes).unwrap()
