@@ -7,9 +7,10 @@
 **Cause.** `hyper` reports a request only once its headers are complete, so the connection has only the timeouts of an idle one: 90 s until GOAWAY,
 and 75 s after it.
 
-**Fix.** The socket follows the frame boundaries, and fails once a header block has waited 15 s for input.
+**Fix.** The socket follows the frame boundaries, and fails once a header block has waited 15 s for input. A later test, by a model, found that
+the first 8 bytes of its frame still escaped that. An incomplete frame header now counts too.
 
-**Tests.** `only_a_pause_inside_a_header_block_expires` checks the time, and `an_incomplete_http2_header_block_is_closed_after_the_header_timeout` a real process.
+**Tests.** `only_a_pause_inside_a_header_block_or_a_frame_header_expires` checks the time, and `an_incomplete_http2_header_block_is_closed_after_the_header_timeout` a real process.
 
 **Second reading**, by another model. The fix had raised that test's limit from 16 s to 45 s, which was less strict. The limit is now 1 s after the
 15 s timeout of an HTTP/1 connection to the same process.

@@ -12,7 +12,7 @@ burst of local admissions, and its excess is no longer capped at 256 MiB. A proc
 **Failed and undone.** Assuming the same of every account made the case hold, but refused unused accounts for 262 s after each restart (fix-api-02), which is worse.
 
 **Fix.** `data/account-debts` holds the debts from 64 KiB on, with a position and the time since boot. A start loads them and counts the later entries of its
-own log, so a crash loses none. That costs one thread, and an unsynced write every 5 s.
+own log, [up to one burst](client3-07-debts-after-reboot.md). That costs one thread, and an unsynced write every 5 s.
 
 Entries that were saved while the server was down count from the time in that file. They leave room for one event, because a reboot hides a part of the
 downtime. So an account that added 1 MiB during a downtime with a reboot may have only its rate on that server, until 262 s after the boot.

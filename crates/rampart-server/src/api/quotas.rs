@@ -286,8 +286,8 @@ impl Quotas {
         }
     }
 
-    /// Counts `byte_count` bytes that were saved while this server was down against the account of
-    /// `event`. A reboot hides a part of the downtime and its refill, so room for one event remains.
+    /// Counts `byte_count` bytes that were saved between the stored debts and this start against the
+    /// account of `event`. A reboot hides a part of that time and its refill, so room for one event remains.
     fn count_for_downtime(&mut self, event: &Event, byte_count: usize, now: Timestamp) {
         let Some(captured_at) = self.debts_captured_at else { return };
         let logged = self.get_account_quota(event, now).quota.logged;

@@ -1,6 +1,8 @@
 //! The quotas of young accounts and of single accounts.
 
+use crate::support::wait_until;
 use crate::{MAX_WAIT, TestCluster};
+use rampart_server::Home;
 use rampart_types::api::{BulkOutcomes, ErrorCode};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Event, EventKind, MAX_BODY_BYTES, MAX_EVENT_BYTES, Nonce, Position};
@@ -115,15 +117,17 @@ fn young_accounts_leave_half_of_the_queue_to_aged_ones() {
     assert_eq!(statuses, [202, 202, 202, 429, 202, 202, 202, 429]);
 }
 
+/// Submits up to 200 of the largest posts in turn, and returns how many precede a refusal.
+fn count_saved(cluster: &TestCluster, server_index: usize, account_index: u64) -> usize {
+    let sign_post = || sign_event(cluster, account_index, EventKind::Post, MAX_BODY_BYTES);
+    (0..200)
+        .take_while(|_| cluster.post_event(server_index, &sign_post(), 60_000).status == 200)
+        .count()
+}
+
 #[test]
 fn a_crash_renews_no_burst() {
     let mut cluster = start_cluster();
-    let count_saved = |cluster: &TestCluster, server_index, account_index| {
-        let sign_post = || sign_event(cluster, account_index, EventKind::Post, MAX_BODY_BYTES);
-        (0..200)
-            .take_while(|_| cluster.post_event(server_index, &sign_post(), 60_000).status == 200)
-            .count()
-    };
     assert!(count_saved(&cluster, 0, 0) > 35);
     cluster.kill(0);
     assert!(count_saved(&cluster, 1, 2) > 35);
@@ -133,4 +137,30 @@ fn a_crash_renews_no_burst() {
     assert!(count_saved(&cluster, 0, 0) < 35);
     assert!(count_saved(&cluster, 0, 2) < 35);
     assert!(count_saved(&cluster, 0, 1) > 35);
+}
+
+/// A higher rate before the restart stands for a downtime that a reboot hides.
+#[test]
+fn entries_of_an_unknown_time_do_not_close_the_quota_of_an_account() {
+    let mut cluster = TestCluster::start_with(1, |spec| {
+        spec.test_account_count = 1;
+        spec.set_config("api_account_bytes_per_second", 100_000_000);
+    });
+    let (home, path) =
+        (Home::new(cluster.get_home(0)), cluster.get_home(0).join("data/account-debts"));
+    let vote = sign_event(&cluster, 0, EventKind::Vote, 0);
+    assert_eq!(cluster.post_event(0, &vote, 60_000).status, 200);
+    wait_until("the debts are stored", || path.exists());
+    let old_debts = std::fs::read(&path).unwrap();
+    assert_eq!(count_saved(&cluster, 0, 0), 200);
+
+    cluster.kill(0);
+    std::fs::write(&path, old_debts).unwrap();
+    let mut config = home.read_config().unwrap();
+    config.api_account_bytes_per_second = None;
+    home.write_config(&config).unwrap();
+    cluster.start_server(0);
+    cluster.wait_until_current(&[0]);
+    let saved_count = count_saved(&cluster, 0, 0);
+    assert!((1..50).contains(&saved_count), "{saved_count} posts were saved");
 }

@@ -171,7 +171,7 @@ pub(in crate::api) async fn measure_log(
         let (handle, quotas) = (handle.clone(), api.quotas.clone());
         file_pool.spawn_job(move || recount_entries(&handle, &quotas, &debts, counted_position));
     }
-    let mut next_write_at = Timestamp::ZERO;
+    let (mut next_write_at, mut written_position) = (Timestamp::ZERO, counted_position);
     loop {
         if current_at.is_none() {
             let reader = handle.get_log_reader();
@@ -192,15 +192,16 @@ pub(in crate::api) async fn measure_log(
         if std::mem::take(&mut has_missed_block) {
             commits.clear();
         }
-        let position = std::mem::replace(&mut counted_position, checkpoint.log_size);
+        counted_position = checkpoint.log_size;
         let mut write_job = None;
         if handle.get_label().state == ServerState::Current {
             let now = *current_at.insert(read_clock());
             if now >= next_write_at
-                && (position < counted_position || now >= next_write_at + IDLE_DEBT_WRITE_DELAY)
+                && (written_position < counted_position
+                    || now >= next_write_at + IDLE_DEBT_WRITE_DELAY)
                 && file_pool.get_queue_length() == 0
             {
-                next_write_at = now + DEBT_WRITE_INTERVAL;
+                (next_write_at, written_position) = (now + DEBT_WRITE_INTERVAL, counted_position);
                 let (quotas, directory) = (api.quotas.clone(), data_directory.clone());
                 write_job = Some(move || store_debts(&quotas, &directory, counted_position));
             }
@@ -209,12 +210,7 @@ pub(in crate::api) async fn measure_log(
         // the last time at which it was current, so all the refill since then is credited.
         let saved = block.entries.iter().filter_map(get_event);
         let Some(ordered_at) = current_at else {
-            let (mut quotas, now) = (api.quotas.lock(), read_clock());
-            for sample in saved.filter_map(|event| sampler.draw_sample(event, true)) {
-                if !quotas.is_exempt(&sample.event) {
-                    quotas.count_for_downtime(&sample.event, sample.account_bytes, now);
-                }
-            }
+            count_untimed_entries(&api.quotas, &mut sampler, &block.entries);
             continue;
         };
         let batches = commits.iter().flat_map(|commit| commit.batches.iter());
@@ -275,13 +271,19 @@ fn recount_entries(
             return;
         };
         position = entries.last().map_or(log_size, |entry| entry.position);
-        let samples: Vec<_> = (entries.iter().filter_map(get_event))
-            .filter_map(|event| sampler.draw_sample(event, true))
-            .filter(|sample| !quotas.lock().is_exempt(&sample.event))
-            // `Quotas::assume_used` covers the young accounts.
-            .map(|sample| Sample { young_bytes: 0, ..sample })
-            .collect();
-        count_samples(handle, quotas, &samples, handle.get_label().day, debts.captured_at);
+        count_untimed_entries(quotas, &mut sampler, &entries);
+    }
+}
+
+/// Counts `entries` that were saved at an unknown time after the stored debts against their accounts.
+/// [`Quotas::assume_used`] covers the young accounts.
+fn count_untimed_entries(quotas: &Mutex<Quotas>, sampler: &mut LogSampler, entries: &[Entry]) {
+    let events = entries.iter().filter_map(get_event);
+    for sample in events.filter_map(|event| sampler.draw_sample(event, true)) {
+        let mut quotas = quotas.lock();
+        if !quotas.is_exempt(&sample.event) {
+            quotas.count_for_downtime(&sample.event, sample.account_bytes, read_clock());
+        }
     }
 }
 

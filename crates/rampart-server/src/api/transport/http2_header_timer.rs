@@ -38,7 +38,7 @@ impl HeaderTimer {
             let skipped_bytes = self.remaining_bytes.min(input.len());
             self.remaining_bytes -= skipped_bytes;
             if self.remaining_bytes == 0 && self.has_end_flag {
-                (self.is_in_block, self.timer) = (false, None);
+                (self.is_in_block, self.has_end_flag, self.timer) = (false, false, None);
             }
             let Some((byte, remainder)) = input[skipped_bytes..].split_first() else { return };
             input = remainder;
@@ -49,6 +49,7 @@ impl HeaderTimer {
                 self.remaining_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.is_in_block = matches!(kind, HEADERS_FRAME | CONTINUATION_FRAME);
                 self.has_end_flag = flags & END_HEADERS_FLAG != 0;
+                self.timer.take_if(|_| !self.is_in_block);
             }
         }
     }
@@ -57,7 +58,8 @@ impl HeaderTimer {
     /// that the server's own pauses in reading close no connection.
     pub fn has_expired(&mut self, context: &mut Context<'_>) -> bool {
         let start_timer = || Box::pin(sleep(HEADER_TIMEOUT));
-        self.is_in_block
+        // An incomplete frame header may start a header block.
+        (self.is_in_block || self.frame_header_length > 0)
             && self.timer.get_or_insert_with(start_timer).as_mut().poll(context).is_ready()
     }
 }
@@ -68,7 +70,7 @@ mod tests {
     use std::task::Waker;
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_pause_inside_a_header_block_expires() {
+    async fn only_a_pause_inside_a_header_block_or_a_frame_header_expires() {
         let encode_frame = |kind, flags| [0, 0, 2, kind, flags, 0, 0, 0, 1, 0x82, 0x86];
         let frames = [
             encode_frame(HEADERS_FRAME, 0),
@@ -79,8 +81,10 @@ mod tests {
         timer.observe_input(HTTP2_PREFACE);
         for (byte_count, byte) in (1..).zip(frames.concat()) {
             timer.observe_input(&[byte]);
-            let expected = (FRAME_HEADER_BYTES..2 * frames[0].len()).contains(&byte_count);
-            assert_eq!(timer.has_expired(context), expected && byte_count > FRAME_HEADER_BYTES);
+            let block_bytes = 2 * frames[0].len();
+            let expected =
+                byte_count != block_bytes && byte_count < block_bytes + FRAME_HEADER_BYTES;
+            assert_eq!(timer.has_expired(context), expected && byte_count % block_bytes > 1);
             sleep(HEADER_TIMEOUT).await;
             assert_eq!(timer.has_expired(context), expected, "after {byte_count} bytes");
         }
