@@ -14,10 +14,10 @@ burst of local admissions, and its excess is no longer capped at 256 MiB. A proc
 **Fix.** `data/account-debts` holds the debts from 64 KiB on, with a position and the time since boot. A start loads them and counts the later entries of its
 own log, [up to one burst](client3-07-debts-after-reboot.md). That costs one thread, and an unsynced write every 5 s.
 
-Entries that were saved while the server was down count from the time in that file. They leave room for one event, because a reboot hides a part of the
-downtime. So an account that added 1 MiB during a downtime with a reboot may have only its rate on that server, until 262 s after the boot.
+Entries that were saved while the server was down count from the time in that file. They leave room for one event.
 
 **Open.** Those entries count for one burst at most, which a downtime of 262 s refills. They have no time, so a late burst looks like an early one.
+A reboot [renews the burst](fixtest1-02-downtime-after-reboot.md) of each account that is not beyond it.
 
 **Rejected.** Reading the log's tail: entries have no time, and 262 s are 1.8 GB at the peak.
 

@@ -93,7 +93,7 @@ pub(super) struct Quotas {
     unused_account_quota: AccountQuota,
     max_exempt_body_bytes: Option<u64>,
     cleaned_at: Timestamp,
-    /// When the previous process stored the debts that this one has loaded.
+    /// When the previous process stored the debts that this one has loaded, if since the last boot.
     debts_captured_at: Option<Timestamp>,
 }
 
@@ -287,7 +287,7 @@ impl Quotas {
     }
 
     /// Counts `byte_count` bytes that were saved between the stored debts and this start against the
-    /// account of `event`. A reboot hides a part of that time and its refill, so room for one event remains.
+    /// account of `event`. An undetected reboot hides a part of that time, so room for one event remains.
     fn count_for_downtime(&mut self, event: &Event, byte_count: usize, now: Timestamp) {
         let Some(captured_at) = self.debts_captured_at else { return };
         let logged = self.get_account_quota(event, now).quota.logged;

@@ -1,11 +1,11 @@
 //! Keeps the debts of single accounts across a restart, in `data/account-debts`.
 
-use super::{Quotas, get_debt};
+use super::{MIN_BURST_BYTES, Quotas, get_burst_bytes, get_debt};
 use rampart_core::Timestamp;
 use rampart_storage::atomic_file::create_no_follow_options;
 use rampart_types::{AccountKey, Position};
 use std::io::{self, ErrorKind, Read, Write};
-use std::path::Path;
+use std::{path::Path, sync::LazyLock};
 
 const FILE_NAME: &str = "account-debts";
 const TEMPORARY_FILE_NAME: &str = "account-debts.new";
@@ -16,9 +16,19 @@ const MIN_DEBT_BYTES: usize = 64 << 10;
 /// The debts after the entries up to `position`.
 pub(super) struct AccountDebts {
     pub position: Position,
-    pub captured_at: Timestamp,
+    /// `None` after a reboot, which restarts the clock and so hides the length of the downtime.
+    captured_at: Option<Timestamp>,
+    pub boot_id: String,
     /// Each account's debts in `admitted`, `logged` and `sustained`.
     accounts: Vec<(AccountKey, [usize; 3])>,
+}
+
+/// Returns an empty string where the system has no such ID.
+fn read_boot_id() -> String {
+    static BOOT_ID: LazyLock<String> = LazyLock::new(|| {
+        std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+    });
+    BOOT_ID.clone()
 }
 
 impl AccountDebts {
@@ -28,22 +38,30 @@ impl AccountDebts {
             .map(|(key, buckets)| (key, buckets.map(|bucket| get_debt(&bucket, now))))
             .filter(|(_, debts)| debts.iter().any(|debt| *debt >= MIN_DEBT_BYTES))
             .collect();
-        Self { position, captured_at: now, accounts }
+        Self { position, captured_at: Some(now), boot_id: read_boot_id(), accounts }
     }
 
+    /// After a reboot, only the accounts beyond their burst keep their debts, which refill from the boot.
     pub fn add_to_quotas(&self, quotas: &mut Quotas) {
-        quotas.debts_captured_at = Some(self.captured_at);
-        for (key, debts) in &self.accounts {
+        quotas.debts_captured_at = self.captured_at;
+        let burst_bytes =
+            get_burst_bytes(&quotas.unused_account_quota.quota.logged, MIN_BURST_BYTES);
+        let captured_at = self.captured_at.unwrap_or_default();
+        for (key, debts @ [_, logged_debt, _]) in &self.accounts {
+            if self.captured_at.is_none() && *logged_debt <= burst_bytes {
+                continue;
+            }
             let account = quotas.accounts.entry(*key).or_insert(quotas.unused_account_quota);
             let buckets =
                 [&mut account.quota.admitted, &mut account.quota.logged, &mut account.sustained];
-            std::iter::zip(buckets, debts).for_each(|(it, debt)| it.spend(*debt, self.captured_at));
+            std::iter::zip(buckets, debts).for_each(|(it, debt)| it.spend(*debt, captured_at));
         }
     }
 
     /// Replaces the file without an fsync, because its loss only renews the bursts.
     pub fn write_file(&self, directory: &Path) -> io::Result<()> {
-        let fields = (self.position, self.captured_at.as_millis() as u64, &self.accounts);
+        let captured_at_ms = self.captured_at.unwrap_or_default().as_millis() as u64;
+        let fields = (self.position, captured_at_ms, &self.accounts, &self.boot_id);
         let mut bytes = borsh::to_vec(&fields)?;
         bytes.extend(blake3::derive_key(CHECKSUM_CONTEXT, &bytes));
         let path = directory.join(TEMPORARY_FILE_NAME);
@@ -56,7 +74,7 @@ impl AccountDebts {
         std::fs::rename(path, directory.join(FILE_NAME))
     }
 
-    /// The clock starts at each boot, so after a reboot only a part of the downtime refills the buckets.
+    /// A time after `now` also shows a reboot.
     pub fn read_file(directory: &Path, now: Timestamp) -> io::Result<Self> {
         let mut bytes = Vec::new();
         create_no_follow_options()
@@ -66,8 +84,9 @@ impl AccountDebts {
         let (fields, _) = (bytes.split_last_chunk())
             .filter(|(fields, checksum)| blake3::derive_key(CHECKSUM_CONTEXT, fields) == **checksum)
             .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "the checksum does not match"))?;
-        let (position, captured_at_ms, accounts) = borsh::from_slice(fields)?;
-        let captured_at = Some(Timestamp::from_millis(captured_at_ms)).filter(|time| *time <= now);
-        Ok(Self { position, captured_at: captured_at.unwrap_or_default(), accounts })
+        let (position, captured_at_ms, accounts, boot_id) = borsh::from_slice(fields)?;
+        let captured_at = Some(Timestamp::from_millis(captured_at_ms))
+            .filter(|time| *time <= now && boot_id == read_boot_id());
+        Ok(Self { position, captured_at, boot_id, accounts })
     }
 }

@@ -305,6 +305,26 @@ fn a_restart_keeps_the_excess_of_an_account() {
     assert!(AccountDebts::read_file(directory.path(), now).is_err());
 }
 
+#[test]
+fn an_account_within_its_quota_has_its_burst_after_a_reboot() {
+    let (event, directory) = (build_event_of_new_key(16 << 10), tempfile::tempdir().unwrap());
+    let (mut running, now) = (Quotas::new(&Config::default(), 4), Duration::from_secs(1000));
+    running.count_for_account((&event, Aged), MIN_BURST_BYTES, now, now);
+    let this_boot_id = AccountDebts::from_quotas(&running, Position(1), now).boot_id;
+    for (boot_id, seconds, expected_count) in
+        [(this_boot_id.as_str(), 1005, 1), (&this_boot_id, 5, 63), ("another", 1005, 63)]
+    {
+        let mut debts = AccountDebts::from_quotas(&running, Position(1), now);
+        debts.boot_id = boot_id.into();
+        debts.write_file(directory.path()).unwrap();
+        let (mut restarted, now) =
+            (Quotas::new(&Config::default(), 4), Duration::from_secs(seconds));
+        AccountDebts::read_file(directory.path(), now).unwrap().add_to_quotas(&mut restarted);
+        restarted.count_for_downtime(&event, 8 << 20, now);
+        assert_eq!(count_admitted(&mut restarted, &event, now), expected_count, "{seconds} s");
+    }
+}
+
 /// Returns the events of 16 KiB that are admitted from an account that has added `byte_count`
 /// bytes during a downtime of `seconds`.
 fn count_admitted_after_downtime(byte_count: usize, seconds: u64) -> usize {
