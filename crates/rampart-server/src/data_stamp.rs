@@ -6,7 +6,7 @@
 
 use crate::{Home, ServerHandle, generate_seed};
 use anyhow::Context as _;
-use rampart_core::consensus::Admission;
+use rampart_core::consensus::{Admission, DiskCopy};
 use rampart_storage::atomic_file::create_no_follow_options;
 use rampart_types::{Digest, Epoch};
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,12 @@ impl DataStamp {
             stamp.renew_files();
         }
         stamp
+    }
+
+    /// Returns what consensus must know of a copy in `epoch`.
+    pub(crate) fn get_disk_copy(&self, epoch: Epoch) -> Option<DiskCopy> {
+        let is_unstarted = self.generation == 0 && epoch == Epoch(0);
+        self.is_copy.then_some(if is_unstarted { DiskCopy::Unstarted } else { DiskCopy::Started })
     }
 
     /// Stamps the new `data/` of `home`, so that a copy from before the first start is detected.

@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context as _, Result, anyhow};
 use futures::future::join4;
 use rampart_core::Context;
-use rampart_core::consensus::{Consensus, ConsensusConfig};
+use rampart_core::consensus::{Consensus, ConsensusConfig, DiskCopy};
 use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
 use rampart_storage::Storage;
 use rampart_types::Federation;
@@ -117,8 +117,9 @@ async fn serve_until_signal(
 
     let health = Health::new(log_output.stall_detector.clone());
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
+    let disk_copy = stamp.get_disk_copy(handle.get_federation().epoch);
     let (drivers, threads) =
-        start_threads(&handle, &secrets, storage, stamp.is_copy, peer_listener, extensions)?;
+        start_threads(&handle, &secrets, storage, disk_copy, peer_listener, extensions)?;
     let result = tokio::select! {
         result = crate::api::serve(api_listeners, handle.clone(), home.get_data_directory(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
@@ -217,7 +218,7 @@ fn start_threads(
     handle: &ServerHandle,
     secrets: &ServerSecrets,
     storage: Storage,
-    is_disk_copy: bool,
+    disk_copy: Option<DiskCopy>,
     peer_listener: TcpListener,
     extensions: Extensions,
 ) -> Result<(Arc<Drivers>, Vec<JoinHandle<()>>)> {
@@ -249,8 +250,8 @@ fn start_threads(
         let seed = generate_seed()?;
         let mut consensus =
             Consensus::new(context.clone(), config.clone(), wal_contents, head, seed, read_clock());
-        if is_disk_copy {
-            consensus.mark_disk_as_copy();
+        if let Some(disk_copy) = disk_copy {
+            consensus.mark_disk_as_copy(disk_copy);
         }
         let machine: ConsensusMachine = match wrap_consensus {
             Some(wrap) => wrap(consensus, &context, &config),

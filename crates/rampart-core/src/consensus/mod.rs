@@ -37,6 +37,6 @@ pub use common::{
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;
 pub use mempool::MAX_QUEUED_BYTES;
-pub use recovery::RECOVERY_GRACE_PERIOD;
+pub use recovery::{DiskCopy, RECOVERY_GRACE_PERIOD};
 pub use replay::{CommitReplay, DagExcerpt, TooManyVersions};
 pub use synchronizer::PENDING_WINDOW_ROUNDS;

@@ -51,6 +51,8 @@ pub struct RecoveryReply {
     pub latest_vertex: Option<Arc<Vertex>>,
     /// Whether the sender has completed its own start-up handshake.
     pub is_signing: bool,
+    /// Whether the sender's disk is a copy that may lack what it has signed.
+    pub is_unconfirmed_copy: bool,
 }
 
 /// The expired batches that a server holds at their authors' request (B6).

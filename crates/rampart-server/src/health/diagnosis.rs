@@ -102,9 +102,9 @@ impl Diagnosis<'_> {
                            a quorum of peers has reported what it may have signed";
             self.add_cause(CauseCode::RecoveringDisk, message);
         } else if status.is_unconfirmed_copy {
-            let message = "data/ is a copy, and may be old; this server signs nothing until all \
-                           peers, or a quorum that signs, have answered; see \"Backup and \
-                           failures\" in docs/operations.md";
+            let message = "data/ is a copy, and may be old; this server signs nothing until peers \
+                           that are no copies have confirmed it; if the server was only moved, \
+                           see \"Moving a server\" in docs/operations.md";
             self.add_cause(CauseCode::RecoveringDisk, message);
         } else if self.handle.may_lack_batches(self.handle.get_view().certificate.as_deref()) {
             let message = format!(

@@ -109,8 +109,13 @@ impl Server<'_> {
     fn answer_recovery_request(&mut self, envelope: &Envelope) {
         for message in &envelope.messages {
             if let &Message::Consensus(ConsensusMessage::RecoveryRequest { nonce }) = message {
-                let reply =
-                    RecoveryReply { nonce, round: Round(0), latest_vertex: None, is_signing: true };
+                let reply = RecoveryReply {
+                    nonce,
+                    round: Round(0),
+                    latest_vertex: None,
+                    is_signing: true,
+                    is_unconfirmed_copy: false,
+                };
                 self.inputs.extend(envelope.recipients.iter().map(|sender| {
                     let message = ConsensusMessage::RecoveryReply(reply.clone());
                     ConsensusInput::Message { sender, message }

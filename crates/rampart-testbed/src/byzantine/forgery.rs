@@ -119,7 +119,13 @@ pub(super) fn build_recovery_reply(
         3 => (Round(HUGE_NUMBER), Some(invent_vertex(plan, requester, Round(HUGE_NUMBER)))),
         _ => (Round(0), Some(invent_vertex(plan, plan.context.own_index, Round(HUGE_NUMBER)))),
     };
-    ConsensusMessage::RecoveryReply(RecoveryReply { nonce, round, latest_vertex, is_signing: true })
+    ConsensusMessage::RecoveryReply(RecoveryReply {
+        nonce,
+        round,
+        latest_vertex,
+        is_signing: true,
+        is_unconfirmed_copy: false,
+    })
 }
 
 /// Returns the latest certificate after [`inflate_certificate`]. Its recipient bans the sender.

@@ -2,6 +2,7 @@
 
 mod local_federation;
 mod lost_disks;
+mod moved_homes;
 mod random_orders;
 mod refusals;
 mod restored_homes;
@@ -94,6 +95,10 @@ impl TestCluster {
     /// Restores the copy so that the server cannot detect it, as a snapshot of the machine does.
     fn restore_data(&mut self, index: usize) {
         self.restore_copied_files(index);
+        self.delete_stamps(index);
+    }
+
+    fn delete_stamps(&self, index: usize) {
         for directory in [self.get_home(index), self.get_home(index).join("data")] {
             fs::remove_file(directory.join(rampart_server::STAMP_FILE_NAME)).unwrap();
         }

@@ -154,6 +154,7 @@ fn answer_recovery_request(server: &mut Consensus, latest_vertex: Option<Arc<Ver
         round: Round(1),
         latest_vertex,
         is_signing: true,
+        is_unconfirmed_copy: false,
     });
     for sender in [1, 2] {
         receive_message(server, Timestamp::ZERO, sender, reply.clone());

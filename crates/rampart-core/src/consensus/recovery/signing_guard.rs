@@ -21,6 +21,14 @@ enum Phase {
     Signing,
 }
 
+/// What is known of a disk that is a copy, and so may be old although it looks intact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskCopy {
+    /// Nothing in the home shows a start. The installation of a new server can make such a copy.
+    Unstarted,
+    Started,
+}
+
 /// The start-up handshake and the signing floor.
 pub struct Recovery {
     federation: Arc<Federation>,
@@ -28,8 +36,7 @@ pub struct Recovery {
     /// forbids signing (R6).
     is_suspended: bool,
     phase: Phase,
-    /// Whether the disk is a copy, which may be old although it looks intact.
-    is_disk_copy: bool,
+    disk_copy: Option<DiskCopy>,
     /// No vertex is signed at or below this round.
     signing_floor: Round,
     /// This server's latest vertex in the write-ahead log at start.
@@ -39,6 +46,8 @@ pub struct Recovery {
     reported_rounds: BTreeMap<ServerIndex, Round>,
     /// The reporters that had completed their own handshake.
     signing_reporters: ServerSet,
+    /// The reporters that were unconfirmed copies, or have reported a lost disk since their replies.
+    unconfirmed_reporters: ServerSet,
     /// The servers that cannot sign after a disk loss, and the quorum round at their reports.
     lost_disks: (ServerSet, Round),
 }
@@ -59,12 +68,13 @@ impl Recovery {
                 || wal.is_legacy(),
             federation,
             phase: if is_recovering { Phase::Recovering } else { probing },
-            is_disk_copy: false,
+            disk_copy: None,
             signing_floor,
             stored_vertex,
             nonce,
             reported_rounds: BTreeMap::new(),
             signing_reporters: ServerSet::EMPTY,
+            unconfirmed_reporters: ServerSet::EMPTY,
             lost_disks: Default::default(),
         }
     }
@@ -89,21 +99,28 @@ impl Recovery {
         self.phase == Phase::Recovering
     }
 
-    /// Records that the disk is a copy. Copies must not confirm each other by a timeout.
-    pub fn mark_disk_as_copy(&mut self) {
-        self.is_disk_copy = true;
+    /// Records that the disk is a copy. Copies must not confirm each other.
+    pub fn mark_disk_as_copy(&mut self, disk_copy: DiskCopy) {
+        self.disk_copy = Some(disk_copy);
     }
 
     /// Returns whether the disk is a copy that peers have yet to confirm.
     pub fn is_unconfirmed_copy(&self) -> bool {
-        self.is_disk_copy && !self.is_suspended && matches!(self.phase, Phase::Probing { .. })
+        self.disk_copy.is_some()
+            && !self.is_suspended
+            && matches!(self.phase, Phase::Probing { .. })
     }
 
-    /// Returns the peers whose replies are final. A copy asks again until a peer signs.
+    /// Returns the peers whose replies are final. A copy asks again until a peer signs. It and a
+    /// stale disk also ask again while the peer's own disk is unconfirmed.
     fn get_answered_peers(&self) -> ServerSet {
-        match self.is_unconfirmed_copy() {
-            true => self.signing_reporters,
-            false => self.reported_rounds.keys().copied().collect(),
+        let reporters: ServerSet = self.reported_rounds.keys().copied().collect();
+        if self.is_unconfirmed_copy() {
+            self.signing_reporters - self.unconfirmed_reporters
+        } else if self.is_recovering() {
+            reporters - self.unconfirmed_reporters
+        } else {
+            reporters
         }
     }
 
@@ -177,7 +194,8 @@ impl Recovery {
     /// Asks those of `peers` that have not replied, however late, and tells all of them while a
     /// disk loss keeps this server from signing.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects, peers: ServerSet) {
-        if self.is_recovering() || self.signing_floor > view.get_base_round() {
+        let is_old_copy = self.is_unconfirmed_copy() && self.disk_copy == Some(DiskCopy::Started);
+        if self.is_recovering() || is_old_copy || self.signing_floor > view.get_base_round() {
             self.add_lost_disk(view, view.context.own_index);
             effects.multicast(peers, vec![ConsensusMessage::DiskLost]);
         }
@@ -200,6 +218,9 @@ impl Recovery {
             self.lost_disks = (ServerSet::EMPTY, view.dag.get_quorum_round());
         }
         self.lost_disks.0.insert(server);
+        if self.reported_rounds.contains_key(&server) {
+            self.unconfirmed_reporters.insert(server);
+        }
     }
 
     /// Tells `peer` its latest vertex. A stale disk confirms no other disk, so it gives no answer.
@@ -216,6 +237,7 @@ impl Recovery {
                 round: view.get_own_round(),
                 latest_vertex: view.authors.get_latest_vertex(peer).cloned(),
                 is_signing: self.may_sign(),
+                is_unconfirmed_copy: self.is_unconfirmed_copy(),
             });
             effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
         }
@@ -226,11 +248,15 @@ impl Recovery {
         nonce == self.nonce && !self.get_answered_peers().contains(sender)
     }
 
-    /// Records the round of the last proposal of `sender`, and whether it `is_signing`.
-    pub fn add_report(&mut self, sender: ServerIndex, round: Round, is_signing: bool) {
-        self.reported_rounds.insert(sender, round);
-        if is_signing {
+    /// Records the round of the last proposal of `sender`, and the state of its handshake.
+    pub fn add_report(&mut self, sender: ServerIndex, reply: &RecoveryReply) {
+        self.reported_rounds.insert(sender, reply.round);
+        if reply.is_signing {
             self.signing_reporters.insert(sender);
+        }
+        self.unconfirmed_reporters.remove(sender);
+        if reply.is_unconfirmed_copy {
+            self.unconfirmed_reporters.insert(sender);
         }
     }
 
@@ -244,16 +270,20 @@ impl Recovery {
     }
 
     /// Servers that start together may all be old copies, so they wait for the other peers. A
-    /// server that joins `q - 1` signing ones does not. A known copy waits without a deadline.
+    /// server that joins `q - 1` signing ones does not. A known copy waits without a deadline,
+    /// and for `f + 1` peers that are no copies, since those include a signer of every certificate.
     fn try_finish_probing(&mut self, view: &View, grace_deadline: Option<Timestamp>) {
         let (committee, confirmed_count) = (view.get_committee(), self.reported_rounds.len() + 1);
-        if confirmed_count >= committee.get_quorum() {
+        let original_count = self.reported_rounds.len() - self.unconfirmed_reporters.len();
+        let lacks_originals = self.disk_copy == Some(DiskCopy::Started)
+            && original_count <= committee.get_max_faulty();
+        if confirmed_count >= committee.get_quorum() && !lacks_originals {
             let deadline = grace_deadline.unwrap_or(view.now + RECOVERY_GRACE_PERIOD);
-            let grace_deadline = (!self.is_disk_copy).then_some(deadline);
+            let grace_deadline = self.disk_copy.is_none().then_some(deadline);
             let signing_peers = self.reported_rounds.iter().filter(|(peer, round)| {
                 // A copy also holds vertices above the rounds that older copies report.
                 self.signing_reporters.contains(**peer)
-                    || (!self.is_disk_copy && view.authors.get_latest_round(**peer) > **round)
+                    || (self.disk_copy.is_none() && view.authors.get_latest_round(**peer) > **round)
             });
             let is_finished = grace_deadline.is_some_and(|deadline| view.now >= deadline)
                 || confirmed_count == committee.get_size()
@@ -265,10 +295,14 @@ impl Recovery {
 
     /// A lost vertex of round `r` had a quorum of parents, one of which belongs to an honest
     /// reporter among any `q` others. So `r` is at most the highest report plus 1. A report counts
-    /// only once the DAG reaches it, which makes an invented round harmless.
+    /// only once the DAG reaches it, which makes an invented round harmless. An unconfirmed disk
+    /// may have lost that parent, so its report does not count.
     fn try_finish_recovering(&mut self, view: &View, effects: &mut Effects) {
         let (committee, highest_round) = (view.get_committee(), view.dag.get_highest_round());
-        let reached = self.reported_rounds.values().filter(|round| **round <= highest_round);
+        let reached = self.reported_rounds.iter().filter_map(|(peer, round)| {
+            (*round <= highest_round && !self.unconfirmed_reporters.contains(*peer))
+                .then_some(round)
+        });
         // A sole server has no peer to recover from, and must not start a second log.
         let required_count = committee.get_quorum().min(committee.get_size() - 1).max(1);
         if reached.clone().count() >= required_count {

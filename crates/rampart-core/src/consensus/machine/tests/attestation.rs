@@ -39,7 +39,13 @@ impl Harness {
             _ => None,
         });
         let (nonce, round) = (nonce.unwrap(), Round(1));
-        let reply = RecoveryReply { nonce, round, latest_vertex: None, is_signing: true };
+        let reply = RecoveryReply {
+            nonce,
+            round,
+            latest_vertex: None,
+            is_signing: true,
+            is_unconfirmed_copy: false,
+        };
         for peer in 1..self.server.view.get_committee().get_size() as u16 {
             let message = ConsensusMessage::RecoveryReply(reply.clone());
             receive_message(&mut self.server, self.now, peer, message);

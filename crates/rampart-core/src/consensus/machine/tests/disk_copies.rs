@@ -1,10 +1,18 @@
 //! The start of a server whose disk is a copy (R2).
 
 use super::*;
+use crate::consensus::DiskCopy;
 use crate::protocol::RecoveryReply;
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum PeerState {
+    UnconfirmedCopy,
+    Waiting,
+    Signing,
+}
+
 /// Answers the recovery requests to `peers` in the poll at `seconds`, and polls again.
-fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], is_signing: bool) {
+fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], state: PeerState) {
     let now = Duration::from_secs(seconds);
     for output in server.poll_outputs(now) {
         let ConsensusOutput::Send(envelope) = output else { continue };
@@ -12,7 +20,13 @@ fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], is_signi
             let Message::Consensus(ConsensusMessage::RecoveryRequest { nonce }) = *message else {
                 continue;
             };
-            let reply = RecoveryReply { nonce, round: Round(0), latest_vertex: None, is_signing };
+            let reply = RecoveryReply {
+                nonce,
+                round: Round(0),
+                latest_vertex: None,
+                is_signing: state == PeerState::Signing,
+                is_unconfirmed_copy: state == PeerState::UnconfirmedCopy,
+            };
             for &peer in peers.iter().filter(|it| envelope.recipients.contains(ServerIndex(**it))) {
                 receive_message(server, now, peer, ConsensusMessage::RecoveryReply(reply.clone()));
             }
@@ -25,20 +39,20 @@ fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], is_signi
 fn start_beside_waiting_peers(is_known_copy: bool) -> Consensus {
     let mut server = Fixture::new().start_server(Vec::new());
     if is_known_copy {
-        server.mark_disk_as_copy();
+        server.mark_disk_as_copy(DiskCopy::Started);
     }
     for seconds in [0, 3600] {
-        answer_requests(&mut server, seconds, &[1, 2], false);
+        answer_requests(&mut server, seconds, &[1, 2], PeerState::Waiting);
     }
     server
 }
 
 #[test]
 fn a_copy_signs_only_after_replies_of_all_peers_or_of_a_signing_quorum() {
-    for (peers, is_signing) in [(&[3][..], false), (&[1, 2], true)] {
+    for (peers, state) in [(&[3][..], PeerState::Waiting), (&[1, 2], PeerState::Signing)] {
         let mut server = start_beside_waiting_peers(true);
         assert!(!server.recovery.may_sign() && server.recovery.is_unconfirmed_copy());
-        answer_requests(&mut server, 7200, peers, is_signing);
+        answer_requests(&mut server, 7200, peers, state);
         assert!(server.recovery.may_sign(), "{peers:?}");
     }
 }
@@ -55,10 +69,61 @@ fn a_server_on_a_snapshot_of_its_machine_waits_for_the_newer_peer() {
 fn vertices_that_older_copies_have_lost_do_not_confirm_a_copy() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(build_records(&fixture.sign_round(&[])));
-    server.mark_disk_as_copy();
-    answer_requests(&mut server, 0, &[1, 2], false);
+    server.mark_disk_as_copy(DiskCopy::Started);
+    answer_requests(&mut server, 0, &[1, 2], PeerState::Waiting);
     for peer in [1, 2].map(ServerIndex) {
         assert!(server.view.authors.get_latest_round(peer) > Round(0));
     }
     assert!(server.recovery.is_unconfirmed_copy());
+}
+
+#[test]
+fn a_started_copy_needs_more_than_f_peers_that_are_no_copies() {
+    for disk_copy in [DiskCopy::Unstarted, DiskCopy::Started] {
+        for original_count in 0..=3 {
+            let mut server = Fixture::new().start_server(Vec::new());
+            server.mark_disk_as_copy(disk_copy);
+            let (originals, copies) = [1, 2, 3].split_at(original_count);
+            answer_requests(&mut server, 0, copies, PeerState::UnconfirmedCopy);
+            answer_requests(&mut server, 3600, originals, PeerState::Signing);
+            let expected = disk_copy == DiskCopy::Unstarted || original_count > 1;
+            assert_eq!(server.recovery.may_sign(), expected, "{disk_copy:?}, {original_count}");
+        }
+    }
+}
+
+#[test]
+fn a_stale_disk_counts_a_copy_only_once_that_is_confirmed() {
+    let record = WalRecord::SigningState { floor: Round(0), is_recovering: true };
+    let mut server = Fixture::new().start_server(vec![record]);
+    answer_requests(&mut server, 0, &[1, 2], PeerState::Signing);
+    answer_requests(&mut server, 3600, &[3], PeerState::UnconfirmedCopy);
+    assert!(server.recovery.is_recovering());
+    answer_requests(&mut server, 7200, &[3], PeerState::Signing);
+    assert!(server.recovery.may_sign());
+}
+
+#[test]
+fn a_stale_disk_discards_the_reply_of_a_peer_that_then_reports_a_lost_disk() {
+    let record = WalRecord::SigningState { floor: Round(0), is_recovering: true };
+    let mut server = Fixture::new().start_server(vec![record]);
+    answer_requests(&mut server, 0, &[1, 2], PeerState::Signing);
+    receive_message(&mut server, Timestamp::ZERO, 1, ConsensusMessage::DiskLost);
+    answer_requests(&mut server, 3600, &[3], PeerState::Signing);
+    assert!(server.recovery.is_recovering());
+    answer_requests(&mut server, 7200, &[1], PeerState::Signing);
+    assert!(server.recovery.may_sign());
+}
+
+/// This server and server 1 get the same inputs if they are old copies, server 2 is as far behind,
+/// and server 3 has a later certificate.
+#[test]
+#[should_panic(expected = "known issue core2-03")]
+fn two_moved_servers_that_keep_their_stamps_sign_beside_an_absent_one() {
+    let mut server = Fixture::new().start_server(Vec::new());
+    server.mark_disk_as_copy(DiskCopy::Started);
+    answer_requests(&mut server, 0, &[1], PeerState::UnconfirmedCopy);
+    answer_requests(&mut server, 3600, &[2], PeerState::Signing);
+    server.poll_outputs(Duration::from_secs(7200));
+    assert!(server.recovery.may_sign(), "known issue core2-03: the moved server does not sign");
 }

@@ -15,8 +15,13 @@ const SUSPECT: ServerIndex = ServerIndex(6);
 pub(super) fn finish_recovery(server: &mut Consensus) {
     for (peer, message) in poll_messages(server, Timestamp::ZERO) {
         if let ConsensusMessage::RecoveryRequest { nonce } = message {
-            let reply =
-                RecoveryReply { nonce, round: Round(0), latest_vertex: None, is_signing: true };
+            let reply = RecoveryReply {
+                nonce,
+                round: Round(0),
+                latest_vertex: None,
+                is_signing: true,
+                is_unconfirmed_copy: false,
+            };
             receive_message(server, Timestamp::ZERO, peer, ConsensusMessage::RecoveryReply(reply));
         }
     }
@@ -625,6 +630,7 @@ fn fills_no_round_below_the_signing_floor_of_a_late_recovery() {
             round,
             latest_vertex,
             is_signing: true,
+            is_unconfirmed_copy: false,
         })
     };
     (1..5)

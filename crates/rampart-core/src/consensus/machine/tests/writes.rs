@@ -14,6 +14,7 @@ fn start_proposing_server(fixture: &Fixture) -> Consensus {
                 round,
                 latest_vertex,
                 is_signing: true,
+                is_unconfirmed_copy: false,
             });
             receive_message(&mut server, Timestamp::ZERO, peer, reply);
         }
