@@ -118,6 +118,7 @@ impl Consensus {
         self.batches.add_own_batch(view, effects, vertex.round, proposed.map(|it| it.batch));
         view.authors.observe_vertex(&vertex);
         view.authors.forget_future_proofs();
+        self.recovery.record_signed_round(vertex.round);
         self.insert_vertex(vertex.clone(), plan.twin_parents);
         self.register_batch(&vertex);
         ProposalWait::Input

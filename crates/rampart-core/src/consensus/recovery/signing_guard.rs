@@ -41,6 +41,8 @@ pub struct Recovery {
     signing_floor: Round,
     /// This server's latest vertex in the write-ahead log at start.
     stored_vertex: Option<VertexId>,
+    /// The round of the last vertex that this process has signed.
+    signed_round: Round,
     /// Binds replies to this process, so that none predates the loss of the disk.
     nonce: u64,
     reported_rounds: BTreeMap<ServerIndex, Round>,
@@ -71,6 +73,7 @@ impl Recovery {
             disk_copy: None,
             signing_floor,
             stored_vertex,
+            signed_round: Round(0),
             nonce,
             reported_rounds: BTreeMap::new(),
             signing_reporters: ServerSet::EMPTY,
@@ -168,10 +171,17 @@ impl Recovery {
         self.store_phase(Phase::Recovering, view, effects);
     }
 
+    /// Records that this process has signed a vertex of `round`.
+    pub fn record_signed_round(&mut self, round: Round) {
+        self.signed_round = round;
+    }
+
     /// Starts recovering if the highest known own vertex is above or conflicts with the stored one.
+    /// While a reply is missing, other peers may pass on what it would show.
     pub fn check_latest_vertex(&mut self, view: &View, effects: &mut Effects) {
-        if self.phase != Phase::Signing
-            && let Some(vertex) = view.authors.get_latest_vertex(view.context.own_index)
+        let lacks_reply = self.reported_rounds.len() + 1 < view.get_committee().get_size();
+        if let Some(vertex) = view.authors.get_latest_vertex(view.context.own_index)
+            && (self.phase != Phase::Signing || (lacks_reply && vertex.round > self.signed_round))
         {
             self.check_own_vertex(view, effects, vertex.get_id());
         }
@@ -185,9 +195,12 @@ impl Recovery {
             && self.stored_vertex.is_none_or(|stored| id.round >= stored.round && id != stored);
         let accepted = view.dag.get_first_version(id.round, id.author);
         let may_be_new = self.phase == Phase::Signing
+            && id.round <= self.signed_round
             && accepted.map_or(id.round <= view.dag.get_floor(), |vertex| vertex.get_id() == id);
         if is_unstored && !may_be_new && !self.is_recovering() {
             self.start_recovering(view, effects);
+            // Other stale disks must not count this server's earlier replies.
+            self.send_requests(view, effects, view.peers.get_reachable());
         }
     }
 

@@ -115,6 +115,21 @@ fn a_stale_disk_discards_the_reply_of_a_peer_that_then_reports_a_lost_disk() {
     assert!(server.recovery.may_sign());
 }
 
+#[test]
+fn an_old_disk_stops_signing_if_a_lost_vertex_arrives_before_the_last_reply() {
+    let (fixture, now) = (Fixture::new(), Duration::from_secs(3600));
+    let mut server = start_beside_waiting_peers(false);
+    assert!(server.recovery.may_sign());
+    let first_round = fixture.sign_round(&[]);
+    let lost_vertex = fixture.sign_vertex(0, &first_round, |_| {});
+    for vertex in first_round.into_iter().chain([lost_vertex]) {
+        server.view.authors.observe_vertex(&vertex);
+    }
+    let messages = poll_messages(&mut server, now);
+    assert!(server.recovery.is_recovering());
+    assert!(messages.iter().any(|(_, message)| matches!(message, ConsensusMessage::DiskLost)));
+}
+
 /// This server and server 1 get the same inputs if they are old copies, server 2 is as far behind,
 /// and server 3 has a later certificate.
 #[test]
