@@ -12,8 +12,14 @@ A `data/` that its stamp shows to be a copy counts as lost too. At first it did 
 **Rejected on paper.** A refusal whenever one participant has lost its disk and one server is absent would catch a liar beside a lost disk. It would also refuse the ordinary resume
 without one of two wiped servers, and would still miss two undetected copies.
 
-**What remains.** Servers that lie, or run on old copies that they cannot detect ([K1](K1-old-copies.md)), can resume without the only intact signer of a certificate. No fix exists. Their files and their state are those of
-a run in which the absent server crashed before that certificate and never returns, and a resume must complete in that run.
+**What remains.** Servers that lie, or run on old copies that they cannot detect ([K1](K1-old-copies.md)), can resume without the only intact signer of a certificate. No fix exists. Take four servers, and two runs:
+
+1. All four certify position 1. Server 0 then crashes for good, and the others stop.
+2. The same, except that servers 0, 2 and 3 certify position 2 while server 1 is stopped. Servers 2 and 3 are then rolled back to snapshots of their machines from the end of run 1, or lie that they are.
+
+Servers 1 to 3 have the same files and no message from server 0 in both, so every program acts alike in them. Run 1 has one fault, and a quorum of operators must be able to resume it.
+That resume voids position 2 in run 2. A refusal in both would make every resume and upgrade depend on all `n` servers, or on an option that operators pass in both runs.
+Only evidence from outside the three machines separates the runs: server 0's export, or the client's receipt. Nor can the void receipt be made to fail: it verifies offline, from a genesis file that does not change.
 
 **Tests.** `refusals::lost_disks_resume_without_a_possible_last_signer_only_on_demand`, `a_late_export_with_uncertified_entries_stops_signers_with_a_lost_disk`.
 `restored_homes::detected_copies_count_as_lost_disks`. `old_copies_that_resume_without_the_newest_server_keep_its_receipts` shows the remainder on copies without stamps, and is expected to fail. In the case, `plan` refuses. In a copy that overrides that, `sign` refuses.

@@ -2,7 +2,8 @@
 //!
 //! `data/` and the home each have a stamp, which a signing server replaces regularly, first that in
 //! `data/`. A stamp holds the creation time of its own file, which no copy of the file shares, and
-//! a generation, which in `data/` is never below that in the home.
+//! a generation, which in `data/` is never below that in the home. Generations are comparable only
+//! within one series, which starts whenever the home has no stamp.
 
 use crate::{Home, ServerHandle, generate_seed};
 use anyhow::Context as _;
@@ -32,6 +33,7 @@ struct Stamp {
     /// Beside `data_id`, the last epoch that the directory has entered.
     #[serde(skip_serializing_if = "Option::is_none")]
     entered_epoch: Option<Epoch>,
+    series_id: Option<Digest>,
     generation: u64,
     /// Whether the home had a stamp. If it has lost that, `data/` may be a snapshot of any age.
     #[serde(default)]
@@ -44,6 +46,8 @@ struct Stamp {
 #[derive(Clone)]
 pub struct DataStamp {
     home: Home,
+    /// The series of the home's stamp.
+    series_id: Option<Digest>,
     generation: u64,
     /// Keeps the renewal at the stop from overlapping a regular one.
     renewal_lock: Arc<Mutex<()>>,
@@ -61,15 +65,23 @@ impl DataStamp {
             Ok(Some((stamp, _))) => stamp.generation,
             _ => 0,
         });
+        let [inner_series_id, series_id] =
+            [&inner, &outer].map(|result| result.as_ref().ok()?.as_ref()?.0.series_id);
         let has_lost_home_stamp =
             matches!(inner, Ok(Some((Stamp { has_home_stamp: true, .. }, _))))
                 && !matches!(outer, Ok(Some(_)));
         let is_copy = inner_generation < outer_generation
+            || (series_id.is_some() && inner_series_id != series_id)
             || has_lost_home_stamp
             || !matches!(inner, Ok(None | Some((_, FileOrigin::Original))));
         let generation = inner_generation.max(outer_generation);
-        let mut stamp =
-            Self { home: home.clone(), generation, renewal_lock: Arc::default(), is_copy };
+        let mut stamp = Self {
+            home: home.clone(),
+            series_id,
+            generation,
+            renewal_lock: Arc::default(),
+            is_copy,
+        };
         if !is_copy {
             stamp.renew_files();
         }
@@ -96,7 +108,8 @@ impl DataStamp {
     pub fn read_original_id(&self) -> Option<Digest> {
         let (stamp, FileOrigin::Original) = self.read_id_stamp()? else { return None };
         // The generation of a copy is constant until its stamps are renewed.
-        stamp.data_id.filter(|_| !self.is_copy || stamp.generation == self.generation)
+        let is_current = (stamp.series_id, stamp.generation) == (self.series_id, self.generation);
+        stamp.data_id.filter(|_| !self.is_copy || is_current)
     }
 
     /// Returns [`Self::read_original_id`], or durably assigns a new random ID.
@@ -107,6 +120,7 @@ impl DataStamp {
         let id = Digest(generate_seed()?);
         self.write_id_stamp(Stamp {
             data_id: Some(id),
+            series_id: self.series_id,
             generation: self.generation,
             ..Stamp::default()
         })?;
@@ -178,8 +192,12 @@ impl DataStamp {
         self.generation = self.generation.saturating_add(1);
         let [inner_path, outer_path] = [&self.home.get_data_directory(), self.home.get_directory()]
             .map(|directory| directory.join(STAMP_FILE_NAME));
-        let has_home_stamp = matches!(read_stamp(&outer_path), Ok(Some(_)));
-        let stamp = Stamp { generation: self.generation, has_home_stamp, ..Stamp::default() };
+        let home_stamp = read_stamp(&outer_path).ok().flatten();
+        let has_home_stamp = home_stamp.is_some();
+        self.series_id = (home_stamp.and_then(|(stamp, _)| stamp.series_id))
+            .or_else(|| generate_seed().ok().map(Digest));
+        let Self { series_id, generation, .. } = *self;
+        let stamp = Stamp { series_id, generation, has_home_stamp, ..Stamp::default() };
         let mut result =
             write_stamp(&inner_path, stamp).and_then(|()| write_stamp(&outer_path, stamp));
         if result.is_ok() && !has_home_stamp {
@@ -237,11 +255,9 @@ mod tests {
     fn a_restart_and_a_crash_between_the_two_stamps_are_no_copy() {
         let (_directory, home) = create_home();
         assert!(!is_copy(&home) && !is_copy(&home));
-        write_stamp(
-            &home.get_data_directory().join(STAMP_FILE_NAME),
-            Stamp { generation: 3, ..Stamp::default() },
-        )
-        .unwrap();
+        let path = home.get_data_directory().join(STAMP_FILE_NAME);
+        write_stamp(&path, Stamp { generation: 3, ..read_stamp(&path).unwrap().unwrap().0 })
+            .unwrap();
         assert!(!is_copy(&home));
     }
 
@@ -288,6 +304,24 @@ mod tests {
         fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
         assert!(is_copy(&home));
         fs::remove_file(home.get_data_directory().join(STAMP_FILE_NAME)).unwrap();
+        assert!(!is_copy(&home));
+    }
+
+    #[test]
+    fn data_from_before_the_deletion_of_both_stamps_is_a_copy() {
+        let (directory, home) = create_home();
+        let (path, snapshot_path) =
+            (home.get_data_directory().join(STAMP_FILE_NAME), directory.path().join("snapshot"));
+        assert!(!is_copy(&home) && !is_copy(&home));
+        let id = DataStamp::open(&home).read_or_create_id().unwrap();
+        fs::rename(&path, &snapshot_path).unwrap();
+        fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
+        assert!(!is_copy(&home));
+        fs::rename(snapshot_path, &path).unwrap();
+        assert!(is_copy(&home));
+        let mut stamp = DataStamp::open(&home);
+        assert_eq!((stamp.read_original_id(), stamp.read_stored_id()), (None, Some(id)));
+        stamp.renew_files();
         assert!(!is_copy(&home));
     }
 
