@@ -8,4 +8,4 @@
 - **Rejected on paper:** stopping only if the home's stamp proves a rollback, which misses restored whole homes. No reply from a copy at all, which would stop a restart of one moved server beside an absent one.
 - **Tests:** `disk_copies::a_started_copy_needs_more_than_f_peers_that_are_no_copies`, `a_stale_disk_counts_a_copy_only_once_that_is_confirmed`, and on processes `moved_homes::`. `restored_files_sign_nothing_until_the_newer_server_answers` had failed at random, when two stale copies recovered from each other.
 - **The first case, rerun:** no second receipt in any of its three variants.
-- **Cost:** one byte in a recovery reply. If `q` or more servers are moved at once, which includes a sole server, commits wait until the operators delete the stamps ([core2-03](core2-03-moved-servers-wait.md)).
+- **Cost:** a third value of one field in a recovery reply. If `q` or more servers are moved at once, which includes a sole server, commits wait until the operators delete the stamps ([core2-03](core2-03-moved-servers-wait.md)).

@@ -49,10 +49,16 @@ pub struct RecoveryReply {
     pub round: Round,
     /// The requester's latest vertex known to the sender.
     pub latest_vertex: Option<Arc<Vertex>>,
-    /// Whether the sender has completed its own start-up handshake.
-    pub is_signing: bool,
-    /// Whether the sender's disk is a copy that may lack what it has signed.
-    pub is_unconfirmed_copy: bool,
+    pub sender_state: HandshakeState,
+}
+
+/// The progress of a server's own start-up handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HandshakeState {
+    Waiting,
+    Signing,
+    /// It waits on a disk that is a copy, and may lack what it has signed.
+    UnconfirmedCopy,
 }
 
 /// The expired batches that a server holds at their authors' request (B6).

@@ -113,8 +113,7 @@ impl Server<'_> {
                     nonce,
                     round: Round(0),
                     latest_vertex: None,
-                    is_signing: true,
-                    is_unconfirmed_copy: false,
+                    sender_state: HandshakeState::Signing,
                 };
                 self.inputs.extend(envelope.recipients.iter().map(|sender| {
                     let message = ConsensusMessage::RecoveryReply(reply.clone());

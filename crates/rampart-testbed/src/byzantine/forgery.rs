@@ -2,7 +2,7 @@
 
 use super::{Behaviour, LiarPlan, archive::Archive};
 use rampart_core::link::MAX_BATCH_REQUEST_COUNT;
-use rampart_core::protocol::{ConsensusMessage, Payload, RecoveryReply};
+use rampart_core::protocol::{ConsensusMessage, HandshakeState, Payload, RecoveryReply};
 use rampart_types::{
     BatchHeader, CommitCertificate, CommitIndex, Digest, EdgeGroup, Round, ServerIndex, Vertex,
     VertexBody,
@@ -123,8 +123,7 @@ pub(super) fn build_recovery_reply(
         nonce,
         round,
         latest_vertex,
-        is_signing: true,
-        is_unconfirmed_copy: false,
+        sender_state: HandshakeState::Signing,
     })
 }
 

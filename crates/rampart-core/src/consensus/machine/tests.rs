@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::consensus::common::{ConsensusConfig, ConsensusInput, ConsensusOutput};
-use crate::protocol::{ConsensusMessage, Message, WalContents, WalRecord};
+use crate::protocol::{ConsensusMessage, HandshakeState, Message, WalContents, WalRecord};
 use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::crypto::{AccountSigner, verify_events};
 use rampart_types::*;
@@ -153,8 +153,7 @@ fn answer_recovery_request(server: &mut Consensus, latest_vertex: Option<Arc<Ver
         nonce: nonce.unwrap(),
         round: Round(1),
         latest_vertex,
-        is_signing: true,
-        is_unconfirmed_copy: false,
+        sender_state: HandshakeState::Signing,
     });
     for sender in [1, 2] {
         receive_message(server, Timestamp::ZERO, sender, reply.clone());

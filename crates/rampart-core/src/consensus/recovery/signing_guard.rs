@@ -2,7 +2,9 @@
 
 use crate::Timestamp;
 use crate::consensus::common::{Effects, ResumeCause, View};
-use crate::protocol::{ConsensusMessage, RecoveryReply, TrafficClass, WalContents, WalRecord};
+use crate::protocol::{
+    ConsensusMessage, HandshakeState, RecoveryReply, TrafficClass, WalContents, WalRecord,
+};
 use rampart_types::{CertifiedState, Epoch, Federation, Round, ServerIndex, ServerSet, VertexId};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -249,8 +251,13 @@ impl Recovery {
                 nonce,
                 round: view.get_own_round(),
                 latest_vertex: view.authors.get_latest_vertex(peer).cloned(),
-                is_signing: self.may_sign(),
-                is_unconfirmed_copy: self.is_unconfirmed_copy(),
+                sender_state: if self.may_sign() {
+                    HandshakeState::Signing
+                } else if self.is_unconfirmed_copy() {
+                    HandshakeState::UnconfirmedCopy
+                } else {
+                    HandshakeState::Waiting
+                },
             });
             effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
         }
@@ -264,11 +271,11 @@ impl Recovery {
     /// Records the round of the last proposal of `sender`, and the state of its handshake.
     pub fn add_report(&mut self, sender: ServerIndex, reply: &RecoveryReply) {
         self.reported_rounds.insert(sender, reply.round);
-        if reply.is_signing {
+        if reply.sender_state == HandshakeState::Signing {
             self.signing_reporters.insert(sender);
         }
         self.unconfirmed_reporters.remove(sender);
-        if reply.is_unconfirmed_copy {
+        if reply.sender_state == HandshakeState::UnconfirmedCopy {
             self.unconfirmed_reporters.insert(sender);
         }
     }

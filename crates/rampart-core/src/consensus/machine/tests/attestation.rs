@@ -43,8 +43,7 @@ impl Harness {
             nonce,
             round,
             latest_vertex: None,
-            is_signing: true,
-            is_unconfirmed_copy: false,
+            sender_state: HandshakeState::Signing,
         };
         for peer in 1..self.server.view.get_committee().get_size() as u16 {
             let message = ConsensusMessage::RecoveryReply(reply.clone());

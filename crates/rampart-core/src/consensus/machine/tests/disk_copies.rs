@@ -2,17 +2,10 @@
 
 use super::*;
 use crate::consensus::DiskCopy;
-use crate::protocol::RecoveryReply;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum PeerState {
-    UnconfirmedCopy,
-    Waiting,
-    Signing,
-}
+use crate::protocol::{HandshakeState, RecoveryReply};
 
 /// Answers the recovery requests to `peers` in the poll at `seconds`, and polls again.
-fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], state: PeerState) {
+fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], state: HandshakeState) {
     let now = Duration::from_secs(seconds);
     for output in server.poll_outputs(now) {
         let ConsensusOutput::Send(envelope) = output else { continue };
@@ -20,13 +13,8 @@ fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], state: P
             let Message::Consensus(ConsensusMessage::RecoveryRequest { nonce }) = *message else {
                 continue;
             };
-            let reply = RecoveryReply {
-                nonce,
-                round: Round(0),
-                latest_vertex: None,
-                is_signing: state == PeerState::Signing,
-                is_unconfirmed_copy: state == PeerState::UnconfirmedCopy,
-            };
+            let reply =
+                RecoveryReply { nonce, round: Round(0), latest_vertex: None, sender_state: state };
             for &peer in peers.iter().filter(|it| envelope.recipients.contains(ServerIndex(**it))) {
                 receive_message(server, now, peer, ConsensusMessage::RecoveryReply(reply.clone()));
             }
@@ -42,14 +30,15 @@ fn start_beside_waiting_peers(is_known_copy: bool) -> Consensus {
         server.mark_disk_as_copy(DiskCopy::Started);
     }
     for seconds in [0, 3600] {
-        answer_requests(&mut server, seconds, &[1, 2], PeerState::Waiting);
+        answer_requests(&mut server, seconds, &[1, 2], HandshakeState::Waiting);
     }
     server
 }
 
 #[test]
 fn a_copy_signs_only_after_replies_of_all_peers_or_of_a_signing_quorum() {
-    for (peers, state) in [(&[3][..], PeerState::Waiting), (&[1, 2], PeerState::Signing)] {
+    for (peers, state) in [(&[3][..], HandshakeState::Waiting), (&[1, 2], HandshakeState::Signing)]
+    {
         let mut server = start_beside_waiting_peers(true);
         assert!(!server.recovery.may_sign() && server.recovery.is_unconfirmed_copy());
         answer_requests(&mut server, 7200, peers, state);
@@ -70,7 +59,7 @@ fn vertices_that_older_copies_have_lost_do_not_confirm_a_copy() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(build_records(&fixture.sign_round(&[])));
     server.mark_disk_as_copy(DiskCopy::Started);
-    answer_requests(&mut server, 0, &[1, 2], PeerState::Waiting);
+    answer_requests(&mut server, 0, &[1, 2], HandshakeState::Waiting);
     for peer in [1, 2].map(ServerIndex) {
         assert!(server.view.authors.get_latest_round(peer) > Round(0));
     }
@@ -84,8 +73,8 @@ fn a_started_copy_needs_more_than_f_peers_that_are_no_copies() {
             let mut server = Fixture::new().start_server(Vec::new());
             server.mark_disk_as_copy(disk_copy);
             let (originals, copies) = [1, 2, 3].split_at(original_count);
-            answer_requests(&mut server, 0, copies, PeerState::UnconfirmedCopy);
-            answer_requests(&mut server, 3600, originals, PeerState::Signing);
+            answer_requests(&mut server, 0, copies, HandshakeState::UnconfirmedCopy);
+            answer_requests(&mut server, 3600, originals, HandshakeState::Signing);
             let expected = disk_copy == DiskCopy::Unstarted || original_count > 1;
             assert_eq!(server.recovery.may_sign(), expected, "{disk_copy:?}, {original_count}");
         }
@@ -96,10 +85,10 @@ fn a_started_copy_needs_more_than_f_peers_that_are_no_copies() {
 fn a_stale_disk_counts_a_copy_only_once_that_is_confirmed() {
     let record = WalRecord::SigningState { floor: Round(0), is_recovering: true };
     let mut server = Fixture::new().start_server(vec![record]);
-    answer_requests(&mut server, 0, &[1, 2], PeerState::Signing);
-    answer_requests(&mut server, 3600, &[3], PeerState::UnconfirmedCopy);
+    answer_requests(&mut server, 0, &[1, 2], HandshakeState::Signing);
+    answer_requests(&mut server, 3600, &[3], HandshakeState::UnconfirmedCopy);
     assert!(server.recovery.is_recovering());
-    answer_requests(&mut server, 7200, &[3], PeerState::Signing);
+    answer_requests(&mut server, 7200, &[3], HandshakeState::Signing);
     assert!(server.recovery.may_sign());
 }
 
@@ -107,11 +96,11 @@ fn a_stale_disk_counts_a_copy_only_once_that_is_confirmed() {
 fn a_stale_disk_discards_the_reply_of_a_peer_that_then_reports_a_lost_disk() {
     let record = WalRecord::SigningState { floor: Round(0), is_recovering: true };
     let mut server = Fixture::new().start_server(vec![record]);
-    answer_requests(&mut server, 0, &[1, 2], PeerState::Signing);
+    answer_requests(&mut server, 0, &[1, 2], HandshakeState::Signing);
     receive_message(&mut server, Timestamp::ZERO, 1, ConsensusMessage::DiskLost);
-    answer_requests(&mut server, 3600, &[3], PeerState::Signing);
+    answer_requests(&mut server, 3600, &[3], HandshakeState::Signing);
     assert!(server.recovery.is_recovering());
-    answer_requests(&mut server, 7200, &[1], PeerState::Signing);
+    answer_requests(&mut server, 7200, &[1], HandshakeState::Signing);
     assert!(server.recovery.may_sign());
 }
 
@@ -137,8 +126,8 @@ fn an_old_disk_stops_signing_if_a_lost_vertex_arrives_before_the_last_reply() {
 fn two_moved_servers_that_keep_their_stamps_sign_beside_an_absent_one() {
     let mut server = Fixture::new().start_server(Vec::new());
     server.mark_disk_as_copy(DiskCopy::Started);
-    answer_requests(&mut server, 0, &[1], PeerState::UnconfirmedCopy);
-    answer_requests(&mut server, 3600, &[2], PeerState::Signing);
+    answer_requests(&mut server, 0, &[1], HandshakeState::UnconfirmedCopy);
+    answer_requests(&mut server, 3600, &[2], HandshakeState::Signing);
     server.poll_outputs(Duration::from_secs(7200));
     assert!(server.recovery.may_sign(), "known issue core2-03: the moved server does not sign");
 }

@@ -19,8 +19,7 @@ pub(super) fn finish_recovery(server: &mut Consensus) {
                 nonce,
                 round: Round(0),
                 latest_vertex: None,
-                is_signing: true,
-                is_unconfirmed_copy: false,
+                sender_state: HandshakeState::Signing,
             };
             receive_message(server, Timestamp::ZERO, peer, ConsensusMessage::RecoveryReply(reply));
         }
@@ -629,8 +628,7 @@ fn fills_no_round_below_the_signing_floor_of_a_late_recovery() {
             nonce,
             round,
             latest_vertex,
-            is_signing: true,
-            is_unconfirmed_copy: false,
+            sender_state: HandshakeState::Signing,
         })
     };
     (1..5)

@@ -13,8 +13,7 @@ fn start_proposing_server(fixture: &Fixture) -> Consensus {
                 nonce,
                 round,
                 latest_vertex,
-                is_signing: true,
-                is_unconfirmed_copy: false,
+                sender_state: HandshakeState::Signing,
             });
             receive_message(&mut server, Timestamp::ZERO, peer, reply);
         }
