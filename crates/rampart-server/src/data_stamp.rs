@@ -59,8 +59,7 @@ impl DataStamp {
     /// Compares the stamps of `home`, whose `data/` is locked. Unless that is a
     /// copy, renews them, so that every earlier snapshot is detected.
     pub fn open(home: &Home) -> Self {
-        let [inner, outer] = [&home.get_data_directory(), home.get_directory()]
-            .map(|directory| read_stamp(&directory.join(STAMP_FILE_NAME)));
+        let [inner, outer] = read_stamps(home);
         let [inner_generation, outer_generation] = [&inner, &outer].map(|result| match result {
             Ok(Some((stamp, _))) => stamp.generation,
             _ => 0,
@@ -86,6 +85,16 @@ impl DataStamp {
             stamp.renew_files();
         }
         stamp
+    }
+
+    /// Returns whether `home` was copied together with its `data/`, and shows no rollback of that.
+    pub fn is_home_copied(home: &Home) -> bool {
+        let [Ok(Some((inner, FileOrigin::Copy))), Ok(Some((outer, FileOrigin::Copy)))] =
+            read_stamps(home)
+        else {
+            return false;
+        };
+        inner.series_id == outer.series_id && inner.generation >= outer.generation
     }
 
     /// Returns what consensus must know of a copy in `epoch`.
@@ -212,6 +221,12 @@ impl DataStamp {
 enum FileOrigin {
     Original,
     Copy,
+}
+
+/// Reads the stamps of `data/` and of the home.
+fn read_stamps(home: &Home) -> [io::Result<Option<(Stamp, FileOrigin)>>; 2] {
+    [&home.get_data_directory(), home.get_directory()]
+        .map(|directory| read_stamp(&directory.join(STAMP_FILE_NAME)))
 }
 
 fn read_stamp(path: &Path) -> io::Result<Option<(Stamp, FileOrigin)>> {

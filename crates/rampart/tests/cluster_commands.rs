@@ -233,3 +233,18 @@ fn hosts_with_one_seed_create_their_own_homes_of_one_federation() {
     assert_eq!(create("cache-hit", 1, 2, Some("cache")), federation_id);
     assert_ne!(create("other-seed", 2, 0, None), federation_id);
 }
+
+#[test]
+fn a_copy_of_a_stopped_cluster_starts() {
+    let workspace = Workspace::new();
+    let ports = find_free_ports(8).unwrap();
+    let options = format!("--servers 4 --base-port {} --detach", ports.base_port);
+    workspace.run_command(&format!("cluster up --dir dev {options}")).expect_success();
+    workspace.run_command("cluster down --dir dev").expect_success();
+    let [directory, original] = ["dev", "original"].map(|name| workspace.0.path().join(name));
+    fs::rename(&directory, &original).unwrap();
+    let status = std::process::Command::new("cp").arg("-a").args([original, directory]).status();
+    assert!(status.unwrap().success());
+    workspace.run_command("cluster up --dir dev --detach").expect_success();
+    assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
+}

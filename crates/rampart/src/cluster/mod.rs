@@ -1,5 +1,6 @@
 //! Development federations: a dealer makes all keys, and each server is a process.
 
+mod copies;
 mod create;
 mod manifest;
 mod memory;
@@ -9,6 +10,7 @@ mod spec;
 mod supervisor;
 mod upgrade;
 
+pub use copies::accept_copied_cluster;
 pub use create::*;
 pub use manifest::*;
 pub use memory::check_cluster_memory;

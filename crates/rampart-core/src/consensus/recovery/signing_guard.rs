@@ -200,9 +200,11 @@ impl Recovery {
             && id.round <= self.signed_round
             && accepted.map_or(id.round <= view.dag.get_floor(), |vertex| vertex.get_id() == id);
         if is_unstored && !may_be_new && !self.is_recovering() {
+            if self.phase == Phase::Signing {
+                // Stale disks that have signed beside this one hold its reply, and must discard it.
+                effects.multicast(view.peers.get_reachable(), vec![ConsensusMessage::DiskLost]);
+            }
             self.start_recovering(view, effects);
-            // Other stale disks must not count this server's earlier replies.
-            self.send_requests(view, effects, view.peers.get_reachable());
         }
     }
 
