@@ -33,4 +33,6 @@ The table gives the last time after the return at which the server was not `curr
 | 7, 0.8 s | 10 to 80 s | 10 s |
 | 4, 1 s | 12 to 80 s | 13 to 23 s |
 
+**Rerun.** The cases of stalls/01 and stalls/02 hold on processes. This variant was only simulated.
+
 **Cost.** Two requests for a certificate in each round, for at most 16 commits.

@@ -253,7 +253,10 @@ impl Drivers {
                     shared.health.log_sync.watch_operation(|| job.run(&shared.context))
                 }
                 JobKind::DayRecords => {
-                    shared.health.day_record_write.watch_operation(|| job.run(&shared.context))
+                    let detector = &shared.health.day_record_write;
+                    detector.watch_operation(|| {
+                        job.run_with_progress(&shared.context, || detector.reset_duration())
+                    })
                 }
             };
             shared.inboxes.ledger.push(LedgerInput::JobCompleted(result).into());

@@ -86,15 +86,13 @@ pub(crate) fn write_sealed_file_unsynced(
     disk.create_file(name)?.write_at(0, &seal_value(value, compute_file_seed(name)))
 }
 
-/// Like [`write_sealed_file`] for each name and value, with one fsync of the directory.
-pub(crate) fn write_sealed_files(
+/// Like [`write_sealed_file`], but durable only after the next fsync of the directory.
+pub(crate) fn replace_sealed_contents(
     disk: &dyn Disk,
-    files: impl IntoIterator<Item = (String, impl BorshSerialize)>,
+    name: &str,
+    value: &impl BorshSerialize,
 ) -> io::Result<()> {
-    for (name, value) in files {
-        replace_contents(disk, &name, &seal_value(&value, compute_file_seed(&name)))?;
-    }
-    disk.sync_directory()
+    replace_contents(disk, name, &seal_value(value, compute_file_seed(name)))
 }
 
 /// Replaces a file atomically and durably.

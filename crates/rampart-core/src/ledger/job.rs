@@ -29,7 +29,7 @@ pub(super) enum Work {
     Segments(SegmentsJob),
     Chunk(ChunkJob),
     Sync(PendingSync),
-    DayRecords(PendingSync),
+    DayRecords(Vec<PendingSync>),
 }
 
 #[derive(Debug)]
@@ -87,6 +87,15 @@ impl LedgerJob {
 
     /// Does the work.
     pub fn run(self, context: &Context) -> LedgerJobResult {
+        self.run_with_progress(context, || {})
+    }
+
+    /// Does the work. A [`JobKind::DayRecords`] job calls `report_progress` after each fsync.
+    pub fn run_with_progress(
+        self,
+        context: &Context,
+        report_progress: impl Fn(),
+    ) -> LedgerJobResult {
         LedgerJobResult(match self.0 {
             Work::Chain { mut prover, step_count, .. } => {
                 prover.advance(step_count);
@@ -99,7 +108,9 @@ impl LedgerJob {
             Work::Segments(job) => WorkResult::Segments(job.run()),
             Work::Chunk(job) => WorkResult::Chunk(job.run(context)),
             Work::Sync(sync) => WorkResult::Sync(sync.0()),
-            Work::DayRecords(write) => WorkResult::DayRecords(write.0()),
+            Work::DayRecords(steps) => WorkResult::DayRecords(
+                steps.into_iter().try_for_each(|step| step.0().inspect(|()| report_progress())),
+            ),
         })
     }
 }

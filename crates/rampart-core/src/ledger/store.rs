@@ -53,7 +53,7 @@ pub enum DayRecordKey {
     ReplayKeys(u64),
 }
 
-/// An fsync of the log, or a durable write of day records, that has not run yet.
+/// An fsync of the log, or a step of a write of day records, that has not run yet.
 pub struct PendingSync(pub Box<dyn FnOnce() -> Result<(), StoreError> + Send>);
 
 impl std::fmt::Debug for PendingSync {
@@ -128,9 +128,12 @@ pub trait LedgerStore: Send {
     /// Replaces a day record atomically and durably, except that a crash may lose recent replay keys.
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError>;
 
-    /// Returns the durable write of `records`, which any thread may run. It replaces each record
-    /// atomically. No other write of their keys may start before it ends.
-    fn start_day_record_write(&mut self, records: BTreeMap<DayRecordKey, Vec<u8>>) -> PendingSync;
+    /// Returns the steps of a durable write of `records`, of one fsync each, which any thread may run
+    /// in order. Each record is replaced atomically. No other write of their keys may overlap them.
+    fn start_day_record_write(
+        &mut self,
+        records: BTreeMap<DayRecordKey, Vec<u8>>,
+    ) -> Vec<PendingSync>;
 
     /// Returns a block that follows the last appended one, if an earlier process has stored it
     /// behind a block that was damaged since. Its root is verified.

@@ -15,10 +15,15 @@ pub(crate) struct StallDetector {
 impl StallDetector {
     /// Runs `operation`. Calls must not overlap.
     pub fn watch_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
-        self.state.store(1, Relaxed);
+        self.reset_duration();
         let result = operation();
         self.state.store(0, Relaxed);
         result
+    }
+
+    /// Counts the running operation from now, because one of its steps has returned.
+    pub fn reset_duration(&self) {
+        self.state.store(1, Relaxed);
     }
 
     pub(super) fn count_check(&self) {
@@ -46,5 +51,10 @@ mod tests {
         assert_eq!(detector.watch_operation(|| measure_after(4)), CHECK_INTERVAL * 3);
         assert_eq!(measure_after(4), Duration::ZERO);
         assert_eq!(detector.watch_operation(|| measure_after(1)), Duration::ZERO);
+        detector.watch_operation(|| {
+            measure_after(4);
+            detector.reset_duration();
+            assert_eq!(measure_after(2), CHECK_INTERVAL);
+        });
     }
 }

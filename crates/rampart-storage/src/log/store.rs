@@ -10,7 +10,8 @@ use super::{
     synced_end::SyncedEnd,
 };
 use crate::{
-    checksum::{write_sealed_file, write_sealed_file_unsynced, write_sealed_files},
+    Disk,
+    checksum::{replace_sealed_contents, write_sealed_file, write_sealed_file_unsynced},
     file_disk::MAX_FOLIO_BYTES,
 };
 use borsh::BorshSerialize;
@@ -385,12 +386,20 @@ impl LedgerStore for LogStore {
         Ok(())
     }
 
-    fn start_day_record_write(&mut self, records: BTreeMap<DayRecordKey, Vec<u8>>) -> PendingSync {
+    fn start_day_record_write(
+        &mut self,
+        records: BTreeMap<DayRecordKey, Vec<u8>>,
+    ) -> Vec<PendingSync> {
+        let replace_record = |(key, value)| {
+            let (log, name) = (self.log.clone(), format_day_record_name(key));
+            PendingSync(Box::new(move || {
+                log.guard_write(|| Ok(replace_sealed_contents(&*log.disk, &name, &value)?))
+            }))
+        };
         let log = self.log.clone();
-        let files = records.into_iter().map(|(key, value)| (format_day_record_name(key), value));
-        PendingSync(Box::new(move || {
-            log.guard_write(|| Ok(write_sealed_files(&*log.disk, files)?))
-        }))
+        let sync_directory =
+            PendingSync(Box::new(move || log.guard_write(|| Ok(log.disk.sync_directory()?))));
+        records.into_iter().map(replace_record).chain([sync_directory]).collect()
     }
 
     fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError> {

@@ -219,7 +219,10 @@ impl LedgerStore for LogPrefix {
         self.own_store.write_day_record(key, value)
     }
 
-    fn start_day_record_write(&mut self, records: BTreeMap<DayRecordKey, Vec<u8>>) -> PendingSync {
+    fn start_day_record_write(
+        &mut self,
+        records: BTreeMap<DayRecordKey, Vec<u8>>,
+    ) -> Vec<PendingSync> {
         self.own_store.start_day_record_write(records)
     }
 

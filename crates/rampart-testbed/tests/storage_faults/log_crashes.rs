@@ -190,6 +190,24 @@ fn day_record_is_replaced_atomically() {
 }
 
 #[test]
+fn write_of_day_records_has_one_fsync_in_each_step_and_is_durable_after_the_last() {
+    let keys = [DayRecordKey::Progress, DayRecordKey::Proof(Day(0)), DayRecordKey::Proof(Day(1))];
+    for seed in 0..20 {
+        let disk = create_disk();
+        let mut store = open_disk(&disk).unwrap().log_store;
+        for step in store.start_day_record_write(keys.map(|key| (key, b"new".to_vec())).into()) {
+            let sync_count = disk.get_sync_count();
+            step.0().unwrap();
+            assert_eq!(disk.get_sync_count(), sync_count + 1);
+        }
+        let reader = recover_with_crashes(&disk, seed).log_reader;
+        for key in keys {
+            assert_eq!(reader.read_day_record(key).unwrap().unwrap(), b"new");
+        }
+    }
+}
+
+#[test]
 fn merging_keeps_the_run_count_logarithmic() {
     let (model, disk) = (LogModel::new(600), create_disk());
     let mut storage = open_disk(&disk).unwrap();
