@@ -237,7 +237,7 @@ impl DialTarget for Dialler {
     fn get_extension(&self) -> Option<Duration> {
         let Connector { peers, settings, .. } = &*self.connector;
         let extension = settings.get_link_timeout() * peers.get_timeout_factor(self.peer);
-        (!peers.has_link(self.peer)).then_some(extension)
+        (!peers.has_link(self.peer) || peers.has_live_link(self.peer)).then_some(extension)
     }
 
     fn record_timeout(&self) {

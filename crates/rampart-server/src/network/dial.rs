@@ -9,6 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, pin::pin, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
+/// The interval at which a dial that only awaits its extended attempt checks for a lost link.
+const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
 /// The peer that [`dial_peer`] tries to reach.
 pub(super) trait DialTarget {
     type Link;
@@ -33,6 +36,7 @@ pub(super) trait DialTarget {
 ///
 /// One earlier attempt continues beside the new ones for its extension, which grows until it covers
 /// any round trip. The new ones notice a healed path, however long that extension has become.
+/// That attempt also continues when the peer's own dial has formed a link.
 pub(super) async fn dial_peer<T: DialTarget>(
     target: &T,
     attempt_timeout: Duration,
@@ -68,6 +72,18 @@ pub(super) async fn dial_peer<T: DialTarget>(
             extended_attempt.set(timeout(extension, attempt).fuse());
             is_extended_connected = is_connected.clone();
         }
+        // The peer may already have replaced a working link with the extended attempt.
+        while !target.needs_link() {
+            if extended_attempt.is_terminated() || !is_extended_connected.load(Relaxed) {
+                return Ok(None);
+            }
+            if let Ok(result) = timeout(LINK_CHECK_INTERVAL, &mut extended_attempt).await {
+                return Ok(result.ok().and_then(Result::ok));
+            }
+        }
+        if target.get_extension().is_none() {
+            extended_attempt.set(Fuse::terminated());
+        }
     }
     Ok(None)
 }
@@ -92,7 +108,7 @@ pub(super) async fn resolve_address(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::cell::Cell;
+    use std::{cell::Cell, ops::Range};
     use tokio::sync::Semaphore;
     use tokio::time::{Instant, sleep};
 
@@ -109,6 +125,8 @@ mod tests {
         lookup_duration: Duration,
         /// Whether the first attempt, and every second one, goes to an address that drops packets.
         has_dead_address: bool,
+        /// The time during which the peer's own dial provides a link.
+        linked_times: Range<Instant>,
     }
 
     impl ModelPath {
@@ -122,6 +140,7 @@ mod tests {
                 lookup_count: 0.into(),
                 lookup_duration: Duration::ZERO,
                 has_dead_address: false,
+                linked_times: healed_at..healed_at,
             }
         }
     }
@@ -154,7 +173,7 @@ mod tests {
         }
 
         fn needs_link(&self) -> bool {
-            true
+            !self.linked_times.contains(&Instant::now())
         }
 
         fn get_extension(&self) -> Option<Duration> {
@@ -203,6 +222,25 @@ mod tests {
         let path = ModelPath { lookup_duration: Duration::from_secs(10), ..path };
         let result = timeout(Duration::from_secs(18), dial_peer(&path, ATTEMPT_TIMEOUT)).await;
         assert!(result.unwrap().unwrap().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_handshake_completes_although_the_peer_has_formed_a_link() {
+        let path = ModelPath::new(Duration::ZERO, Duration::from_millis(9600));
+        let linked_times =
+            path.healed_at + Duration::from_secs(5)..path.healed_at + 99 * ATTEMPT_TIMEOUT;
+        let path = ModelPath { linked_times, ..path };
+        assert!(dial_peer(&path, ATTEMPT_TIMEOUT).await.unwrap().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hung_handshake_does_not_delay_the_dial_after_a_lost_link() {
+        let path = ModelPath::new(Duration::from_secs(20), Duration::ZERO);
+        path.extension.set(99 * ATTEMPT_TIMEOUT);
+        let path =
+            ModelPath { linked_times: Instant::now() + ATTEMPT_TIMEOUT..path.healed_at, ..path };
+        assert!(dial_peer(&path, ATTEMPT_TIMEOUT).await.unwrap().is_some());
+        assert!(path.healed_at.elapsed() <= LINK_CHECK_INTERVAL);
     }
 
     #[tokio::test(start_paused = true)]
