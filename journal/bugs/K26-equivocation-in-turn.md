@@ -2,7 +2,11 @@
 
 Open. Seen in the benchmarks of 400 servers, with a p99 of 5.8 s. `batch-for-quorum,delay-acks` and `mix` had a p99.9 of 5.4 and 6.6 s, and have no expected failure.
 
-**Cause.** Not isolated.
+**Cause.** On slow links, each reply that names or carries one twin is charged as 2 KiB, so the fetch uses a tenth of the link. The other case is not isolated.
+
+**Attempts.** Charging 400 such replies in 32 s only their size gave a p99 of 2.0 to 3.9 s on six seeds of the slow links. Scaling the 2 KiB with the uplink also passed that test.
+Neither is kept, because each failed four other tests of the simulator, among them the slow downlink in a flood and the 20 s of [X7](X7-referenced-wide-twins.md).
+Keeping excluded authors suspended in a stall brought X7 back to 18 s, but left a test of invented parents without its fetch.
 
 **Test.** Two tests of `latency_limits` are expected to fail, on 31 modelled servers. Figures of the wide-area model are predictions, from one seed unless stated.
 

@@ -20,6 +20,7 @@ mod restarts;
 mod returns_beside_liars;
 mod round_trips;
 mod seeds;
+mod slow_uplinks;
 mod support;
 mod undecided_slots;
 mod withheld_vertices;

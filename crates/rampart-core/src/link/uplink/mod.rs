@@ -46,6 +46,9 @@ const MIN_REPLY_BYTES: usize = 2 << 10;
 /// The time in which a peer regains `n` vertices that are charged only their size. Repair needs them
 /// in rare bursts, and a flood has used them up after a second.
 const VERTEX_CREDIT_DURATION: Duration = Duration::from_secs(32);
+/// The number of those vertices in a smaller committee. A returning server needs `gc_depth` rounds from
+/// its peers at any `n`, and a slow uplink takes seconds for them at [`MIN_REPLY_BYTES`].
+const MIN_VERTEX_CREDIT_COUNT: usize = 400;
 
 /// What the driver does next.
 #[derive(Debug)]
@@ -139,7 +142,8 @@ impl<P: Clone> UplinkScheduler<P> {
         let clamp_bytes =
             |bytes: usize, range: RangeInclusive<usize>| bytes.clamp(*range.start(), *range.end());
         let server_count = committee.get_size();
-        let credit_rate = server_count as f64 / VERTEX_CREDIT_DURATION.as_secs_f64();
+        let credit_rate =
+            compute_credit_count(server_count) as f64 / VERTEX_CREDIT_DURATION.as_secs_f64();
         Self {
             own_index,
             batch_weight: 2 * committee.get_max_faulty().max(1),
@@ -434,7 +438,7 @@ impl<P: Clone> UplinkScheduler<P> {
         let max_bytes = if is_congested { *WRITE_BYTES.start() } else { self.write_bytes };
         self.congested_peers.remove(peer);
         self.deferred_peers.remove(peer);
-        let server_count = self.peers.len();
+        let credit_count = compute_credit_count(self.peers.len());
         let state = &mut self.peers[peer.as_usize()];
         self.segments.clear();
         state.lanes[Lane::Control as usize].pop_segments(max_bytes, &mut self.segments);
@@ -448,7 +452,7 @@ impl<P: Clone> UplinkScheduler<P> {
             // Only vertices come in runs of more replies than requests.
             let reply_count = paced_segments.len();
             let has_credit = reply_count > MAX_ANSWERED_REQUEST_COUNT
-                && state.vertex_credit.get_balance(server_count, now) >= reply_count;
+                && state.vertex_credit.get_balance(credit_count, now) >= reply_count;
             state.vertex_credit.spend(if has_credit { reply_count } else { 0 }, now);
             let cost = compute_reply_cost(
                 paced_segments,
@@ -492,6 +496,11 @@ impl<P: Clone> UplinkScheduler<P> {
             self.reply_order.insert((state.reply_usage, peer));
         }
     }
+}
+
+/// Returns the size of a peer's full `vertex_credit`.
+fn compute_credit_count(server_count: usize) -> usize {
+    server_count.max(MIN_VERTEX_CREDIT_COUNT)
 }
 
 fn count_bytes<P>(segments: &[Segment<P>]) -> usize {

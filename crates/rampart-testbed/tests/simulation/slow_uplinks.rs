@@ -1,0 +1,32 @@
+//! Nearby servers, whose rounds are short, on uplinks of 5 Mbit/s (S1).
+
+use crate::bandwidth::MAX_LATENCY;
+use crate::distance::{create_nearby_scenario, measure_longest_pause};
+use crate::support::*;
+use rampart_core::ledger::LedgerConfig;
+use rampart_testbed::simulator::{CrashKind, Scenario, Simulation};
+use rampart_types::ServerIndex;
+use std::time::Duration;
+
+const UPLOAD_BYTES_PER_SECOND: u64 = 625_000;
+
+#[test]
+fn commits_resume_within_5_seconds_when_the_quorum_needs_a_returning_server() -> TestResult {
+    for (server_count, seed) in [(4, 1), (4, 2), (7, 1), (7, 2)] {
+        let mut scenario = Scenario { seed, ..create_nearby_scenario(server_count, 0, &[]) };
+        let (committee, mut config) = (scenario.committee, scenario.consensus_config.clone());
+        config.set_upload_rate(committee, UPLOAD_BYTES_PER_SECOND);
+        scenario.server_configs = committee.iter().map(|it| (it, config.clone())).collect();
+        scenario.ledger_config.chunk_bytes =
+            LedgerConfig::compute_chunk_bytes(UPLOAD_BYTES_PER_SECOND);
+        let mut simulation = Simulation::new(scenario)?;
+        simulation.run_for(Duration::from_secs(4))?;
+        simulation.crash_server(ServerIndex(0), CrashKind::Kill);
+        simulation.run_for(Duration::from_secs(10))?;
+        simulation.start_server(ServerIndex(0))?;
+        committee.iter().skip(committee.get_quorum()).for_each(|it| simulation.stop_server(it));
+        let pause = measure_longest_pause(&mut simulation, 1, 10)?;
+        assert!(pause < MAX_LATENCY, "{server_count} servers: {pause:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,14 @@
+# core2-05: on slow links, commits paused for up to 16 s when the quorum needed a returning server
+
+**Found by** an independent test of the core, by a model, on processes with links of 5 Mbit/s. A rerun on four processes with that `upload_bytes_per_second` had a p99 of 7.2 s, and 1.9 s without the setting.
+
+**Cause.** A reply is charged at least 2 KiB, except for a burst of `n` vertices. A returning server needs `gc_depth` rounds at any `n`, so in a small committee each peer supplied 100 vertices a second.
+The requests of short rounds timed out meanwhile, and their repetitions filled the same queues. The finder suspected their back-off, which only added to that.
+
+**Fix.** The burst is at least 400 vertices, which is its size at 400 servers.
+
+**Test.** `slow_uplinks::commits_resume_within_5_seconds_when_the_quorum_needs_a_returning_server`. After an absence of 10 s, simulated pauses at 4 and 7 servers were 3 to 8.6 s, and are 0.4 to 3.5 s.
+
+**Attempts.** A longer back-off for whole rounds still left pauses of 6 s, and merging repeated requests in the queue 4.5 s. Exempting single replies too gave 1.3 s, but failed other tests; see [K26](K26-equivocation-in-turn.md).
+
+**Cost.** Below 400 servers, a flooder gets more vertices at their true size: 400 in 32 s. Its share of the uplink is unchanged.
