@@ -169,7 +169,7 @@ impl ServerHandle {
     /// Returns whether the server takes submissions.
     pub fn get_admission(&self) -> Admission {
         let is_stalled = self.0.health.get_stall_duration() >= self.0.config.get_freshness_bound();
-        if is_stalled || self.get_halt_reason().is_some() {
+        if is_stalled || self.get_halt_reason().is_some() || self.0.inboxes.consensus.is_closed() {
             Admission::Unavailable
         } else if self.0.inboxes.consensus.get_length() >= MAX_CONSENSUS_INPUT_COUNT {
             Admission::Overloaded

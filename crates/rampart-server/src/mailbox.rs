@@ -75,6 +75,11 @@ impl<T> Mailbox<T> {
         drop(dropped_items);
     }
 
+    /// Returns whether [`Self::close`] has been called.
+    pub fn is_closed(&self) -> bool {
+        self.queue.lock().is_none()
+    }
+
     /// Returns the number of waiting items.
     pub fn get_length(&self) -> usize {
         self.queue.lock().as_ref().map_or(0, |queue| queue.items.len())

@@ -7,7 +7,8 @@ use rampart::cluster::{
     LOG_FILE_NAME, ServerProcess, Signal, calibrate_day_iterations, find_free_ports,
 };
 use rampart_server::{Home, PEER_PROTOCOL_VERSION};
-use rampart_types::api::{CauseCode, ServerState};
+use rampart_types::api::{CauseCode, JsonEvent, ServerState};
+use rampart_types::{EventKind, Nonce, Position, crypto::AccountSigner};
 use rustix::fs::{CWD, Mode, OFlags, fcntl_setfl, mkfifoat};
 use rustix::process::{Pid, Resource, Rlimit, kill_process, prlimit};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
@@ -15,7 +16,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixDatagram;
 use std::process::{Child, Command};
 use std::sync::Arc;
-use std::{fs, thread, time::Duration};
+use std::{fs, net::TcpStream, path::PathBuf, thread, time::Duration};
 use support::command::{RunningCommand, run_rampart};
 use support::{PROGRAM, TIMEOUT, TestCluster, probe::Probe, wait_until};
 
@@ -92,8 +93,8 @@ fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
     server.assert_clean_termination();
 }
 
-#[test]
-fn a_blocked_disk_is_reported_and_stops_neither_the_api_nor_a_shutdown() {
+/// Starts one server whose fsyncs block while the returned path exists.
+fn start_with_blockable_disk() -> (TestCluster, CustomServer, PathBuf) {
     let mut cluster =
         TestCluster::start_with(1, |spec| spec.set_config("freshness_bound_ms", 1000));
     let [library, marker] =
@@ -101,9 +102,50 @@ fn a_blocked_disk_is_reported_and_stops_neither_the_api_nor_a_shutdown() {
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "tests/support/blocked_disk.c", "-o"]).arg(&library);
     assert!(compiler.status().unwrap().success());
-    let mut server = CustomServer::replace(&mut cluster, 0, |command| {
+    let server = CustomServer::replace(&mut cluster, 0, |command| {
         command.env("LD_PRELOAD", &library).env("BLOCK_MARKER_PATH", &marker);
     });
+    (cluster, server, marker)
+}
+
+#[test]
+fn a_retry_gets_its_position_while_a_shutdown_waits_for_a_blocked_disk() {
+    let (cluster, mut server, marker) = start_with_blockable_disk();
+    let (probe, url) = (Probe::new(&cluster, 0), cluster.get_url(0));
+    let connect = || TcpStream::connect(url.trim_start_matches("http://"));
+    let post_event = |mut stream: TcpStream, nonce: u64| {
+        let (account, nonce) = (AccountSigner::for_test_account(0), Nonce(nonce.to_le_bytes()));
+        let event =
+            account.sign_event(&cluster.federation.id, EventKind::Vote, Position(1000), nonce, b"");
+        let body = serde_json::to_string(&JsonEvent::from(&event.unwrap())).unwrap();
+        let head = "POST /v1/events?wait_ms=60000 HTTP/1.0\r\nContent-Type: application/json";
+        let request = format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        let reply = stream.write_all(request.as_bytes()).and_then(|()| io::read_to_string(stream));
+        reply.unwrap_or_default()
+    };
+    wait_until("events are accepted", || probe.fetch_status().body.is_accepting_events);
+    assert!(post_event(connect().unwrap(), 0).contains("\"receipt\""));
+    fs::write(&marker, "").unwrap();
+    probe.wait_for_cause(CauseCode::DiskStalled);
+
+    let streams = [(); 2].map(|()| connect().unwrap());
+    // Connections are accepted in order.
+    probe.fetch_http_status("/livez");
+    kill_process(Pid::from_child(&server.0), Signal::TERM).unwrap();
+    wait_until("the listener is closed", || connect().is_err());
+    for (nonce, (stream, expected)) in
+        (0..).zip(streams.into_iter().zip(["receipt", "unavailable"]))
+    {
+        // On a loaded machine the server can exit first.
+        let reply = post_event(stream, nonce);
+        assert!(reply.is_empty() || reply.contains(&format!("\"{expected}\"")), "{reply}");
+    }
+    server.assert_clean_termination();
+}
+
+#[test]
+fn a_blocked_disk_is_reported_and_stops_neither_the_api_nor_a_shutdown() {
+    let (cluster, mut server, marker) = start_with_blockable_disk();
     let probe = Probe::new(&cluster, 0);
     let block_disk = || {
         wait_until("events are accepted", || probe.fetch_status().body.is_accepting_events);

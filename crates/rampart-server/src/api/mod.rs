@@ -95,9 +95,13 @@ pub async fn serve(
         handle,
     });
     let debt_file_pool = WorkerPool::new("api-debts", Priority::Normal, 1)?;
+    // Open connections outlive this future, and a retry on one of them must still get its position.
+    let admission_api = api.clone();
+    tokio::spawn(async move {
+        submission_queue::admit_submissions(&admission_api, submission_receiver).await
+    });
     tokio::join!(
         transport::accept_connections(listeners, &api, stream_runtime),
-        submission_queue::admit_submissions(&api, submission_receiver),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()),
         quotas::measure_log(
             &api,
