@@ -188,7 +188,7 @@ impl Config {
             (
                 "federation_link_bytes_per_second",
                 config.federation_link_bytes_per_second,
-                100_000..=1 << 40,
+                rampart_types::MIN_LINK_BYTES_PER_SECOND..=1 << 40,
             ),
             ("worker_thread_count", config.worker_thread_count, 1..=1024),
             ("verification_load_percent", config.verification_load_percent, 1..=102_400),

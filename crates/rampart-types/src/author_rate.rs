@@ -2,6 +2,8 @@
 
 use crate::Federation;
 
+/// The lowest link rate that an operator can configure.
+pub const MIN_LINK_BYTES_PER_SECOND: u64 = 100_000;
 /// The time in which the federation's link carries `round_payload_bytes`. The default of 6.4 MB
 /// gives 200 Mbit/s.
 const ROUND_PAYLOAD_SECONDS: f64 = 0.256;

@@ -20,7 +20,7 @@ mod resume_state;
 mod server_set;
 mod vertex;
 
-pub use author_rate::AuthorRate;
+pub use author_rate::{AuthorRate, MIN_LINK_BYTES_PER_SECOND};
 pub use batch::*;
 pub use certificate::*;
 pub use committee::*;

@@ -140,6 +140,8 @@ pub enum ConsensusMessage {
     WriteDuration { duration_ms: u16 },
     /// Asks for the ancestors that the authors of `ids` have signed in the `round_count` rounds below them.
     ChainRequest { ids: Vec<VertexId>, round_count: u8 },
+    /// The link rate from which the sender derives the author rate that it admits (B5).
+    LinkRate { bytes_per_second: u64 },
 }
 
 /// A server's vote on a vertex that it has accepted (V9).

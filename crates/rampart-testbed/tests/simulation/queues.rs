@@ -1,11 +1,13 @@
 //! Events and messages leave their queues whatever their server waits for, and whatever its settings.
 
+use crate::bandwidth::MAX_LATENCY;
 use crate::distance::create_nearby_scenario;
 use crate::support::*;
 use rampart_core::link::compute_wire_bytes;
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::Behaviour;
-use rampart_testbed::simulator::{LinkEffect, LinkRule, MessageClass, Simulation};
-use rampart_types::{ServerIndex, encode};
+use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, MessageClass, Simulation};
+use rampart_types::{MAX_BODY_BYTES, ServerIndex, encode};
 use std::time::Duration;
 
 /// Server 0 exchanges no vertex, so it follows the log for the rest of the run.
@@ -85,4 +87,78 @@ fn peers_lengthen_their_rounds_until_the_traffic_of_a_slow_server_fits_its_uplin
         .sum();
     assert!(control_bytes <= 5 * 45_000, "{control_bytes} bytes of control messages in 5 s");
     save_event(&mut simulation, 0)
+}
+
+const LOW_LINK_RATE: Option<u64> = Some(625_000);
+
+/// Starts four idle servers with `link_rates`, of which the last `liar_count` acknowledge nothing.
+fn start_with_link_rates(
+    link_rates: [Option<u64>; 4],
+    liar_count: usize,
+) -> TestResult<Simulation> {
+    let mut scenario = create_nearby_scenario(4, liar_count, &[Behaviour::NoAcks]);
+    scenario.load.events_per_second = 0.0;
+    for (server, link_rate) in scenario.committee.iter().zip(link_rates) {
+        let mut config = scenario.consensus_config.clone();
+        config.federation_link_bytes_per_second = link_rate;
+        scenario.server_configs.insert(server, config);
+    }
+    Ok(Simulation::new(scenario)?)
+}
+
+/// Offers 1.3 MB/s to server 0 for 8 s, and returns the number of admitted events. Asserts that
+/// each is saved within `max_latency`.
+fn run_large_events(simulation: &mut Simulation, max_latency: Duration) -> TestResult<usize> {
+    save_event(simulation, 0)?;
+    let (mut pending, mut admitted_count) = (Vec::new(), 0);
+    let load_end = simulation.get_time() + Duration::from_secs(8);
+    while simulation.get_time() < load_end || !pending.is_empty() {
+        let now = simulation.get_time();
+        for _ in (0..8).filter(|_| now < load_end) {
+            let event = simulation.submit_sized_event(ServerIndex(0), Some(MAX_BODY_BYTES));
+            admitted_count += usize::from(event.is_some());
+            pending.extend(event.map(|it| (it.get_id(), now)));
+        }
+        simulation.run_for(Duration::from_millis(100))?;
+        let latency = pending.first().map_or(Duration::ZERO, |it| simulation.get_time() - it.1);
+        assert!(latency < max_latency, "{} events are unsaved after {latency:?}", pending.len());
+        pending.retain(|(id, _)| simulation.get_checker().find_position(id).is_none());
+    }
+    Ok(admitted_count)
+}
+
+#[test]
+fn a_server_admits_only_what_the_link_rates_of_its_quorum_acknowledge() -> TestResult {
+    let low = LOW_LINK_RATE;
+    for link_rates in [[Some(1 << 40), low, low, low], [None, low, low, None]] {
+        run_large_events(&mut start_with_link_rates(link_rates, 0)?, MAX_LATENCY)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_link_rate_of_one_peer_counts_only_while_the_quorum_needs_that_peer() -> TestResult {
+    let mut simulation = start_with_link_rates([None, None, LOW_LINK_RATE, None], 0)?;
+    assert_eq!(run_large_events(&mut simulation, MAX_LATENCY)?, 640);
+    simulation.crash_server(ServerIndex(3), CrashKind::Kill);
+    simulation.run_for(Duration::from_secs(10))?;
+    assert!(run_large_events(&mut simulation, MAX_LATENCY)? < 640);
+    Ok(())
+}
+
+/// Server 0 does not learn the low link rate, so its batches expire and its events are copied into
+/// batches with the same headers.
+#[test]
+fn batches_far_above_the_author_rate_of_the_quorum_are_ordered_by_their_pins() -> TestResult {
+    let (low, max_latency) = (LOW_LINK_RATE, Duration::from_secs(20));
+    let mut simulation = start_with_link_rates([Some(1 << 40), low, low, low], 0)?;
+    let rule = LinkRule::new(build_set([1, 2, 3]), build_set([0]), LinkEffect::Drop(1.0));
+    simulation.add_rule(rule.with_selector(|message| {
+        matches!(message, Message::Consensus(ConsensusMessage::LinkRate { .. }))
+    }));
+    run_large_events(&mut simulation, max_latency)?;
+    assert!(get_view(&simulation, 0).consensus.counters.reproposed_batch_count > 0);
+
+    run_large_events(&mut start_with_link_rates([None, None, low, None], 1)?, max_latency)?;
+    Ok(())
 }

@@ -32,6 +32,7 @@ impl Consensus {
 
     pub(super) fn forward_excess(&mut self) {
         let Self { view, effects, .. } = self;
+        self.mempool.set_link_rate(view, self.link_rates.find_quorum_rate(view));
         self.mempool.adjust_limits(view, effects, self.batches.get_unverified_bytes());
         let avoided = self.proposer.get_avoided();
         self.forwarder.set_following(self.catch_up.is_following());

@@ -67,6 +67,9 @@ impl Consensus {
                 self.slow_disks.set_write_duration(sender, duration);
                 self.update_peer_delays();
             }
+            ConsensusMessage::LinkRate { bytes_per_second } => {
+                self.link_rates.receive_rate(&mut self.effects, sender, bytes_per_second)
+            }
             ConsensusMessage::CheckpointShare { commit_index, share } => {
                 self.certifier.add_share(&self.view, sender, commit_index, share)
             }
@@ -148,12 +151,14 @@ impl Consensus {
         self.view.peers.handle_link_event(peer, event);
         if matches!(event, LinkEvent::Connected | LinkEvent::Disconnected) {
             self.batches.forget_pins(peer);
+            self.link_rates.forget_peer(peer);
             self.slow_disks.set_write_duration(peer, Duration::ZERO);
         }
         self.update_peer_delays();
         if event == LinkEvent::Connected {
             resend_proofs(&self.view, &mut self.effects, peer);
             self.batch_pauses.handle_connection(&mut self.effects, peer);
+            self.link_rates.handle_connection(&mut self.effects, peer);
             self.recovery.handle_connection(&self.view, &mut self.effects, peer);
             for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
             {

@@ -20,7 +20,7 @@ use crate::consensus::checkpoint::{CatchUpController, Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Effects, View};
 use crate::consensus::dag::Dag;
-use crate::consensus::mempool::Mempool;
+use crate::consensus::mempool::{LinkRates, Mempool};
 use crate::consensus::proposer::{ProposalWait, Proposer, SlowDisks};
 use crate::consensus::recovery::Recovery;
 use crate::consensus::relay::{Forwarder, Relay};
@@ -56,6 +56,7 @@ pub struct Consensus {
     batches: Availability,
     batch_pauses: BatchPauses,
     mempool: Mempool,
+    link_rates: LinkRates,
     forwarder: Forwarder,
     relay: Relay,
     proposer: Proposer,

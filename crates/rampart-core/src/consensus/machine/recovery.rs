@@ -15,9 +15,12 @@ impl Consensus {
 
     /// Returns whether the state of this server's disk lets it handle `message`.
     pub(super) fn can_handle(&self, message: &ConsensusMessage) -> bool {
-        use ConsensusMessage::{Certificate, CertificateRequest, DiskLost};
+        use ConsensusMessage::{Certificate, CertificateRequest, DiskLost, LinkRate};
         !self.recovery.is_suspended()
-            || matches!(message, Certificate(_) | CertificateRequest { .. } | DiskLost)
+            || matches!(
+                message,
+                Certificate(_) | CertificateRequest { .. } | DiskLost | LinkRate { .. }
+            )
     }
 
     pub(super) fn handle_recovery_reply(&mut self, sender: ServerIndex, reply: RecoveryReply) {

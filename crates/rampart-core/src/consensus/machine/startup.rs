@@ -38,6 +38,7 @@ impl Consensus {
             batches: Availability::new(&config, &context.federation, || random.next_u64()),
             batch_pauses: Default::default(),
             mempool: Mempool::new(&config, &context.federation),
+            link_rates: LinkRates::new(&config, &context.federation),
             forwarder: Forwarder::new(committee, || random.next_u64()),
             relay: Relay::new(committee),
             proposer: Proposer::new(committee),

@@ -201,6 +201,15 @@ impl BatchController {
         self.get_balance(view, view.now, 1.0).min(self.get_window_bytes(view))
     }
 
+    /// Sets the link rate from which the author rate follows.
+    pub fn set_link_rate(&mut self, view: &View, bytes_per_second: u64) {
+        let rate = AuthorRate::for_author(&view.context.federation, Some(bytes_per_second));
+        if rate != self.author_rate {
+            self.author_rate = rate;
+            self.author_bucket.set_bytes_per_second(rate.bytes_per_second, view.now);
+        }
+    }
+
     /// Updates the rate and the windows.
     pub fn adjust_limits(&mut self, view: &View) {
         let uplink_rate =

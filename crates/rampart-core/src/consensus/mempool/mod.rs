@@ -3,6 +3,7 @@
 mod admission;
 mod batch_controller;
 mod event_queue;
+mod link_rates;
 mod own_batches;
 mod recent_bytes;
 mod round_clock;
@@ -11,6 +12,7 @@ mod window;
 
 pub use admission::MAX_QUEUED_BYTES;
 pub use event_queue::QueuedEvent;
+pub use link_rates::LinkRates;
 pub use recent_bytes::RecentBytes;
 
 use crate::consensus::common::{ConsensusConfig, Effects, ForwardHeader, View};
@@ -257,6 +259,11 @@ impl Mempool {
             Some(events) => self.relayed.push_back(events),
             None => self.relayed_bytes -= size,
         }
+    }
+
+    /// Sets the link rate from which the author rate follows.
+    pub fn set_link_rate(&mut self, view: &View, bytes_per_second: u64) {
+        self.controller.set_link_rate(view, bytes_per_second);
     }
 
     /// Updates the limits of batches and of admission. `unverified_bytes` wait for verification.

@@ -22,6 +22,23 @@ struct OwnBatch {
     own_events: Vec<Event>,
 }
 
+impl OwnBatch {
+    /// Takes the proposal of a new batch with the same bytes. Two entries would propose one header
+    /// twice in `gc_depth` rounds, and peers would never exempt it from the author rate (B6).
+    fn merge_proposal(&mut self, round: Round, own_events: Vec<Event>) {
+        self.round = Some(round);
+        if own_events.is_empty() {
+            return;
+        }
+        // The copies have left the queue, so the next expiry queues them again.
+        self.is_copied = false;
+        self.expiry_count = self.expiry_count.min(FORWARDING_EXPIRY_COUNT - 1);
+        let new_events: BTreeSet<_> = own_events.iter().map(Event::as_bytes).collect();
+        self.own_events.retain(|event| !new_events.contains(event.as_bytes()));
+        self.own_events.extend(own_events);
+    }
+}
+
 /// The unordered own batches, in the order of their first proposals.
 #[derive(Default)]
 pub(super) struct OwnBatches {
@@ -41,6 +58,9 @@ impl OwnBatches {
             byte_count <= relayed_bytes
         };
         let own_events = batch.events.iter().skip_while(is_relayed).cloned().collect();
+        if let Some(own) = self.batches.iter_mut().find(|own| own.batch.header == batch.header) {
+            return own.merge_proposal(round, own_events);
+        }
         self.batches.push_back(OwnBatch {
             batch,
             round: Some(round),
