@@ -245,6 +245,11 @@ impl Simulation {
     }
 
     fn set_disk_full(&mut self, server: ServerIndex, is_full: bool) {
+        // A failed write that is still to be reported would stop the process after its restart was due.
+        let process = self.servers[server.as_usize()].process.as_ref();
+        if !is_full && process.is_some_and(|it| it.has_met_full_disk) {
+            self.crash_server(server, CrashKind::Kill);
+        }
         let state = &mut self.servers[server.as_usize()];
         state.is_disk_full = is_full;
         let capacity =
