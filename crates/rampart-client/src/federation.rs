@@ -22,8 +22,7 @@ pub struct RetryConfig {
     /// The time after which a submission returns, whatever its outcome.
     pub submit_timeout: Duration,
     /// The time that one server gets to save an event before `f` more are tried too, at most
-    /// a third of `submit_timeout`. From 8 KiB on, the first server gets twice as long,
-    /// up to half of `submit_timeout`.
+    /// a third of `submit_timeout`. From 8 KiB on, the first server gets twice as long.
     pub attempt_timeout: Duration,
     /// The delay after all servers were tried, unless `Retry-After` asks for a longer one.
     pub retry_delay: Duration,

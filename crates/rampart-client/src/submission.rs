@@ -186,10 +186,7 @@ impl<'a> Submission<'a> {
 
     async fn retry_until(&mut self, deadline: Instant) {
         let mut attempts = FuturesUnordered::new();
-        let first_delay = match self.is_large {
-            true => (2 * self.hedge_delay).min(self.client.retry_config.submit_timeout / 2),
-            false => self.hedge_delay,
-        };
+        let first_delay = if self.is_large { 2 * self.hedge_delay } else { self.hedge_delay };
         let mut hedge_time = Instant::now() + first_delay;
         if self.client.is_stalled.load(Ordering::Relaxed) {
             self.raise_concurrency();

@@ -320,12 +320,6 @@ async fn a_large_event_has_the_uplink_to_itself_for_two_delays() {
 }
 
 #[tokio::test]
-async fn a_large_event_leaves_half_of_the_timeout_to_further_servers() {
-    let delay = RetryConfig::default().submit_timeout / 3;
-    assert!(time_large_requests(delay).await[1] < 2 * delay);
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue client3-04")]
 async fn the_retry_of_a_large_request_has_the_uplink_to_itself() {
     let delay = Duration::from_secs(3);
