@@ -23,6 +23,7 @@ mod transport;
 pub use error::{ClientError, ErrorCause, RefusedReply, escape_text};
 pub use federation::{FederationClient, RetryConfig};
 pub use feed::Feed;
+pub use request_size::LARGE_REQUEST_BYTES;
 pub use server::{EventStatus, ServerClient};
 pub use stream::{BulkReply, MessageStream, StreamMessage};
 pub use submission::{Refusal, SavedEvent, SubmitOutcome};

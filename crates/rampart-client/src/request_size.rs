@@ -8,7 +8,7 @@ use tokio::time::Instant;
 const MIN_REQUEST_BYTES: usize = 1 << 10;
 const SHRINK_FACTOR: usize = 8;
 /// The size from which the client's uplink is a plausible cause of a late reply.
-pub(crate) const LARGE_REQUEST_BYTES: usize = SHRINK_FACTOR * MIN_REQUEST_BYTES;
+pub const LARGE_REQUEST_BYTES: usize = SHRINK_FACTOR * MIN_REQUEST_BYTES;
 
 /// The size limit of a request, which all submissions of a client share. One event always fits.
 pub(crate) struct RequestSize(AtomicUsize);

@@ -8,14 +8,16 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, FederationClient, Refusal, RetryConfig, SubmitOutcome};
+use rampart_client::{
+    ClientError, FederationClient, LARGE_REQUEST_BYTES, Refusal, RetryConfig, SubmitOutcome,
+};
 use rampart_types::{
     Event, EventError, EventKind,
     api::{ErrorCode, FieldError, JsonEvent},
 };
 use serde_json::json;
 use std::{ffi::OsString, fmt::Display, path::PathBuf, process::ExitCode, time::Duration};
-use tokio::time::{Instant, error::Elapsed, timeout_at};
+use tokio::time::{Instant, error::Elapsed, timeout, timeout_at};
 
 const REFUSED_EXIT_CODE: u8 = 3;
 const UNKNOWN_EXIT_CODE: u8 = 4;
@@ -118,7 +120,15 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
     let preparation = async {
         let client = arguments.connection.connect(create_retry_config()).await?;
         let event = match (signed_event, account, arguments.kind) {
-            (Some(event), ..) => event.to_event(&client.get_federation().id)?,
+            (Some(event), ..) => {
+                let event = event.to_event(&client.get_federation().id)?;
+                // A large event goes late to further servers. As in signing, the poll replaces a frozen one.
+                if event.as_bytes().len() >= LARGE_REQUEST_BYTES {
+                    let poll_timeout = (deadline - Instant::now()) / 2;
+                    let _ = timeout(poll_timeout, client.fetch_certified_position()).await;
+                }
+                event
+            }
             (None, Some(account), Some(kind)) => {
                 let body = arguments.body.unwrap_or_default().into_encoded_bytes();
                 client.sign_event(&account, kind, &body).await?

@@ -330,6 +330,21 @@ async fn the_retry_of_a_large_request_has_the_uplink_to_itself() {
     );
 }
 
+#[test]
+fn submit_sends_a_large_signed_event_to_a_responsive_server_first() {
+    let cluster = TestCluster::start(4, 1);
+    let event = json!(JsonEvent::from(&cluster.sign_event(0, 1000, &[0; 16_000])));
+    fs::write(cluster.get_directory().join("event.json"), event.to_string()).unwrap();
+    let (sender, requests) = std::sync::mpsc::channel();
+    let url = start_mock_server(move |request| sender.send(request.to_owned()).ok().and(None));
+    let arguments = format!(
+        "submit --server {url} --server {} --genesis genesis.json --event event.json --json",
+        cluster.get_url(0)
+    );
+    run_rampart(cluster.get_directory(), &arguments).expect_json(0);
+    assert!(requests.recv().unwrap().starts_with("GET /v1/checkpoint"));
+}
+
 /// Starts a proxy to `url`. All proxies with one `link` share `bytes_per_second`, and count their
 /// bytes in it.
 fn start_slow_proxy(url: &str, link: &Arc<Mutex<usize>>, bytes_per_second: u32) -> String {
