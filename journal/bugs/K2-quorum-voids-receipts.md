@@ -27,3 +27,5 @@ Only evidence from outside the three machines separates the runs: server 0's exp
 **Changed tests.** Two tests of `lost_disks::` resume from one intact server beside an absent one. They now expect the refusal, and pass its option.
 
 **Cost.** `sign` and `finish` read the exports that are present. Such a resume needs the option on each server. A moved home counts as lost until its server has signed again.
+
+**Rerun after the fixes of ops3-01.** `plan` refuses the case. After an override there, `sign` refuses on all four servers.

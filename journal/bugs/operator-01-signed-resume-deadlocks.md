@@ -20,3 +20,5 @@ which K2's fix refuses. Case 01b no longer requires a refusal of a short log, be
 As before, the four running servers must download that block from the only one that has it, and become `current` without a restart.
 
 **Cost.** `epoch.json` has version 2, and the resume's files too. Both versions are read. The previous release refuses version 2, as it must: it would sign.
+
+**Rerun after the fixes of ops3-01.** Both copies of the cases hold, with every receipt.

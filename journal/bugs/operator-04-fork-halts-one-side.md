@@ -20,3 +20,5 @@ need a guard at each signature, whereas a stopped machine needs none.
 the halt on all four servers and after a restart. Cases 04, 04b and 04c hold.
 
 **Cost.** Peer protocol 6. One new file in `data/`, which earlier releases ignore. About 200 B more on each new link.
+
+**Rerun after the fixes of ops3-01.** Copies of the three cases hold. They delete the stamps after each restore, since detected copies do not fork.

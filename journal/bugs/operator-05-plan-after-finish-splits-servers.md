@@ -12,3 +12,5 @@ uncertified commits if `q` signers have intact disks, because no certificate of 
 **Tests.** `split_attempts::no_plan_starts_from_an_epoch_that_another_server_has_left`, `refusals::a_late_server_with_uncertified_entries_joins_a_quorum_of_intact_signers`. The case holds.
 
 **Cost.** None beyond operator/01.
+
+**Rerun after the fixes of ops3-01.** The case probes on copies of `data/`, so `plan` rightly refuses three detected copies beside an absent server. With their stamps deleted, the upgrade completes with every receipt.

@@ -11,3 +11,5 @@
 **Test.** `split_attempts::an_absent_server_with_a_corrupt_entry_before_its_snapshot_joins`. The case holds.
 
 **Cost.** None.
+
+**Rerun after the fixes of ops3-01.** The server joins. The unchanged case then fails its audit: a start no longer reads the replay window's bodies ([ledger/04](ledger-04-restart-reads-all-bodies.md)), so nothing meets the corrupt entry. In a copy that requests it, the first read gets 503, the second 200, and the audit passes.

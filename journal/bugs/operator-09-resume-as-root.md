@@ -9,3 +9,5 @@
 **Test.** `only_the_owner_of_the_data_directory_may_run_a_step`. The case stops at the refusal. A copy that then runs the steps as the service's user holds.
 
 **Cost.** A script that runs the steps as root on another user's home must change.
+
+**Rerun after the fixes of ops3-01.** In a copy of the case, every step refuses root, and then succeeds as the service's user.

@@ -7,3 +7,4 @@
 - **Rejected on paper:** a limit on the lead of `data/`, which a read-only home exceeds.
 - **Test:** `data_from_before_the_deletion_of_both_stamps_is_a_copy`, which failed before.
 - **Cost:** none.
+- **The first case, rerun:** no second receipt.

@@ -13,3 +13,5 @@
 **Test.** `epochs::a_restart_uses_no_proof_or_progress_of_a_voided_day`, which failed before. Copies of both cases hold. They pass `--discard-after`, and put the archived proof back.
 
 **Cost.** A restarted server signs no day end while the previous `day_end` entry is corrupt.
+
+**Rerun after the fixes of ops3-01.** Both copies hold. Their set-up also deletes the home's stamp when it empties `data/`.

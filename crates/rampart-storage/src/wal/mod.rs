@@ -40,6 +40,7 @@ pub struct Wal {
     /// The leading records of the next group.
     appended_records: Vec<WalRecord>,
     failure: Option<StoreError>,
+    has_lost_batches: bool,
 }
 
 struct Segment {
@@ -110,6 +111,11 @@ impl Wal {
         let records = vec![WalRecord::Epoch(epoch), signing_state];
         self.write(&WalWrite { records: records.clone(), prune_round: Some(Round(u64::MAX)) })?;
         Ok(WalContents { records, is_incomplete: false })
+    }
+
+    /// Returns whether the payload store lacked batches of the retained records at the start.
+    pub fn has_lost_batches(&self) -> bool {
+        self.has_lost_batches
     }
 
     fn write_and_prune(&mut self, write: &WalWrite) -> io::Result<()> {

@@ -46,7 +46,7 @@ impl Wal {
         let conflicting_sequence = remove_duplicates(&mut intact_groups);
         let last = intact_groups.last().map_or(GroupHeader::default(), |group| group.header);
         intact_groups.retain(|group| group.header.sequence >= last.first_retained_sequence);
-        restore_shared_batches(&mut intact_groups, &payloads)?;
+        let has_lost_batches = !restore_shared_batches(&mut intact_groups, &payloads)?;
         // A marker has no payload that a later write could complete, so it stays.
         damaged_groups.retain(|group| {
             group.header.sequence > last.sequence && group.header.payload_length > 0
@@ -77,6 +77,7 @@ impl Wal {
             buffer: Vec::new(),
             appended_records: Vec::new(),
             failure: None,
+            has_lost_batches,
         };
         match intact_groups.last() {
             Some(group) if is_incomplete == last.is_incomplete => {
@@ -244,13 +245,15 @@ fn remove_duplicates(groups: &mut Vec<StoredGroup>) -> Option<u64> {
     conflicting_sequence
 }
 
-fn restore_shared_batches(groups: &mut [StoredGroup], payloads: &PayloadStore) -> io::Result<()> {
+/// Returns whether `payloads` has all batches of `groups`.
+fn restore_shared_batches(groups: &mut [StoredGroup], payloads: &PayloadStore) -> io::Result<bool> {
+    let mut is_intact = true;
     for group in groups {
         if let (Some(shared_batches), Some(records)) = (&group.shared_batches, &mut group.records) {
-            shared_batches.restore(payloads, records)?;
+            is_intact &= shared_batches.restore(payloads, records)?;
         }
     }
-    Ok(())
+    Ok(is_intact)
 }
 
 /// Returns the records of `groups`, with only the first of the `Epoch` records that end a group.

@@ -44,14 +44,18 @@ impl SharedBatches {
     }
 
     /// Fills the empty batches of `records`, or removes them if they are missing or corrupt. A batch
-    /// is not signing state, and peers supply it again.
-    pub fn restore(&self, payloads: &PayloadStore, records: &mut Vec<WalRecord>) -> io::Result<()> {
+    /// is not signing state, and peers supply it again. Returns whether the batches are intact.
+    pub fn restore(
+        &self,
+        payloads: &PayloadStore,
+        records: &mut Vec<WalRecord>,
+    ) -> io::Result<bool> {
         let byte_count: u64 = self.lengths.iter().copied().map(u64::from).sum();
         let bytes = payloads.read_range(self.offset..self.offset + byte_count)?;
         let Some(bytes) = bytes.filter(|bytes| compute_checksum(bytes, 0) == self.checksum) else {
             tracing::warn!(offset = self.offset, "stored batches are missing or corrupt");
             records.retain(|record| !matches!(record, WalRecord::Batch { .. }));
-            return Ok(());
+            return Ok(false);
         };
         let mut bytes = Bytes::from(bytes);
         let batches = records.iter_mut().filter_map(|record| match record {
@@ -61,6 +65,6 @@ impl SharedBatches {
         for (payload, length) in batches.zip(&self.lengths) {
             *payload = Payload(bytes.split_to(*length as usize));
         }
-        Ok(())
+        Ok(true)
     }
 }

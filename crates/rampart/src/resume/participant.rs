@@ -131,6 +131,7 @@ impl Participant {
         is_recovering
             || gc_round < signing_floor
             || self.stamp.is_copy
+            || self.wal.has_lost_batches()
             || own.detached_round.is_some()
     }
 

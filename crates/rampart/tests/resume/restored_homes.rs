@@ -2,8 +2,9 @@
 
 use crate::copy_directory;
 use crate::local_federation::*;
+use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_server::{Home, STAMP_FILE_NAME};
-use rampart_types::{Epoch, Position};
+use rampart_types::{Epoch, Position, Round};
 use std::fs;
 
 fn is_recovering(home: &Home) -> bool {
@@ -184,4 +185,24 @@ fn a_follower_confirms_no_lost_disk_and_keeps_its_own_mark() {
     federation.follow_epoch(0, Epoch(1)).unwrap();
     assert!(!federation.try_save_events(&ALL_SERVERS, 1));
     assert!(federation.homes[..2].iter().all(is_recovering));
+}
+
+#[test]
+fn a_server_whose_payload_store_has_lost_batches_counts_as_lost_in_a_resume() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.wipe(3);
+    federation.download_log(&[1, 2, 3]);
+    let home = &federation.homes[2];
+    let (secrets, mut config) = (home.read_secrets().unwrap(), home.read_config().unwrap());
+    config.write_payload_once = Some(true);
+    let storage = home.open_storage(&home.read_federation().unwrap(), &secrets, &config);
+    let record = WalRecord::Batch { round: Round(1), payload: Payload(vec![1; 1 << 17].into()) };
+    storage.unwrap().wal.write(&WalWrite { records: vec![record], prune_round: None }).unwrap();
+    federation.create_plan(0, &[1, 2, 3]);
+
+    let path = home.get_data_directory().join(format!("payload-{:020}", 0));
+    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    federation.run_steps(EXPORT, 1, &[1, 2, 3]);
+    federation.expect_refusal(PLAN, 1, 1, "servers {2, 3} have lost their disks");
 }
