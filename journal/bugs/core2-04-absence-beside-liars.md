@@ -11,7 +11,7 @@ A rerun with a kill of 1.5 s had a p99 of 16.5 s under `fork-bomb`, and of 6.3 s
 
 **Fix.**
 
-1. A quorum waits for a disconnected peer as it does for a frozen one.
+1. A quorum waits up to 2 s for a disconnected peer. At first it waited as long as for a frozen one, which caused [fixtest4-01](fixtest4-01-crash-beside-excluded.md).
 2. The new `ChainRequest` asks for the ancestors of a twin, over as many rounds as the chain has had so far, and for at most 48 vertices.
 3. A source gets up to three such requests for batches, if the author rate covers them in a round.
 
@@ -21,7 +21,7 @@ A rerun with a kill of 1.5 s had a p99 of 16.5 s under `fork-bomb`, and of 6.3 s
 | `fork-bomb` or `equivocate-per-server`, absent for 6 s | 12 to 13 s | Mostly 3 to 5 s, and up to 7.6 s |
 | `slow-vertices,wide-vertices`, absent for 3.5 s, with delays of 100 ms | 5.3 to 5.9 s | 3.3 to 3.6 s |
 
-**Tests.** `returns_beside_liars` has one for each cause, and an expected failure for what remains. `parent_selection::an_equivocator_completes_a_quorum_only_after_16_…` expected no wait for a disconnected peer, and now expects it.
+**Tests.** `returns_beside_liars` has one for each cause, and an expected failure for what remains. `parent_selection::an_equivocator_completes_a_quorum_only_after_16_…` expected no wait for a disconnected peer, and now expects 2 s.
 
 **Failed attempts.** Requesting the supplier's first versions of the lower rounds needs no new message, but misses whenever that supplier holds the chain as twins.
 Three requests for batches of any size were not kept, because large ones would queue on a saturated link.
@@ -30,4 +30,4 @@ Not waiting for blocked peers added edges to twins in every round, and stopped c
 **What remains.** After an absence that outlasts the wait, commits can take up to 7.6 s from the return. In one traced run the chains blocked three servers at the limit on exposure. They needed the next edges of their peers, which waited 4 s for them.
 A `ChainRequest` covers `48 / e` rounds with `e` excluded authors, so it gains nothing above 48 of them.
 
-**Cost.** A new peer message. If excluded and stopped servers together exceed `f`, commits pause once for 80 pacing intervals, at least 4 s, as they did beside a frozen server.
+**Cost.** A new peer message. If excluded and stopped servers together exceed `f`, each stop pauses commits for up to 2 s.

@@ -50,6 +50,15 @@ fn no_round_waits_for_a_server_that_downloads_the_log() -> TestResult {
 }
 
 #[test]
+fn a_crash_pauses_commits_for_about_2_seconds_with_long_rounds() -> TestResult {
+    let mut simulation = start_with_exclusion(4, 200)?;
+    simulation.crash_server(ServerIndex(0), CrashKind::Kill);
+    let pause = measure_longest_pause(&mut simulation, 1, 20)?;
+    assert!(pause < Duration::from_secs(3), "{pause:?}");
+    Ok(())
+}
+
+#[test]
 fn rounds_wait_only_once_for_a_frozen_server() -> TestResult {
     let mut simulation = start_with_exclusion(4, 50)?;
     simulation.pause_server(ServerIndex(0));

@@ -13,6 +13,8 @@ use std::time::Duration;
 /// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
 /// out of their quorums. Those may be honest, and faulty authors then control the wait.
 const MAX_WAITING_SHARE: f64 = 0.125;
+/// The limit on the wait for a peer without a link. It covers a restart, and delays commits after a crash.
+const MAX_RECONNECTION_WAIT: Duration = Duration::from_secs(2);
 
 /// The wait of the next proposal, and the budget that all waits share.
 pub struct QuorumWait {
@@ -66,20 +68,23 @@ impl QuorumWait {
         let lowest_round = self.timed_out_round.max(round - PENDING_WINDOW_ROUNDS);
         let is_proposing =
             |peer: &ServerIndex| view.authors.get_latest_round(*peer) >= lowest_round;
-        // A peer without a link counts, because a restart is shorter than the fetch of the twins.
         let peers = view.get_other_servers() - view.peers.get_banned() - paused_peers;
-        let peers = peers.iter().filter(is_proposing).collect();
+        let peers: ServerSet = peers.iter().filter(is_proposing).collect();
+        let connected_peers = peers & view.peers.get_reachable();
         let timeout = view.timing.get_paced_stall_timeout();
         // The honest vertices end the first two waits, so those need no budget.
         let deadline = if next_count >= view.get_committee().get_weak_quorum() {
             return None;
         } else if can_replace_authors(view, round, excluded, peers) {
-            let deadline = blocked_since + timeout * LONG_STALL_TIMEOUT_COUNT;
+            let deadline = match can_replace_authors(view, round, excluded, connected_peers) {
+                true => blocked_since + timeout * LONG_STALL_TIMEOUT_COUNT,
+                false => blocked_since + MAX_RECONNECTION_WAIT,
+            };
             if view.now >= deadline {
                 self.timed_out_round = round;
             }
             deadline
-        } else if can_replace_authors(view, round, excluded | carriers, peers) {
+        } else if can_replace_authors(view, round, excluded | carriers, connected_peers) {
             blocked_since + timeout
         } else if expected.is_empty() {
             return None;

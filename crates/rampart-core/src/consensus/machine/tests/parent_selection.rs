@@ -410,8 +410,11 @@ fn a_sole_source_waits_for_more_vertices_if_its_quorum_needs_the_requested_autho
 }
 
 #[test]
-fn an_equivocator_completes_a_quorum_only_after_16_stall_timeouts_while_peers_lag() {
-    for event in [LinkEvent::Connected, LinkEvent::Disconnected] {
+fn an_equivocator_completes_a_quorum_only_after_16_stall_timeouts_or_2_seconds_without_a_link() {
+    let interval_count = Duration::from_secs(2).div_duration_f64(ROUND_DURATION).ceil() as usize;
+    for (event, expected_index) in
+        [(LinkEvent::Connected, 80), (LinkEvent::Disconnected, interval_count)]
+    {
         let mut proposer = TestProposer::new();
         let mut vertices = proposer.fixture.sign_round(&[]);
         send_proof(&mut proposer, &vertices[5]);
@@ -419,7 +422,7 @@ fn an_equivocator_completes_a_quorum_only_after_16_stall_timeouts_while_peers_la
             proposer.server.handle_input(proposer.now, ConsensusInput::Link { peer, event });
         }
         let proposals = [(); 81].map(|()| proposer.propose_after(&vertices));
-        assert_eq!(proposals.iter().position(Option::is_some), Some(80), "{event:?}");
+        assert_eq!(proposals.iter().position(Option::is_some), Some(expected_index), "{event:?}");
     }
 }
 
