@@ -4,12 +4,9 @@
 
 **Cause.** The expansion of a damaged frame gave up at the first malformed event. The payload store has no table of offsets, as an ordinary frame has.
 
-**Fix.** The expansion keeps the well-formed events before the damage. It finds those behind it as the longest chain of well-formed events that ends with the run, and numbers them from the frame's end.
+**Fix.** The expansion keeps every well-formed event, also between two malformed ones and in a short file. The search of fixtest1-03 bounds their positions.
 
-**Still open.** A server cannot number the events between two malformed ones of a frame, and supplies nothing of a frame whose bytes are partly missing from a short file. Those come from other servers.
-`entry_between_two_malformed_events_of_a_frame_is_salvaged` is expected to fail.
-
-**Test.** `zeroed_event_header_hides_no_other_entry_of_its_frame_from_a_repair`.
+**Tests.** `zeroed_event_header_hides_no_other_entry_of_its_frame_from_a_repair` and `entries_between_malformed_events_and_in_a_short_payload_file_are_salvaged`.
 
 **Rerun.** The lookup succeeds 3.3 s after a restart, and after 0.6 s without one (one run each).
 

@@ -9,7 +9,7 @@ Commits stopped on all 4 servers, and about 100 receipts were not served.
 
 **The same kind.** If no intact state header followed in the file, the scan saw no further entry and the file was deleted. It now stays until the log has passed the entries that the repair can find in it.
 
-**Limit.** The first append still deletes the rest of its own segment if that has no intact state header at all. An event body that imitates a header behind the last intact state can keep one detached file on disk.
+**Limit.** An event body that imitates a header behind the last intact state can keep one detached file on disk.
 
 **Test.** `entries_behind_a_damaged_header_of_a_detached_file_are_salvaged` fails without either change.
 

@@ -229,16 +229,23 @@ impl PayloadStore {
         if range.end > self.get_length() {
             return Ok(None);
         }
-        let (mut bytes, length) = (Vec::new(), (range.end - range.start) as usize);
+        let bytes = self.read_prefix(range.clone())?;
+        Ok((bytes.len() as u64 == range.end - range.start).then_some(bytes))
+    }
+
+    /// Returns the bytes of `range` up to the first missing one.
+    pub fn read_prefix(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let length = range.end.min(self.get_length()).saturating_sub(range.start) as usize;
+        let mut bytes = Vec::new();
         while bytes.len() < length {
             match self.segments.read_at(range.start + bytes.len() as u64, length - bytes.len()) {
-                Ok(part) if part.is_empty() => return Ok(None),
+                Ok(part) if part.is_empty() => break,
                 Ok(part) => bytes.extend_from_slice(&part),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => break,
                 Err(error) => return Err(error),
             }
         }
-        Ok(Some(bytes))
+        Ok(bytes)
     }
 }
 

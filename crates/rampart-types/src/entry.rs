@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
 /// The tag of a `day_end` entry. An event's tag is the discriminant of its verdict.
-const DAY_END_TAG: u8 = 0xff;
+pub const DAY_END_TAG: u8 = 0xff;
 /// RFC 6962's domain tag of leaves.
 const LEAF_PREFIX: &[u8] = &[0];
 /// The size of a leaf's position, day, tag and ID.

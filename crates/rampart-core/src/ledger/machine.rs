@@ -74,7 +74,7 @@ impl Ledger {
             progress_recorder,
             record_writer: RecordWriter::default(),
             sources: Sources::new(federation.committee, &config, source_seed),
-            repair: Repair::new(federation.id, &config, source_seed),
+            repair: Repair::new(context.clone(), &config, source_seed),
             fork_detector: ForkDetector::new(context.clone()),
             serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
@@ -188,6 +188,9 @@ impl Ledger {
             }
             LedgerMessage::ForkProof(proof) => self.fork_detector.check_fork_proof(*proof)?,
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
+                if let DataRequest::UnverifiedEntries(range) = request {
+                    self.repair.handle_refusal(sender, range);
+                }
                 sources.handle_refusal(request, sender, effects.now)
             }
         }

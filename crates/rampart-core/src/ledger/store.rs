@@ -29,7 +29,8 @@ pub struct CertifiedBlock {
 #[derive(Debug)]
 pub struct SalvagedEntries {
     pub bytes: Bytes,
-    /// If `false`, the entries are well-formed, but their frame fails its checksum.
+    /// If `false`, the entries are well-formed, but their frame fails its checksum. If the damage
+    /// hides their positions, they can start before the requested range and end after it.
     pub is_intact: bool,
 }
 
@@ -142,7 +143,7 @@ pub trait LedgerStore: Send {
     /// Returns the first intact state that an earlier process has stored behind a damaged block.
     fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError>;
 
-    /// Returns a non-empty prefix of `positions` from a corrupt frame, or from one behind a damaged
+    /// Returns entries from the start of `positions` on, from a corrupt frame, or from one behind a damaged
     /// block. It is only for a repair, which verifies it.
     fn salvage_entries(
         &self,

@@ -3,7 +3,9 @@
 //! The Merkle tree cannot grow past a damaged block, and a copy from a peer need not have the same
 //! length. The first append after the start therefore moves the rest of the log to detached files.
 
-use super::{Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner, salvage::iter_headers};
+use super::{
+    Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner, salvage::find_max_position,
+};
 use crate::{Disk, DiskFile};
 use rampart_core::ledger::CertifiedBlock;
 use rampart_types::{CertifiedState, Entry, Position};
@@ -25,6 +27,8 @@ struct DetachedFile {
     next_offset: u64,
     /// The file has nothing to offer until the log has this size.
     required_size: Position,
+    /// The log's size when it was first seen beyond `start_offset`.
+    max_preceding_size: Option<Position>,
 }
 
 impl DetachedFiles {
@@ -33,8 +37,9 @@ impl DetachedFiles {
         Self(files.keys().filter_map(|name| DetachedFile::parse_name(name)).collect())
     }
 
-    /// Durably shortens the log to `end_offset`. Only a tail that completes no block is deleted.
-    pub fn detach_tail(&mut self, log: &Log, end_offset: u64) -> io::Result<()> {
+    /// Durably shortens the log to `tip`. Only a tail without a state or an entry is deleted.
+    pub fn detach_tail(&mut self, log: &Log, tip: &LogTip) -> io::Result<()> {
+        let (end_offset, log_size) = (tip.end_offset, tip.get_log_size());
         let _retry_scope = log.disk.enter_retry_scope();
         while let Some(start) = log.segments.get_last_start().filter(|start| *start > end_offset) {
             log.segments.rename_last(&self.add_file(start))?;
@@ -44,7 +49,9 @@ impl DetachedFiles {
         }
         let scanner = log.create_tail_scanner(end_offset)?;
         let file_length = end_offset - scanner.start_offset;
-        if scanner.contains_header(end_offset, FrameHeader::is_state)? {
+        if scanner.contains_header(end_offset, FrameHeader::is_state)?
+            || find_max_position(&scanner, end_offset, log_size, true)? > log_size
+        {
             copy_tail(&*scanner.file, file_length, &*log.disk.create_file(TEMPORARY_FILE_NAME)?)?;
             log.disk.rename_file(TEMPORARY_FILE_NAME, &self.add_file(end_offset))?;
             log.disk.sync_directory()?;
@@ -126,7 +133,13 @@ impl DetachedFiles {
 
 impl DetachedFile {
     fn new(start_offset: u64, number: u64) -> Self {
-        Self { start_offset, number, next_offset: start_offset, required_size: Position(0) }
+        Self {
+            start_offset,
+            number,
+            next_offset: start_offset,
+            required_size: Position(0),
+            max_preceding_size: None,
+        }
     }
 
     fn parse_name(name: &str) -> Option<Self> {
@@ -183,9 +196,12 @@ impl DetachedFile {
         }
         if self.required_size <= log_size {
             // Entries can follow a damaged header without any state behind them.
-            for header in iter_headers(&scanner, self.next_offset, log_size) {
-                self.required_size = self.required_size.max(header?.last_position);
+            if tip.end_offset > self.start_offset {
+                self.max_preceding_size.get_or_insert(log_size);
             }
+            let preceding_size = self.max_preceding_size.unwrap_or(log_size);
+            self.required_size =
+                find_max_position(&scanner, self.next_offset, preceding_size, false)?;
         }
         Ok(None)
     }

@@ -30,7 +30,7 @@ impl LogStore {
         let log = self.log.clone();
         log.guard_write(|| {
             if std::mem::take(&mut self.has_unused_tail) {
-                self.detached_files.detach_tail(&log, self.tip.end_offset)?;
+                self.detached_files.detach_tail(&log, &self.tip)?;
             }
             if let Some(file) = &log.synced_end_file {
                 file.lock().lower_record(SyncedEnd::from_tip(&self.tip))?;

@@ -6,7 +6,7 @@ use crate::DiskFile;
 use std::{io, sync::Arc};
 
 /// The size of one read in the search for a frame behind a damaged header.
-const SCAN_BYTES: usize = 1 << 20;
+const SCAN_BYTES: usize = 128 << 10;
 
 pub(super) struct FrameScanner {
     pub file: Arc<dyn DiskFile>,
@@ -25,14 +25,22 @@ impl FrameScanner {
         if let Some(header) = decode_with_correction(self.read_at(offset, HEADER_BYTES)?, offset) {
             return Ok(Some(header));
         }
+        self.search_header(offset, |it| Ok(it.is_state() && self.is_authentic_state(it)?))
+    }
+
+    /// Returns the first header at any byte from `offset` on that satisfies `predicate`.
+    pub fn search_header(
+        &self,
+        offset: u64,
+        predicate: impl Fn(FrameHeader) -> io::Result<bool>,
+    ) -> io::Result<Option<FrameHeader>> {
         let end_offset = self.start_offset + self.file.get_length()?;
         for chunk_offset in (offset..end_offset).step_by(SCAN_BYTES) {
             let bytes = self.read_at(chunk_offset, SCAN_BYTES + HEADER_BYTES)?;
             let headers = (bytes.windows(HEADER_BYTES).zip(chunk_offset..))
-                .filter_map(|(bytes, offset)| FrameHeader::decode(bytes, offset))
-                .filter(FrameHeader::is_state);
+                .filter_map(|(bytes, offset)| FrameHeader::decode(bytes, offset));
             for header in headers {
-                if self.is_authentic_state(header)? {
+                if predicate(header)? {
                     return Ok(Some(header));
                 }
             }

@@ -7,6 +7,7 @@
 mod detached;
 mod detached_states;
 mod entries;
+mod entry_search;
 mod frame;
 mod frame_index;
 mod frame_scanner;

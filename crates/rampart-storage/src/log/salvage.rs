@@ -2,50 +2,107 @@
 //!
 //! Nothing here is trusted, not even a frame boundary. The reader verifies the result against a digest.
 
+use super::entry_search::{Candidate, FoundEntries, PositionBounds, get_entry_length};
 use super::frame::{Frame, FrameHeader, HEADER_BYTES, MAX_FRAME_BYTES, hash_leaves};
-use super::{Log, LogResult, LogStore, frame_scanner::FrameScanner};
+use super::frame_scanner::{FrameScanner, decode_with_correction};
+use super::{Log, LogResult, LogStore};
 use bytes::Bytes;
 use rampart_core::ledger::{FrameComparison, SalvagedEntries};
-use rampart_types::{Digest, Entry, FederationId, Position};
-use std::{io, ops::RangeInclusive};
+use rampart_types::{Digest, Position};
+use std::ops::{Range, RangeInclusive};
+use std::{io, sync::atomic::Ordering};
 
 /// The limit on the frames that one call passes. The ledger needs only the first ones behind its log.
 const MAX_SCANNED_FRAME_COUNT: usize = 1 << 16;
+/// The bytes at each end of a range without headers that are searched for entries.
+const MAX_SEARCHED_BYTES: usize = 1 << 20;
+
+/// A part of a log file.
+pub(super) enum Extent {
+    Frame(FrameHeader),
+    /// The log offsets from a damaged header to the next intact one, or to the end of the file.
+    Headerless(Range<u64>, PositionBounds),
+}
+
+/// What one extent holds of the requested positions.
+enum FrameCopy {
+    Intact(Bytes),
+    Damaged(Vec<Candidate>),
+}
 
 impl LogStore {
-    /// Returns a prefix of `positions` from the frame that holds the first one.
+    /// Returns entries from the frame that holds the first of `positions`.
     pub(super) fn salvage_frame(
         &self,
         positions: RangeInclusive<Position>,
     ) -> LogResult<Option<SalvagedEntries>> {
         let (log, position) = (&*self.log, *positions.start());
-        if position <= self.tip.get_log_size() {
+        let copy = if position <= self.tip.get_log_size() {
             let header = log.read_frame_header(log.find_frame(&self.tip, 0, position)?)?;
             let bytes = log.segments.read_at(header.offset, header.get_length())?;
-            return Ok(log.salvage_bytes(header, bytes, positions)?);
-        }
-        let (mut remaining_count, mut damaged_copy) = (MAX_SCANNED_FRAME_COUNT, None);
+            log.salvage_bytes(header, bytes, &positions)?
+        } else {
+            self.salvage_detached_frame(&positions)?
+        };
+        Ok(match copy {
+            FrameCopy::Intact(bytes) => {
+                (!bytes.is_empty()).then_some(SalvagedEntries { bytes, is_intact: true })
+            }
+            FrameCopy::Damaged(candidates) => (self.select_candidate(candidates))
+                .map(|bytes| SalvagedEntries { bytes, is_intact: false }),
+        })
+    }
+
+    fn salvage_detached_frame(
+        &self,
+        positions: &RangeInclusive<Position>,
+    ) -> io::Result<FrameCopy> {
+        let (mut remaining_count, mut candidates) = (MAX_SCANNED_FRAME_COUNT, Vec::new());
         for result in self.iter_detached_scanners() {
             let (scanner, offset) = result?;
-            let headers = iter_headers(&scanner, offset, self.tip.get_log_size());
-            for header in headers.take(remaining_count) {
+            for extent in self.iter_extents(&scanner, offset).take(remaining_count) {
                 remaining_count -= 1;
-                let header = header?;
-                if header.last_position < position {
-                    continue;
+                match extent? {
+                    Extent::Frame(header) if header.last_position < *positions.start() => {}
+                    Extent::Frame(header) => {
+                        let bytes = read_bytes(&scanner, header.offset, header.get_length())?;
+                        match self.log.salvage_bytes(header, bytes, positions)? {
+                            FrameCopy::Damaged(found) => candidates.extend(found),
+                            copy => return Ok(copy),
+                        }
+                        break;
+                    }
+                    Extent::Headerless(offsets, bounds) => {
+                        if bounds.last_position.is_none_or(|last| last >= *positions.start()) {
+                            let entries = search_entries(&scanner, offsets, bounds)?;
+                            candidates.extend(entries.list_candidates(positions));
+                        }
+                    }
                 }
-                let bytes = read_bytes(&scanner, header.offset, header.get_length())?;
-                match log.salvage_bytes(header, bytes, positions.clone())? {
-                    Some(entries) if entries.is_intact => return Ok(Some(entries)),
-                    entries => damaged_copy = damaged_copy.or(entries),
-                }
-                break;
             }
             if remaining_count == 0 {
                 break;
             }
         }
-        Ok(damaged_copy)
+        Ok(FrameCopy::Damaged(candidates))
+    }
+
+    /// Selects pseudorandomly, so that repeated requests get each candidate. An exact one has
+    /// twice the weight.
+    fn select_candidate(&self, candidates: Vec<Candidate>) -> Option<Bytes> {
+        let exact = candidates.iter().filter(|it| it.is_exact);
+        let weighted: Vec<_> = candidates.iter().chain(exact).collect();
+        let call_count = self.salvage_count.fetch_add(1, Ordering::Relaxed);
+        let random = Digest::compute_blake3(&call_count.to_le_bytes()).0[0];
+        Some(weighted[usize::from(random).checked_rem(weighted.len())?].bytes.clone())
+    }
+
+    fn iter_extents(
+        &self,
+        scanner: &FrameScanner,
+        offset: u64,
+    ) -> impl Iterator<Item = io::Result<Extent>> {
+        iter_extents(scanner, offset, self.tip.get_log_size(), offset == self.tip.end_offset)
     }
 
     /// Compares `leaf_hashes`, which follow the tip, with the headers behind the tip.
@@ -56,13 +113,11 @@ impl LogStore {
         let (log_size, mut comparisons) = (self.tip.get_log_size(), Vec::new());
         for result in self.iter_detached_scanners() {
             let (scanner, offset) = result?;
-            for header in iter_headers(&scanner, offset, log_size).take(MAX_SCANNED_FRAME_COUNT) {
-                let header = header?;
+            for extent in self.iter_extents(&scanner, offset).take(MAX_SCANNED_FRAME_COUNT) {
+                let Extent::Frame(header) = extent? else { continue };
                 let end_index = header.last_position.0.saturating_sub(log_size.0) as usize;
                 let Some(prefix) = leaf_hashes.get(..end_index) else { break };
-                // An inferred header has no digest.
                 if !header.is_state()
-                    && header.leaves_digest != [0; 16]
                     && let Some(start_index) = end_index.checked_sub(header.entry_count as usize)
                 {
                     let is_equal = hash_leaves(&prefix[start_index..]) == header.leaves_digest;
@@ -76,96 +131,140 @@ impl LogStore {
 }
 
 impl Log {
-    /// Returns a prefix of `positions` from the stored `bytes` of the frame of `header`.
+    /// Looks for the first of `positions` in the stored `bytes` of the frame of `header`.
     fn salvage_bytes(
         &self,
         header: FrameHeader,
-        bytes: Vec<u8>,
-        positions: RangeInclusive<Position>,
-    ) -> io::Result<Option<SalvagedEntries>> {
+        mut bytes: Vec<u8>,
+        positions: &RangeInclusive<Position>,
+    ) -> io::Result<FrameCopy> {
         let (first, frame_positions) = (*positions.start(), header.get_positions());
         if !frame_positions.contains(&first) {
-            return Ok(None);
+            return Ok(FrameCopy::Damaged(Vec::new()));
         }
-        let verify_frame = || Frame::verify(header, bytes.clone());
-        let (payload, is_intact) = match self.expand_frame(header, verify_frame())? {
-            Some(frame) => (frame.payload, true),
-            None => match verify_frame() {
-                Some(frame) => (self.expand_damaged_events(&frame)?, false),
-                None => (Bytes::copy_from_slice(bytes.get(HEADER_BYTES..).unwrap_or(&[])), false),
-            },
-        };
         let index = (first.0 - frame_positions.start().0) as usize;
         let count = (header.last_position.min(*positions.end()).0 + 1).saturating_sub(first.0);
-        let measure_from = |offset: usize, count: usize| {
-            measure_entries(&self.federation_id, payload.slice(offset.min(payload.len())..), count)
+        let slice_entries = |payload: &Bytes, offset: usize| {
+            let payload = payload.slice(offset.min(payload.len())..);
+            payload.slice(..measure_entries(&payload, count as usize))
         };
-        // Damage may be in the table of offsets, or in the length of an earlier entry.
-        let table_length = 2 * (header.entry_count as usize - index);
-        let listed_offset = (payload.len().checked_sub(table_length))
-            .map(|at| usize::from(u16::from_le_bytes([payload[at], payload[at + 1]])));
-        let (preceding_count, walked_offset) = measure_from(0, index);
-        let mut offsets =
-            (preceding_count == index).then_some(walked_offset).into_iter().chain(listed_offset);
-        Ok(offsets.find_map(|offset| {
-            let (_, length) = measure_from(offset, count as usize);
-            (length > 0).then(|| SalvagedEntries {
-                bytes: payload.slice(offset..offset + length),
-                is_intact,
-            })
-        }))
+        let search_payload = |payload: Bytes| {
+            let size = frame_positions.start().0 - 1;
+            let last_position = Some(header.last_position);
+            let bounds = PositionBounds { preceding_sizes: (size, size), last_position };
+            FoundEntries::new(payload, bounds).list_candidates(positions)
+        };
+        // A file can end inside the frame.
+        bytes.resize(header.get_length(), 0);
+        bytes[..HEADER_BYTES].copy_from_slice(&header.encode());
+        let verify_frame = || Frame::verify(header, bytes.clone());
+        if let Some(Frame { payload, .. }) = self.expand_frame(header, verify_frame())? {
+            return Ok(FrameCopy::Intact(slice_entries(
+                &payload,
+                measure_entries(&payload, index),
+            )));
+        }
+        if let Some(frame) = verify_frame() {
+            return Ok(FrameCopy::Damaged(search_payload(self.expand_damaged_events(&frame)?)));
+        }
+        let mut payload = Bytes::from(bytes).slice(HEADER_BYTES..);
+        let table =
+            payload.split_off(payload.len().saturating_sub(2 * header.entry_count as usize));
+        let offsets: Vec<_> =
+            table.as_chunks().0.iter().map(|it| u16::from_le_bytes(*it)).collect();
+        let mut candidates = search_payload(payload.clone());
+        if offsets.is_sorted_by(|left, right| left < right)
+            && let Some(offset) = offsets.get(index)
+        {
+            candidates.retain(|it| it.is_exact);
+            let bytes = slice_entries(&payload, usize::from(*offset));
+            candidates.extend((!bytes.is_empty()).then_some(Candidate { bytes, is_exact: true }));
+        }
+        Ok(FrameCopy::Damaged(candidates))
     }
 }
 
-/// Returns the number and the length of the well-formed entries at the start of `bytes`, up to `max_count`.
-fn measure_entries(id: &FederationId, mut bytes: Bytes, max_count: usize) -> (usize, usize) {
-    let (total_length, mut count, mut length) = (bytes.len(), 0, 0);
-    while count < max_count && Entry::decode_next(id, Position(1), &mut bytes).is_ok() {
-        (count, length) = (count + 1, total_length - bytes.len());
-    }
-    (count, length)
+/// Returns the length of the well-formed entries at the start of `bytes`, up to `max_count`.
+fn measure_entries(bytes: &[u8], max_count: usize) -> usize {
+    let ends = std::iter::successors(Some(0), |end| Some(end + get_entry_length(&bytes[*end..])?));
+    ends.take(max_count.saturating_add(1)).last().unwrap_or(0)
 }
 
-/// Iterates over the headers from `offset` on, before which the log presumably had `log_size`. A damaged
-/// header is inferred from its neighbours.
-pub(super) fn iter_headers(
-    scanner: &FrameScanner,
-    mut offset: u64,
-    mut log_size: Position,
-) -> impl Iterator<Item = io::Result<FrameHeader>> {
-    std::iter::from_fn(move || {
-        let header = read_or_infer_header(scanner, offset, log_size).transpose()?;
-        Some(header.inspect(|it| (offset, log_size) = (it.get_end_offset(), it.last_position)))
-    })
-}
-
-fn read_or_infer_header(
+/// Returns the highest position that an entry from `offset` on can have. See [`iter_extents`].
+pub(super) fn find_max_position(
     scanner: &FrameScanner,
     offset: u64,
     log_size: Position,
-) -> io::Result<Option<FrameHeader>> {
-    if let Some(header) = FrameHeader::decode(&read_bytes(scanner, offset, HEADER_BYTES)?, offset) {
-        return Ok(Some(header));
-    }
-    let bytes = read_bytes(scanner, offset, MAX_FRAME_BYTES)?;
-    // An event body can imitate a header with any values.
-    let is_plausible = |header: &FrameHeader| {
-        header.get_length() < MAX_FRAME_BYTES
-            && u64::from(header.entry_count) <= header.last_position.0
-            && header.last_position.0 < u64::MAX / 2
+    is_size_exact: bool,
+) -> io::Result<Position> {
+    iter_extents(scanner, offset, log_size, is_size_exact).try_fold(Position(0), |max, extent| {
+        let last_position = match extent? {
+            Extent::Frame(header) => Some(header.last_position),
+            Extent::Headerless(_, PositionBounds { last_position: Some(last), .. }) => Some(last),
+            Extent::Headerless(offsets, bounds) => {
+                search_entries(scanner, offsets, bounds)?.get_max_position()
+            }
+        };
+        Ok(max.max(last_position.unwrap_or_default()))
+    })
+}
+
+/// Iterates over the extents from `offset` on, before which the log had `log_size` if `is_size_exact`.
+/// Otherwise `log_size` serves as an upper bound in a file without any intact header.
+fn iter_extents(
+    scanner: &FrameScanner,
+    mut offset: u64,
+    log_size: Position,
+    is_size_exact: bool,
+) -> impl Iterator<Item = io::Result<Extent>> {
+    let mut preceding_size = is_size_exact.then_some(log_size);
+    let mut read_extent = move || {
+        let (start, end) = (offset, scanner.start_offset + scanner.file.get_length()?);
+        if start >= end {
+            return Ok(None);
+        }
+        let header = decode_with_correction(scanner.read_at(start, HEADER_BYTES)?, start);
+        if let Some(header) = header.filter(is_plausible) {
+            (offset, preceding_size) = (header.get_end_offset(), Some(header.last_position));
+            return Ok(Some(Extent::Frame(header)));
+        }
+        let next_header = scanner.search_header(start + 1, |header| {
+            Ok(is_plausible(&header) && header.get_length() < MAX_FRAME_BYTES)
+        })?;
+        offset = next_header.map_or(end, |header| header.offset);
+        let last_position = next_header.map(|header| *header.get_positions().start() - 1);
+        let preceding_sizes = match preceding_size {
+            Some(size) => (size.0, size.0),
+            None => (0, last_position.unwrap_or(log_size).0),
+        };
+        Ok(Some(Extent::Headerless(
+            start..offset,
+            PositionBounds { preceding_sizes, last_position },
+        )))
     };
-    let next_header = (bytes.windows(HEADER_BYTES).zip(offset..).skip(HEADER_BYTES))
-        .filter_map(|(bytes, offset)| FrameHeader::decode(bytes, offset))
-        .find(is_plausible);
-    let Some(next_header) = next_header else { return scanner.find_header(offset) };
-    let last_position = *next_header.get_positions().start() - 1;
-    Ok(Some(FrameHeader {
-        offset,
-        last_position,
-        entry_count: last_position.0.saturating_sub(log_size.0).min(u16::MAX.into()) as u32,
-        payload_length: (next_header.offset - offset) as u32 - HEADER_BYTES as u32,
-        ..FrameHeader::default()
-    }))
+    std::iter::from_fn(move || read_extent().transpose())
+}
+
+/// An event body can imitate a header with any values.
+fn is_plausible(header: &FrameHeader) -> bool {
+    (header.is_state() || header.get_length() < MAX_FRAME_BYTES)
+        && u64::from(header.entry_count) <= header.last_position.0
+        && header.last_position.0 < u64::MAX / 2
+}
+
+/// Searches the [`MAX_SEARCHED_BYTES`] at each end of `offsets`. Zeros stand for the rest, up to
+/// that length.
+fn search_entries(
+    scanner: &FrameScanner,
+    offsets: Range<u64>,
+    bounds: PositionBounds,
+) -> io::Result<FoundEntries> {
+    let length = (offsets.end - offsets.start) as usize;
+    let mut bytes = scanner.read_at(offsets.start, length.min(MAX_SEARCHED_BYTES))?;
+    let suffix_length = (length - bytes.len()).min(MAX_SEARCHED_BYTES);
+    bytes.resize((length - suffix_length).min(2 * MAX_SEARCHED_BYTES), 0);
+    bytes.extend(scanner.read_at(offsets.end - suffix_length as u64, suffix_length)?);
+    Ok(FoundEntries::new(bytes.into(), bounds))
 }
 
 fn read_bytes(scanner: &FrameScanner, offset: u64, length: usize) -> io::Result<Vec<u8>> {

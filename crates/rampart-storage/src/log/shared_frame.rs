@@ -5,6 +5,7 @@
 
 use super::{
     Log,
+    entry_search::{ENTRY_PREFIX_BYTES, find_records},
     frame::{Frame, FrameHeader, MAX_FRAME_BYTES, encode_entries},
 };
 use crate::checksum::{compute_checksum, read_sealed_file, write_sealed_file};
@@ -17,8 +18,6 @@ use std::io;
 /// Stands where an ordinary frame has the tag of its first entry, which never has this value.
 const SHARED_TAG: u8 = 0xfe;
 const TAG_OFFSET: usize = 4;
-/// The bytes of an encoded entry before its event: the day and the tag.
-const ENTRY_PREFIX_BYTES: usize = 5;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SharedFrame {
@@ -117,10 +116,7 @@ impl SharedFrame {
     }
 
     fn read_events(&self, payloads: &PayloadStore) -> io::Result<Option<Vec<u8>>> {
-        // A detached frame can be part of an event body.
-        if self.runs.iter().map(|run| u64::from(run.length)).sum::<u64>() > MAX_FRAME_BYTES as u64
-            || self.runs.iter().any(|run| run.offset > payloads.get_length())
-        {
+        if !self.has_plausible_ranges() {
             return Ok(None);
         }
         let mut events = Vec::new();
@@ -149,38 +145,30 @@ impl SharedFrame {
         Some(payload.into())
     }
 
-    /// Like [`Self::build_payload`] for damaged `events`. Their lengths lead to the entries before
-    /// the first malformed event, and the table of `entry_count` offsets to those after the last.
-    fn build_damaged_payload(&self, events: &[u8], entry_count: usize) -> Bytes {
-        let (mut payload, mut entry_offsets) = (Vec::new(), Vec::new());
-        for (run, bytes) in self.iter_runs(events) {
-            let (damaged_bytes, suffix) = bytes.split_at(find_well_formed_suffix(bytes));
-            if !damaged_bytes.is_empty() {
-                run.append_entries(damaged_bytes, &mut payload, &mut entry_offsets);
-                // No entry starts with these bytes, so a reader of the lengths stops here.
-                payload.extend([SHARED_TAG; ENTRY_PREFIX_BYTES]);
-                entry_offsets.clear();
+    /// Returns the entries of the well-formed events. Filler stands for damaged and missing bytes.
+    fn read_damaged_entries(&self, payloads: &PayloadStore) -> io::Result<Bytes> {
+        let mut payload = Vec::new();
+        for run in self.runs.iter().filter(|_| self.has_plausible_ranges()) {
+            let (bytes, mut end) = (payloads.read_prefix(run.offset..run.get_end_offset())?, 0);
+            for range in find_records(&bytes, |bytes| Event::get_encoded_length(bytes).ok()) {
+                // No entry starts with the filler.
+                payload.resize(payload.len() + range.start.saturating_sub(end), SHARED_TAG);
+                end = range.end;
+                run.append_entries(&bytes[range], &mut payload, &mut Vec::new());
+                if payload.len() > 4 * MAX_FRAME_BYTES {
+                    return Ok(payload.into());
+                }
             }
-            run.append_entries(suffix, &mut payload, &mut entry_offsets);
+            payload.resize(payload.len() + run.length as usize - end, SHARED_TAG);
         }
-        let unknown_count = entry_count.saturating_sub(entry_offsets.len());
-        payload.extend(u16::MAX.to_le_bytes().repeat(unknown_count.min(MAX_FRAME_BYTES)));
-        payload.extend_from_slice(entry_offsets.as_flattened());
-        payload.into()
+        Ok(payload.into())
     }
-}
 
-/// Returns the first offset from which well-formed events lead exactly to the end of `bytes`.
-fn find_well_formed_suffix(bytes: &[u8]) -> usize {
-    let (mut leads_to_end, mut first_offset) = (vec![true; bytes.len() + 1], bytes.len());
-    for offset in (0..bytes.len()).rev() {
-        leads_to_end[offset] = Event::get_encoded_length(&bytes[offset..])
-            .is_ok_and(|length| leads_to_end[offset + length]);
-        if leads_to_end[offset] {
-            first_offset = offset;
-        }
+    /// A detached frame can be part of an event body.
+    fn has_plausible_ranges(&self) -> bool {
+        self.runs.iter().map(|run| u64::from(run.length)).sum::<u64>() <= MAX_FRAME_BYTES as u64
+            && self.runs.iter().all(|run| run.offset < u64::MAX / 2)
     }
-    first_offset
 }
 
 impl Log {
@@ -248,15 +236,12 @@ impl Log {
         Ok(())
     }
 
-    /// Expands an intact shared `frame` whose events fail their checksum. The result is empty if
-    /// the payload store lacks some of their bytes.
+    /// Returns what is left of the entries of an intact shared `frame` whose events are damaged.
     pub(super) fn expand_damaged_events(&self, frame: &Frame) -> io::Result<Bytes> {
         let Ok(shared) = borsh::from_slice::<SharedFrame>(&frame.payload) else {
             return Ok(Bytes::new());
         };
-        let events = shared.read_events(&self.payloads)?;
-        let entry_count = frame.header.entry_count as usize;
-        Ok(events.map(|it| shared.build_damaged_payload(&it, entry_count)).unwrap_or_default())
+        shared.read_damaged_entries(&self.payloads)
     }
 
     /// Durably replaces the frame of `header` by `payload`, that of an ordinary frame.

@@ -25,7 +25,7 @@ use rampart_types::{
     Position, merkle::MerkleFrontier,
 };
 use std::ops::{Range, RangeInclusive};
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, sync::atomic::AtomicU64};
 
 /// The limit on snapshots that wait for maintenance. Beyond it, the writer flushes by itself.
 const MAX_PENDING_TIP_COUNT: usize = 3;
@@ -48,6 +48,8 @@ pub struct LogStore {
     /// Whether torn or damaged bytes follow `tip`. They stay in place until the first append.
     pub(super) has_unused_tail: bool,
     pub(super) detached_files: DetachedFiles,
+    /// The number of reads of damaged entries, which seeds the choice among their candidates.
+    pub(super) salvage_count: AtomicU64,
 }
 
 /// The tree's growth by a block whose root is verified.
@@ -91,6 +93,7 @@ impl LogStore {
             buffer: Vec::new(),
             has_unused_tail: false,
             detached_files,
+            salvage_count: AtomicU64::new(0),
         }
     }
 
@@ -177,7 +180,7 @@ impl LogStore {
     fn append_block(&mut self, block: &CertifiedBlock) -> LogResult<()> {
         let extension = self.tip.extend_tree(block)?;
         if std::mem::take(&mut self.has_unused_tail) {
-            self.detached_files.detach_tail(&self.log, self.tip.end_offset)?;
+            self.detached_files.detach_tail(&self.log, &self.tip)?;
         }
         let (mut file, mut file_offset) = self.log.segments.locate(self.tip.end_offset)?;
         if file_offset >= self.log.config.segment_bytes.max(1) {

@@ -4,7 +4,7 @@ use crate::network::{Network, Server};
 use rampart_core::Context;
 use rampart_core::ledger::{LedgerConfig, LedgerInput};
 use rampart_core::protocol::{Commit, LedgerRequest};
-use rampart_storage::{AccountFile, encode_account_file, initialize_data_directory};
+use rampart_storage::{AccountFile, StorageConfig, encode_account_file, initialize_data_directory};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::crypto::{AccountSigner, FederationVerifier, ServerSigner, deal_federation};
 use rampart_types::{
@@ -63,6 +63,7 @@ impl TestFederation {
                     download_window_bytes: 128 << 10,
                     ..LedgerConfig::default()
                 },
+                storage_config: StorageConfig::small(),
                 disk,
                 process: None,
                 chain_step_duration: CHAIN_DURATION / DAY_ITERATIONS as u32,

@@ -13,3 +13,4 @@ mod network;
 mod repair;
 mod replay_keys;
 mod serving;
+mod zeroed_sectors;

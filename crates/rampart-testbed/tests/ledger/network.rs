@@ -60,6 +60,7 @@ pub struct Process {
 pub struct Server {
     pub context: Context,
     pub config: LedgerConfig,
+    pub storage_config: StorageConfig,
     pub disk: MemoryDisk,
     pub process: Option<Process>,
     pub chain_step_duration: Duration,
@@ -113,7 +114,7 @@ impl Network {
         let server = &mut self.servers[index];
         let (context, disk) = (server.context.clone(), Arc::new(server.disk.clone()));
         let (federation, accounts) = (&context.federation, self.accounts.clone());
-        let storage = open_storage(disk, federation, accounts, &[1; 32], StorageConfig::small());
+        let storage = open_storage(disk, federation, accounts, &[1; 32], server.storage_config);
         let storage = storage.unwrap();
         let application = Box::new(AccountRules::new(federation.get_parameters()));
         let (config, store) = (server.config.clone(), Box::new(storage.log_store));

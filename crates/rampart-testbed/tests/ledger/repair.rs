@@ -216,7 +216,6 @@ fn block_whose_damaged_frames_have_no_headers_is_assembled() {
 }
 
 #[test]
-#[should_panic(expected = "known issue core3-01")]
 fn block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled() {
     let duration = time_block_repair(false, |disk, server, frame_index, votes| {
         if frame_index % 2 == 0 {
@@ -226,10 +225,7 @@ fn block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled() {
             corrupt_event(disk, &votes[1 + 3 * server]);
         }
     });
-    assert!(
-        duration < BLOCK_REPAIR_TIMEOUT,
-        "known issue core3-01: frames without a header must all be right in one attempt"
-    );
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
 }
 
 #[test]

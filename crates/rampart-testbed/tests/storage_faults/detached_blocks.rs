@@ -2,8 +2,8 @@
 
 use crate::{
     fixtures::{
-        create_disk, is_damage_reported, list_files, list_frames, open_disk, read_file,
-        recover_with_crashes,
+        FRAME_HEADER_BYTES, create_disk, is_damage_reported, list_files, list_frames, open_disk,
+        read_file, recover_with_crashes,
     },
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
@@ -124,6 +124,53 @@ fn entries_behind_a_damaged_header_of_a_detached_file_are_salvaged() {
             assert!(actual == expected, "block {block_index}, frames {frame_indexes:?}");
         }
     }
+}
+
+#[test]
+fn lost_header_of_a_state_and_of_the_next_frame_hides_no_entry() {
+    let model = LogModel::new(5);
+    let disk = create_disk_without_snapshot(&model);
+    let frames = list_frames(&disk);
+    let state = frames.iter().filter(|frame| frame.is_state).nth(1).unwrap();
+    let length = state.offsets.end - state.offsets.start + FRAME_HEADER_BYTES;
+    let file = disk.open_file(&state.name).unwrap();
+    file.write_at(state.offsets.start, &vec![0; length as usize]).unwrap();
+    let store = open_disk(&disk).unwrap().log_store;
+    for entry in &model.blocks[2].entries {
+        let mut expected = Vec::new();
+        entry.encode_into(&mut expected);
+        let actual = store.salvage_entries(entry.position..=entry.position).unwrap();
+        assert!(actual.is_some_and(|it| it.bytes == expected), "position {}", entry.position);
+    }
+}
+
+#[test]
+fn first_append_keeps_the_entries_of_a_tail_without_a_state_header() {
+    let model = LogModel::new(3);
+    let disk = create_written_disk(&model);
+    for frame in list_frames(&disk).iter().filter(|frame| frame.is_state).skip(1) {
+        let zeros = vec![0; (frame.offsets.end - frame.offsets.start) as usize];
+        disk.open_file(&frame.name).unwrap().write_at(frame.offsets.start, &zeros).unwrap();
+    }
+    let mut expected = Vec::new();
+    model.blocks[2].entries.iter().for_each(|entry| entry.encode_into(&mut expected));
+    let mut storage = open_disk(&disk).unwrap();
+    assert!(salvage_block(&model, &mut storage, 2) == expected);
+    assert_eq!(count_fetched_blocks(&model, &mut storage).unwrap(), 1);
+    assert_eq!(list_files(&disk, "detached"), []);
+}
+
+#[test]
+fn detached_file_without_any_header_is_deleted_once_the_log_has_passed_it() {
+    let disk = create_written_disk(&LogModel::new(3));
+    for frame in &list_frames(&disk)[1..] {
+        disk.open_file(&frame.name).unwrap().write_at(frame.offsets.start, &[0; 40]).unwrap();
+    }
+    let mut storage = open_disk(&disk).unwrap();
+    count_fetched_blocks(&LogModel::new(2), &mut storage).unwrap();
+    assert_eq!(list_files(&disk, "detached").len(), 1);
+    count_fetched_blocks(&LogModel::new(12), &mut storage).unwrap();
+    assert_eq!(list_files(&disk, "detached"), []);
 }
 
 #[test]

@@ -274,22 +274,27 @@ fn zeroed_event_header_hides_no_other_entry_of_its_frame_from_a_repair() {
 }
 
 #[test]
-#[should_panic(expected = "known issue core3-03")]
-fn entry_between_two_malformed_events_of_a_frame_is_salvaged() {
-    let (mut model, disk) = (LogModel::new(3), create_disk());
+fn entries_between_malformed_events_and_in_a_short_payload_file_are_salvaged() {
+    let (mut model, original) = (LogModel::new(3), create_disk());
     let batch = move_into_batch(&mut model.blocks[2].entries);
     model.wal_writes.push(build_write(1, [batch, build_unordered_batch(9001)]));
-    model.append_blocks(&mut open_disk(&disk).unwrap());
+    model.append_blocks(&mut open_disk(&original).unwrap());
     let entries = &model.blocks[2].entries;
     let lengths = entries[..2].iter().map(|entry| entry.get_event().unwrap().as_bytes().len());
-    for offset in [0, lengths.sum::<usize>() as u64] {
-        disk.open_file(FIRST_PAYLOAD_NAME).unwrap().write_at(offset, &[0]).unwrap();
+    let (third_offset, mut expected) = (lengths.sum::<usize>() as u64, Vec::new());
+    entries[1].encode_into(&mut expected);
+    for is_short in [false, true] {
+        let disk = original.copy();
+        let file = disk.open_file(FIRST_PAYLOAD_NAME).unwrap();
+        if is_short {
+            file.set_length(third_offset + 10).unwrap();
+        } else {
+            [0, third_offset].into_iter().for_each(|offset| file.write_at(offset, &[0]).unwrap());
+        }
+        let (store, position) = (open_disk(&disk).unwrap().log_store, entries[1].position);
+        let actual = store.salvage_entries(position..=position).unwrap();
+        assert!(actual.is_some_and(|it| it.bytes == expected), "is_short {is_short}");
     }
-    let (store, position) = (open_disk(&disk).unwrap().log_store, entries[1].position);
-    assert!(
-        store.salvage_entries(position..=position).unwrap().is_some(),
-        "known issue core3-03: neither end of the frame gives the entry's position"
-    );
 }
 
 fn open_with_small_payload_limit(disk: &MemoryDisk) -> Storage {

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod chunk;
+mod copy_filter;
 mod download;
 mod repair;
 mod reply_delays;

@@ -2,15 +2,16 @@
 
 use super::Sources;
 use super::chunk::{ReplyError, decode_entries};
-use crate::Timestamp;
+use super::copy_filter::CopyFilter;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
 use crate::ledger::{CertifiedBlock, FrameComparison, HaltReason, LedgerConfig, SalvagedEntries};
 use crate::link::Backoff;
 use crate::protocol::{DataRequest, Payload, PositionRange};
+use crate::{Context, Timestamp};
 use bytes::Bytes;
 use rampart_types::{
-    CertifiedState, CommitIndex, Entry, FederationId, Position, ServerIndex, ServerSet,
+    CertifiedState, CommitIndex, Entry, EventId, Position, ServerIndex, ServerSet,
 };
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -21,14 +22,19 @@ use std::time::Duration;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first pause after an attempt whose entries were wrong.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The number of consecutive copies without a usable entry, beyond which each causes a pause.
+const MAX_UNPAUSED_COPY_COUNT: u32 = 40;
+const USELESS_COPY_DELAY: Duration = Duration::from_secs(1);
 /// The time without progress after which a repair yields to a range that has had no turn.
 const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(3);
 /// That timeout doubles with each turn of the waiting range, up to this many times.
 const MAX_TURN_COUNT: u32 = 5;
 /// The time for which a repair asks other peers before those that have replied.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
-/// The share of damaged copies that an attempt with `has_unlocated_error` discards for other ones.
+/// The share of damaged copies that an attempt with `prefers_intact_copies` discards for other ones.
 const DISCARD_PROBABILITY: f64 = 7.0 / 8.0;
+/// The number of entries before a range that are recognized in a damaged copy.
+const PRECEDING_ENTRY_COUNT: u64 = 256;
 
 /// The download of one range, which is a corrupt frame or a damaged block.
 ///
@@ -37,20 +43,25 @@ const DISCARD_PROBABILITY: f64 = 7.0 / 8.0;
 #[derive(Default)]
 struct RangeRepair {
     range: PositionRange,
+    filter: CopyFilter,
     entries: Vec<Entry>,
     byte_count: usize,
     /// The last position and the encoded entries of each kept frame, by first position. They are
     /// disjoint.
     kept_frames: BTreeMap<Position, (Position, Bytes)>,
-    /// Whether the last attempt was wrong only in frames without a stored header. All of those
-    /// must be right in one attempt.
-    has_unlocated_error: bool,
-    /// The peers that this attempt leaves out, since one of them may have caused that error.
+    /// Whether this attempt waits for intact copies, since the last one was wrong only in frames
+    /// without a stored header. All of those must be right in one attempt.
+    prefers_intact_copies: bool,
+    /// The peers that this attempt leaves out, since one of them may have caused such an error.
     suspected_peers: ServerSet,
     /// Whether a peer has sent a damaged copy, so that a wrong result shows no lie.
     has_damaged_copies: bool,
     /// Whether the own disk has had its chance to supply the next entries.
     is_own_copy_used: bool,
+    /// The peers that have supplied nothing of the missing range since that chance.
+    refusing_peers: ServerSet,
+    /// The number of consecutive damaged copies that added no entry.
+    useless_copy_count: u32,
     /// The senders of short or wrong replies, which are not asked before `avoided_until`.
     avoided_peers: ServerSet,
     avoided_until: Timestamp,
@@ -76,11 +87,9 @@ impl RangeRepair {
             if self.kept_frames.range(..=last).next_back().is_none_or(|(_, (end, _))| *end < first)
             {
                 // A copy, because the entries would keep their whole replies in memory.
-                let mut bytes = Vec::new();
-                let frame_entries = &entries[(first.0 - self.range.first.0) as usize..];
-                (frame_entries.iter().take_while(|entry| entry.position <= last))
-                    .for_each(|entry| entry.encode_into(&mut bytes));
-                self.kept_frames.insert(first, (last, bytes.into()));
+                let get_index = |position: Position| (position.0 - self.range.first.0) as usize;
+                let bytes = encode_entries(&entries[get_index(first)..=get_index(last)]);
+                self.kept_frames.insert(first, (last, bytes));
                 has_new_frame = true;
             }
         }
@@ -93,24 +102,40 @@ impl RangeRepair {
             (self.backoff, self.paused_until) = (Backoff::default(), now + RETRY_DELAY);
             self.progress.1 = now;
         }
-        self.has_unlocated_error = comparisons.iter().all(|it| it.is_equal);
     }
 
     fn add_entries(
         &mut self,
-        federation_id: &FederationId,
+        context: &Context,
         SalvagedEntries { bytes, is_intact }: SalvagedEntries,
         random: &mut ChaCha8Rng,
         now: Timestamp,
     ) -> Result<(), ReplyError> {
-        let byte_count = bytes.len();
-        let mut entries = decode_entries(federation_id, self.get_missing_range(), &Payload(bytes))?;
-        if !is_intact {
-            entries.truncate(random.random_range(1..=entries.len()));
-        }
+        let (range, mut byte_count) = (self.get_missing_range(), bytes.len());
+        let decode = |range, bytes| decode_entries(&context.federation.id, range, &Payload(bytes));
+        let entries = if is_intact {
+            decode(range, bytes)?
+        } else {
+            let last = range.last + byte_count as u64;
+            let mut entries = decode(PositionRange { last, ..range }, bytes)?;
+            self.filter.filter_entries(&*context.verifier, &self.entries, &mut entries);
+            entries.truncate(range.get_entry_count() as usize);
+            if entries.is_empty() {
+                self.useless_copy_count = self.useless_copy_count.saturating_add(1);
+                if self.useless_copy_count > MAX_UNPAUSED_COPY_COUNT {
+                    self.paused_until = now + USELESS_COPY_DELAY;
+                }
+                return Ok(());
+            }
+            // The copy gives the entries their positions, and frees the rest of the reply.
+            let bytes = encode_entries(&entries[..random.random_range(1..=entries.len())]);
+            byte_count = bytes.len();
+            decode(range, bytes)?
+        };
         self.entries.extend(entries);
         self.byte_count += byte_count;
-        self.is_own_copy_used = false;
+        self.useless_copy_count = 0;
+        (self.is_own_copy_used, self.refusing_peers) = (false, ServerSet::EMPTY);
         if self.entries.len() > self.progress.0 {
             self.progress = (self.entries.len(), now);
         }
@@ -125,9 +150,15 @@ impl RangeRepair {
     }
 }
 
+fn encode_entries(entries: &[Entry]) -> Bytes {
+    let mut bytes = Vec::new();
+    entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
+    bytes.into()
+}
+
 /// Repairs one range at a time. The ranges take turns, because no peer may have one of them.
 pub(in crate::ledger) struct Repair {
-    federation_id: FederationId,
+    context: Context,
     /// The limit on the size of a block that is completed in memory.
     max_block_bytes: usize,
     random: ChaCha8Rng,
@@ -143,9 +174,9 @@ pub(in crate::ledger) struct Repair {
 }
 
 impl Repair {
-    pub fn new(federation_id: FederationId, config: &LedgerConfig, seed: u64) -> Self {
+    pub fn new(context: Context, config: &LedgerConfig, seed: u64) -> Self {
         Self {
-            federation_id,
+            context,
             max_block_bytes: 2 * config.download_window_bytes,
             random: ChaCha8Rng::seed_from_u64(seed),
             current: None,
@@ -169,17 +200,25 @@ impl Repair {
         let Some(repair) = repair else { return };
         repair.has_damaged_copies |= !entries.is_intact;
         repair.avoided_peers.insert(sender);
+        repair.refusing_peers.insert(sender);
         repair.avoided_until = effects.now + AVOIDANCE_DURATION;
-        if repair.has_unlocated_error
+        if repair.prefers_intact_copies
             && !entries.is_intact
             && self.random.random_bool(DISCARD_PROBABILITY)
         {
             return;
         }
         if let Err(error) =
-            repair.add_entries(&self.federation_id, entries, &mut self.random, effects.now)
+            repair.add_entries(&self.context, entries, &mut self.random, effects.now)
         {
             sources.exclude_peer(sender, &error, effects);
+        }
+    }
+
+    /// Notes that `sender` has nothing of `range`.
+    pub fn handle_refusal(&mut self, sender: ServerIndex, range: PositionRange) {
+        if let Some(repair) = self.current.as_mut().filter(|it| it.get_missing_range() == range) {
+            repair.refusing_peers.insert(sender);
         }
     }
 
@@ -200,26 +239,31 @@ impl Repair {
         }
         if repair.range.first > log.get_head().log_size && repair.byte_count > self.max_block_bytes
         {
-            self.block_end = None;
-            return Ok(());
+            // A liar may have sent longer entries than the block has.
+            repair.take_entries(effects.now);
         }
         if !effects.check_deadline(repair.paused_until) {
             return Ok(());
+        }
+        // The own disk may have the only copy of the next entry, in a damaged frame.
+        if !repair.refusing_peers.is_empty()
+            && (sources.get_reachable() - repair.refusing_peers).len() <= sources.get_max_faulty()
+        {
+            (repair.is_own_copy_used, repair.refusing_peers) = (false, ServerSet::EMPTY);
+            repair.has_damaged_copies = true;
         }
         if !std::mem::replace(&mut repair.is_own_copy_used, true) {
             let positions = missing_range.first..=missing_range.last;
             let kept_entries = (repair.kept_frames.get(&missing_range.first))
                 .map(|(_, bytes)| SalvagedEntries { bytes: bytes.clone(), is_intact: true });
             let damaged_copy_probability =
-                if repair.has_unlocated_error { 1.0 - DISCARD_PROBABILITY } else { 0.5 };
+                if repair.prefers_intact_copies { 1.0 - DISCARD_PROBABILITY } else { 0.5 };
             if let Some(entries) = kept_entries
                 .or_else(|| ignore_read_error(log.store.salvage_entries(positions)).flatten())
                 && (entries.is_intact
                     || repair.has_damaged_copies
                         && self.random.random_bool(damaged_copy_probability))
-                && repair
-                    .add_entries(&self.federation_id, entries, &mut self.random, effects.now)
-                    .is_ok()
+                && repair.add_entries(&self.context, entries, &mut self.random, effects.now).is_ok()
             {
                 effects.schedule_poll(effects.now);
                 return Ok(());
@@ -253,15 +297,19 @@ impl Repair {
         let Some(repair) = &mut self.current else { return Ok(()) };
         let (PositionRange { first, last }, entries) =
             (repair.range, repair.take_entries(effects.now));
+        repair.filter.start_attempt(&mut self.random);
         if let Some(state) = self.block_end.clone().filter(|_| first > log.get_head().log_size) {
             let (leaf_hashes, mut frontier) =
                 (Entry::compute_leaf_hashes(&entries), log.read_stored_frontier()?);
             frontier.extend(&leaf_hashes);
             if frontier.compute_root() != state.certificate.checkpoint.log_root {
                 let comparisons =
-                    ignore_read_error(log.store.compare_detached_frames(&leaf_hashes));
-                repair.keep_frames(&entries, &comparisons.unwrap_or_default(), effects.now);
-                let is_liar_assumed = repair.has_unlocated_error && self.random.random();
+                    ignore_read_error(log.store.compare_detached_frames(&leaf_hashes))
+                        .unwrap_or_default();
+                repair.keep_frames(&entries, &comparisons, effects.now);
+                let has_unlocated_error = comparisons.iter().all(|it| it.is_equal);
+                repair.prefers_intact_copies = has_unlocated_error && self.random.random();
+                let is_liar_assumed = has_unlocated_error && self.random.random();
                 let suspected_count = if is_liar_assumed { sources.get_max_faulty() } else { 0 };
                 let peers =
                     sources.get_reachable().iter().sample(&mut self.random, suspected_count);
@@ -312,7 +360,27 @@ impl Repair {
         if current.is_none_or(|repair| effects.check_deadline(repair.progress.1 + timeout)) {
             self.turns.insert(range, (MAX_TURN_COUNT.min(turn_count + 1), effects.now));
             let progress = (0, effects.now);
-            self.current = Some(RangeRepair { range, progress, ..RangeRepair::default() });
+            let filter = CopyFilter::new(self.read_preceding_ids(log, range.first));
+            self.current = Some(RangeRepair { range, filter, progress, ..RangeRepair::default() });
         }
+    }
+
+    /// Returns the IDs of the last intact entries before `position`, or none if the last one is
+    /// damaged.
+    fn read_preceding_ids(&self, log: &Log, position: Position) -> Vec<EventId> {
+        let mut next = Position(position.0.saturating_sub(PRECEDING_ENTRY_COUNT).max(1));
+        let mut ids = Vec::new();
+        while next < position {
+            let copy = ignore_read_error(log.store.salvage_entries(next..=position - 1)).flatten();
+            let entries = (copy.filter(|copy| copy.is_intact))
+                .and_then(|it| Entry::decode_all(&self.context.federation.id, next, it.bytes).ok())
+                .unwrap_or_default();
+            if entries.is_empty() {
+                ids.clear();
+            }
+            ids.extend(entries.iter().map(Entry::get_id));
+            next = next + entries.len().max(1) as u64;
+        }
+        ids
     }
 }

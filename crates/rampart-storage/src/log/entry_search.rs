@@ -1,0 +1,117 @@
+//! Finds the well-formed entries in damaged bytes, and bounds their positions.
+
+use super::frame::MAX_FRAME_BYTES;
+use bytes::Bytes;
+use rampart_types::{DayEnd, EVENT_OVERHEAD_BYTES, Event, Position, Verdict};
+use std::ops::{Range, RangeInclusive};
+
+/// The bytes of an encoded entry before its content: the day and the tag.
+pub(super) const ENTRY_PREFIX_BYTES: usize = 5;
+
+/// What is known about the positions of the entries in a range of bytes.
+#[derive(Clone, Copy)]
+pub(super) struct PositionBounds {
+    /// The possible log sizes before the range, as minimum and maximum.
+    pub preceding_sizes: (u64, u64),
+    /// The log size after the range.
+    pub last_position: Option<Position>,
+}
+
+/// The well-formed entries of `bytes`, each with its possible positions.
+pub(super) struct FoundEntries {
+    bytes: Bytes,
+    entries: Vec<(Range<usize>, RangeInclusive<u64>)>,
+}
+
+/// Entries that may hold a requested position.
+pub(super) struct Candidate {
+    pub bytes: Bytes,
+    /// Whether the first entry can have only the requested position.
+    pub is_exact: bool,
+}
+
+impl FoundEntries {
+    pub fn new(bytes: Bytes, bounds: PositionBounds) -> Self {
+        let ranges = find_records(&bytes, get_entry_length);
+        let count_fitting = |length: usize| (length / EVENT_OVERHEAD_BYTES) as u64;
+        // The maximum number of lost entries before each found one, and then in all of `bytes`.
+        let (mut lost_counts, mut lost_count, mut previous) = (Vec::new(), 0, 0..0);
+        for range in ranges.iter().cloned().chain(std::iter::once(bytes.len()..bytes.len())) {
+            lost_count += match range.start.checked_sub(previous.end) {
+                Some(length) => count_fitting(length),
+                None => count_fitting(range.start - previous.start).saturating_sub(1),
+            };
+            lost_counts.push(lost_count);
+            previous = range;
+        }
+        let (found_count, (min_size, max_size)) = (ranges.len() as u64, bounds.preceding_sizes);
+        let entries =
+            (ranges.into_iter().zip(lost_counts).zip(1..)).map(|((range, lost), number)| {
+                let (mut min, mut max) =
+                    (min_size + number, max_size.saturating_add(number + lost));
+                if let Some(last_position) = bounds.last_position {
+                    let max_position = last_position.0.saturating_sub(found_count - number);
+                    min = min.max(max_position.saturating_sub(lost_count - lost));
+                    max = max.min(max_position);
+                }
+                // The bounds cross if other bytes pass for an entry.
+                (range, min.min(max)..=min.max(max))
+            });
+        Self { entries: entries.collect(), bytes }
+    }
+
+    /// Returns the highest position that any of the entries can have.
+    pub fn get_max_position(&self) -> Option<Position> {
+        self.entries.last().map(|(_, positions)| Position(*positions.end()))
+    }
+
+    /// Returns each sequence of adjacent entries that may hold the first of `positions`, without the
+    /// entries that are certainly outside `positions`.
+    pub fn list_candidates(&self, positions: &RangeInclusive<Position>) -> Vec<Candidate> {
+        let (first, last) = (positions.start().0, positions.end().0);
+        let sequences = self.entries.chunk_by(|left, right| left.0.end == right.0.start);
+        let candidates = sequences.filter_map(|entries| {
+            let entries = &entries[entries.iter().position(|it| it.1.contains(&first))?..];
+            let start = entries[0].0.start;
+            let (last_range, _) = (entries.iter())
+                .take_while(|it| *it.1.start() <= last && it.0.end - start <= MAX_FRAME_BYTES)
+                .last()?;
+            let is_exact = entries[0].1 == (first..=first);
+            Some(Candidate { bytes: self.bytes.slice(start..last_range.end), is_exact })
+        });
+        candidates.collect()
+    }
+}
+
+/// Returns the ranges of `bytes` at which `get_length` finds a record. A record that no other one
+/// follows directly may have a damaged length, so the search continues inside it.
+pub(super) fn find_records(
+    bytes: &[u8],
+    get_length: impl Fn(&[u8]) -> Option<usize>,
+) -> Vec<Range<usize>> {
+    let (mut ranges, mut offset) = (Vec::new(), 0);
+    while offset < bytes.len() {
+        let Some(length) = get_length(&bytes[offset..]) else {
+            offset += 1;
+            continue;
+        };
+        let end = offset + length;
+        ranges.push(offset..end);
+        let is_followed = end == bytes.len() || get_length(&bytes[end..]).is_some();
+        offset = if is_followed { end } else { offset + EVENT_OVERHEAD_BYTES.min(length) };
+    }
+    ranges
+}
+
+/// Returns the length of the well-formed entry at the start of `bytes`.
+pub(super) fn get_entry_length(bytes: &[u8]) -> Option<usize> {
+    let (&[day @ .., tag], mut content) = bytes.split_first_chunk::<ENTRY_PREFIX_BYTES>()?;
+    if usize::from(tag) < Verdict::ALL.len() {
+        return Some(ENTRY_PREFIX_BYTES + Event::get_encoded_length(content).ok()?);
+    }
+    if tag != rampart_types::DAY_END_TAG || !content.starts_with(&day) {
+        return None;
+    }
+    let day_end: DayEnd = borsh::BorshDeserialize::deserialize(&mut content).ok()?;
+    (!day_end.certificate.quorum.signers.is_empty()).then_some(bytes.len() - content.len())
+}

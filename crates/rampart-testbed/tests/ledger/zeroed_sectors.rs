@@ -1,0 +1,145 @@
+//! All logs are repaired after random sectors and pages are zeroed on all servers, while one copy
+//! of each entry remains.
+
+use crate::federation::{IMPORTED_ACCOUNT, TestFederation};
+use crate::network::Network;
+use rampart_core::{ledger::LedgerInput, protocol::LedgerRequest};
+use rampart_storage::{Disk, StorageConfig};
+use rampart_testbed::memory_disk::MemoryDisk;
+use rampart_types::{Entry, EventKind, Position};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{ops::Range, time::Duration};
+
+const SERVER_COUNT: usize = 4;
+const FRAME_HEADER_BYTES: usize = 57;
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Returns the name, log offset and contents of each segment.
+fn read_segments(disk: &MemoryDisk) -> Vec<(String, usize, Vec<u8>)> {
+    let read_segment = |name: String| {
+        let start = name.strip_prefix("log-")?.parse().unwrap();
+        let bytes = disk.open_file(&name).unwrap().read_at(0, usize::MAX).unwrap();
+        Some((name, start, bytes))
+    };
+    disk.list_files().unwrap().into_keys().filter_map(read_segment).collect()
+}
+
+/// Returns the log offsets of each of `entries`, and then those of the last state frame.
+fn locate_records(disk: &MemoryDisk, entries: &[Entry]) -> Vec<Range<usize>> {
+    let log: Vec<u8> = read_segments(disk).into_iter().flat_map(|(_, _, bytes)| bytes).collect();
+    let (mut ranges, mut entries, mut frame) = (Vec::new(), entries.iter(), 0..0);
+    while frame.end < log.len() {
+        let (entry_count, length): (u32, u32) =
+            borsh::from_slice(&log[frame.end..][25..33]).unwrap();
+        let mut offset = frame.end + FRAME_HEADER_BYTES;
+        frame = frame.end..offset + length as usize;
+        for entry in entries.by_ref().take(entry_count as usize) {
+            let mut bytes = Vec::new();
+            entry.encode_into(&mut bytes);
+            assert!(log[offset..].starts_with(&bytes));
+            ranges.push(offset..offset + bytes.len());
+            offset += bytes.len();
+        }
+    }
+    ranges.push(frame);
+    ranges
+}
+
+/// Returns stopped servers with blocks of random sizes, and their log.
+fn create_random_log(random: &mut ChaCha8Rng, frame_bytes: u16) -> (TestFederation, Vec<Entry>) {
+    let mut federation = TestFederation::start(SERVER_COUNT, 0);
+    for server in 0..SERVER_COUNT {
+        let segment_bytes = 16 * u64::from(frame_bytes);
+        federation.network.servers[server].storage_config =
+            StorageConfig { frame_bytes, segment_bytes, ..StorageConfig::small() };
+        federation.network.start(server);
+    }
+    for _ in 0..6 {
+        let event_count = [0, 1, 8, 30, 90][random.random_range(0..5)];
+        let expiry = federation.get_log_size() + 500;
+        let events = (0..event_count).map(|_| {
+            let body: Vec<u8> = (0..random.random_range(0..400)).map(|_| random.random()).collect();
+            federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body)
+        });
+        federation.commit(&events.collect::<Vec<_>>());
+    }
+    federation.commit_votes(1, 8);
+    let entries = federation.read_log(0);
+    (0..SERVER_COUNT).for_each(|server| federation.network.stop(server));
+    (federation, entries)
+}
+
+/// Zeroes up to `attempt_count` sectors and pages, but never the last copy of one of `entries` or of
+/// the last state.
+fn zero_sectors(network: &Network, entries: &[Entry], random: &mut ChaCha8Rng, attempt_count: u32) {
+    let records: Vec<_> =
+        network.servers.iter().map(|it| locate_records(&it.disk, entries)).collect();
+    let mut is_lost = vec![[false; SERVER_COUNT]; entries.len() + 1];
+    for _ in 0..attempt_count {
+        let server = random.random_range(0..SERVER_COUNT);
+        let (disk, records) = (&network.servers[server].disk, &records[server]);
+        let offset = random.random_range(0..records[entries.len()].end);
+        let segment = read_segments(disk).into_iter().rfind(|(_, start, _)| *start <= offset);
+        let (name, segment_start, bytes) = segment.unwrap();
+        let size = [512, 4096][random.random_range(0..2)];
+        let file_offset = (offset - segment_start) / size * size;
+        let (start, length) = (segment_start + file_offset, size.min(bytes.len() - file_offset));
+        let mut is_lost_after = is_lost.clone();
+        for (is_lost, record) in is_lost_after.iter_mut().zip(records) {
+            is_lost[server] |= record.start < start + length && start < record.end;
+        }
+        if !is_lost_after.contains(&[true; SERVER_COUNT]) {
+            is_lost = is_lost_after;
+            disk.open_file(&name).unwrap().write_at(file_offset as u64, &vec![0; length]).unwrap();
+        }
+    }
+}
+
+/// Returns the time until all servers serve the whole log, or `None` after the timeout.
+fn time_random_repair(seed: u64) -> Option<Duration> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let frame_bytes = [1 << 10, 8 << 10, 32 << 10][seed as usize % 3];
+    let (mut federation, expected) = create_random_log(&mut random, frame_bytes);
+    let (network, attempt_count) = (&mut federation.network, random.random_range(4..=40));
+    zero_sectors(network, &expected, &mut random, attempt_count);
+    for server in 0..SERVER_COUNT {
+        if random.random() {
+            // A short log has no snapshot.
+            let _ = network.servers[server].disk.remove_file("snapshot");
+        }
+        network.start(server);
+    }
+    for server in 0..SERVER_COUNT {
+        let target = Box::new(federation.certificates.last().unwrap().clone());
+        network.deliver(server, LedgerInput::Request(LedgerRequest::CatchUp(target)));
+    }
+    let start = network.now;
+    while network.now - start < REPAIR_TIMEOUT {
+        network.run_for(Duration::from_secs(1));
+        let complete_servers = (0..SERVER_COUNT).filter(|server| {
+            let positions = Position(1)..=Position(expected.len() as u64);
+            let result = network.get_process(*server).log.read_entries(positions, usize::MAX);
+            let actual = result.unwrap_or_default();
+            assert!(expected.starts_with(&actual), "seed {seed}: server {server} is wrong");
+            actual.len() == expected.len()
+        });
+        if complete_servers.count() == SERVER_COUNT {
+            return Some(network.now - start);
+        }
+    }
+    None
+}
+
+/// `RAMPART_REPAIR_SEEDS=FIRST..END` selects other seeds.
+#[test]
+fn logs_with_random_zeroed_sectors_are_repaired() {
+    let seeds = std::env::var("RAMPART_REPAIR_SEEDS").unwrap_or("0..30".to_owned());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let failed_seeds = (first.parse().unwrap()..end.parse().unwrap()).filter(|seed| {
+        let duration = time_random_repair(*seed);
+        println!("seed {seed}: {duration:?}");
+        duration.is_none()
+    });
+    assert_eq!(failed_seeds.collect::<Vec<u64>>(), [0; 0], "seeds without a complete repair");
+}
