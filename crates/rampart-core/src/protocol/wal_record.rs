@@ -3,7 +3,7 @@
 use super::consensus_message::Payload;
 use super::message::Envelope;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{Epoch, Round, ServerSet, Vertex, VertexId};
+use rampart_types::{Epoch, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::sync::Arc;
 
 /// Two signed versions of one (round, author).
@@ -36,6 +36,17 @@ pub struct AttestationRecord {
     pub own_round: Round,
 }
 
+/// The limit against which a twin counts (V8, V9).
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum TwinCharge {
+    /// The allowance of this peer.
+    Supplier(ServerIndex),
+    /// The reserve of this peer.
+    Sponsor(ServerIndex),
+    /// The one version of its slot that each of these servers justifies. It refunds a sponsor.
+    Referrers(ServerSet),
+}
+
 /// One record of the write-ahead log.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum WalRecord {
@@ -55,6 +66,8 @@ pub enum WalRecord {
     Epoch(Epoch),
     /// A result of votes that peers or this server's later vertices rely on.
     Attestation(AttestationRecord),
+    /// A charge for the twin `id`. It is restored with that twin, so that a restart renews no limit.
+    TwinCharge { id: VertexId, charge: TwinCharge },
 }
 
 impl WalRecord {
@@ -72,6 +85,7 @@ impl WalRecord {
             Self::Vertex { vertex, .. } => vertex.round,
             Self::Batch { round, .. } => *round,
             Self::Attestation(record) => record.round,
+            Self::TwinCharge { id, .. } => id.round,
             Self::LatestVertex(_)
             | Self::Equivocation(_)
             | Self::SigningState { .. }

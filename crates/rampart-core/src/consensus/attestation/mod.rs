@@ -11,13 +11,16 @@ mod votes;
 mod walk;
 
 pub use exposure::{EdgePlan, is_heavy};
+#[cfg(test)]
+pub use exposure::{compute_max_weight, compute_weight};
 
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::Closure;
 use crate::link::MAX_REQUEST_BYTES;
 use crate::protocol::{
-    Attestation, AttestationRecord, AttestationStage, ConsensusMessage, TrafficClass, WalRecord,
+    Attestation, AttestationRecord, AttestationStage, ConsensusMessage, TrafficClass, TwinCharge,
+    WalRecord,
 };
 use certification::{Certification, is_candidate, list_candidates};
 use exposure::Exposure;
@@ -78,6 +81,22 @@ impl Attestations {
             self.own_round = self.own_round.max(vertex.round);
         }
         self.exposure.observe_acceptance(view, vertex);
+    }
+
+    /// Restores a `charge` of the write-ahead log for the accepted `twin`.
+    pub fn restore_charge(&mut self, view: &View, twin: &Vertex, charge: TwinCharge) {
+        match charge {
+            TwinCharge::Supplier(_) => return,
+            TwinCharge::Sponsor(sponsor) => self.votes.charge_sponsor(
+                twin.get_id(),
+                sponsor,
+                exposure::compute_weight(view, twin),
+            ),
+            TwinCharge::Referrers(referrers) => {
+                self.votes.spend_referrers(twin.get_id(), referrers)
+            }
+        }
+        self.twin_rounds.insert(twin.round);
     }
 
     /// Applies the stored records that precede the next own vertex.
@@ -173,6 +192,7 @@ impl Attestations {
     pub fn receive_votes(
         &mut self,
         view: &View,
+        effects: &mut Effects,
         sender: ServerIndex,
         floor: Round,
         votes: &[Attestation],
@@ -183,7 +203,7 @@ impl Attestations {
                 if is_candidate(view, &vote.id) {
                     self.votes.add_subject(vote.id);
                 }
-                self.votes.add_vote(view, sender, vote);
+                self.votes.add_vote(view, effects, sender, vote);
             }
         }
     }
@@ -211,7 +231,9 @@ impl Attestations {
             return None;
         }
         if is_twin(view, &id) {
-            self.votes.try_admit_twin(view, vertex).then(|| self.twin_rounds.insert(id.round))?;
+            self.votes
+                .try_admit_twin(view, effects, vertex)
+                .then(|| self.twin_rounds.insert(id.round))?;
         }
         parents.retain(|parent| dag.find_node(parent).is_some_and(|(key, _)| key.version > 0));
         Some(parents)
@@ -271,7 +293,9 @@ impl Attestations {
     fn certify_candidates(&mut self, view: &View, effects: &mut Effects, candidates: &[VertexId]) {
         let votes: Vec<_> =
             candidates.iter().filter_map(|id| self.attest_vertex(view, effects, id)).collect();
-        votes.iter().for_each(|vote| self.votes.add_vote(view, view.context.own_index, vote));
+        votes
+            .iter()
+            .for_each(|vote| self.votes.add_vote(view, effects, view.context.own_index, vote));
         self.certification.send_votes(view, effects, votes);
         for stage in [AttestationStage::Ready, AttestationStage::Certified] {
             let has_quorum = |votes: &Votes| {

@@ -1,8 +1,8 @@
 //! Collects the peers' votes on vertices, and decides which twins they justify (V9).
 
 use super::exposure::{compute_max_weight, compute_weight};
-use crate::consensus::common::View;
-use crate::protocol::Attestation;
+use crate::consensus::common::{Effects, View};
+use crate::protocol::{Attestation, TwinCharge, WalRecord};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,7 +55,13 @@ impl VoteTable {
     }
 
     /// Counts the `attestation` of `voter`, and refunds its vertex if that is now free.
-    pub fn add_vote(&mut self, view: &View, voter: ServerIndex, attestation: &Attestation) {
+    pub fn add_vote(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        voter: ServerIndex,
+        attestation: &Attestation,
+    ) {
         let Some(votes) = self.votes.get_mut(&attestation.id) else { return };
         for (voters, is_set) in [
             (&mut votes.holders, true),
@@ -65,11 +71,8 @@ impl VoteTable {
         ] {
             _ = is_set && voters.insert(voter);
         }
-        if let Some(&(sponsor, weight)) = self.charges.get(&attestation.id)
-            && self.try_spend_referrers(view, &attestation.id)
-        {
-            self.charges.remove(&attestation.id);
-            self.charged_weights[sponsor.as_usize()] -= weight;
+        if self.charges.contains_key(&attestation.id) {
+            self.try_spend_referrers(view, effects, attestation.id);
         }
     }
 
@@ -83,11 +86,11 @@ impl VoteTable {
     }
 
     /// Returns whether `twin` may be accepted, and charges a sponsor unless it is free.
-    pub fn try_admit_twin(&mut self, view: &View, twin: &Vertex) -> bool {
+    pub fn try_admit_twin(&mut self, view: &View, effects: &mut Effects, twin: &Vertex) -> bool {
         let (id, weight) = (twin.get_id(), compute_weight(view, twin));
         let Some(&Votes { ready, sponsors, .. }) = self.votes.get(&id) else { return false };
         if ready.len() >= view.get_committee().get_weak_quorum()
-            || self.try_spend_referrers(view, &id)
+            || self.try_spend_referrers(view, effects, id)
         {
             return true;
         }
@@ -95,10 +98,25 @@ impl VoteTable {
         let sponsor =
             sponsors.iter().find(|it| self.charged_weights[it.as_usize()] + weight <= max_weight);
         if let Some(sponsor) = sponsor {
-            self.charged_weights[sponsor.as_usize()] += weight;
-            self.charges.insert(id, (sponsor, weight));
+            self.charge_sponsor(id, sponsor, weight);
+            effects
+                .append_record(WalRecord::TwinCharge { id, charge: TwinCharge::Sponsor(sponsor) });
         }
         sponsor.is_some()
+    }
+
+    /// Charges the twin `id` to `sponsor`, in place of any earlier charge.
+    pub fn charge_sponsor(&mut self, id: VertexId, sponsor: ServerIndex, weight: usize) {
+        self.refund_sponsor(&id);
+        self.add_subject(id);
+        self.charged_weights[sponsor.as_usize()] += weight;
+        self.charges.insert(id, (sponsor, weight));
+    }
+
+    /// Counts `referrers` for the slot of the twin `id`, and refunds its sponsor.
+    pub fn spend_referrers(&mut self, id: VertexId, referrers: ServerSet) {
+        *self.spent_referrers.entry((id.round, id.author)).or_default() |= referrers;
+        self.refund_sponsor(&id);
     }
 
     /// Iterates over the twins that are charged to a sponsor of one of `ids`.
@@ -117,12 +135,22 @@ impl VoteTable {
         self.spent_referrers = self.spent_referrers.split_off(&(floor + 1, ServerIndex(0)));
     }
 
-    fn try_spend_referrers(&mut self, view: &View, id: &VertexId) -> bool {
-        let referrers = self.votes.get(id).map_or(ServerSet::EMPTY, |votes| votes.referrers);
+    fn refund_sponsor(&mut self, id: &VertexId) {
+        if let Some((sponsor, weight)) = self.charges.remove(id) {
+            self.charged_weights[sponsor.as_usize()] -= weight;
+        }
+    }
+
+    fn try_spend_referrers(&mut self, view: &View, effects: &mut Effects, id: VertexId) -> bool {
+        let referrers = self.votes.get(&id).map_or(ServerSet::EMPTY, |votes| votes.referrers);
         let spent = self.spent_referrers.entry((id.round, id.author)).or_default();
         let is_free = (referrers - *spent).len() >= view.get_committee().get_weak_quorum();
         if is_free {
-            *spent |= referrers;
+            self.spend_referrers(id, referrers);
+            effects.append_record(WalRecord::TwinCharge {
+                id,
+                charge: TwinCharge::Referrers(referrers),
+            });
         }
         is_free
     }

@@ -89,9 +89,13 @@ impl Consensus {
                 self.synchronizer.receive_parents(&self.view, sender, (vertex, depth), &differences)
             }
             ConsensusMessage::Blocked => self.attestations.observe_blocked_peer(&self.view, sender),
-            ConsensusMessage::Attestations { floor, votes } => {
-                self.attestations.receive_votes(&self.view, sender, floor, &votes)
-            }
+            ConsensusMessage::Attestations { floor, votes } => self.attestations.receive_votes(
+                &self.view,
+                &mut self.effects,
+                sender,
+                floor,
+                &votes,
+            ),
             ConsensusMessage::Ancestry { vertex, parent_digests } => {
                 self.receive_ancestry(sender, vertex, &parent_digests)
             }

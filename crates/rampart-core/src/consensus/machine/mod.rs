@@ -26,10 +26,11 @@ use crate::consensus::recovery::Recovery;
 use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::synchronizer::Synchronizer;
 use crate::link::DownlinkMeter;
+use crate::protocol::TwinCharge;
 use crate::{Machine, Timestamp};
 use pause::StoredCommit;
 use rampart_types::{BatchHeader, Round, Vertex, VertexId};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// When the periodic work last ran or next runs.
 #[derive(Default)]
@@ -71,6 +72,8 @@ pub struct Consensus {
     schedule: Schedule,
     /// Vertices of the write-ahead log that lack a parent in the DAG, with their twin parents.
     unreplayed_vertices: Vec<(Arc<Vertex>, Vec<VertexId>)>,
+    /// The charges of those vertices, in the order of their records.
+    unreplayed_charges: BTreeMap<VertexId, Vec<TwinCharge>>,
     stored: StoredCommit,
     /// The highest round that `f + 1` authors have reached.
     network_round: Round,

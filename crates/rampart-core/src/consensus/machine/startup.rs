@@ -9,7 +9,7 @@ use crate::protocol::{WalContents, WalRecord};
 use rampart_types::{Batch, CertifiedState, Committee};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::sync::Arc;
+use std::{mem::discriminant, sync::Arc};
 
 impl Consensus {
     /// Restores a server. `head` is the state at which its stored log ends, and `seed` is random.
@@ -56,6 +56,7 @@ impl Consensus {
                 ..Schedule::default()
             },
             unreplayed_vertices: Vec::new(),
+            unreplayed_charges: BTreeMap::new(),
             stored: StoredCommit::default(),
             network_round: Round(0),
             active_until: Round(0),
@@ -99,6 +100,12 @@ impl Consensus {
                 WalRecord::Vertex { vertex, twin_parents } => {
                     self.unreplayed_vertices.push((vertex, twin_parents))
                 }
+                WalRecord::TwinCharge { id, charge } => {
+                    // A twin that was still pending at an earlier restart has been charged twice.
+                    let charges = self.unreplayed_charges.entry(id).or_default();
+                    charges.retain(|it| discriminant(it) != discriminant(&charge));
+                    charges.push(charge);
+                }
                 _ => {}
             }
         }
@@ -114,12 +121,17 @@ impl Consensus {
             if self.view.dag.try_restore(&vertex, &twin_parents) {
                 self.synchronizer.observe_acceptance(&vertex);
                 self.attestations.observe_acceptance(&self.view, &vertex);
+                for charge in self.unreplayed_charges.remove(&vertex.get_id()).unwrap_or_default() {
+                    self.synchronizer.restore_charge(&vertex, charge);
+                    self.attestations.restore_charge(&self.view, &vertex, charge);
+                }
                 let Self { view, effects, .. } = self;
                 self.batches.restore_vertex(view, effects, &vertex);
             } else {
                 self.unreplayed_vertices.push((vertex, twin_parents));
             }
         }
+        self.unreplayed_charges.retain(|id, _| id.round > floor);
         self.attestations.replay_records(&self.view);
     }
 }

@@ -178,7 +178,8 @@ impl Consensus {
         let Self { view, effects, .. } = self;
         for verified in self.synchronizer.verify_vertices(view, effects, max_round) {
             if verified.vertex.round <= max_round
-                && let Some(other) = self.synchronizer.admit_vertex(&self.view, &verified)
+                && let Some(other) =
+                    self.synchronizer.admit_vertex(&self.view, &mut self.effects, &verified)
             {
                 self.exclude_author(&other, &verified.vertex);
             }

@@ -7,7 +7,7 @@ use super::pending::{PendingSet, PendingVertex};
 use super::version_check::UncheckedSlots;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
-use crate::protocol::TrafficClass;
+use crate::protocol::{TrafficClass, TwinCharge, WalRecord};
 use rampart_types::{Committee, Digest, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -148,7 +148,12 @@ impl Synchronizer {
 
     /// Makes a new vertex pending, unless it is a twin and its sender has no allowance. Returns
     /// another version of its slot, if one is known. Call it before its author's latest round is updated.
-    pub fn admit_vertex(&mut self, view: &View, verified: &VerifiedVertex) -> Option<Arc<Vertex>> {
+    pub fn admit_vertex(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        verified: &VerifiedVertex,
+    ) -> Option<Arc<Vertex>> {
         let (sender, vertex) = (verified.sender, &verified.vertex);
         if vertex.round <= view.dag.get_floor()
             || self.merge_duplicate(view, sender, &vertex.get_id())
@@ -161,11 +166,20 @@ impl Synchronizer {
                 return other_version;
             }
             self.allowances.charge_twin(sender, vertex);
+            let (id, charge) = (vertex.get_id(), TwinCharge::Supplier(sender));
+            effects.append_record(WalRecord::TwinCharge { id, charge });
         }
         let was_fetched =
             sender != vertex.author || vertex.round < view.authors.get_latest_round(sender);
         self.pending.insert(vertex.clone(), sender, was_fetched, view.now);
         other_version
+    }
+
+    /// Restores a `charge` of the write-ahead log for the accepted `twin`.
+    pub fn restore_charge(&mut self, twin: &Vertex, charge: TwinCharge) {
+        if let TwinCharge::Supplier(supplier) = charge {
+            self.allowances.charge_twin(supplier, twin);
+        }
     }
 
     /// Returns a pending vertex whose parents are all accepted. The caller adds it to the DAG.

@@ -3,6 +3,7 @@
 use super::equivocation::{build_group, sign_rounds, sign_twin, sign_wide_vertex};
 use super::synchronization::receive_broadcasts;
 use super::*;
+use crate::consensus::attestation::{compute_max_weight, compute_weight};
 use crate::protocol::{Attestation, RecoveryReply, WalWrite};
 
 /// The flags of a vote: `is_ready`, `is_parent` and `is_exposed`.
@@ -322,7 +323,6 @@ fn a_sponsor_supplies_only_its_reserve_and_is_refunded_for_one_version_of_each_s
 }
 
 #[test]
-#[should_panic(expected = "known issue K15")]
 fn a_restart_does_not_renew_the_reserve_of_a_sponsor() {
     let mut forest = Forest::new();
     let tip = [forest.supply_tree(1, 10)];
@@ -340,7 +340,35 @@ fn a_restart_does_not_renew_the_reserve_of_a_sponsor() {
     let mut harness = Harness { supplied, ..Harness::start(harness.fixture, harness.records) };
     assert_eq!(count_twins(&harness), twin_count, "the restart has lost twins");
     let later_count = supply_twins(&mut harness);
-    assert!(later_count <= twin_count, "known issue K15: {twin_count} twins, then {later_count}");
+    // The new walk may find a light twin that fits the rest of the reserve.
+    let view = &harness.server.view;
+    let twins = harness.supplied.iter().map(|(vertex, _)| vertex).filter(|vertex| {
+        view.dag.find_node(&vertex.get_id()).is_some_and(|(key, _)| key.version > 0)
+    });
+    let weight: usize = twins.map(|twin| compute_weight(view, twin)).sum();
+    assert!(weight <= compute_max_weight(view), "{twin_count} twins, then {later_count}");
+
+    // The restored charges can be refunded.
+    let ids = harness.supplied.iter().filter(|it| harness.has_accepted(&it.0));
+    let accepted: Vec<_> = ids.map(|(vertex, _)| vertex.get_id()).collect();
+    harness.run(|peer, id| match peer {
+        1 => Some(SPONSOR),
+        _ => accepted.contains(id).then_some(PARENT),
+    });
+    let refunded_count = count_twins(&harness) - later_count;
+    assert!((1..=27).contains(&refunded_count), "{refunded_count} further twins");
+}
+
+/// Certified twins can add twice what a server holds without them.
+#[test]
+#[should_panic(expected = "known issue K15")]
+fn the_bounds_on_twins_fit_4_gib_at_400_servers() {
+    let server = Fixture::with_size(400).start_server(Vec::new());
+    let reserve_bytes =
+        server.view.get_committee().get_max_faulty() * compute_max_weight(&server.view);
+    let allowance_bytes = 504 << 20;
+    let total_mib = (3 * (reserve_bytes + allowance_bytes)) >> 20;
+    assert!(total_mib <= 4096, "known issue K15: {total_mib} MiB");
 }
 
 #[test]

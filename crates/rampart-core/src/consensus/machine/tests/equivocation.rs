@@ -204,6 +204,32 @@ fn accepts_twins_beyond_the_regular_count_while_f_plus_one_authors_are_ahead() {
 }
 
 #[test]
+fn a_restart_does_not_renew_the_allowance_of_a_supplier() {
+    let fixture = Fixture::new();
+    let first_round = fixture.sign_round(&[]);
+    let mut records = build_records(&first_round);
+    for versions in [1..=40, 41..=80] {
+        let mut server = fixture.start_server(records.clone());
+        for version in versions {
+            let twin = sign_twin(&fixture, &first_round[2], version);
+            receive_message(&mut server, STEP, 1, ConsensusMessage::Vertex(twin));
+        }
+        server.effects.schedule_write(STEP);
+        for output in server.poll_outputs(STEP) {
+            if let ConsensusOutput::Write(write) = output {
+                let store_records = |write: &crate::protocol::WalWrite| {
+                    records.extend(write.records.iter().cloned());
+                    Ok::<_, ()>(())
+                };
+                write.complete(store_records).unwrap();
+            }
+        }
+        let versions = server.get_dag().get_round(Round(1)).unwrap().get_versions(ServerIndex(3));
+        assert_eq!(versions.len(), 1 + 17);
+    }
+}
+
+#[test]
 fn accepts_twins_beyond_the_regular_count_while_the_quorums_need_an_equivocator() {
     let fixture = Fixture::new();
     let first_round = fixture.sign_round(&[]);
