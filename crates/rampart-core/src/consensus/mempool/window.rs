@@ -95,8 +95,9 @@ impl Window {
     }
 
     /// Removes a batch that has completed the stage, and all earlier ones: those wait in no queue.
+    /// A header can enter twice, and only one commit may order it.
     pub fn complete_batch(&mut self, header: BatchHeader, now: Timestamp) {
-        let Some(index) = self.in_flight.iter().position(|(sent, _)| *sent == header) else {
+        let Some(index) = self.in_flight.iter().rposition(|(sent, _)| *sent == header) else {
             return;
         };
         self.last_delay = now - self.in_flight[index].1;
@@ -105,5 +106,20 @@ impl Window {
             self.in_flight_bytes -= completed.size as usize;
             self.completed.add_bytes(completed.size as usize, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_completion_removes_every_entry_of_a_header() {
+        let (header, delay) = (BatchHeader::compute(&[0; 200]), Duration::from_secs(1));
+        let mut window = Window::new(100, delay);
+        (0..2).for_each(|_| window.add_batch(header, Timestamp::ZERO));
+        window.complete_batch(header, delay * 2);
+        window.advance_to(delay * 10, delay, 0);
+        assert_eq!(window.get_excess_bytes(), 0);
     }
 }
