@@ -2,24 +2,23 @@
 
 **Found by** an independent test of the clients, by a model. With 2 listed servers behind 256 kbit/s, no entry arrived in 70 s.
 
-**Cause.** The first request asks for 1,000 entries, up to 4 MiB, and no open request was cancelled for its size. Each change of server added another to the same link. All timeouts were fixed, so `f` probes and hedged requests also filled the link and timed out.
+**Cause.** The first request asks for 1,000 entries, up to 4 MiB, and no open request was cancelled for its size. Each change of server added another to the same link.
 
-**Fix.** A page of several entries is cancelled when its body outlasts the lag timeout, and pages grow again from one entry. A request for one entry stays open. The lag timeout doubles from 1.5 s to at most 60 s while transfers are too slow, and each page lowers it to three times its duration. The probe interval and the idle timeout follow it. A hedged request reaches a correct server, so liars cannot keep it high on a fast link. Slow probes back off, and a server that has offered a backlog gets none.
+**Fix.** A page of several entries is cancelled when its body has taken 1.5 s and its server is not the preferred one. The preferred server is left after a body of 3 s even if no other server proves the entries, except at the end of the log. As before, a change during a transfer divides the page size by 4. A request for one entry stays open. Hedged requests pause for 30 s after `f + 1` servers, or all listed ones, have each needed 1.5 s for the body of one entry. All timeouts are constant.
 
-**Test.** In `faults.test.ts`: "a feed of the largest entries fits its pages to a link that all servers share". It fails without the fix. The mock of "a page arrives over a link that needs longer than the request timeout" ignored `limit`. It now sends the requested page, which still takes 8 s.
+**Test.** In `faults.test.ts`: "a feed of the largest entries fits its pages to a link that all servers share". The mock of "a page arrives over a link that needs longer than the request timeout" ignored `limit`. It now sends the requested page, in 12 s. The pause has no test of its own; without it, 9 servers at 256 kbit/s gave 14 entries in the run below, not 46.
 
-**Failed attempt.** With only the cancellation, liars that stall a body reduced each hedged request to one entry, and the test of `f` withholding servers failed. Fast hedged requests now repeat at twice the size, up to 250 entries in all.
+**Failed attempt.** Timeouts that grew with slow transfers reached lower rates, but liars could raise them: [fixtest2-01](fixtest2-01-typescript-feed-timeout-raised.md), [fixtest2-02](fixtest2-02-typescript-feed-page-size-reset.md).
 
-**Rerun.** Entries of 16 KiB in 70 s, before and after the fix, from 25 real servers through `tc tbf` with a queue of 500 ms. One run each; the log had 700 such entries and 1,500 small ones.
+**Rerun.** Entries of 16 KiB in 70 s, with the time of the first, from mock servers of a federation of 25 through `tc tbf` with a queue of 500 ms. One run each.
 
 | Link | 1 listed server | 2 | 9 |
 |---|---|---|---|
-| 32 kbit/s | 0, 14 | 0, 13 | 0, 5 |
-| 256 kbit/s | 128 (the first after 70 s), 117 | 0, 115 | 19, 81 |
-| 2 Mbit/s, small entries included | 2,200, 2,200 | 2,200, 2,200 | 684, 2,200 |
+| 32 kbit/s | 9 (30 s) | 5 (30 s) | 0 |
+| 64 kbit/s | 21 (23 s) | 15 (21 s) | 3 (41 s) |
+| 128 kbit/s | 43 (21 s) | 44 (17 s) | 15 (16 s) |
+| 256 kbit/s | 96 (17 s) | 95 (14 s) | 46 (13 s) |
 
-At 8 kbit/s, the first such entry took 25 s with 2 listed servers, and 117 and 154 s with 9.
+**Cost.** Up to five cancelled pages are wasted before the size fits. During a pause of the hedged requests, each withholding server adds its own delay.
 
-**Cost.** From one server at 32 kbit/s, 1,151 small entries arrived in 70 s, the first after 4 s; before, all 1,481 did, the first after 43 s. A cancelled page is wasted, and the page size needs 10 round trips to return to 1,000. After the link has been slow or silent, a server that withholds entries is left later: after the current lag timeout or probe backoff.
-
-**Open.** A request whose headers cannot arrive within 7 s never raises the timeouts, which by calculation takes a link below about 2 kbit/s. Expected to fail: "a feed raises its timeout for a link on which the headers need 8 s". Hedged copies of one entry share the link, so many listed servers lower the throughput.
+**Open.** With 9 listed servers below about 100 kbit/s, probes and hedged copies of a large entry fill the link and time out. With at most `f` listed servers, one that is down prevents the pause. Headers that need over 7 s never arrive. Expected to fail: "a feed of the largest entries from 9 servers makes progress at 32 kbit/s" and "a feed raises its timeout for a link on which the headers need 8 s".

@@ -6,7 +6,7 @@
 
 **Fix.** Every 1.5 s the feed asks `f` other servers for their checkpoints. It leaves its server when that is 1.5 s behind a verified one, for the least recently used server that has proved the next entry. At that change, `f` further servers get hedged requests for `1 / 4f` of a page each, rounded up. These stay open across pages, so a liar's short page cancels none. They make no server preferred, or two near liars could take turns for ever.
 
-**Open.** A hedged request carries `250 / f` entries at the initial page size, and fast ones repeat up to that size after a liar has stalled a transfer. Beyond that, each liar that withholds pages still adds 1.5 to 3 s, once in a pass through the list. Whole pages would cost `f + 1` times the bandwidth on an honest slow link. A liar that sends full pages just in time is left only after 30 s.
+**Open.** A hedged request carries `250 / f` entries at the initial page size, and one after liars have stalled several transfers. Beyond that, each liar that withholds pages still adds 1.5 to 3 s, once in a pass through the list. Whole pages would cost `f + 1` times the bandwidth on an honest slow link. A liar that sends full pages just in time is left only after 30 s.
 
 **Tests.** In `faults.test.ts`: "a feed leaves a server that trickles true entries or claims to have none", "f servers that prove an entry and withhold it delay it once in all", and "a feed downloads each entry once from honest servers". Expected to fail: "servers that withhold a backlog delay it once in all".
 

@@ -2,7 +2,7 @@
 
 import type { Federation } from "./federation.js";
 import type { Certificate, Entry } from "./formats.js";
-import { MAX_JSON_BYTES, type Reply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
+import { MAX_JSON_BYTES, type Reply, sendRequest } from "./http.js";
 import { fetchCheckpoint } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
@@ -10,24 +10,22 @@ import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 import { verifyPageInSteps } from "./verify.js";
 
 const FEED_WAIT_MS = 2000;
-/** The bounds of `FeedReader.lagTimeoutMs`. */
-const MIN_LAG_TIMEOUT_MS = 1500;
-const MAX_LAG_TIMEOUT_MS = 60_000;
-/** The ratio of the lag timeout to the duration of a fast page. Each page costs one certificate check, so full, fast pages grow. */
-const LAG_TIMEOUT_RATIO = 3;
-/** The ratio of the time between two rounds of hedged requests to the duration of one, while pages arrive. */
-const HEDGE_INTERVAL_RATIO = 4;
-const MAX_PROBE_BACKOFF_MS = 20_000;
+/** The interval at which `f` other servers are asked for their checkpoints. */
+const PROBE_INTERVAL_MS = 1500;
+/** The time that the preferred server gets to deliver an entry that another server has proved. */
+const MAX_LAG_MS = 1500;
+/** The time for the body of the preferred server's page of several entries, if no other server proves them. */
+const MAX_TRANSFER_MS = PROBE_INTERVAL_MS + MAX_LAG_MS;
 /** The longest use of a server whose pages are full while the feed is behind. */
 const ROTATION_INTERVAL_MS = 30_000;
+/** Each page costs one certificate check, so pages grow while they are full and their bodies arrive within this time. */
+const PAGE_GROWTH_TIMEOUT_MS = 750;
 const INITIAL_PAGE_ENTRY_COUNT = 1000;
 const MAX_PAGE_ENTRY_COUNT = 10_000;
 /** The hedged requests of one change of server together ask for this fraction of a page. */
 const HEDGE_PAGE_FRACTION = 1 / 4;
-/** Fast hedged requests for fewer entries than this in all are repeated at twice the size. */
-const HEDGE_ENTRY_COUNT = INITIAL_PAGE_ENTRY_COUNT * HEDGE_PAGE_FRACTION;
-/** The limit on the duration of a fast hedged request at twice its size. */
-const FAST_HEDGE_TIMEOUT_MS = 1000;
+/** The time without hedged requests after they have filled the link. */
+const HEDGE_PAUSE_MS = 30_000;
 /** A page has at most 4 MiB of entries. */
 const MAX_PAGE_BYTES = 8 << 20;
 const MAX_ENTRY_BYTES = 17 << 10;
@@ -42,37 +40,24 @@ interface PageRequest {
   controller: AbortController;
   startTime: number;
   headersTime?: number;
-  result?: { reply: Reply; endTime: number } | { error: unknown };
+  result?: { reply: Reply; transferMs: number } | { error: unknown };
 }
 
 export class FeedReader {
   private readonly controller = createSharedController();
   private limit = INITIAL_PAGE_ENTRY_COUNT;
-  /**
-   * The time that the preferred server gets to deliver an entry that another server has proved, the time for the body of a
-   * page of several entries, and the probe interval. It doubles while transfers are too slow, and any page lowers it to
-   * `LAG_TIMEOUT_RATIO` times its duration. Hedged requests reach a correct server, so only a slow link keeps it high.
-   */
-  private lagTimeoutMs = MIN_LAG_TIMEOUT_MS;
-  /** Whether hedged requests were sent after the last page. */
-  private isHedging = false;
-  /** Before this time, only an overdue request causes a change of server. */
-  private nextRotationTime = 0;
   /** For each server, its first certificate that covers `position`. It is verified only if it causes a change. */
   private readonly offers = new Map<string, { certificate: Certificate; time: number }>();
   /** The servers that have an open probe, or have sent a false certificate. */
   private readonly excludedProbeUrls = new Set<string>();
-  /**
-   * For each server whose last probe was slow, twice its duration, and the time until which no probe follows. Otherwise `f` probes
-   * would fill a slow link and time out for ever. Any fast reply shows that the link is not the cause, and clears it.
-   */
-  private readonly slowProbes = new Map<string, { backoffMs: number; retryTime: number }>();
   private readonly requests = new Map<string, PageRequest>();
   /** The servers that get a hedged request as soon as they have no open probe. */
   private hedgeUrls = new Set<string>();
-  private hedgeLimit = 1;
-  /** The highest unverified log size of any probe. */
-  private probedLogSize = 0;
+  /** The servers whose body for a single entry has taken `MAX_LAG_MS`, since the last pause of hedged requests began. */
+  private readonly slowUrls = new Set<string>();
+  private nextHedgeTime = 0;
+  /** The highest unverified log size of any probe, or -1 before the first reply. */
+  private probedLogSize = -1;
   private probeCount = 0;
   private nextProbeTime = 0;
   private changeTime = 0;
@@ -140,6 +125,7 @@ export class FeedReader {
         if (!request.isHedge) this.cancelRequests(({ isHedge }) => !isHedge);
         return entries;
       }
+      this.detectSlowLink();
       await this.handleOverdueRequests();
       if (this.controller.signal.aborted) break;
       const url = this.servers.urls[0]!;
@@ -155,59 +141,45 @@ export class FeedReader {
     return [];
   }
 
-  /** Leaves a lagging server, and cancels pages that are too large for the link. */
+  private isBodyOverdue({ headersTime = Infinity, result }: PageRequest, timeoutMs: number): boolean {
+    return !result && this.readClock() >= headersTime + timeoutMs;
+  }
+
+  /** Pauses hedged requests once `f + 1` servers, or all listed ones, have been slow. One of them is correct, so the link is the cause. */
+  private detectSlowLink(): void {
+    for (const [url, request] of this.requests) {
+      if (request.limit === 1 && this.isBodyOverdue(request, MAX_LAG_MS)) this.slowUrls.add(url);
+    }
+    if (this.slowUrls.size <= this.countHedgeServers()) return;
+    this.slowUrls.clear();
+    this.nextHedgeTime = this.readClock() + HEDGE_PAUSE_MS;
+  }
+
+  /** Leaves a lagging server, and cancels pages that are too large for the link. The timeouts are constant, so no liar can raise them. */
   private async handleOverdueRequests(): Promise<void> {
-    const isOverdue = (time?: number) => time !== undefined && this.readClock() >= time + this.lagTimeoutMs;
-    const preferredRequest = this.requests.get(this.servers.urls[0]!);
-    const isChangeDue = preferredRequest ? isOverdue(preferredRequest.startTime) : this.readClock() >= this.nextRotationTime;
-    const hasChanged = isChangeDue && (await this.replaceLaggingServer());
-    const transfers = [...this.requests.values()].filter(({ headersTime, result }) => headersTime !== undefined && !result);
-    const isChangeDuringTransfer = hasChanged && preferredRequest !== undefined && transfers.length > 0;
-    if (!isChangeDuringTransfer && !transfers.some(({ limit, headersTime }) => limit > 1 && isOverdue(headersTime))) return;
-    // Entries differ in size by a factor of 100, so no larger page is known to fit the link.
-    this.limit = this.hedgeLimit = 1;
-    this.cancelRequests(({ limit, result }) => limit > 1 && !result);
-    // The cancelled requests may include the only one to a correct server.
-    if (transfers.some(({ isHedge, limit }) => isHedge && limit > 1)) this.scheduleHedgedRequests(1);
-    // A server must not extend its own timeout while another offers the entry.
-    if (hasChanged || this.offers.size === 0) this.doubleLagTimeout();
-  }
-
-  private doubleLagTimeout(): void {
-    this.lagTimeoutMs = Math.min(2 * this.lagTimeoutMs, MAX_LAG_TIMEOUT_MS);
-  }
-
-  /** Adapts the page size and the timeouts to a verified page of `entryCount` entries that ended at `endTime`. */
-  private recordPage({ firstPosition, limit, isHedge, startTime, headersTime }: PageRequest, entryCount: number, endTime: number): void {
-    if (isHedge && firstPosition + entryCount <= this.position) return;
-    const [isFull, transferMs] = [entryCount === limit, endTime - headersTime!];
-    // The headers of a short page may have waited for the next entry.
-    const durationMs = isFull ? endTime - startTime : transferMs;
-    this.lagTimeoutMs = Math.max(MIN_LAG_TIMEOUT_MS, Math.min(this.lagTimeoutMs, LAG_TIMEOUT_RATIO * durationMs));
-    if (endTime - startTime < MIN_LAG_TIMEOUT_MS / LAG_TIMEOUT_RATIO) this.slowProbes.clear();
-    this.nextProbeTime = Math.min(this.nextProbeTime, endTime + this.lagTimeoutMs);
-    if (this.isHedging) this.nextRotationTime = endTime + HEDGE_INTERVAL_RATIO * Math.min(durationMs, this.lagTimeoutMs);
-    this.isHedging = false;
-    // A server that stalls lowers the page size to 1, so one round of hedged requests would deliver only one entry.
-    const isFastHedge = isHedge && isFull && durationMs + transferMs < FAST_HEDGE_TIMEOUT_MS;
-    if (isFastHedge && limit * this.countHedgeServers() < HEDGE_ENTRY_COUNT) this.scheduleHedgedRequests(2 * limit);
-    if (isHedge || !isFull || LAG_TIMEOUT_RATIO * transferMs >= this.lagTimeoutMs) return;
-    this.limit = Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT);
-    this.progressTime = Math.min(this.readClock(), this.changeTime + ROTATION_INTERVAL_MS);
+    const isOversized = (request: PageRequest, timeoutMs: number) => request.limit > 1 && this.isBodyOverdue(request, timeoutMs);
+    const url = this.servers.urls[0]!;
+    const openRequest = this.requests.get(url);
+    const isChangeDue = !openRequest || this.readClock() >= openRequest.startTime + MAX_LAG_MS;
+    let hasChanged = isChangeDue && (await this.replaceLaggingServer());
+    // At the end of the log, a slow body is no evidence about the page size.
+    const isAtLogEnd = this.probedLogSize === this.position - 1;
+    if (!hasChanged && !isAtLogEnd && openRequest && isOversized(openRequest, MAX_TRANSFER_MS)) {
+      this.replaceServer(url);
+      hasChanged = true;
+    }
+    if (hasChanged && openRequest?.headersTime !== undefined) this.limit = Math.ceil(this.limit / 4);
+    this.cancelRequests((request) => (hasChanged || request !== openRequest) && isOversized(request, MAX_LAG_MS));
   }
 
   private countHedgeServers(): number {
     return Math.min(this.federation.maxFaultyCount, this.servers.urls.length - 1);
   }
 
-  private scheduleHedgedRequests(limit: number): void {
-    this.hedgeUrls = new Set(this.servers.urls.slice(1, -1).slice(0, this.federation.maxFaultyCount));
-    this.hedgeLimit = limit;
-  }
-
   private sendHedgedRequests(): void {
-    const limit = Math.min(this.hedgeLimit, this.probedLogSize - this.position + 1);
-    if (this.offers.size === 0) this.hedgeUrls.clear();
+    const serverCount = this.countHedgeServers();
+    const limit = Math.min(Math.ceil((this.limit * HEDGE_PAGE_FRACTION) / serverCount), this.probedLogSize - this.position + 1);
+    if (this.offers.size === 0 || this.readClock() < this.nextHedgeTime) this.hedgeUrls.clear();
     for (const url of this.hedgeUrls) {
       if (this.excludedProbeUrls.has(url)) continue;
       this.hedgeUrls.delete(url);
@@ -219,37 +191,35 @@ export class FeedReader {
     const controller = new AbortController();
     const request: PageRequest = { firstPosition: this.position, limit, isHedge, controller, startTime: this.readClock() };
     this.requests.set(url, request);
-    this.isHedging ||= isHedge;
     void sendRequest(`${url}/v1/entries?from=${this.position}&limit=${limit}&wait_ms=${FEED_WAIT_MS}`, {
       signal: controller.signal,
       headers: PAGE_HEADERS,
       waitMs: FEED_WAIT_MS,
-      idleTimeoutMs: Math.max(REPLY_TIMEOUT_MS, 2 * this.lagTimeoutMs),
       maxBytes: Math.min(MAX_PAGE_BYTES, MAX_JSON_BYTES + limit * MAX_ENTRY_BYTES),
       onHeaders: () => (request.headersTime = this.readClock()),
     })
       .then(
-        (reply) => (request.result = { reply, endTime: this.readClock() }),
+        (reply) => (request.result = { reply, transferMs: this.readClock() - request.headersTime! }),
         (error: unknown) => (request.result = { error }),
       )
       .then(() => this.wakeController.abort());
   }
 
   /** Returns the new verified entries of a finished request. */
-  private async processResult(url: string, request: PageRequest, result: NonNullable<PageRequest["result"]>) {
-    const { firstPosition, headersTime = Infinity } = request;
+  private async processResult(url: string, { firstPosition, limit, isHedge }: PageRequest, result: NonNullable<PageRequest["result"]>) {
     const { signal } = this.controller;
     try {
       if ("error" in result) throw result.error;
       const { body, isCurrent } = result.reply;
       const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, firstPosition), signal);
-      this.recordPage(request, entries.length, result.endTime);
+      if (!isHedge && entries.length === limit && result.transferMs < PAGE_GROWTH_TIMEOUT_MS) {
+        this.limit = Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT);
+        this.progressTime = Math.min(this.readClock(), this.changeTime + ROTATION_INTERVAL_MS);
+      }
       if (!isCurrent) this.replaceServer(url);
       return entries.slice(this.position - firstPosition);
     } catch (error) {
       if (signal.aborted) return [];
-      // The idle timeout may be too short for the link.
-      if (url === this.servers.urls[0] && this.readClock() >= headersTime + REPLY_TIMEOUT_MS) this.doubleLagTimeout();
       this.replaceServer(url);
       this.onError?.(error as Error, url);
       return [];
@@ -265,8 +235,8 @@ export class FeedReader {
     this.servers.promoteServer(this.servers.urls.find((otherUrl) => this.offers.has(otherUrl)) ?? this.servers.urls[0]!);
     this.changeTime = this.progressTime = this.readClock();
     // The successor may withhold an overdue entry too, so `f` further servers are asked for it.
-    if ([...this.offers.values()].some(({ time }) => this.changeTime >= time + MIN_LAG_TIMEOUT_MS)) {
-      this.scheduleHedgedRequests(Math.ceil((this.limit * HEDGE_PAGE_FRACTION) / this.countHedgeServers()));
+    if ([...this.offers.values()].some(({ time }) => this.changeTime >= time + MAX_LAG_MS)) {
+      this.hedgeUrls = new Set(this.servers.urls.slice(1, -1).slice(0, this.federation.maxFaultyCount));
     }
   }
 
@@ -274,7 +244,7 @@ export class FeedReader {
   private async replaceLaggingServer(): Promise<boolean> {
     const preferredUrl = this.servers.urls[0]!;
     for (const [url, { certificate, time }] of this.offers) {
-      if (url === preferredUrl || this.readClock() < Math.max(time, this.progressTime) + this.lagTimeoutMs) continue;
+      if (url === preferredUrl || this.readClock() < Math.max(time, this.progressTime) + MAX_LAG_MS) continue;
       try {
         await timeSlicer.runSteps(this.federation.verifyCertificateInSteps(certificate));
         this.replaceServer(preferredUrl);
@@ -289,31 +259,22 @@ export class FeedReader {
 
   /** Asks `f` other servers in rotation. If the preferred server is faulty, one of them is not. */
   private probeServers(): void {
-    this.nextProbeTime = this.readClock() + this.lagTimeoutMs;
-    // A server that has offered a backlog needs no probe, which would compete with the pages on a slow link.
-    const hasBacklog = (url: string) => (this.offers.get(url)?.certificate.checkpoint.log_size ?? 0) >= this.position + HEDGE_ENTRY_COUNT;
-    const isPaused = (url: string) => this.readClock() < (this.slowProbes.get(url)?.retryTime ?? 0);
-    const urls = this.servers.urls.slice(1).filter((url) => !this.excludedProbeUrls.has(url) && !hasBacklog(url) && !isPaused(url));
+    this.nextProbeTime = this.readClock() + PROBE_INTERVAL_MS;
+    const urls = this.servers.urls.slice(1).filter((url) => !this.excludedProbeUrls.has(url));
     const serverCount = Math.min(urls.length, Math.max(1, this.federation.maxFaultyCount));
     for (let index = 0; index < serverCount; index++) void this.probeServer(urls[this.probeCount++ % urls.length]!);
   }
 
   private async probeServer(url: string): Promise<void> {
     this.excludedProbeUrls.add(url);
-    const startTime = performance.now();
     try {
-      const idleTimeoutMs = Math.max(REPLY_TIMEOUT_MS, this.slowProbes.get(url)?.backoffMs ?? 0);
-      const { certificate } = await fetchCheckpoint(url, this.controller.signal, idleTimeoutMs);
-      if (performance.now() - startTime < MIN_LAG_TIMEOUT_MS / LAG_TIMEOUT_RATIO) this.slowProbes.clear();
+      const { certificate } = await fetchCheckpoint(url, this.controller.signal);
       this.probedLogSize = Math.max(this.probedLogSize, certificate.checkpoint.log_size);
       const isNewOffer = certificate.checkpoint.log_size >= this.position && !this.offers.has(url);
       if (isNewOffer) this.offers.set(url, { certificate, time: this.readClock() });
     } catch {
       this.offers.delete(url);
     }
-    const backoffMs = Math.min(2 * (performance.now() - startTime), MAX_PROBE_BACKOFF_MS);
-    if (backoffMs > 2 * MIN_LAG_TIMEOUT_MS) this.slowProbes.set(url, { backoffMs, retryTime: this.readClock() + backoffMs });
-    else this.slowProbes.delete(url);
     this.excludedProbeUrls.delete(url);
   }
 }

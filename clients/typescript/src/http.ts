@@ -15,8 +15,6 @@ export interface RequestOptions extends HttpRequest {
   signal: AbortSignal;
   /** The `wait_ms` of the URL. */
   waitMs?: number;
-  /** The time that the server may send nothing, beyond `waitMs`. */
-  idleTimeoutMs?: number;
   /** The size limit of a successful reply. */
   maxBytes?: number;
   onHeaders?: () => void;
@@ -30,7 +28,7 @@ export interface Reply {
 
 /** Returns a successful reply. Throws an `ApiError` for any other, and the errors of the connection. */
 export async function sendRequest(url: string, options: RequestOptions): Promise<Reply> {
-  const { signal, waitMs = 0, idleTimeoutMs = REPLY_TIMEOUT_MS, maxBytes = MAX_JSON_BYTES, onHeaders, ...request } = options;
+  const { signal, waitMs = 0, maxBytes = MAX_JSON_BYTES, onHeaders, ...request } = options;
   signal.throwIfAborted();
   const controller = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
@@ -41,11 +39,11 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
   const forwardAbort = () => controller.abort(signal.reason);
   signal.addEventListener("abort", forwardAbort);
   try {
-    restartTimer(waitMs + idleTimeoutMs);
+    restartTimer(waitMs + REPLY_TIMEOUT_MS);
     const response = await openResponse(url, request, controller.signal);
     onHeaders?.();
     const isSuccess = response.status >= 200 && response.status < 300;
-    const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, () => restartTimer(idleTimeoutMs));
+    const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, () => restartTimer(REPLY_TIMEOUT_MS));
     if (!isSuccess) throw buildApiError(response, body);
     return { status: response.status, isCurrent: response.getHeader("Rampart-State") === "current", body };
   } catch (error) {

@@ -144,8 +144,8 @@ export class PositionTracker {
 }
 
 /** Returns a server's unverified certificate. */
-export async function fetchCheckpoint(url: string, signal: AbortSignal, idleTimeoutMs = REPLY_TIMEOUT_MS) {
-  const { body, isCurrent } = await sendRequest(`${url}/v1/checkpoint`, { signal, idleTimeoutMs });
+export async function fetchCheckpoint(url: string, signal: AbortSignal) {
+  const { body, isCurrent } = await sendRequest(`${url}/v1/checkpoint`, { signal });
   return { certificate: CERTIFICATE.parse(parseReply(body).certificate, "certificate"), isCurrent };
 }
 

@@ -22,6 +22,7 @@ const { receipt } = (readVectors("receipts.json") as { valid: { receipt: Receipt
 )!;
 const { event } = receipt.entry;
 const log = new SyntheticLog(7, 3000);
+const largeEntryLog = new SyntheticLog(25, 250, 16 << 10);
 const LONG_TIMEOUT = { timeoutMs: TEST_OPTIONS.timeout / 2 };
 
 const sendJson = (response: ServerResponse, status: number, json: object | string, state = "current") =>
@@ -95,44 +96,58 @@ test("interim responses and framing bytes have limits", TEST_OPTIONS, async (con
 test("a page arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
   const url = await startHttpServer(context, (request, response) => {
     const page = log.buildPage(1, Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("limit")));
-    let offset = 0;
+    // Every page takes 12 s, against 7 s for the long poll and the request timeout together.
+    const chunkCount = 120;
+    const getOffset = (index: number) => Math.ceil((index * page.length) / chunkCount);
+    let chunkIndex = 0;
     const timer = setInterval(() => {
-      response.write(page.subarray(offset, (offset += Math.floor(page.length / 80))));
-      if (offset >= page.length) response.end();
+      response.write(page.subarray(getOffset(chunkIndex), getOffset(++chunkIndex)));
+      if (chunkIndex === chunkCount) response.end();
     }, 100);
     response.on("close", () => clearInterval(timer));
   });
   await readFeedUntil(new Client(log.federation, [url]), 1, { onError: assert.ifError });
 });
 
-test("a feed of the largest entries fits its pages to a link that all servers share", TEST_OPTIONS, async (context) => {
-  const largeEntryLog = new SyntheticLog(25, 250, 16 << 10);
-  const readOverSlowLink = async (serverCount: number) => {
-    const transfers: { response: ServerResponse; remainder: Buffer }[] = [];
-    const controller = new AbortController();
-    let sentByteCount = 0;
-    // The link sends 1 KiB every 20 ms, to each open reply in turn.
-    const timer = setInterval(() => {
-      let transfer = transfers.shift();
-      while (transfer?.response.destroyed) transfer = transfers.shift();
-      if (!transfer) return;
-      const { response, remainder } = transfer;
-      response.write(remainder.subarray(0, 1024));
-      if (remainder.length > 1024) transfers.push({ response, remainder: remainder.subarray(1024) });
-      else response.end();
-      if ((sentByteCount += 1024) > 1 << 20) controller.abort();
-    }, 20);
-    context.after(() => clearInterval(timer));
-    const queueReply: RequestListener = (request, response) => {
-      const { pathname, searchParams } = new URL(request.url!, "http://127.0.0.1");
-      const [firstPosition, limit] = [Number(searchParams.get("from")), Number(searchParams.get("limit"))];
-      const reply = pathname === "/v1/checkpoint" ? largeEntryLog.buildCheckpointReply() : largeEntryLog.buildPage(firstPosition, limit);
-      transfers.push({ response: response.setHeader("Rampart-State", "current"), remainder: Buffer.from(reply) });
-    };
-    const urls = await startServers(context, Array<RequestListener>(serverCount).fill(queueReply));
-    await readFeedUntil(new Client(largeEntryLog.federation, urls), 10, { signal: controller.signal });
+/** Returns how many of the largest entries, up to 10, arrive in the first `maxKibibytes` of a link that sends 1 KiB every `intervalMs`. */
+async function readOverSharedLink(context: TestContext, serverCount: number, intervalMs: number, maxKibibytes: number): Promise<number> {
+  const transfers: { response: ServerResponse; remainder: Buffer }[] = [];
+  const controller = new AbortController();
+  let [chunkCount, entryCount] = [0, 0];
+  // The open replies take turns.
+  const timer = setInterval(() => {
+    let transfer = transfers.shift();
+    while (transfer?.response.destroyed) transfer = transfers.shift();
+    if (!transfer) return;
+    const { response, remainder } = transfer;
+    response.write(remainder.subarray(0, 1024));
+    if (remainder.length > 1024) transfers.push({ response, remainder: remainder.subarray(1024) });
+    else response.end();
+    if (++chunkCount > maxKibibytes) controller.abort();
+  }, intervalMs);
+  context.after(() => clearInterval(timer));
+  const queueReply: RequestListener = (request, response) => {
+    const { pathname, searchParams } = new URL(request.url!, "http://127.0.0.1");
+    const [firstPosition, limit] = [Number(searchParams.get("from")), Number(searchParams.get("limit"))];
+    const reply = pathname === "/v1/checkpoint" ? largeEntryLog.buildCheckpointReply() : largeEntryLog.buildPage(firstPosition, limit);
+    transfers.push({ response: response.setHeader("Rampart-State", "current"), remainder: Buffer.from(reply) });
   };
-  await Promise.all([1, 2, 9].map(readOverSlowLink));
+  const urls = await startServers(context, Array<RequestListener>(serverCount).fill(queueReply));
+  for await (const { position } of new Client(largeEntryLog.federation, urls).followFeed(1, { signal: controller.signal })) {
+    assert.equal(position, ++entryCount);
+    if (entryCount === 10) break;
+  }
+  return entryCount;
+}
+
+test("a feed of the largest entries fits its pages to a link that all servers share", TEST_OPTIONS, async (context) => {
+  const entryCounts = await Promise.all([1, 2, 9].map((serverCount) => readOverSharedLink(context, serverCount, 20, 1024)));
+  assert.deepEqual(entryCounts, [10, 10, 10]);
+});
+
+test("a feed of the largest entries from 9 servers makes progress at 32 kbit/s", TEST_OPTIONS, async (context) => {
+  const entryCount = await readOverSharedLink(context, 9, 250, 64);
+  assert.throws(() => assert.ok(entryCount > 0, "known issue client3-08: probes and hedged requests fill the link"), /known issue client3-08/);
 });
 
 test("a feed raises its timeout for a link on which the headers need 8 s", TEST_OPTIONS, async (context) => {
@@ -143,6 +158,36 @@ test("a feed raises its timeout for a link on which the headers need 8 s", TEST_
   const { done } = await new Client(log.federation, [url]).followFeed(1, { signal: controller.signal, onError }).next();
   controller.abort();
   assert.throws(() => assert.equal(done, false, "known issue client3-08: the timeout stays at 7 s"), /known issue client3-08/);
+});
+
+test("servers that stall their bodies at the end of the log do not raise the feed's timeouts", TEST_OPTIONS, async (context) => {
+  const [oldLog, newLog] = [new SyntheticLog(13, 1), new SyntheticLog(13, 2)];
+  const limits: number[] = [];
+  let [currentLog, tickCount] = [oldLog, 0];
+  // Unlike the clock, the ticks stop while this process gets no CPU time.
+  const timer = setInterval(() => (tickCount += Number(currentLog === newLog)), 100);
+  context.after(() => clearInterval(timer));
+  const createServer = (isLiar: boolean): RequestListener => (request, response) => {
+    if (request.url === "/v1/checkpoint") return sendJson(response, 200, currentLog.buildCheckpointReply());
+    if (!isLiar) return newLog.servePage(request, response);
+    response.flushHeaders();
+    limits.push(Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("limit")));
+    if (limits.length === 4) currentLog = newLog;
+  };
+  const feed = new Client(newLog.federation, await startServers(context, [true, true, true, true, false].map(createServer))).followFeed(2);
+  await feed.next();
+  await feed.return(undefined);
+  assert.ok(tickCount < 90, `the entry was ${tickCount} ticks of 100 ms late`);
+  assert.ok(limits[3]! >= 250, `the limit fell to ${limits[3]}`);
+});
+
+test("one stalled body leaves the feed a quarter of its page size", TEST_OPTIONS, async (context) => {
+  const limits: number[] = [];
+  const stallBody: RequestListener = (request, response) => request.url !== "/v1/checkpoint" && response.flushHeaders();
+  const recordLimit: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? serveLog(request, response) : limits.push(log.servePage(request, response));
+  await readFeedUntil(new Client(log.federation, await startServers(context, [stallBody, recordLimit])), 1);
+  assert.ok(limits[0]! >= 250, `the limit fell to ${limits[0]}`);
 });
 
 test("a feed skips frozen servers after the first, without asking them for a page", TEST_OPTIONS, async (context) => {
