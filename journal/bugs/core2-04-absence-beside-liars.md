@@ -18,8 +18,10 @@ A rerun with a kill of 1.5 s had a p99 of 16.5 s under `fork-bomb`, and of 6.3 s
 | Simulated, from the return until the events of the absence are saved | Before | After |
 |---|---|---|
 | `fork-bomb`, absent for 2 s | 11 to 12 s | Under 1.5 s |
-| `fork-bomb` or `equivocate-per-server`, absent for 6 s | 12 to 13 s | Mostly 3 to 5 s, and up to 7.6 s |
+| `fork-bomb` or `equivocate-per-server`, absent for 6 s | 12 to 13 s | Mostly 3 to 5 s, and once 7.6 s |
 | `slow-vertices,wide-vertices`, absent for 3.5 s, with delays of 100 ms | 5.3 to 5.9 s | 3.3 to 3.6 s |
+
+**Rerun.** With the kill of 1.5 s, the processes had a p99 of 2.7 s under `fork-bomb`, and of 2.5 s under `slow-vertices,wide-vertices`.
 
 **Tests.** `returns_beside_liars` has one for each cause, and an expected failure for what remains. `parent_selection::an_equivocator_completes_a_quorum_only_after_16_…` expected no wait for a disconnected peer, and now expects 2 s.
 
@@ -27,7 +29,7 @@ A rerun with a kill of 1.5 s had a p99 of 16.5 s under `fork-bomb`, and of 6.3 s
 Three requests for batches of any size were not kept, because large ones would queue on a saturated link.
 Not waiting for blocked peers added edges to twins in every round, and stopped commits in four of eight seeds of [X7](X7-referenced-wide-twins.md).
 
-**What remains.** After an absence that outlasts the wait, commits can take up to 7.6 s from the return. In one traced run the chains blocked three servers at the limit on exposure. They needed the next edges of their peers, which waited 4 s for them.
+**What remains.** After an absence that outlasts the wait, commits can take up to 7 s from the return. In one traced run, of 7.6 s with the first version of the wait, the chains blocked three servers at the limit on exposure. They needed the next edges of their peers, which waited 4 s for them.
 A `ChainRequest` covers `48 / e` rounds with `e` excluded authors, so it gains nothing above 48 of them.
 
 **Cost.** A new peer message. If excluded and stopped servers together exceed `f`, each stop pauses commits for up to 2 s.

@@ -9,6 +9,9 @@ The requests of short rounds timed out meanwhile, and their repetitions filled t
 
 **Test.** `slow_uplinks::commits_resume_within_5_seconds_when_the_quorum_needs_a_returning_server`. After an absence of 10 s, simulated pauses at 4 and 7 servers were 3 to 8.6 s, and are 0.4 to 3.5 s.
 
-**Attempts.** A longer back-off for whole rounds still left pauses of 6 s, and merging repeated requests in the queue 4.5 s. Exempting single replies too gave 1.3 s, but failed other tests; see [K26](K26-equivocation-in-turn.md).
+**Rerun.** The four processes had a p99 of 3.6, 4.2, 4.3 and 5.1 s on a loaded machine. So the margin is small: in a committee of four, a reply to one request is too short for the burst.
+
+**Attempts.** Exempting such replies there gave 2.8 to 3.1 s on processes, but a returning server then fetched 16 vertices beside its download, which a test forbids.
+A longer back-off for whole rounds still left pauses of 6 s, and merging repeated requests in the queue 4.5 s. Exempting single replies at any `n` gave a simulated 1.3 s, but failed other tests; see [K26](K26-equivocation-in-turn.md).
 
 **Cost.** Below 400 servers, a flooder gets more vertices at their true size: 400 in 32 s. Its share of the uplink is unchanged.
