@@ -7,6 +7,6 @@
 - **Exception:** a home without any sign of a start accepts the replies of all peers, because the installation steps of 0.2.0 make such copies ([ops2-04](ops2-04-installation-makes-a-copy.md)). If every server is restored to that state, the run equals a founding; this is part of [K1](K1-old-copies.md).
 - **A regression, fixed:** `cluster up` then waited in vain on a copy of a development cluster. It now accepts a directory in which every home is a copy and none shows a rollback: `a_copy_of_a_stopped_cluster_starts`.
 - **Rejected on paper:** stopping only if the home's stamp proves a rollback, which misses restored whole homes. No reply from a copy at all, which would stop a restart of one moved server beside an absent one.
-- **Tests:** `disk_copies::a_started_copy_needs_more_than_f_peers_that_are_no_copies`, `a_stale_disk_counts_a_copy_only_once_that_is_confirmed`, and on processes `moved_homes::`. `restored_files_sign_nothing_until_the_newer_server_answers` had failed at random, when two stale copies recovered from each other.
+- **Tests:** `disk_copies::a_detected_copy_needs_more_than_f_peers_that_are_no_copies`, `a_stale_disk_counts_a_copy_only_once_that_is_confirmed`, and on processes `moved_homes::`. `restored_files_sign_nothing_until_the_newer_server_answers` had failed at random, when two stale copies recovered from each other.
 - **The first case, rerun:** no second receipt in any of its three variants.
-- **Cost:** a third value of one field in a recovery reply. If `q` or more servers are moved at once, which includes a sole server, commits wait until the operators delete the stamps ([core2-03](core2-03-moved-servers-wait.md)).
+- **Cost:** further values of one field in a recovery reply. If `q` or more servers are moved at once, which includes a sole server, commits wait until the operators delete the stamps ([core2-03](core2-03-moved-servers-wait.md)).

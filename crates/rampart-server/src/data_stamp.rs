@@ -35,7 +35,8 @@ struct Stamp {
     entered_epoch: Option<Epoch>,
     series_id: Option<Digest>,
     generation: u64,
-    /// Whether the home had a stamp. If it has lost that, `data/` may be a snapshot of any age.
+    /// Whether the home has kept its stamp across a start. If it then loses the stamp, `data/` may
+    /// be a snapshot of any age. A home that is rebuilt for each start never has.
     #[serde(default)]
     has_home_stamp: bool,
     /// `None` on a file system without creation times.
@@ -49,6 +50,10 @@ pub struct DataStamp {
     /// The series of the home's stamp.
     series_id: Option<Digest>,
     generation: u64,
+    /// Whether the home had a stamp when this process started.
+    has_home_stamp: bool,
+    /// Whether a missing stamp in the home is the only sign of a copy.
+    is_only_suspected: bool,
     /// Keeps the renewal at the stop from overlapping a regular one.
     renewal_lock: Arc<Mutex<()>>,
     /// Whether `data/` may be older than what this server has signed.
@@ -59,6 +64,14 @@ impl DataStamp {
     /// Compares the stamps of `home`, whose `data/` is locked. Unless that is a
     /// copy, renews them, so that every earlier snapshot is detected.
     pub fn open(home: &Home) -> Self {
+        let mut stamp = Self::read(home);
+        if !stamp.is_copy {
+            stamp.renew_files();
+        }
+        stamp
+    }
+
+    fn read(home: &Home) -> Self {
         let [inner, outer] = read_stamps(home);
         let [inner_generation, outer_generation] = [&inner, &outer].map(|result| match result {
             Ok(Some((stamp, _))) => stamp.generation,
@@ -66,25 +79,22 @@ impl DataStamp {
         });
         let [inner_series_id, series_id] =
             [&inner, &outer].map(|result| result.as_ref().ok()?.as_ref()?.0.series_id);
+        let has_home_stamp = matches!(outer, Ok(Some(_)));
         let has_lost_home_stamp =
-            matches!(inner, Ok(Some((Stamp { has_home_stamp: true, .. }, _))))
-                && !matches!(outer, Ok(Some(_)));
-        let is_copy = inner_generation < outer_generation
+            !has_home_stamp && matches!(inner, Ok(Some((Stamp { has_home_stamp: true, .. }, _))));
+        let is_detected = inner_generation < outer_generation
             || (series_id.is_some() && inner_series_id != series_id)
-            || has_lost_home_stamp
             || !matches!(inner, Ok(None | Some((_, FileOrigin::Original))));
         let generation = inner_generation.max(outer_generation);
-        let mut stamp = Self {
+        Self {
             home: home.clone(),
             series_id,
             generation,
             renewal_lock: Arc::default(),
-            is_copy,
-        };
-        if !is_copy {
-            stamp.renew_files();
+            has_home_stamp,
+            is_only_suspected: has_lost_home_stamp && !is_detected,
+            is_copy: is_detected || has_lost_home_stamp,
         }
-        stamp
     }
 
     /// Returns whether `home` was copied together with its `data/`, and shows no rollback of that.
@@ -99,8 +109,8 @@ impl DataStamp {
 
     /// Returns what consensus must know of a copy in `epoch`.
     pub(crate) fn get_disk_copy(&self, epoch: Epoch) -> Option<DiskCopy> {
-        let is_unstarted = self.generation == 0 && epoch == Epoch(0);
-        self.is_copy.then_some(if is_unstarted { DiskCopy::Unstarted } else { DiskCopy::Started })
+        let is_suspected = self.is_only_suspected || (self.generation == 0 && epoch == Epoch(0));
+        self.is_copy.then_some(if is_suspected { DiskCopy::Suspected } else { DiskCopy::Detected })
     }
 
     /// Stamps the new `data/` of `home`, so that a copy from before the first start is detected.
@@ -173,7 +183,10 @@ impl DataStamp {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
         }
         loop {
-            while handle.get_admission() == Admission::Unavailable {
+            // The handle alone also reports an overload of a server that does not sign.
+            while [handle.get_admission(), handle.get_consensus_status().admission]
+                .contains(&Admission::Unavailable)
+            {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let renewal = tokio::task::spawn_blocking(move || {
@@ -192,7 +205,10 @@ impl DataStamp {
     /// Renews the stamps unless `data/` is still a copy, so that every snapshot of this run is detected.
     pub(crate) fn renew_at_stop(&self) {
         let _guard = self.renewal_lock.lock();
-        Self::open(&self.home);
+        let mut stamp = Self { has_home_stamp: self.has_home_stamp, ..Self::read(&self.home) };
+        if !stamp.is_copy {
+            stamp.renew_files();
+        }
     }
 
     /// Records that `data/` has all that this server has signed. A failure leaves the previous
@@ -202,16 +218,11 @@ impl DataStamp {
         let [inner_path, outer_path] = [&self.home.get_data_directory(), self.home.get_directory()]
             .map(|directory| directory.join(STAMP_FILE_NAME));
         let home_stamp = read_stamp(&outer_path).ok().flatten();
-        let has_home_stamp = home_stamp.is_some();
         self.series_id = (home_stamp.and_then(|(stamp, _)| stamp.series_id))
             .or_else(|| generate_seed().ok().map(Digest));
-        let Self { series_id, generation, .. } = *self;
+        let Self { series_id, generation, has_home_stamp, .. } = *self;
         let stamp = Stamp { series_id, generation, has_home_stamp, ..Stamp::default() };
-        let mut result =
-            write_stamp(&inner_path, stamp).and_then(|()| write_stamp(&outer_path, stamp));
-        if result.is_ok() && !has_home_stamp {
-            result = write_stamp(&inner_path, Stamp { has_home_stamp: true, ..stamp });
-        }
+        let result = write_stamp(&inner_path, stamp).and_then(|()| write_stamp(&outer_path, stamp));
         if let Err(error) = result {
             tracing::debug!(%error, "cannot renew {STAMP_FILE_NAME}");
         }
@@ -318,8 +329,36 @@ mod tests {
         assert!(!is_copy(&home) && !is_copy(&home));
         fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
         assert!(is_copy(&home));
+        assert_eq!(DataStamp::open(&home).get_disk_copy(Epoch(0)), Some(DiskCopy::Suspected));
         fs::remove_file(home.get_data_directory().join(STAMP_FILE_NAME)).unwrap();
         assert!(!is_copy(&home));
+    }
+
+    #[test]
+    fn data_beside_a_home_that_is_rebuilt_for_each_start_is_no_copy() {
+        let (_directory, home) = create_home();
+        for _ in 0..3 {
+            let mut stamp = DataStamp::open(&home);
+            assert!(!stamp.is_copy);
+            stamp.renew_files();
+            stamp.renew_at_stop();
+            fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue K1")]
+    fn a_snapshot_of_data_beside_a_home_that_keeps_no_stamp_is_a_copy() {
+        let (directory, home) = create_home();
+        // This fails every write of the home's stamp, also for root.
+        fs::create_dir(home.get_directory().join(TEMPORARY_FILE_NAME)).unwrap();
+        let (path, snapshot_path) =
+            (home.get_data_directory().join(STAMP_FILE_NAME), directory.path().join("snapshot"));
+        assert!(!is_copy(&home));
+        fs::hard_link(&path, &snapshot_path).unwrap();
+        assert!(!is_copy(&home));
+        fs::rename(snapshot_path, &path).unwrap();
+        assert!(is_copy(&home), "known issue K1: nothing outside data/ records the later start");
     }
 
     #[test]

@@ -245,6 +245,11 @@ fn a_copy_of_a_stopped_cluster_starts() {
     fs::rename(&directory, &original).unwrap();
     let status = std::process::Command::new("cp").arg("-a").args([original, directory]).status();
     assert!(status.unwrap().success());
+    let get_data_directory = |index| workspace.0.path().join(format!("dev/server-{index}/data"));
+    fs::remove_dir_all(get_data_directory(3)).unwrap();
+    let lock = rampart_storage::FileDisk::open(&get_data_directory(1)).unwrap();
+    workspace.run_command("cluster up --dir dev --detach").expect_failure(1, "cannot lock");
+    drop(lock);
     workspace.run_command("cluster up --dir dev --detach").expect_success();
     assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
 }

@@ -191,11 +191,12 @@ impl Participant {
             let is_first_entry = signed_epoch >= Some(epoch)
                 && self.stamp.read_entered_epoch() < epoch
                 && plan.find_source(self.stamp.read_original_id()).is_some();
-            self.wal_contents =
-                self.wal.start_epoch(epoch, self.is_recovering() && !is_first_entry)?;
+            // A repeated step skips this block once the write-ahead log is in `epoch`.
             if is_first_entry {
                 self.stamp.renew_files();
             }
+            self.wal_contents =
+                self.wal.start_epoch(epoch, self.is_recovering() && !is_first_entry)?;
         }
         let signed_plan = self.epochs.signed_plan.filter(|plan| plan.epoch > epoch);
         self.epochs = EpochState { epoch, signed_plan, followed_epoch: None };

@@ -354,15 +354,8 @@ impl Resume {
         if quorum.intact_signers.len() < federation.committee.get_quorum() {
             let (own, exporters) = replay_plan(&participant, plan, &exports)?;
             objections.check_own_signatures(&participant, &own)?;
+            // Only a signature ends signing. Any server may have certified more after its export.
             let (mut present, mut intact) = (quorum.signers, quorum.intact_signers);
-            // Only a signature ends signing. Other servers may have certified more after their
-            // exports, together with signers that have lost their disks since.
-            let reported_losses = exports.select_servers(|it| it.has_lost_disk) & present;
-            let unbound = federation.members - intact - reported_losses;
-            if unbound.len() < federation.committee.get_quorum() {
-                present |= exports.select_servers(|_| true);
-                intact |= exports.select_servers(|it| !it.has_lost_disk);
-            }
             present.insert(*own_index);
             if !participant.has_lost_disk(&own) {
                 intact.insert(*own_index);

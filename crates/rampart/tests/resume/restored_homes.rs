@@ -164,6 +164,19 @@ fn exports_from_before_the_loss_of_the_signers_disks_do_not_replace_a_signature(
 }
 
 #[test]
+fn an_export_that_reports_a_loss_does_not_rule_out_later_certificates() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.wipe(2);
+    federation.download_log(&[1, 2]);
+    federation.create_plan(0, &ALL_SERVERS);
+    [2, 3].into_iter().for_each(|index| federation.wipe(index));
+    federation.download_log(&[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.expect_refusal(FINISH, 0, 1, "make a quorum with the absent servers {0}");
+}
+
+#[test]
 fn a_signature_that_is_repeated_after_finish_still_reports_the_lost_disk() {
     let mut federation = restore_two_copies();
     federation.discard_after = Some(Position(1));

@@ -123,7 +123,7 @@ fn operators_upgrade_long_waves_and_an_absent_server_joins() {
     }
     for index in 1..5 {
         cluster.wait_for_cause(index, "epoch_not_started");
-        assert!(cluster.fetch_status(index)["committed_position"].as_u64() < Some(36));
+        assert!(cluster.fetch_status(index)["committed_position"].as_u64().unwrap() < 36);
     }
     cluster.run_steps("finish", [0]);
     cluster.restart(0);

@@ -8,7 +8,7 @@ use rampart_types::ServerIndex;
 impl Consensus {
     /// Declares, before the first input, that the disk is a copy. The server then signs only after
     /// replies of all peers, or of `q - 1` that are signing. Unless the copy is
-    /// [`DiskCopy::Unstarted`], `f + 1` of them must be no unconfirmed copies.
+    /// [`DiskCopy::Suspected`], `f + 1` of them must be no unconfirmed copies.
     pub fn mark_disk_as_copy(&mut self, disk_copy: DiskCopy) {
         self.recovery.mark_disk_as_copy(disk_copy);
     }

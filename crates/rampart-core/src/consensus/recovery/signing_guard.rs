@@ -26,9 +26,9 @@ enum Phase {
 /// What is known of a disk that is a copy, and so may be old although it looks intact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskCopy {
-    /// Nothing in the home shows a start. The installation of a new server can make such a copy.
-    Unstarted,
-    Started,
+    /// An installation or a rebuilt home explains the evidence too.
+    Suspected,
+    Detected,
 }
 
 /// The start-up handshake and the signing floor.
@@ -52,6 +52,8 @@ pub struct Recovery {
     signing_reporters: ServerSet,
     /// The reporters that were unconfirmed copies, or have reported a lost disk since their replies.
     unconfirmed_reporters: ServerSet,
+    /// The reporters that were unconfirmed and detected copies.
+    copy_reporters: ServerSet,
     /// The servers that cannot sign after a disk loss, and the quorum round at their reports.
     lost_disks: (ServerSet, Round),
 }
@@ -80,6 +82,7 @@ impl Recovery {
             reported_rounds: BTreeMap::new(),
             signing_reporters: ServerSet::EMPTY,
             unconfirmed_reporters: ServerSet::EMPTY,
+            copy_reporters: ServerSet::EMPTY,
             lost_disks: Default::default(),
         }
     }
@@ -125,7 +128,7 @@ impl Recovery {
         } else if self.is_recovering() {
             reporters - self.unconfirmed_reporters
         } else {
-            reporters
+            reporters - self.copy_reporters
         }
     }
 
@@ -211,7 +214,7 @@ impl Recovery {
     /// Asks those of `peers` that have not replied, however late, and tells all of them while a
     /// disk loss keeps this server from signing.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects, peers: ServerSet) {
-        let is_old_copy = self.is_unconfirmed_copy() && self.disk_copy == Some(DiskCopy::Started);
+        let is_old_copy = self.is_unconfirmed_copy() && self.disk_copy == Some(DiskCopy::Detected);
         if self.is_recovering() || is_old_copy || self.signing_floor > view.get_base_round() {
             self.add_lost_disk(view, view.context.own_index);
             effects.multicast(peers, vec![ConsensusMessage::DiskLost]);
@@ -253,12 +256,11 @@ impl Recovery {
                 nonce,
                 round: view.get_own_round(),
                 latest_vertex: view.authors.get_latest_vertex(peer).cloned(),
-                sender_state: if self.may_sign() {
-                    HandshakeState::Signing
-                } else if self.is_unconfirmed_copy() {
-                    HandshakeState::UnconfirmedCopy
-                } else {
-                    HandshakeState::Waiting
+                sender_state: match self.disk_copy.filter(|_| self.is_unconfirmed_copy()) {
+                    Some(DiskCopy::Detected) => HandshakeState::UnconfirmedCopy,
+                    Some(DiskCopy::Suspected) => HandshakeState::SuspectedCopy,
+                    None if self.may_sign() => HandshakeState::Signing,
+                    None => HandshakeState::Waiting,
                 },
             });
             effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
@@ -273,12 +275,17 @@ impl Recovery {
     /// Records the round of the last proposal of `sender`, and the state of its handshake.
     pub fn add_report(&mut self, sender: ServerIndex, reply: &RecoveryReply) {
         self.reported_rounds.insert(sender, reply.round);
-        if reply.sender_state == HandshakeState::Signing {
-            self.signing_reporters.insert(sender);
-        }
         self.unconfirmed_reporters.remove(sender);
-        if reply.sender_state == HandshakeState::UnconfirmedCopy {
-            self.unconfirmed_reporters.insert(sender);
+        self.copy_reporters.remove(sender);
+        let reporter = ServerSet::from_iter([sender]);
+        match reply.sender_state {
+            HandshakeState::Waiting => {}
+            HandshakeState::Signing => self.signing_reporters |= reporter,
+            HandshakeState::SuspectedCopy => self.unconfirmed_reporters |= reporter,
+            HandshakeState::UnconfirmedCopy => {
+                self.unconfirmed_reporters |= reporter;
+                self.copy_reporters |= reporter;
+            }
         }
     }
 
@@ -294,12 +301,15 @@ impl Recovery {
     /// Servers that start together may all be old copies, so they wait for the other peers. A
     /// server that joins `q - 1` signing ones does not. A known copy waits without a deadline,
     /// and for `f + 1` peers that are no copies, since those include a signer of every certificate.
+    /// While a reply is missing, those of detected copies do not count.
     fn try_finish_probing(&mut self, view: &View, grace_deadline: Option<Timestamp>) {
         let (committee, confirmed_count) = (view.get_committee(), self.reported_rounds.len() + 1);
         let original_count = self.reported_rounds.len() - self.unconfirmed_reporters.len();
-        let lacks_originals = self.disk_copy == Some(DiskCopy::Started)
+        let lacks_originals = self.disk_copy == Some(DiskCopy::Detected)
             && original_count <= committee.get_max_faulty();
-        if confirmed_count >= committee.get_quorum() && !lacks_originals {
+        let has_enough_replies = confirmed_count == committee.get_size()
+            || confirmed_count - self.copy_reporters.len() >= committee.get_quorum();
+        if has_enough_replies && !lacks_originals {
             let deadline = grace_deadline.unwrap_or(view.now + RECOVERY_GRACE_PERIOD);
             let grace_deadline = self.disk_copy.is_none().then_some(deadline);
             let signing_peers = self.reported_rounds.iter().filter(|(peer, round)| {

@@ -27,7 +27,7 @@ fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], state: H
 fn start_beside_waiting_peers(is_known_copy: bool) -> Consensus {
     let mut server = Fixture::new().start_server(Vec::new());
     if is_known_copy {
-        server.mark_disk_as_copy(DiskCopy::Started);
+        server.mark_disk_as_copy(DiskCopy::Detected);
     }
     for seconds in [0, 3600] {
         answer_requests(&mut server, seconds, &[1, 2], HandshakeState::Waiting);
@@ -58,7 +58,7 @@ fn a_server_on_a_snapshot_of_its_machine_waits_for_the_newer_peer() {
 fn vertices_that_older_copies_have_lost_do_not_confirm_a_copy() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(build_records(&fixture.sign_round(&[])));
-    server.mark_disk_as_copy(DiskCopy::Started);
+    server.mark_disk_as_copy(DiskCopy::Detected);
     answer_requests(&mut server, 0, &[1, 2], HandshakeState::Waiting);
     for peer in [1, 2].map(ServerIndex) {
         assert!(server.view.authors.get_latest_round(peer) > Round(0));
@@ -67,15 +67,15 @@ fn vertices_that_older_copies_have_lost_do_not_confirm_a_copy() {
 }
 
 #[test]
-fn a_started_copy_needs_more_than_f_peers_that_are_no_copies() {
-    for disk_copy in [DiskCopy::Unstarted, DiskCopy::Started] {
+fn a_detected_copy_needs_more_than_f_peers_that_are_no_copies() {
+    for disk_copy in [DiskCopy::Suspected, DiskCopy::Detected] {
         for original_count in 0..=3 {
             let mut server = Fixture::new().start_server(Vec::new());
             server.mark_disk_as_copy(disk_copy);
             let (originals, copies) = [1, 2, 3].split_at(original_count);
             answer_requests(&mut server, 0, copies, HandshakeState::UnconfirmedCopy);
             answer_requests(&mut server, 3600, originals, HandshakeState::Signing);
-            let expected = disk_copy == DiskCopy::Unstarted || original_count > 1;
+            let expected = disk_copy == DiskCopy::Suspected || original_count > 1;
             assert_eq!(server.recovery.may_sign(), expected, "{disk_copy:?}, {original_count}");
         }
     }
@@ -119,13 +119,29 @@ fn an_old_disk_stops_signing_if_a_lost_vertex_arrives_before_the_last_reply() {
     assert!(messages.iter().any(|(_, message)| matches!(message, ConsensusMessage::DiskLost)));
 }
 
+#[test]
+fn the_reply_of_a_detected_copy_completes_no_quorum_while_a_reply_is_missing() {
+    use HandshakeState::*;
+    for (peer, state) in [(2, Signing), (2, SuspectedCopy), (3, UnconfirmedCopy)] {
+        let mut server = Fixture::new().start_server(Vec::new());
+        answer_requests(&mut server, 0, &[1], Waiting);
+        for seconds in [3600, 7200] {
+            answer_requests(&mut server, seconds, &[2], UnconfirmedCopy);
+        }
+        assert!(!server.recovery.may_sign());
+        answer_requests(&mut server, 10_800, &[peer], state);
+        server.poll_outputs(Duration::from_secs(14_400));
+        assert!(server.recovery.may_sign(), "server {peer}: {state:?}");
+    }
+}
+
 /// This server and server 1 get the same inputs if they are old copies, server 2 is as far behind,
 /// and server 3 has a later certificate.
 #[test]
 #[should_panic(expected = "known issue core2-03")]
 fn two_moved_servers_that_keep_their_stamps_sign_beside_an_absent_one() {
     let mut server = Fixture::new().start_server(Vec::new());
-    server.mark_disk_as_copy(DiskCopy::Started);
+    server.mark_disk_as_copy(DiskCopy::Detected);
     answer_requests(&mut server, 0, &[1], HandshakeState::UnconfirmedCopy);
     answer_requests(&mut server, 3600, &[2], HandshakeState::Signing);
     server.poll_outputs(Duration::from_secs(7200));
