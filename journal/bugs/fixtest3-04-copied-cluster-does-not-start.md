@@ -5,4 +5,5 @@
 - **Cause:** `up` accepted copies only if every home was one, and could not repeat a partial acceptance.
 - **Fix:** it skips homes without `data/`, and a marker file lets the next call complete the acceptance.
 - **Test:** `a_copy_of_a_stopped_cluster_starts` has a wiped server and a failed first call.
+- **The first case, rerun:** holds.
 - **Cost:** none.

@@ -50,7 +50,17 @@ pub(super) struct ServerHistory {
 pub(super) struct PlanSignature {
     pub share: SignatureShare,
     #[borsh(deserialize_with = "read_appended_field")]
-    pub has_lost_disk: bool,
+    pub disk: SignerDisk,
+}
+
+/// Whether a signer may have signed commits that it cannot compute again.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum SignerDisk {
+    #[default]
+    Intact,
+    Lost,
+    /// Lost, and the plan lists its present `data/`, which has all that it has signed since.
+    LostBeforeExport,
 }
 
 /// The first checkpoint of the new epoch, and the excerpts that lead to its log.

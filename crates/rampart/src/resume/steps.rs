@@ -2,7 +2,7 @@
 
 use super::exports::{ExportSummary, Exports, get_export_path};
 use super::files::{
-    Export, Plan, PlanLineage, PlanSignature, ServerHistory, read_file, read_plan,
+    Export, Plan, PlanLineage, PlanSignature, ServerHistory, SignerDisk, read_file, read_plan,
     read_server_files, write_file,
 };
 use super::objections::Objections;
@@ -49,6 +49,8 @@ struct PlanQuorum {
     signature: QuorumSignature,
     signers: ServerSet,
     intact_signers: ServerSet,
+    /// The signers that still have the lost disks which they exported.
+    lost_exporters: ServerSet,
 }
 
 impl Resume {
@@ -189,7 +191,7 @@ impl Resume {
             // `finish` clears the mark of a lost disk, which other signers must still see.
             let has_entered = participant.epochs.epoch >= checkpoint.commit_index.get_epoch();
             let previous = read_file::<PlanSignature>(&path, &context.federation);
-            (has_entered && previous.ok().is_none_or(|it| it.has_lost_disk))
+            (has_entered && previous.ok().is_none_or(|it| it.disk != SignerDisk::Intact))
                 || participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?)
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
@@ -206,7 +208,12 @@ impl Resume {
             has_lost_disk
         };
         let share = context.signer.sign_statement(&Statement::Checkpoint(checkpoint));
-        write_file(&path, &context.federation, &PlanSignature { share, has_lost_disk })?;
+        let disk = match plan.find_source(participant.stamp.read_original_id()) {
+            _ if !has_lost_disk => SignerDisk::Intact,
+            Some(_) => SignerDisk::LostBeforeExport,
+            None => SignerDisk::Lost,
+        };
+        write_file(&path, &context.federation, &PlanSignature { share, disk })?;
         let quorum = context.federation.committee.get_quorum();
         let advice = format!("run `rampart resume finish` once {quorum} servers have signed");
         Ok(build_report(checkpoint, Some(path), &advice))
@@ -354,8 +361,16 @@ impl Resume {
         if quorum.intact_signers.len() < federation.committee.get_quorum() {
             let (own, exporters) = replay_plan(&participant, plan, &exports)?;
             objections.check_own_signatures(&participant, &own)?;
-            // Only a signature ends signing. Any server may have certified more after its export.
             let (mut present, mut intact) = (quorum.signers, quorum.intact_signers);
+            // Only a signature ends signing. Other servers may have certified more after their
+            // exports, together with signers that have lost their disks since.
+            let reported_losses =
+                exports.select_servers(|it| it.has_lost_disk) & quorum.lost_exporters;
+            let unbound = federation.members - intact - reported_losses;
+            if unbound.len() < federation.committee.get_quorum() {
+                present |= exports.select_servers(|_| true);
+                intact |= exports.select_servers(|it| !it.has_lost_disk);
+            }
             present.insert(*own_index);
             if !participant.has_lost_disk(&own) {
                 intact.insert(*own_index);
@@ -391,13 +406,16 @@ impl Resume {
 
     fn aggregate_shares(&self, context: &Context, checkpoint: Checkpoint) -> Result<PlanQuorum> {
         let (mut shares, mut intact_signers) = (ShareCollector::default(), ServerSet::EMPTY);
+        let mut lost_exporters = ServerSet::EMPTY;
         let get_path = |server| self.get_share_path(server);
-        for (server, PlanSignature { share, has_lost_disk }) in
+        for (server, PlanSignature { share, disk }) in
             read_server_files(&context.federation, get_path, read_file)
         {
             shares.insert(server, share);
-            if !has_lost_disk {
+            if disk == SignerDisk::Intact {
                 intact_signers.insert(server);
+            } else if disk == SignerDisk::LostBeforeExport {
+                lost_exporters.insert(server);
             }
         }
         let (statement, mut invalid_signers) =
@@ -410,7 +428,12 @@ impl Resume {
                 "a quorum is {quorum} servers, but only servers {signers:?} have signed the plan"
             )
         })?;
-        Ok(PlanQuorum { signature, signers, intact_signers: intact_signers - invalid_signers })
+        Ok(PlanQuorum {
+            signature,
+            signers,
+            intact_signers: intact_signers & signers,
+            lost_exporters: lost_exporters & signers,
+        })
     }
 }
 
