@@ -5,13 +5,14 @@
 **Cause.** Only the root of the whole block was checked, and a wrong one discarded the attempt. Every frame without an intact copy had to be guessed right at once.
 
 **Fix.** After a wrong root, each frame is compared with the `leaves_digest` of the server's own header, and the matching ones are kept. The root still decides what enters the log.
-If only frames without a header can be wrong, the attempts discard 7 of 8 damaged copies, so that an intact one at another peer is mostly taken.
+If only frames without a header can be wrong, half of the attempts discard each peer's first damaged copy of a range, so that an intact one at another peer is mostly taken.
+Since fixtest1-03, a damaged copy also ends at its first invalid event signature.
 
-**Still open.** Frames that have lost the server's own header and have no intact copy on any server must still be guessed right at once. Nothing on that disk can verify one of them alone.
-A vote among the copies of each entry would help, and was not built. `block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled` is expected to fail.
+**Still open.** No signature covers an entry's day and verdict, or the coin of a `day_end`. In frames that have lost the server's own header and have no intact copy, those must still be guessed right at once.
+A vote among the copies would help unless they tie, and was not built. `block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled` is expected to fail.
 
-**Tests.** `block_with_damage_in_every_copy_of_many_frames_is_assembled`: 36 frames take 9 s of simulated time, and over 600 s without the fix. `block_whose_damaged_frames_have_no_headers_is_assembled` fails without the discarding.
+**Tests.** `block_with_damage_in_every_copy_of_many_frames_is_assembled`: 36 frames take 9 s of simulated time, and over 600 s without the fix. Also `block_whose_damaged_frames_have_no_headers_is_assembled` and `block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled`.
 
 **Rerun.** Commits resume after 4.2 s with 6 bits on each of 3 servers, and after 4.3 s with 8 on each of 4 (one run each).
 
-**Cost.** A second copy of the kept frames in memory, at most 128 MiB. Up to 8 times the requests for frames without a header. No message changed.
+**Cost.** A second copy of the kept frames in memory, at most 128 MiB. One more request to each peer for a range without a header. No message changed.

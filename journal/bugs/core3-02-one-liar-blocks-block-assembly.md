@@ -4,11 +4,12 @@
 
 **Cause.** The sources take turns, so every attempt with several frames included the liar, and one wrong frame discarded all.
 
-**Fix.** That of core3-01: frames that match their stored headers are kept. If only frames without a header can be wrong, half of the attempts leave out `f` random peers.
+**Fix.** That of core3-01: frames that match their stored headers are kept. If only frames without a header can be wrong, half of the attempts leave out at least `f` random peers. They keep `n - 1 - f` sources, or that number halved a random number of times.
 
-**Limit.** With several liars and many frames without a header, that choice seldom leaves out all of them. The liar is not banned, because an honest server can send wrong entries from a damaged file too.
+**Limit.** If frames without a header need many different honest sources beside several liars, that choice seldom leaves out all liars; see core3-01. The liar is not banned, because an honest server can send wrong entries from a damaged file too.
 
-**Tests.** `block_is_assembled_beside_a_liar_that_alters_frames` and `block_whose_damaged_frames_have_no_headers_is_assembled`: 3 s and 33 s of simulated time. Without the fix, a liar stopped both for 600 s.
+**Tests.** `block_is_assembled_beside_a_liar_that_alters_frames` and `block_whose_damaged_frames_have_no_headers_is_assembled`. Without the fix, a liar stopped both for 600 s.
+`frames_without_a_header_are_assembled_beside_five_liars` takes 6 s of simulated time, and over 120 s if exactly `f` peers are left out.
 
 **Rerun.** Commits resume after 4.1 and 3.9 s (two runs).
 

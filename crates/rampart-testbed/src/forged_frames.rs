@@ -11,6 +11,14 @@ pub fn forge_state_header(offset: u64, salt: [u8; 16]) -> Vec<u8> {
     append_checksum(encode(&(SEAL_VERSION, offset, u64::MAX, [0u8; 20], salt)), offset)
 }
 
+/// Returns a frame without a payload that claims the entry at `position`, and is valid at log offset
+/// `offset`.
+pub fn forge_empty_entry_frame(offset: u64, position: u64) -> Vec<u8> {
+    let checksum = xxh3_64_with_seed(&[], 0) as u32;
+    let header = encode(&(SEAL_VERSION, offset, 0u64, position, 1u32, 0u32, checksum, [0u8; 16]));
+    append_checksum(header, offset)
+}
+
 /// Returns a frame of format version 2 that holds `state`, and is valid at log offset `offset`.
 pub fn forge_unsalted_state_frame(offset: u64, state: &CertifiedState) -> Vec<u8> {
     let (payload, log_size) = (encode(state), state.certificate.checkpoint.log_size);

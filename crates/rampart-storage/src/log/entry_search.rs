@@ -20,7 +20,14 @@ pub(super) struct PositionBounds {
 /// The well-formed entries of `bytes`, each with its possible positions.
 pub(super) struct FoundEntries {
     bytes: Bytes,
-    entries: Vec<(Range<usize>, RangeInclusive<u64>)>,
+    entries: Vec<FoundEntry>,
+}
+
+struct FoundEntry {
+    range: Range<usize>,
+    positions: RangeInclusive<u64>,
+    /// The position if the lost entries have the average length. `None` without any intact header.
+    estimated_position: Option<u64>,
 }
 
 /// Entries that may hold a requested position.
@@ -28,6 +35,8 @@ pub(super) struct Candidate {
     pub bytes: Bytes,
     /// Whether the first entry can have only the requested position.
     pub is_exact: bool,
+    /// The distance from the requested position to the nearest estimated one.
+    pub distance: u64,
 }
 
 impl FoundEntries {
@@ -45,39 +54,60 @@ impl FoundEntries {
             previous = range;
         }
         let (found_count, (min_size, max_size)) = (ranges.len() as u64, bounds.preceding_sizes);
+        let found_length: usize = ranges.iter().map(Range::len).sum();
+        // The expected share of the maximum number of lost entries.
+        let (numerator, denominator) = match bounds.last_position.filter(|_| min_size == max_size) {
+            Some(last) => (last.0.saturating_sub(min_size + found_count), lost_count),
+            None => (found_count, count_fitting(found_length)),
+        };
+        let scale_count = |count: u64| count.saturating_mul(numerator) / denominator.max(1);
         let entries =
             (ranges.into_iter().zip(lost_counts).zip(1..)).map(|((range, lost), number)| {
                 let (mut min, mut max) =
                     (min_size + number, max_size.saturating_add(number + lost));
+                let mut estimate =
+                    (min_size == max_size).then(|| min.saturating_add(scale_count(lost)));
                 if let Some(last_position) = bounds.last_position {
                     let max_position = last_position.0.saturating_sub(found_count - number);
                     min = min.max(max_position.saturating_sub(lost_count - lost));
                     max = max.min(max_position);
+                    estimate
+                        .get_or_insert(max_position.saturating_sub(scale_count(lost_count - lost)));
                 }
                 // The bounds cross if other bytes pass for an entry.
-                (range, min.min(max)..=min.max(max))
+                let (min, max) = (min.min(max), min.max(max));
+                let estimated_position = estimate.map(|position| position.clamp(min, max));
+                FoundEntry { range, positions: min..=max, estimated_position }
             });
         Self { entries: entries.collect(), bytes }
     }
 
     /// Returns the highest position that any of the entries can have.
     pub fn get_max_position(&self) -> Option<Position> {
-        self.entries.last().map(|(_, positions)| Position(*positions.end()))
+        self.entries.last().map(|entry| Position(*entry.positions.end()))
     }
 
     /// Returns each sequence of adjacent entries that may hold the first of `positions`, without the
     /// entries that are certainly outside `positions`.
     pub fn list_candidates(&self, positions: &RangeInclusive<Position>) -> Vec<Candidate> {
         let (first, last) = (positions.start().0, positions.end().0);
-        let sequences = self.entries.chunk_by(|left, right| left.0.end == right.0.start);
+        let sequences = self.entries.chunk_by(|left, right| left.range.end == right.range.start);
         let candidates = sequences.filter_map(|entries| {
-            let entries = &entries[entries.iter().position(|it| it.1.contains(&first))?..];
-            let start = entries[0].0.start;
-            let (last_range, _) = (entries.iter())
-                .take_while(|it| *it.1.start() <= last && it.0.end - start <= MAX_FRAME_BYTES)
+            let entries =
+                &entries[entries.iter().position(|it| it.positions.contains(&first))?..];
+            let start = entries[0].range.start;
+            let last_entry = (entries.iter())
+                .take_while(|it| {
+                    *it.positions.start() <= last && it.range.end - start <= MAX_FRAME_BYTES
+                })
                 .last()?;
-            let is_exact = entries[0].1 == (first..=first);
-            Some(Candidate { bytes: self.bytes.slice(start..last_range.end), is_exact })
+            let distances =
+                entries.iter().filter_map(|it| Some(it.estimated_position?.abs_diff(first)));
+            Some(Candidate {
+                bytes: self.bytes.slice(start..last_entry.range.end),
+                is_exact: entries[0].positions == (first..=first),
+                distance: distances.min().unwrap_or(0),
+            })
         });
         candidates.collect()
     }

@@ -6,6 +6,7 @@ use super::entry_search::{Candidate, FoundEntries, PositionBounds, get_entry_len
 use super::frame::{Frame, FrameHeader, HEADER_BYTES, MAX_FRAME_BYTES, hash_leaves};
 use super::frame_scanner::{FrameScanner, decode_with_correction};
 use super::{Log, LogResult, LogStore};
+use crate::checksum::compute_checksum;
 use bytes::Bytes;
 use rampart_core::ledger::{FrameComparison, SalvagedEntries};
 use rampart_types::{Digest, Position};
@@ -87,14 +88,16 @@ impl LogStore {
         Ok(FrameCopy::Damaged(candidates))
     }
 
-    /// Selects pseudorandomly, so that repeated requests get each candidate. An exact one has
-    /// twice the weight.
+    /// Selects pseudorandomly, so that repeated requests get each candidate. Each takes part only
+    /// with the probability `1 / (1 + distance)`, since a wrong one spoils an attempt.
     fn select_candidate(&self, candidates: Vec<Candidate>) -> Option<Bytes> {
-        let exact = candidates.iter().filter(|it| it.is_exact);
-        let weighted: Vec<_> = candidates.iter().chain(exact).collect();
-        let call_count = self.salvage_count.fetch_add(1, Ordering::Relaxed);
-        let random = Digest::compute_blake3(&call_count.to_le_bytes()).0[0];
-        Some(weighted[usize::from(random).checked_rem(weighted.len())?].bytes.clone())
+        let draw_below = |limit: u64| {
+            let count = self.salvage_count.fetch_add(1, Ordering::Relaxed);
+            compute_checksum(&count.to_le_bytes(), 0) as u64 % limit.max(1)
+        };
+        let retained: Vec<_> =
+            candidates.iter().filter(|it| draw_below(it.distance.saturating_add(1)) == 0).collect();
+        Some(retained.get(draw_below(retained.len() as u64) as usize)?.bytes.clone())
     }
 
     fn iter_extents(
@@ -178,7 +181,11 @@ impl Log {
         {
             candidates.retain(|it| it.is_exact);
             let bytes = slice_entries(&payload, usize::from(*offset));
-            candidates.extend((!bytes.is_empty()).then_some(Candidate { bytes, is_exact: true }));
+            candidates.extend((!bytes.is_empty()).then_some(Candidate {
+                bytes,
+                is_exact: true,
+                distance: 0,
+            }));
         }
         Ok(FrameCopy::Damaged(candidates))
     }

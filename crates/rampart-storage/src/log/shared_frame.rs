@@ -262,7 +262,7 @@ impl Log {
 }
 
 fn is_shared(frame: &Frame) -> bool {
-    !frame.header.is_state() && frame.payload[TAG_OFFSET] == SHARED_TAG
+    !frame.header.is_state() && frame.payload.get(TAG_OFFSET) == Some(&SHARED_TAG)
 }
 
 fn format_patch_name(header: FrameHeader) -> String {

@@ -48,7 +48,7 @@ pub struct LogStore {
     /// Whether torn or damaged bytes follow `tip`. They stay in place until the first append.
     pub(super) has_unused_tail: bool,
     pub(super) detached_files: DetachedFiles,
-    /// The number of reads of damaged entries, which seeds the choice among their candidates.
+    /// The number of pseudorandom draws among damaged entries, which seeds the next one.
     pub(super) salvage_count: AtomicU64,
 }
 

@@ -219,11 +219,63 @@ fn block_whose_damaged_frames_have_no_headers_is_assembled() {
 fn block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled() {
     let duration = time_block_repair(false, |disk, server, frame_index, votes| {
         if frame_index % 2 == 0 {
-            let (name, offset) = locate_signature(disk, &votes[0]);
-            let file = disk.open_file(&name).unwrap();
-            file.write_at(offset - FRAME_PREFIX_BYTES, &[0; 40]).unwrap();
+            destroy_header(disk, votes);
             corrupt_event(disk, &votes[1 + 3 * server]);
         }
+    });
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
+}
+
+fn destroy_header(disk: &MemoryDisk, votes: &[Event]) {
+    let (name, offset) = locate_signature(disk, &votes[0]);
+    disk.open_file(&name).unwrap().write_at(offset - FRAME_PREFIX_BYTES, &[0; 40]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue core3-01")]
+fn block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled() {
+    let duration = time_block_repair(false, |disk, server, _, votes| {
+        destroy_header(disk, votes);
+        let (name, offset) = locate_signature(disk, &votes[1 + 3 * server]);
+        disk.flip_bit(&name, 8 * (offset - 53));
+    });
+    assert!(
+        duration < BLOCK_REPAIR_TIMEOUT,
+        "known issue core3-01: only the block's root verifies the verdicts of frames without a header"
+    );
+}
+
+#[test]
+fn frames_without_a_header_are_assembled_beside_five_liars() {
+    const HONEST_COUNT: usize = 11;
+    let mut federation = TestFederation::start(16, 16);
+    let votes = federation.create_votes(VOTES_PER_FRAME * LARGE_BLOCK_FRAME_COUNT);
+    federation.commit(&votes);
+    federation.commit_votes(1, 5);
+    let (expected, network) = (federation.read_log(0), &mut federation.network);
+    for server in 0..16 {
+        network.stop(server);
+        let disk = &network.servers[server].disk;
+        votes.chunks(VOTES_PER_FRAME).for_each(|votes| destroy_header(disk, votes));
+        corrupt_event(disk, &votes[20 * server]);
+        disk.remove_file("snapshot").unwrap();
+    }
+    network.link_model = Box::new(|sender, _, message| match message {
+        LedgerMessage::UnverifiedEntries { entries, is_intact, .. } if sender >= HONEST_COUNT => {
+            // No signature covers the day.
+            let mut bytes = entries.0.to_vec();
+            bytes[0] ^= 1;
+            (entries.0, *is_intact) = (bytes.into(), false);
+            Some(Duration::from_millis(1))
+        }
+        LedgerMessage::Entries { .. } if sender >= HONEST_COUNT => None,
+        _ => Some(Duration::from_millis(10)),
+    });
+    (0..16).for_each(|server| network.start(server));
+    let deadline = network.now + BLOCK_REPAIR_TIMEOUT;
+    let duration = network.run_until(|network| {
+        let get_size = |server| network.get_process(server).log.get_log_size().0;
+        network.now >= deadline || (0..HONEST_COUNT).all(|it| get_size(it) == expected.len() as u64)
     });
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
 }

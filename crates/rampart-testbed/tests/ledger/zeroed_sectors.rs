@@ -55,11 +55,16 @@ fn create_random_log(random: &mut ChaCha8Rng, frame_bytes: u16) -> (TestFederati
             StorageConfig { frame_bytes, segment_bytes, ..StorageConfig::small() };
         federation.network.start(server);
     }
+    let max_body_length = [1, 400][random.random_range(0..2)];
     for _ in 0..6 {
+        if random.random_bool(0.1) {
+            federation.finish_day();
+        }
         let event_count = [0, 1, 8, 30, 90][random.random_range(0..5)];
         let expiry = federation.get_log_size() + 500;
         let events = (0..event_count).map(|_| {
-            let body: Vec<u8> = (0..random.random_range(0..400)).map(|_| random.random()).collect();
+            let body: Vec<u8> =
+                (0..random.random_range(0..max_body_length)).map(|_| random.random()).collect();
             federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body)
         });
         federation.commit(&events.collect::<Vec<_>>());
@@ -70,8 +75,8 @@ fn create_random_log(random: &mut ChaCha8Rng, frame_bytes: u16) -> (TestFederati
     (federation, entries)
 }
 
-/// Zeroes up to `attempt_count` sectors and pages, but never the last copy of one of `entries` or of
-/// the last state.
+/// Overwrites up to `attempt_count` sectors and pages, mostly with zeros, but never the last copy of
+/// one of `entries` or of the last state.
 fn zero_sectors(network: &Network, entries: &[Entry], random: &mut ChaCha8Rng, attempt_count: u32) {
     let records: Vec<_> =
         network.servers.iter().map(|it| locate_records(&it.disk, entries)).collect();
@@ -91,7 +96,11 @@ fn zero_sectors(network: &Network, entries: &[Entry], random: &mut ChaCha8Rng, a
         }
         if !is_lost_after.contains(&[true; SERVER_COUNT]) {
             is_lost = is_lost_after;
-            disk.open_file(&name).unwrap().write_at(file_offset as u64, &vec![0; length]).unwrap();
+            let mut filler = vec![0; length];
+            if random.random_bool(0.25) {
+                random.fill(&mut filler[..]);
+            }
+            disk.open_file(&name).unwrap().write_at(file_offset as u64, &filler).unwrap();
         }
     }
 }

@@ -11,7 +11,9 @@ use crate::{
 use rampart_core::ledger::{LedgerStore, StoreError};
 use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_storage::{Disk, Storage};
-use rampart_testbed::forged_frames::{forge_group_headers, forge_state_header};
+use rampart_testbed::forged_frames::{
+    forge_empty_entry_frame, forge_group_headers, forge_state_header,
+};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Position, Round};
 
@@ -199,6 +201,17 @@ fn forged_headers_in_a_torn_log_tail_are_no_frames() {
         assert_eq!(is_damage_reported(&disk), knows_salt);
         assert!(!open_disk(&disk).unwrap().wal_contents.is_incomplete);
     }
+}
+
+#[test]
+fn forged_frame_without_a_payload_supplies_no_entry() {
+    let model = LogModel::new(5);
+    let (disk, position) = (create_written_disk(&model), model.entries.len() as u64 + 1);
+    let body_offset = (read_file(&disk, FIRST_SEGMENT_NAME).len() + SECTOR_BYTES) as u64;
+    let body = forge_empty_entry_frame(body_offset, position);
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(body_offset, &body).unwrap();
+    let store = open_disk(&disk).unwrap().log_store;
+    assert!(store.salvage_entries(Position(position)..=Position(position)).unwrap().is_none());
 }
 
 #[test]

@@ -14,7 +14,7 @@ const MAX_COMPARED_ENTRY_COUNT: usize = 1024;
 const MAX_PREDECESSOR_COUNT: usize = 1 << 16;
 /// The number of copies that contradict the end of an attempt, after which that presumably holds an
 /// error. It then takes all copies, so that it ends.
-const MAX_CONFLICT_COUNT: u32 = 24;
+const MAX_CONFLICT_COUNT: u32 = 12;
 /// The share of attempts that ignore `predecessors`, which a liar can falsify.
 const UNORDERED_PROBABILITY: f64 = 1.0 / 8.0;
 

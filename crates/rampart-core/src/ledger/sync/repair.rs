@@ -31,8 +31,8 @@ const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TURN_COUNT: u32 = 5;
 /// The time for which a repair asks other peers before those that have replied.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
-/// The share of damaged copies that an attempt with `prefers_intact_copies` discards for other ones.
-const DISCARD_PROBABILITY: f64 = 7.0 / 8.0;
+/// The time without a new entry after which an attempt asks the suspected peers too.
+const SUSPICION_DURATION: Duration = Duration::from_secs(4);
 /// The number of entries before a range that are recognized in a damaged copy.
 const PRECEDING_ENTRY_COUNT: u64 = 256;
 
@@ -52,8 +52,12 @@ struct RangeRepair {
     /// Whether this attempt waits for intact copies, since the last one was wrong only in frames
     /// without a stored header. All of those must be right in one attempt.
     prefers_intact_copies: bool,
+    /// The peers whose first damaged copy of the missing range was discarded for that reason.
+    deferred_peers: ServerSet,
     /// The peers that this attempt leaves out, since one of them may have caused such an error.
     suspected_peers: ServerSet,
+    /// When they are asked nevertheless, unless the attempt advances first.
+    suspected_until: Timestamp,
     /// Whether a peer has sent a damaged copy, so that a wrong result shows no lie.
     has_damaged_copies: bool,
     /// Whether the own disk has had its chance to supply the next entries.
@@ -127,14 +131,19 @@ impl RangeRepair {
                 }
                 return Ok(());
             }
+            // No signature covers the day and the verdict, which another copy may have right.
+            if random.random() {
+                entries.truncate(random.random_range(1..=entries.len()));
+            }
             // The copy gives the entries their positions, and frees the rest of the reply.
-            let bytes = encode_entries(&entries[..random.random_range(1..=entries.len())]);
+            let bytes = encode_entries(&entries);
             byte_count = bytes.len();
             decode(range, bytes)?
         };
         self.entries.extend(entries);
         self.byte_count += byte_count;
-        self.useless_copy_count = 0;
+        (self.useless_copy_count, self.deferred_peers) = (0, ServerSet::EMPTY);
+        self.suspected_until = now + SUSPICION_DURATION;
         (self.is_own_copy_used, self.refusing_peers) = (false, ServerSet::EMPTY);
         if self.entries.len() > self.progress.0 {
             self.progress = (self.entries.len(), now);
@@ -204,8 +213,9 @@ impl Repair {
         repair.avoided_until = effects.now + AVOIDANCE_DURATION;
         if repair.prefers_intact_copies
             && !entries.is_intact
-            && self.random.random_bool(DISCARD_PROBABILITY)
+            && !repair.deferred_peers.contains(sender)
         {
+            repair.deferred_peers.insert(sender);
             return;
         }
         if let Err(error) =
@@ -246,9 +256,9 @@ impl Repair {
             return Ok(());
         }
         // The own disk may have the only copy of the next entry, in a damaged frame.
-        if !repair.refusing_peers.is_empty()
-            && (sources.get_reachable() - repair.refusing_peers).len() <= sources.get_max_faulty()
-        {
+        let have_peers_refused = !repair.refusing_peers.is_empty()
+            && (sources.get_reachable() - repair.refusing_peers).len() <= sources.get_max_faulty();
+        if have_peers_refused {
             (repair.is_own_copy_used, repair.refusing_peers) = (false, ServerSet::EMPTY);
             repair.has_damaged_copies = true;
         }
@@ -256,31 +266,25 @@ impl Repair {
             let positions = missing_range.first..=missing_range.last;
             let kept_entries = (repair.kept_frames.get(&missing_range.first))
                 .map(|(_, bytes)| SalvagedEntries { bytes: bytes.clone(), is_intact: true });
-            let damaged_copy_probability =
-                if repair.prefers_intact_copies { 1.0 - DISCARD_PROBABILITY } else { 0.5 };
+            let is_damage_accepted =
+                repair.has_damaged_copies && (have_peers_refused || !repair.prefers_intact_copies);
             if let Some(entries) = kept_entries
                 .or_else(|| ignore_read_error(log.store.salvage_entries(positions)).flatten())
-                && (entries.is_intact
-                    || repair.has_damaged_copies
-                        && self.random.random_bool(damaged_copy_probability))
+                && (entries.is_intact || is_damage_accepted && self.random.random())
                 && repair.add_entries(&self.context, entries, &mut self.random, effects.now).is_ok()
             {
                 effects.schedule_poll(effects.now);
                 return Ok(());
             }
         }
+        if !repair.suspected_peers.is_empty() && effects.check_deadline(repair.suspected_until) {
+            repair.suspected_peers = ServerSet::EMPTY;
+        }
         if (sources.get_reachable() - repair.suspected_peers).is_subset(&repair.avoided_peers) {
             repair.avoided_peers = ServerSet::EMPTY;
         }
-        if !(repair.avoided_peers | repair.suspected_peers).is_empty()
-            && effects.check_deadline(repair.avoided_until)
-        {
-            // The peers that have replied are asked again before the suspected ones.
-            if std::mem::take(&mut repair.avoided_peers).is_empty() {
-                repair.suspected_peers = ServerSet::EMPTY;
-            }
-            repair.avoided_until = effects.now + AVOIDANCE_DURATION;
-            effects.schedule_poll(repair.avoided_until);
+        if !repair.avoided_peers.is_empty() && effects.check_deadline(repair.avoided_until) {
+            repair.avoided_peers = ServerSet::EMPTY;
         }
         let request = DataRequest::UnverifiedEntries(missing_range);
         sources.request_data_avoiding(request, repair.avoided_peers | repair.suspected_peers);
@@ -309,12 +313,19 @@ impl Repair {
                 repair.keep_frames(&entries, &comparisons, effects.now);
                 let has_unlocated_error = comparisons.iter().all(|it| it.is_equal);
                 repair.prefers_intact_copies = has_unlocated_error && self.random.random();
+                // The fewer the sources, the likelier all are honest, but they may lack an entry.
+                let (peer_count, max_faulty) =
+                    (sources.get_reachable().len(), sources.get_max_faulty());
+                let max_source_count = peer_count.saturating_sub(max_faulty).max(1);
+                let source_count =
+                    max_source_count >> self.random.random_range(0..=max_source_count.ilog2());
                 let is_liar_assumed = has_unlocated_error && self.random.random();
-                let suspected_count = if is_liar_assumed { sources.get_max_faulty() } else { 0 };
+                let suspected_count =
+                    if is_liar_assumed { peer_count.saturating_sub(source_count) } else { 0 };
                 let peers =
                     sources.get_reachable().iter().sample(&mut self.random, suspected_count);
                 repair.suspected_peers = peers.into_iter().collect();
-                repair.avoided_until = repair.paused_until + AVOIDANCE_DURATION;
+                repair.suspected_until = repair.paused_until + SUSPICION_DURATION;
                 return Ok(());
             }
             log.append_downloaded(CertifiedBlock { entries, leaf_hashes, state })?;
