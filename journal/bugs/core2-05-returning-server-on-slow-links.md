@@ -11,6 +11,17 @@ The requests of short rounds timed out meanwhile, and their repetitions filled t
 
 **Rerun.** The four processes had a p99 of 3.6, 4.2, 4.3 and 5.1 s on a loaded machine. So the margin is small: in a committee of four, a reply to one request is too short for the burst.
 
+**What remains.** The pause grows with the events that the server has missed. With four simulated servers on 5 Mbit/s:
+
+| Absence | Events a second | Pause, over 3 or 4 seeds |
+|---|---|---|
+| 60 s | 20 | 0.5 to 1.3 s |
+| 20 s | 400 | 5.0 to 9.5 s |
+| 60 s | 200 | 7.2 to 14.2 s |
+
+That suggests the download of the log, but the cause is not isolated, and it may differ from that of the 5.1 s on processes.
+`slow_uplinks::commits_resume_within_5_seconds_when_the_quorum_needs_a_server_after_a_long_absence` runs the second row, and is expected to fail.
+
 **Attempts.** Exempting such replies there gave 2.8 to 3.1 s on processes, but a returning server then fetched 16 vertices beside its download, which a test forbids.
 A longer back-off for whole rounds still left pauses of 6 s, and merging repeated requests in the queue 4.5 s. Exempting single replies at any `n` gave a simulated 1.3 s, but failed other tests; see [K26](K26-equivocation-in-turn.md).
 

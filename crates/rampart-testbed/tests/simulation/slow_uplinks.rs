@@ -10,23 +10,45 @@ use std::time::Duration;
 
 const UPLOAD_BYTES_PER_SECOND: u64 = 625_000;
 
+/// Stops server 0 for `absence_seconds`, and `f` others as it returns. Returns the longest pause of the
+/// commits in the next `observed_seconds`.
+fn measure_pause_after_absence(
+    mut scenario: Scenario,
+    absence_seconds: u64,
+    observed_seconds: u64,
+) -> TestResult<Duration> {
+    let (committee, mut config) = (scenario.committee, scenario.consensus_config.clone());
+    config.set_upload_rate(committee, UPLOAD_BYTES_PER_SECOND);
+    scenario.server_configs = committee.iter().map(|it| (it, config.clone())).collect();
+    scenario.ledger_config.chunk_bytes = LedgerConfig::compute_chunk_bytes(UPLOAD_BYTES_PER_SECOND);
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(Duration::from_secs(4))?;
+    simulation.crash_server(ServerIndex(0), CrashKind::Kill);
+    simulation.run_for(Duration::from_secs(absence_seconds))?;
+    simulation.start_server(ServerIndex(0))?;
+    committee.iter().skip(committee.get_quorum()).for_each(|it| simulation.stop_server(it));
+    measure_longest_pause(&mut simulation, 1, observed_seconds)
+}
+
 #[test]
 fn commits_resume_within_5_seconds_when_the_quorum_needs_a_returning_server() -> TestResult {
     for (server_count, seed) in [(4, 1), (4, 2), (7, 1), (7, 2)] {
-        let mut scenario = Scenario { seed, ..create_nearby_scenario(server_count, 0, &[]) };
-        let (committee, mut config) = (scenario.committee, scenario.consensus_config.clone());
-        config.set_upload_rate(committee, UPLOAD_BYTES_PER_SECOND);
-        scenario.server_configs = committee.iter().map(|it| (it, config.clone())).collect();
-        scenario.ledger_config.chunk_bytes =
-            LedgerConfig::compute_chunk_bytes(UPLOAD_BYTES_PER_SECOND);
-        let mut simulation = Simulation::new(scenario)?;
-        simulation.run_for(Duration::from_secs(4))?;
-        simulation.crash_server(ServerIndex(0), CrashKind::Kill);
-        simulation.run_for(Duration::from_secs(10))?;
-        simulation.start_server(ServerIndex(0))?;
-        committee.iter().skip(committee.get_quorum()).for_each(|it| simulation.stop_server(it));
-        let pause = measure_longest_pause(&mut simulation, 1, 10)?;
+        let scenario = Scenario { seed, ..create_nearby_scenario(server_count, 0, &[]) };
+        let pause = measure_pause_after_absence(scenario, 10, 10)?;
         assert!(pause < MAX_LATENCY, "{server_count} servers: {pause:?}");
     }
     Ok(())
+}
+
+/// The pause grows with the absence and with the load.
+#[test]
+#[should_panic(expected = "known issue core2-05")]
+fn commits_resume_within_5_seconds_when_the_quorum_needs_a_server_after_a_long_absence() {
+    for seed in 1..5 {
+        let mut scenario = Scenario { seed, ..create_nearby_scenario(4, 0, &[]) };
+        scenario.load.events_per_second = 400.0;
+        let pause = measure_pause_after_absence(scenario, 20, 20).unwrap();
+        assert!(pause < 3 * MAX_LATENCY, "commits did not resume: seed {seed}, {pause:?}");
+        assert!(pause < MAX_LATENCY, "known issue core2-05: seed {seed}, {pause:?}");
+    }
 }
