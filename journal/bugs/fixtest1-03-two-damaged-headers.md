@@ -15,6 +15,7 @@ The same search serves a corrupt frame whose table is lost, and the payload stor
 - The first append deleted a tail without an intact state header, with its entries. Such a tail is now detached.
 - An event body that imitated a frame without a payload, behind a damaged header, made the salvage panic (`forged_frame_without_a_payload_supplies_no_entry`).
 - Each reply prolonged the exclusion of suspected peers, so one source of useless copies could stop the repair. The exclusion now ends 4 s after the last new entry.
+- Zeros can give a damaged event the ID of an earlier one, so the alignment uses only validly signed entries.
 
 **Failed attempt.** With all candidates equally likely, entries far from the requested position spoiled most attempts of a few seeds. A candidate's odds now fall with its distance from an interpolated position.
 

@@ -189,7 +189,7 @@ impl Ledger {
             LedgerMessage::ForkProof(proof) => self.fork_detector.check_fork_proof(*proof)?,
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 if let DataRequest::UnverifiedEntries(range) = request {
-                    self.repair.handle_refusal(sender, range);
+                    self.repair.handle_refusal(sender, range, effects.now);
                 }
                 sources.handle_refusal(request, sender, effects.now)
             }

@@ -3,7 +3,7 @@
 use crate::federation::TestFederation;
 use crate::network::Network;
 use crate::serving::{corrupt_event, locate_signature};
-use rampart_core::protocol::LedgerMessage;
+use rampart_core::protocol::{DataRequest, LedgerMessage};
 use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Entry, Event, Position};
@@ -133,11 +133,22 @@ const VOTES_PER_FRAME: usize = 9;
 const LARGE_BLOCK_FRAME_COUNT: usize = 36;
 const BLOCK_REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The behaviour of server 3 in a repair.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LastServer {
+    Down,
+    /// It alters every reply.
+    Lying,
+    /// It answers `Unavailable`.
+    Refusing,
+    /// It is connected, and never answers.
+    Silent,
+}
+
 /// Applies `damage_frame` to the votes of each frame of one large block on servers 0 to 2, and
-/// returns the time until their logs are complete, or the timeout. Server 3 alters every repair
-/// reply if `has_liar`, and is down otherwise.
+/// returns the time until their logs are complete, or the timeout.
 fn time_block_repair(
-    has_liar: bool,
+    last_server: LastServer,
     damage_frame: impl Fn(&MemoryDisk, usize, usize, &[Event]),
 ) -> Duration {
     let mut federation = TestFederation::start(4, 4);
@@ -157,7 +168,14 @@ fn time_block_repair(
     // The liar's own log ends before the block too, so it supplies one frame at a time.
     corrupt_event(&network.servers[3].disk, &votes[votes.len() - 1]);
     network.servers[3].disk.remove_file("snapshot").unwrap();
-    network.link_model = Box::new(|sender, _, message| match message {
+    network.link_model = Box::new(move |sender, _, message| match message {
+        _ if sender == 3 && last_server == LastServer::Silent => None,
+        LedgerMessage::UnverifiedEntries { range, .. }
+            if sender == 3 && last_server == LastServer::Refusing =>
+        {
+            *message = LedgerMessage::Unavailable(DataRequest::UnverifiedEntries(*range));
+            Some(Duration::from_millis(10))
+        }
         LedgerMessage::UnverifiedEntries { entries, is_intact, .. } if sender == 3 => {
             let mut bytes = entries.0.to_vec();
             *bytes.last_mut().unwrap() ^= 1;
@@ -167,7 +185,7 @@ fn time_block_repair(
         LedgerMessage::Entries { .. } if sender == 3 => None,
         _ => Some(Duration::from_millis(10)),
     });
-    (0..3 + usize::from(has_liar)).for_each(|server| network.start(server));
+    (0..3 + usize::from(last_server != LastServer::Down)).for_each(|server| network.start(server));
     let deadline = network.now + BLOCK_REPAIR_TIMEOUT;
     network.run_until(|network| {
         network.now >= deadline
@@ -183,15 +201,33 @@ fn destroy_frame(disk: &MemoryDisk, votes: &[Event]) {
 
 #[test]
 fn block_with_damage_in_every_copy_of_many_frames_is_assembled() {
-    let duration = time_block_repair(false, |disk, server, _, votes| {
+    let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
         corrupt_event(disk, &votes[1 + 3 * server])
     });
     assert!(duration < Duration::from_secs(60), "{duration:?}");
 }
 
 #[test]
+fn frames_with_three_damaged_entries_in_every_copy_are_assembled() {
+    let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
+        votes.iter().skip(server).step_by(3).for_each(|vote| corrupt_event(disk, vote));
+    });
+    assert!(duration < Duration::from_secs(20), "{duration:?}");
+}
+
+#[test]
+fn peer_that_supplies_nothing_hardly_delays_an_assembly() {
+    for last_server in [LastServer::Down, LastServer::Refusing, LastServer::Silent] {
+        let duration = time_block_repair(last_server, |disk, server, _, votes| {
+            corrupt_event(disk, &votes[1 + 3 * server])
+        });
+        assert!(duration < Duration::from_secs(20), "{last_server:?}: {duration:?}");
+    }
+}
+
+#[test]
 fn block_is_assembled_beside_a_liar_that_alters_frames() {
-    let duration = time_block_repair(true, |disk, server, frame_index, votes| {
+    let duration = time_block_repair(LastServer::Lying, |disk, server, frame_index, votes| {
         if frame_index % 3 == server {
             corrupt_event(disk, &votes[4]);
         }
@@ -201,8 +237,8 @@ fn block_is_assembled_beside_a_liar_that_alters_frames() {
 
 #[test]
 fn block_whose_damaged_frames_have_no_headers_is_assembled() {
-    for has_liar in [false, true] {
-        let duration = time_block_repair(has_liar, |disk, server, frame_index, votes| {
+    for last_server in [LastServer::Down, LastServer::Lying] {
+        let duration = time_block_repair(last_server, |disk, server, frame_index, votes| {
             // The server with the only intact copy follows no rotation.
             let offset = 1 + frame_index.count_ones() as usize % 2;
             if frame_index % 3 == server {
@@ -211,13 +247,13 @@ fn block_whose_damaged_frames_have_no_headers_is_assembled() {
                 corrupt_event(disk, &votes[0]);
             }
         });
-        assert!(duration < BLOCK_REPAIR_TIMEOUT, "has_liar {has_liar}: {duration:?}");
+        assert!(duration < BLOCK_REPAIR_TIMEOUT, "{last_server:?}: {duration:?}");
     }
 }
 
 #[test]
 fn block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled() {
-    let duration = time_block_repair(false, |disk, server, frame_index, votes| {
+    let duration = time_block_repair(LastServer::Down, |disk, server, frame_index, votes| {
         if frame_index % 2 == 0 {
             destroy_header(disk, votes);
             corrupt_event(disk, &votes[1 + 3 * server]);
@@ -234,7 +270,7 @@ fn destroy_header(disk: &MemoryDisk, votes: &[Event]) {
 #[test]
 #[should_panic(expected = "known issue core3-01")]
 fn block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled() {
-    let duration = time_block_repair(false, |disk, server, _, votes| {
+    let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
         destroy_header(disk, votes);
         let (name, offset) = locate_signature(disk, &votes[1 + 3 * server]);
         disk.flip_bit(&name, 8 * (offset - 53));

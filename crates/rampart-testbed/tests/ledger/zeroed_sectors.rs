@@ -152,3 +152,9 @@ fn logs_with_random_zeroed_sectors_are_repaired() {
     });
     assert_eq!(failed_seeds.collect::<Vec<u64>>(), [0; 0], "seeds without a complete repair");
 }
+
+/// In these seeds, zeros give a damaged event the ID of an earlier one.
+#[test]
+fn damaged_event_with_a_known_id_does_not_hide_the_rest_of_its_copy() {
+    assert!([10499, 11090].into_iter().all(|seed| time_random_repair(seed).is_some()));
+}

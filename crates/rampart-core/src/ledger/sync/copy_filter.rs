@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_COMPARED_ENTRY_COUNT: usize = 1024;
 const MAX_PREDECESSOR_COUNT: usize = 1 << 16;
 /// The number of copies that contradict the end of an attempt, after which that presumably holds an
-/// error. It then takes all copies, so that it ends.
+/// error. It then takes all validly signed entries, so that it ends.
 const MAX_CONFLICT_COUNT: u32 = 12;
 /// The share of attempts that ignore `predecessors`, which a liar can falsify.
 const UNORDERED_PROBABILITY: f64 = 1.0 / 8.0;
@@ -45,20 +45,23 @@ impl CopyFilter {
         attempt: &[Entry],
         copy: &mut Vec<Entry>,
     ) {
-        if self.conflict_count >= MAX_CONFLICT_COUNT {
-            return;
-        }
         copy.truncate(MAX_COMPARED_ENTRY_COUNT);
         let ids = list_valid_ids(verifier, copy);
+        let count_valid = |start: usize| ids[start..].iter().take_while(|id| id.is_some()).count();
+        if self.conflict_count >= MAX_CONFLICT_COUNT {
+            return copy.truncate(count_valid(0));
+        }
         if self.predecessors.len() > MAX_PREDECESSOR_COUNT {
             self.predecessors.clear();
         }
         self.predecessors.extend(ids.windows(2).filter_map(|ids| Some((ids[1]?, ids[0]?))));
         let recent_ids = attempt.iter().rev().take(MAX_COMPARED_ENTRY_COUNT).map(Entry::get_id);
         let known_ids: BTreeSet<_> = recent_ids.chain(self.preceding_ids.iter().copied()).collect();
-        let known_index = copy.iter().rposition(|entry| known_ids.contains(&entry.get_id()));
-        let start = known_index.map_or(0, |index| index + 1);
-        copy.truncate(start + ids[start..].iter().take_while(|id| id.is_some()).count());
+        // Damage can give an invalid entry the ID of any other one.
+        let known_index = ids.iter().rposition(|id| id.is_some_and(|id| known_ids.contains(&id)));
+        let mut start = known_index.map_or(0, |index| index + 1);
+        start += copy[start..].iter().take_while(|it| known_ids.contains(&it.get_id())).count();
+        copy.truncate(start + count_valid(start));
         copy.drain(..start);
         if let Some(predecessor) = copy.first().and_then(|it| self.predecessors.get(&it.get_id()))
             && let Some(last_id) =

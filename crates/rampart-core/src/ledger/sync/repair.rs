@@ -33,6 +33,8 @@ const MAX_TURN_COUNT: u32 = 5;
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
 /// The time without a new entry after which an attempt asks the suspected peers too.
 const SUSPICION_DURATION: Duration = Duration::from_secs(4);
+/// The time for which the other peers do not wait for the turn of an unresponsive one.
+const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(10);
 /// The number of entries before a range that are recognized in a damaged copy.
 const PRECEDING_ENTRY_COUNT: u64 = 256;
 
@@ -66,7 +68,7 @@ struct RangeRepair {
     refusing_peers: ServerSet,
     /// The number of consecutive damaged copies that added no entry.
     useless_copy_count: u32,
-    /// The senders of short or wrong replies, which are not asked before `avoided_until`.
+    /// The senders of refusals and of short or wrong replies, which are not asked before `avoided_until`.
     avoided_peers: ServerSet,
     avoided_until: Timestamp,
     backoff: Backoff,
@@ -81,6 +83,13 @@ impl RangeRepair {
         let first = self.range.first + self.entries.len() as u64;
         let next_frame = self.kept_frames.range(first + 1..).next();
         PositionRange { first, last: next_frame.map_or(self.range.last, |(start, _)| *start - 1) }
+    }
+
+    /// Ends the turn of `sender`, which counts as refusing until an entry is added.
+    fn record_answer(&mut self, sender: ServerIndex, now: Timestamp) {
+        self.avoided_peers.insert(sender);
+        self.refusing_peers.insert(sender);
+        self.avoided_until = now + AVOIDANCE_DURATION;
     }
 
     /// Keeps the correct frames among the `entries` of a failed attempt.
@@ -208,9 +217,7 @@ impl Repair {
         let repair = self.current.as_mut().filter(|it| it.get_missing_range() == range);
         let Some(repair) = repair else { return };
         repair.has_damaged_copies |= !entries.is_intact;
-        repair.avoided_peers.insert(sender);
-        repair.refusing_peers.insert(sender);
-        repair.avoided_until = effects.now + AVOIDANCE_DURATION;
+        repair.record_answer(sender, effects.now);
         if repair.prefers_intact_copies
             && !entries.is_intact
             && !repair.deferred_peers.contains(sender)
@@ -226,9 +233,9 @@ impl Repair {
     }
 
     /// Notes that `sender` has nothing of `range`.
-    pub fn handle_refusal(&mut self, sender: ServerIndex, range: PositionRange) {
+    pub fn handle_refusal(&mut self, sender: ServerIndex, range: PositionRange, now: Timestamp) {
         if let Some(repair) = self.current.as_mut().filter(|it| it.get_missing_range() == range) {
-            repair.refusing_peers.insert(sender);
+            repair.record_answer(sender, now);
         }
     }
 
@@ -280,7 +287,11 @@ impl Repair {
         if !repair.suspected_peers.is_empty() && effects.check_deadline(repair.suspected_until) {
             repair.suspected_peers = ServerSet::EMPTY;
         }
-        if (sources.get_reachable() - repair.suspected_peers).is_subset(&repair.avoided_peers) {
+        let unresponsive_peers =
+            sources.list_unresponsive_peers(effects.now.saturating_sub(UNRESPONSIVE_DURATION));
+        if (sources.get_reachable() - repair.suspected_peers - unresponsive_peers)
+            .is_subset(&repair.avoided_peers)
+        {
             repair.avoided_peers = ServerSet::EMPTY;
         }
         if !repair.avoided_peers.is_empty() && effects.check_deadline(repair.avoided_until) {

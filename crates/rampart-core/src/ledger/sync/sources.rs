@@ -94,6 +94,11 @@ impl Sources {
         self.peers.get_reachable()
     }
 
+    /// Returns the peers that have been asked after `time`, and have let several requests expire.
+    pub fn list_unresponsive_peers(&self, time: Timestamp) -> ServerSet {
+        self.reply_delays.list_silent_peers(1, time)
+    }
+
     pub fn get_max_faulty(&self) -> usize {
         self.max_faulty_count
     }
