@@ -11,7 +11,7 @@ The same search serves a corrupt frame whose table is lost, and the payload stor
 **The same kind.** Found by reading, or by the random test:
 
 - A server asked its own disk only once for each position, and only after a peer had sent a damaged copy. It now asks again when the peers have nothing.
-- The size limit of an assembly counted the unused parts of replies, and reaching it ended the repair for good. It now counts kept entries, and ends only the attempt.
+- The size limit of an assembly counted the unused parts of replies, and reaching it ended the repair for good. It now counts kept entries, and ends only the attempt, whose correct frames stay (`block_is_assembled_beside_a_liar_that_exceeds_the_size_limit`).
 - The first append deleted a tail without an intact state header, with its entries. Such a tail is now detached.
 - An event body that imitated a frame without a payload, behind a damaged header, made the salvage panic (`forged_frame_without_a_payload_supplies_no_entry`).
 - Each reply prolonged the exclusion of suspected peers, so one source of useless copies could stop the repair. The exclusion now ends 4 s after the last new entry.

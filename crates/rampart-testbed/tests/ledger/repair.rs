@@ -6,7 +6,7 @@ use crate::serving::{corrupt_event, locate_signature};
 use rampart_core::protocol::{DataRequest, LedgerMessage};
 use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Entry, Event, Position};
+use rampart_types::{Entry, Event, EventKind, MAX_BODY_BYTES, Position};
 use std::time::Duration;
 
 /// Returns four stopped servers and their events, which snapshots cover.
@@ -139,6 +139,8 @@ enum LastServer {
     Down,
     /// It alters every reply.
     Lying,
+    /// It replies with entries that exceed the size limit of an assembly.
+    Oversizing,
     /// It answers `Unavailable`.
     Refusing,
     /// It is connected, and never answers.
@@ -156,6 +158,8 @@ fn time_block_repair(
     let votes = federation.create_votes(VOTES_PER_FRAME * LARGE_BLOCK_FRAME_COUNT);
     federation.commit(&votes);
     federation.commit_votes(2, 40);
+    let large_event = federation.sign_event(0, EventKind::Vote, Position(1), &[0; MAX_BODY_BYTES]);
+    let large_entry = [&[0; 5][..], large_event.as_bytes()].concat();
     let (expected, network) = (federation.read_log(0), &mut federation.network);
     (0..4).for_each(|server| network.stop(server));
     for server in 0..3 {
@@ -175,6 +179,13 @@ fn time_block_repair(
         {
             *message = LedgerMessage::Unavailable(DataRequest::UnverifiedEntries(*range));
             Some(Duration::from_millis(10))
+        }
+        LedgerMessage::UnverifiedEntries { range, entries, is_intact }
+            if sender == 3 && last_server == LastServer::Oversizing =>
+        {
+            let bytes = large_entry.repeat(range.get_entry_count().min(20) as usize);
+            (entries.0, *is_intact) = (bytes.into(), true);
+            Some(Duration::from_millis(1))
         }
         LedgerMessage::UnverifiedEntries { entries, is_intact, .. } if sender == 3 => {
             let mut bytes = entries.0.to_vec();
@@ -223,6 +234,14 @@ fn peer_that_supplies_nothing_hardly_delays_an_assembly() {
         });
         assert!(duration < Duration::from_secs(20), "{last_server:?}: {duration:?}");
     }
+}
+
+#[test]
+fn block_is_assembled_beside_a_liar_that_exceeds_the_size_limit() {
+    let duration = time_block_repair(LastServer::Oversizing, |disk, server, _, votes| {
+        corrupt_event(disk, &votes[1 + 3 * server])
+    });
+    assert!(duration < Duration::from_secs(60), "{duration:?}");
 }
 
 #[test]

@@ -250,14 +250,12 @@ impl Repair {
         self.select_range(log, effects);
         let Some(repair) = &mut self.current else { return Ok(()) };
         let missing_range = repair.get_missing_range();
-        if missing_range.get_entry_count() == 0 {
+        // A liar may have sent longer entries than the block has.
+        let is_oversized = repair.range.first > log.get_head().log_size
+            && repair.byte_count > self.max_block_bytes;
+        if missing_range.get_entry_count() == 0 || is_oversized {
             effects.schedule_poll(effects.now);
             return self.complete_attempt(log, sources, effects);
-        }
-        if repair.range.first > log.get_head().log_size && repair.byte_count > self.max_block_bytes
-        {
-            // A liar may have sent longer entries than the block has.
-            repair.take_entries(effects.now);
         }
         if !effects.check_deadline(repair.paused_until) {
             return Ok(());
