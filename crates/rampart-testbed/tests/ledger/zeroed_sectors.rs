@@ -46,8 +46,13 @@ fn locate_records(disk: &MemoryDisk, entries: &[Entry]) -> Vec<Range<usize>> {
     ranges
 }
 
-/// Returns stopped servers with blocks of random sizes, and their log.
-fn create_random_log(random: &mut ChaCha8Rng, frame_bytes: u16) -> (TestFederation, Vec<Entry>) {
+/// Returns stopped servers with blocks of random sizes, and their log. With `has_nested_entries`,
+/// each event body consists of encoded entries.
+fn create_random_log(
+    random: &mut ChaCha8Rng,
+    frame_bytes: u16,
+    has_nested_entries: bool,
+) -> (TestFederation, Vec<Entry>) {
     let mut federation = TestFederation::start(SERVER_COUNT, 0);
     for server in 0..SERVER_COUNT {
         let segment_bytes = 16 * u64::from(frame_bytes);
@@ -63,8 +68,12 @@ fn create_random_log(random: &mut ChaCha8Rng, frame_bytes: u16) -> (TestFederati
         let event_count = [0, 1, 8, 30, 90][random.random_range(0..5)];
         let expiry = federation.get_log_size() + 500;
         let events = (0..event_count).map(|_| {
-            let body: Vec<u8> =
+            let mut body: Vec<u8> =
                 (0..random.random_range(0..max_body_length)).map(|_| random.random()).collect();
+            if has_nested_entries {
+                let events = federation.create_votes(1 + body.len() % 6);
+                body = events.iter().flat_map(|it| [&[0; 5][..], it.as_bytes()].concat()).collect();
+            }
             federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body)
         });
         federation.commit(&events.collect::<Vec<_>>());
@@ -106,10 +115,11 @@ fn zero_sectors(network: &Network, entries: &[Entry], random: &mut ChaCha8Rng, a
 }
 
 /// Returns the time until all servers serve the whole log, or `None` after the timeout.
-fn time_random_repair(seed: u64) -> Option<Duration> {
+fn time_random_repair(seed: u64, has_nested_entries: bool) -> Option<Duration> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let frame_bytes = [1 << 10, 8 << 10, 32 << 10][seed as usize % 3];
-    let (mut federation, expected) = create_random_log(&mut random, frame_bytes);
+    let (mut federation, expected) =
+        create_random_log(&mut random, frame_bytes, has_nested_entries);
     let (network, attempt_count) = (&mut federation.network, random.random_range(4..=40));
     zero_sectors(network, &expected, &mut random, attempt_count);
     for server in 0..SERVER_COUNT {
@@ -146,7 +156,7 @@ fn logs_with_random_zeroed_sectors_are_repaired() {
     let seeds = std::env::var("RAMPART_REPAIR_SEEDS").unwrap_or("0..30".to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
     let failed_seeds = (first.parse().unwrap()..end.parse().unwrap()).filter(|seed| {
-        let duration = time_random_repair(*seed);
+        let duration = time_random_repair(*seed, false);
         println!("seed {seed}: {duration:?}");
         duration.is_none()
     });
@@ -156,5 +166,16 @@ fn logs_with_random_zeroed_sectors_are_repaired() {
 /// In these seeds, zeros give a damaged event the ID of an earlier one.
 #[test]
 fn damaged_event_with_a_known_id_does_not_hide_the_rest_of_its_copy() {
-    assert!([10499, 11090].into_iter().all(|seed| time_random_repair(seed).is_some()));
+    assert!([10499, 11090].into_iter().all(|seed| time_random_repair(seed, false).is_some()));
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest5-04")]
+fn logs_whose_event_bodies_imitate_entries_are_repaired() {
+    for seed in 0..200 {
+        assert!(
+            time_random_repair(seed, true).is_some(),
+            "known issue fixtest5-04: the salvage takes entries from event bodies (seed {seed})"
+        );
+    }
 }
