@@ -13,7 +13,7 @@ use rampart_types::{Epoch, Federation, FederationId, encode};
 use std::{io, sync::Arc};
 
 /// The format version of a data directory.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 /// The oldest version that opens. All its files are valid in the current version too.
 const MIN_FORMAT_VERSION: u8 = 2;
 /// Holds the format version and the federation ID.

@@ -9,7 +9,7 @@ use rampart_storage::audit::Audit;
 use rampart_storage::{FileDisk, StorageConfig, open_storage};
 use rampart_types::crypto::FederationVerifier;
 use rampart_types::{Digest, EventKind, Position, merkle::verify_inclusion};
-use std::{process::Command, sync::Arc};
+use std::{fs, process::Command, sync::Arc};
 
 /// The results of `rampart audit` at that commit.
 const LOG_ROOT: &str = "55a1792eb083c013186c96f628ce955b49f35a4348998bbd6ed7932cfad28fe2";
@@ -34,7 +34,10 @@ fn version_3_directory_opens_with_every_entry_and_without_a_rebuild() {
         open_storage(disk, &federation, accounts.clone(), &secret.0, StorageConfig::default())
     };
 
+    let read_version = || fs::read(home.get_data_directory().join("format")).unwrap()[0];
+    assert_eq!(read_version(), 3);
     let mut storage = open_directory().unwrap();
+    assert!(read_version() > 3, "release 0.2.0 takes the new write-ahead records for damage");
     let record_count = storage.wal_contents.records.len();
     assert!(!storage.wal_contents.is_incomplete && record_count > 0);
     assert!(!storage.maintenance.run_step().unwrap(), "no index may need a rebuild");
