@@ -1,5 +1,6 @@
 //! Late honest servers beside an excluded author (V7, V8).
 
+use crate::bandwidth::MAX_LATENCY;
 use crate::distance::{create_nearby_scenario, measure_longest_pause};
 use crate::support::*;
 use rampart_core::protocol::Message;
@@ -56,6 +57,37 @@ fn a_crash_pauses_commits_for_about_2_seconds_with_long_rounds() -> TestResult {
     let pause = measure_longest_pause(&mut simulation, 1, 20)?;
     assert!(pause < Duration::from_secs(3), "{pause:?}");
     Ok(())
+}
+
+/// Asserts that `inject_fault` on server 0 pauses commits for under 5 s, first without an exclusion.
+fn assert_short_pause(inject_fault: fn(&mut Simulation)) {
+    let measure_pause = |mut simulation| {
+        inject_fault(&mut simulation);
+        measure_longest_pause(&mut simulation, 1, 25).unwrap()
+    };
+    let mut scenario = create_nearby_scenario(4, 0, &[]);
+    scenario.consensus_config.round_interval = Duration::from_millis(200);
+    let mut control = Simulation::new(scenario).unwrap();
+    control.run_for(Duration::from_secs(5)).unwrap();
+    let pause = measure_pause(control);
+    assert!(pause < MAX_LATENCY, "control: commits pause for {pause:?}");
+    let pause = measure_pause(start_with_exclusion(4, 200).unwrap());
+    assert!(pause < MAX_LATENCY, "known issue fixtest5-03: commits pause for {pause:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest5-03")]
+fn a_frozen_server_pauses_commits_for_under_5_seconds_with_long_rounds() {
+    assert_short_pause(|simulation| simulation.pause_server(ServerIndex(0)));
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest5-03")]
+fn a_wiped_server_pauses_commits_for_under_5_seconds_with_long_rounds() {
+    assert_short_pause(|simulation| {
+        simulation.wipe_disk(ServerIndex(0));
+        simulation.start_server(ServerIndex(0)).unwrap();
+    });
 }
 
 #[test]

@@ -7,7 +7,7 @@ use rampart_core::link::compute_wire_bytes;
 use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, MessageClass, Simulation};
-use rampart_types::{MAX_BODY_BYTES, ServerIndex, encode};
+use rampart_types::{MAX_BODY_BYTES, MIN_LINK_BYTES_PER_SECOND, ServerIndex, encode};
 use std::time::Duration;
 
 /// Server 0 exchanges no vertex, so it follows the log for the rest of the run.
@@ -146,6 +146,43 @@ fn the_link_rate_of_one_peer_counts_only_while_the_quorum_needs_that_peer() -> T
     Ok(())
 }
 
+/// Offers 200 KB/s to server 0 for 15 s while server 1 has the lowest link rate and server 3 is
+/// down. Returns the numbers of refused events, and of admitted ones that are unsaved 5 s later.
+fn run_beside_lowest_link_rate(is_rate_announced: bool) -> TestResult<(usize, usize)> {
+    let link_rates = [None, Some(MIN_LINK_BYTES_PER_SECOND), None, None];
+    let mut simulation = start_with_link_rates(link_rates, 0)?;
+    if !is_rate_announced {
+        let rule = LinkRule::new(build_set([1]), build_set(0..4), LinkEffect::Drop(1.0));
+        simulation.add_rule(rule.with_selector(is_link_rate));
+    }
+    save_event(&mut simulation, 0)?;
+    simulation.crash_server(ServerIndex(3), CrashKind::Kill);
+    simulation.run_for(Duration::from_secs(10))?;
+    let mut events = Vec::new();
+    for _ in 0..150 {
+        events.extend((0..10).map(|_| simulation.submit_sized_event(ServerIndex(0), Some(2000))));
+        simulation.run_for(Duration::from_millis(100))?;
+    }
+    simulation.run_for(MAX_LATENCY)?;
+    let checker = simulation.get_checker();
+    let unsaved =
+        events.iter().flatten().filter(|it| checker.find_position(&it.get_id()).is_none());
+    Ok((events.iter().filter(|it| it.is_none()).count(), unsaved.count()))
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest5-02")]
+fn one_low_link_rate_causes_no_refusal_of_a_load_that_pins_can_order() {
+    let counts = run_beside_lowest_link_rate(false).unwrap();
+    assert_eq!(counts, (0, 0), "control: refused and unsaved events");
+    let counts = run_beside_lowest_link_rate(true).unwrap();
+    assert_eq!(counts, (0, 0), "known issue fixtest5-02: refused and unsaved events");
+}
+
+fn is_link_rate(message: &Message) -> bool {
+    matches!(message, Message::Consensus(ConsensusMessage::LinkRate { .. }))
+}
+
 /// Server 0 does not learn the low link rate, so its batches expire and its events are copied into
 /// batches with the same headers.
 #[test]
@@ -153,9 +190,7 @@ fn batches_far_above_the_author_rate_of_the_quorum_are_ordered_by_their_pins() -
     let (low, max_latency) = (LOW_LINK_RATE, Duration::from_secs(20));
     let mut simulation = start_with_link_rates([Some(1 << 40), low, low, low], 0)?;
     let rule = LinkRule::new(build_set([1, 2, 3]), build_set([0]), LinkEffect::Drop(1.0));
-    simulation.add_rule(rule.with_selector(|message| {
-        matches!(message, Message::Consensus(ConsensusMessage::LinkRate { .. }))
-    }));
+    simulation.add_rule(rule.with_selector(is_link_rate));
     run_large_events(&mut simulation, max_latency)?;
     assert!(get_view(&simulation, 0).consensus.counters.reproposed_batch_count > 0);
 
