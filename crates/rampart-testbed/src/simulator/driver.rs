@@ -378,6 +378,9 @@ impl Simulation {
         let disk = self.servers[server.as_usize()].disk.clone();
         let operation_count = disk.get_operation_count();
         let initial_sync_time = self.compute_sync_time(server);
+        let has_failed_write = self.get_process(server).ledger.inbox.iter().any(
+            |input| matches!(input, LedgerInput::JobCompleted(result) if result.is_failed_write()),
+        );
         let (outputs, deadline) = self.run_ledger_step(server);
         let mut poll_at =
             self.get_process(server).clock.to_simulated_time(deadline).max(now) + POLL_DURATION;
@@ -416,6 +419,9 @@ impl Simulation {
                     return Err(Violation::Halted { server, reason: reason.to_string() });
                 }
             }
+        }
+        if has_failed_write {
+            return Err(Violation::IgnoredWriteFailure { server });
         }
         self.complete_answers(server, MachineKind::Ledger);
         Ok(())

@@ -246,6 +246,7 @@ impl Simulation {
 
     fn set_disk_full(&mut self, server: ServerIndex, is_full: bool) {
         // A failed write that is still to be reported would stop the process after its restart was due.
+        // It is undelivered here, because `poll_ledger` requires a halt on delivery.
         let process = self.servers[server.as_usize()].process.as_ref();
         if !is_full && process.is_some_and(|it| it.has_met_full_disk) {
             self.crash_server(server, CrashKind::Kill);

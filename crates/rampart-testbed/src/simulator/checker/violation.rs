@@ -33,6 +33,8 @@ pub enum Violation {
     HonestSourceBanned { server: ServerIndex },
     #[error("server {server} halted: {reason}")]
     Halted { server: ServerIndex, reason: String },
+    #[error("the ledger of server {server} did not halt in the poll that received a failed write")]
+    IgnoredWriteFailure { server: ServerIndex },
     #[error("the {machine} machine of server {server} polls without work or a future deadline")]
     BusyLoop { server: ServerIndex, machine: String },
     #[error("stall at {time:?}, waiting until {condition}{states}")]
