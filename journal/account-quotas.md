@@ -22,7 +22,7 @@ The first four were rejected by these calculations, not by runs.
 
 ## Design
 
-A quota is two token buckets of one rate: this server's admissions, and the log. The second needs an account lookup for each event, so it
+A quota is two token buckets of one rate: this server's admissions, and the log. For young accounts, the second needs an account lookup for each event, so it
 takes a sample every 16 KiB on average, at random distances. That is about 400 lookups a second at peak in place of 30,000.
 
 - A flood on many servers overshoots until the log shows it. The quota then stays closed until the excess is made up, so the mean holds.

@@ -275,15 +275,33 @@ impl Quotas {
         ordered_at: Timestamp,
         now: Timestamp,
     ) {
-        let AccountQuota { quota, sustained } = self.get_account_quota(event, now);
+        let quota = &mut self.get_account_quota(event, now).quota;
         // Only the account's own signatures cause this excess, so it needs no limit.
         quota.logged.spend(byte_count, ordered_at);
         // What other servers have admitted also shortens the burst of this one.
         let logged_debt = get_debt(&quota.logged, now);
         spend_up_to(&mut quota.admitted, logged_debt, logged_debt, now);
         if age == AccountAge::Aged {
-            spend_up_to(sustained, byte_count, 2 * MIN_BURST_BYTES, ordered_at);
+            self.count_for_sustained(event, byte_count, ordered_at, now);
         }
+    }
+
+    /// Counts `byte_count` bytes of the aged account of `event` against its `sustained` bucket only.
+    fn count_for_sustained(
+        &mut self,
+        event: &Event,
+        byte_count: usize,
+        ordered_at: Timestamp,
+        now: Timestamp,
+    ) {
+        let sustained = &mut self.get_account_quota(event, now).sustained;
+        spend_up_to(sustained, byte_count, 2 * MIN_BURST_BYTES, ordered_at);
+    }
+
+    /// Counts the exact size of a saved `event` against its account.
+    fn count_saved_event(&mut self, event: &Event, ordered_at: Timestamp, now: Timestamp) {
+        // `Young` leaves `sustained` to the samples, for which the age is looked up.
+        self.count_for_account((event, AccountAge::Young), event.as_bytes().len(), ordered_at, now);
     }
 
     /// Counts `byte_count` bytes that were saved between the stored debts and this start against the

@@ -164,3 +164,23 @@ fn entries_of_an_unknown_time_do_not_close_the_quota_of_an_account() {
     let saved_count = count_saved(&cluster, 0, 0);
     assert!((1..50).contains(&saved_count), "{saved_count} posts were saved");
 }
+
+/// An estimate of the logged bytes would exceed the burst for about half of these accounts.
+#[tokio::test]
+async fn every_account_can_use_its_whole_burst() {
+    const ACCOUNT_COUNT: u64 = 16;
+    let cluster = TestCluster::start_with(1, |spec| {
+        spec.test_account_count = ACCOUNT_COUNT;
+        spec.config_overrides.retain(|key, _| !key.starts_with("api_"));
+    });
+    // 63 of the largest posts are 99% of the burst.
+    for post_count in [10, 10, 10, 10, 10, 10, 2, 1] {
+        for account_index in 0..ACCOUNT_COUNT {
+            let sign_post =
+                |_| sign_event(&cluster, account_index, EventKind::Post, MAX_BODY_BYTES);
+            let posts: Vec<_> = (0..post_count).map(sign_post).collect();
+            let outcomes = cluster.submit_bulk(0, &posts, MAX_WAIT).await;
+            assert!(outcomes.iter().all(|outcome| matches!(outcome, Some(Ok(_)))));
+        }
+    }
+}

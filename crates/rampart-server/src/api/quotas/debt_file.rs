@@ -10,7 +10,7 @@ use std::{path::Path, sync::LazyLock};
 const FILE_NAME: &str = "account-debts";
 const TEMPORARY_FILE_NAME: &str = "account-debts.new";
 const CHECKSUM_CONTEXT: &str = "rampart/account_debts/v1";
-/// Smaller debts are not stored, so the file omits the accounts with only a few samples.
+/// Smaller debts are not stored, so the file omits the accounts with only a few events.
 const MIN_DEBT_BYTES: usize = 64 << 10;
 
 /// The debts after the entries up to `position`.
@@ -41,20 +41,22 @@ impl AccountDebts {
         Self { position, captured_at: Some(now), boot_id: read_boot_id(), accounts }
     }
 
-    /// After a reboot, only the accounts beyond their burst keep their debts, which refill from the boot.
+    /// After a reboot, only the part of a debt beyond the burst is kept, and it refills from the boot.
     pub fn add_to_quotas(&self, quotas: &mut Quotas) {
         quotas.debts_captured_at = self.captured_at;
         let burst_bytes =
             get_burst_bytes(&quotas.unused_account_quota.quota.logged, MIN_BURST_BYTES);
         let captured_at = self.captured_at.unwrap_or_default();
+        let renewed_bytes = if self.captured_at.is_none() { burst_bytes } else { 0 };
         for (key, debts @ [_, logged_debt, _]) in &self.accounts {
             if self.captured_at.is_none() && *logged_debt <= burst_bytes {
                 continue;
             }
+            let debts = debts.map(|debt| debt.saturating_sub(renewed_bytes));
             let account = quotas.accounts.entry(*key).or_insert(quotas.unused_account_quota);
             let buckets =
                 [&mut account.quota.admitted, &mut account.quota.logged, &mut account.sustained];
-            std::iter::zip(buckets, debts).for_each(|(it, debt)| it.spend(*debt, captured_at));
+            std::iter::zip(buckets, debts).for_each(|(it, debt)| it.spend(debt, captured_at));
         }
     }
 

@@ -1,4 +1,5 @@
-//! Counts samples of the ordered events against the quotas.
+//! Counts the ordered events against the quotas: each saved event against its account, and samples
+//! wherever a lookup is needed.
 //!
 //! An event that is ordered after its expiry uses capacity too, and counts. It counts toward its own
 //! account only once, because a Byzantine server can order any event again. A duplicate of a saved
@@ -22,6 +23,8 @@ use tokio::sync::broadcast::{self, error::RecvError, error::TryRecvError};
 
 /// The mean distance between the sampled bytes of the log. A sample costs an account lookup.
 const SAMPLE_INTERVAL_BYTES: usize = 16 << 10;
+/// The entries that are counted under one acquisition of the quotas' lock.
+const ENTRIES_PER_LOCK: usize = 256;
 /// The sampled events without a position that are remembered. They stand for 1 GiB or more.
 const MAX_DROPPED_ID_COUNT: usize = 1 << 16;
 /// The shortest time between two writes of the accounts' debts.
@@ -101,8 +104,11 @@ impl Sample {
         if is_saved && !self.has_position {
             return;
         }
-        if self.account_bytes > 0 {
+        if !self.has_position && self.account_bytes > 0 {
             quotas.count_for_account((&self.event, age), self.account_bytes, ordered_at, now);
+        } else if self.has_position && age == AccountAge::Aged {
+            // `Quotas::count_saved_event` covers the account's other buckets.
+            quotas.count_for_sustained(&self.event, self.account_bytes, ordered_at, now);
         }
         if age == AccountAge::Young && self.young_bytes > 0 {
             quotas.count_for_young(&self.event, self.young_bytes, ordered_at);
@@ -153,7 +159,7 @@ fn get_event(entry: &Entry) -> Option<&Event> {
     Some(event)
 }
 
-/// Counts samples of the served commits against the quotas, until the server stops.
+/// Counts the served commits against the quotas, until the server stops.
 pub(in crate::api) async fn measure_log(
     api: &Api,
     mut blocks: broadcast::Receiver<Arc<CertifiedBlock>>,
@@ -210,9 +216,12 @@ pub(in crate::api) async fn measure_log(
         // the last time at which it was current, so all the refill since then is credited.
         let saved = block.entries.iter().filter_map(get_event);
         let Some(ordered_at) = current_at else {
-            count_untimed_entries(&api.quotas, &mut sampler, &block.entries);
+            count_untimed_entries(&api.quotas, &block.entries);
             continue;
         };
+        count_entries(&api.quotas, &block.entries, |quotas, event, now| {
+            quotas.count_saved_event(event, ordered_at, now);
+        });
         let batches = commits.iter().flat_map(|commit| commit.batches.iter());
         let dropped = list_dropped_events(batches.flat_map(|batch| &batch.events), saved.clone());
         let events =
@@ -261,7 +270,7 @@ fn recount_entries(
     debts: &AccountDebts,
     log_size: Position,
 ) {
-    let (mut position, mut sampler) = (debts.position, LogSampler::default());
+    let mut position = debts.position;
     for _ in 0..MAX_RECOUNT_READ_COUNT {
         if position >= log_size {
             return;
@@ -271,18 +280,30 @@ fn recount_entries(
             return;
         };
         position = entries.last().map_or(log_size, |entry| entry.position);
-        count_untimed_entries(quotas, &mut sampler, &entries);
+        count_untimed_entries(quotas, &entries);
     }
 }
 
 /// Counts `entries` that were saved at an unknown time after the stored debts against their accounts.
 /// [`Quotas::assume_used`] covers the young accounts.
-fn count_untimed_entries(quotas: &Mutex<Quotas>, sampler: &mut LogSampler, entries: &[Entry]) {
-    let events = entries.iter().filter_map(get_event);
-    for sample in events.filter_map(|event| sampler.draw_sample(event, true)) {
-        let mut quotas = quotas.lock();
-        if !quotas.is_exempt(&sample.event) {
-            quotas.count_for_downtime(&sample.event, sample.account_bytes, read_clock());
+fn count_untimed_entries(quotas: &Mutex<Quotas>, entries: &[Entry]) {
+    count_entries(quotas, entries, |quotas, event, now| {
+        quotas.count_for_downtime(event, event.as_bytes().len(), now);
+    });
+}
+
+/// Calls `count_event` with each event of `entries` that is not exempt, and the current time.
+fn count_entries(
+    quotas: &Mutex<Quotas>,
+    entries: &[Entry],
+    count_event: impl Fn(&mut Quotas, &Event, Timestamp),
+) {
+    for chunk in entries.chunks(ENTRIES_PER_LOCK) {
+        let (mut quotas, now) = (quotas.lock(), read_clock());
+        for event in chunk.iter().filter_map(get_event) {
+            if !quotas.is_exempt(event) {
+                count_event(&mut quotas, event, now);
+            }
         }
     }
 }
