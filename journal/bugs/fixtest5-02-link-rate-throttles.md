@@ -7,8 +7,10 @@ It refused 1,300 of 1,500 events as `overloaded`, and saved the others within 6.
 
 **Cause.** `LinkRates::find_quorum_rate` lowers the author rate as soon as the quorum needs a server with a low rate. But receivers exempt pinned batches from that rate, so about ten times as much can commit.
 
-**Why it is open.** The fix of core3-04 stays, because that bug left admitted events unsaved for good. The finder proposes to apply the quorum's rate only after an own batch has expired.
-That was not tried: until then a server would admit at its own rate, and the backlog would drain at the low one.
+**Why it is open.** The fix of core3-04 stays, because that bug left admitted events unsaved for good.
+
+**Failed attempt.** The finder proposes to apply the quorum's rate only after an own batch has expired. Applying it from the first re-proposal on ends the refusals at 200 KB/s.
+But at 1.3 MB/s admitted events are then unsaved after 5 s, which fails two tests of core3-04.
 
 **Workaround.** Operators agree on one value.
 
