@@ -1,14 +1,36 @@
 # K23: `reveal-to-one` makes every round wait for a fetch from one server
 
-Open. Seen in the benchmarks of 400 servers, with a p99 of 14.7 and 17.8 s, and reduced to four processes by an independent test of stalls, by a model.
+Partly fixed, and not measured again on 400 real servers. Seen in their benchmarks, with a p99 of 14.7 and 17.8 s, and reduced to four processes by an independent test of stalls, by a model.
 
-**Cause.** The victim has a quorum with the hidden vertices before its peers have fetched the previous ones. Its wait for the honest vertices ends an interval after the last arrival, and the fetch takes longer.
-So it references the next hidden round, and the cycle sustains itself. [The redesign's journal](../wide-area-redesign.md#the-second-series) lists the suspects for the regression, which was not bisected.
+**Cause.** The victim has a quorum with the hidden vertices before its peers have fetched the previous ones. Its wait for the honest vertices ended an interval after the last arrival, and the fetch takes longer.
+So it referenced the next hidden round, and the cycle sustained itself. [The redesign's journal](../wide-area-redesign.md#the-second-series) lists the suspects for the regression, which was not bisected.
+With an even `n`, avoiding an author also needed one report more than a majority of its peers. At four servers that included the victim's.
 
-**Attempts.** `56c5e08` waited before a long hidden chain. It did not end the cycle, caused [stalls/03](stalls-03-crash-beside-distant-server.md), and is removed.
-A wait of up to 20 pacing intervals, while most peers fetch from the victim or before it adds a long hidden chain, ended the cycle in the test below. Announcements of `f + 1` servers ended that wait for late honest authors, and a majority of `n - 1` peers sufficed to avoid an author.
-With `--servers 31 --round-interval-ms 200 --uplink-mbit 0.75 --rate 5 --seconds 15 --onset-round 25`, three of ten modelled seeds fell from over 20 s to 10.3, 3.3 and 4.1 s, and eleven other attacks on 22 servers were unchanged.
-It is not kept. It was not run at 400 servers, it delayed the proposal that a test of the signing floor expects within ten intervals, and on four servers an absence of 2 s beside the liar then paused commits for 2.4 s instead of 0.3 s.
-A wait that grows with consecutive such proposals was not built: the same budget fixed `relay-vertices`, and the model of 100 servers does not show the cycle, so only real servers could judge it.
+**Fix.** A server waits up to 20 pacing intervals for the honest vertices while most peers fetch from it, or before it adds a long hidden chain. Late honest authors look the same, so the server announces what it holds, and
+the announcements of `f + 1` servers end the wait. A majority of an author's peers now suffices to avoid it.
 
-**Test.** `distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server` is expected to fail. It shows the mechanism on four servers: 19 rounds in 20 round trips, where half a round trip should suffice for one.
+**Rerun.** On the four processes, rounds take 303 ms instead of 625 ms, as with a crash. The p99 fell from 6.1 to 4.2 s.
+
+The wide-area model gives these predictions, with `--behaviour reveal-to-one` and rounds of 200 ms:
+
+| Options | p99 before | p99 after |
+|---|---|---|
+| `--servers 31 --uplink-mbit 0.75 --rate 5 --seconds 15 --onset-round 25`, seeds 0 to 19 | Over 5 s in 11 seeds, and over 20 s in 7 | Over 5 s in 5 seeds, and at most 13.2 s |
+| `--servers 100 --uplink-mbit 5 --rate 20 --seconds 15 --onset-round 25`, seeds 1, 2 and 60 | 2.6, 5.9 and 3.0 s | 2.6, 2.6 and 3.1 s |
+| `--servers 400 --rate 30000 --burst-factor 2 --machine-packet-rate 26000 --onset-round 18 --seed 60` | 3.0 s | 3.0 s |
+
+The run of 400 servers does not show the cycle, so it says nothing about the benchmark's 15 s.
+At 31 servers both conditions of the wait matter: without the one on hidden chains 7 seeds exceed 20 s, and without the one on requests 1 does.
+
+**Tests.** `distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server`, `withheld_vertices::commits_continue_while_liars_reveal_…`, and the two tests of a sole holder and a hidden chain in `parent_selection`.
+
+**What remains.** Five of the 20 seeds exceed 5 s, so `withheld_vertices::commits_take_under_5_seconds_while_liars_reveal_…` is expected to fail. The cause is not isolated.
+
+**Failed attempts.** `56c5e08` waited before a long hidden chain, without announcements. It did not end the cycle, caused [stalls/03](stalls-03-crash-beside-distant-server.md), and is removed.
+A first version of this fix counted the vertices of all authors as a hidden chain. Nobody announces ordinary vertices, so a server that was merely behind waited too, which `fills_no_round_below_the_signing_floor_of_a_late_recovery` showed.
+
+**Cost.** A wait outside the budget. With more than `f` faulty or absent servers it can run out, which delays a round by 20 pacing intervals.
+On 4 and 7 simulated servers, an absence of 2 s beside the liars paused commits for up to 0.55 s where it had been 0.15 s.
+
+**Other faults.** Crashes and 23 combinations of behaviours on 31 modelled servers, and eight on 28 servers with slow links, showed no clear change.
+`withhold-in-turn` with `--servers 40 --uplink-mbit 1.5 --rate 10` varies widely: its p99 exceeded 5 s in 40 of 156 seeds before, and in 32 after, but some seeds rose from 2.4 to 11 s.

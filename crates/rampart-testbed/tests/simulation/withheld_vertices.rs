@@ -60,6 +60,28 @@ fn events_at_relays_that_become_avoided_are_retried_at_once() {
     }
 }
 
+/// The uplink falls with the square of the committee size, and is 60% of that of 400 servers.
+const SOLE_HOLDER_ARGUMENTS: &str = "--servers 31 --uplink-mbit 0.75 --rate 5 --seconds 15 --onset-round 25 --behaviour reveal-to-one";
+
+/// If the sole holder references a hidden round in every quorum, events take over 20 s.
+#[test]
+fn commits_continue_while_liars_reveal_their_vertices_to_one_server() {
+    for seed in 1..5 {
+        let report = run_model(&format!("{SOLE_HOLDER_ARGUMENTS} --seed {seed}"));
+        assert!(report.admitted_count > 0, "{report:?}");
+        assert!(report.quantiles[1] < Duration::from_secs(20), "{report:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K23")]
+fn commits_take_under_5_seconds_while_liars_reveal_their_vertices_to_one_server() {
+    for seed in 1..10 {
+        let report = run_model(&format!("{SOLE_HOLDER_ARGUMENTS} --seed {seed}"));
+        assert!(report.quantiles[1] < Duration::from_secs(5), "known issue K23: {report:?}");
+    }
+}
+
 /// Below 32 servers there are no version checks, so the honest vertices reference the twins.
 const REFERENCED_TWIN_ARGUMENTS: &str = "--servers 31 --uplink-mbit 0.6 --rate 5 \
     --warm-up-seconds 6 --onset-round 15 --behaviour equivocate-per-server,wide-vertices";

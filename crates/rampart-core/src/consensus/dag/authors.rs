@@ -112,6 +112,15 @@ impl Authors {
         self.latest_rounds[author.as_usize()]
     }
 
+    /// Returns the servers that have signed a vertex above `round`, and so hold a quorum of it.
+    pub fn find_authors_above(&self, round: Round) -> ServerSet {
+        let rounds = self.latest_rounds.iter().zip((0..).map(ServerIndex));
+        rounds
+            .filter(|(latest_round, _)| **latest_round > round)
+            .map(|(_, author)| author)
+            .collect()
+    }
+
     /// Returns the highest round that `f + 1` authors have reached, which Byzantine servers cannot inflate.
     pub fn get_network_round(&self) -> Round {
         self.network_round

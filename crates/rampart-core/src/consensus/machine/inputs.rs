@@ -144,7 +144,7 @@ impl Consensus {
 
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
         if let ConsensusMessage::VerticesRequest { authors, .. } = request {
-            self.proposer.observe_request(**authors);
+            self.proposer.observe_request(sender, **authors);
         }
         let Self { view, effects, batches, certifier, attestations, .. } = self;
         answer_request(view, effects, batches, certifier, attestations, sender, request);

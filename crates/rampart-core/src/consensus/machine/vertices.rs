@@ -82,6 +82,7 @@ impl Consensus {
         let paused_peers = self.batch_pauses.get_paused_peers();
         let parents = match self.proposer.select_parents(
             &self.view,
+            &mut self.effects,
             backlog_deadline,
             signing_floor,
             paused_peers,

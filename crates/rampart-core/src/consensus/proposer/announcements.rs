@@ -75,6 +75,11 @@ impl Announcements {
         })
     }
 
+    /// Returns the servers that have announced the vertex of (`round`, `author`).
+    pub fn get_holders(&self, round: Round, author: ServerIndex) -> ServerSet {
+        self.rounds.get(&round).map(|it| it.holders.get_column(author)).unwrap_or_default()
+    }
+
     /// Returns whether so many servers hold the vertex of (`round`, `author`) that fetching it is fast.
     pub fn is_common(
         &self,
@@ -82,8 +87,7 @@ impl Announcements {
         (round, author): (Round, ServerIndex),
         avoided: ServerSet,
     ) -> bool {
-        let holders = self.rounds.get(&round).map(|it| it.holders.get_column(author) - avoided);
-        holders.unwrap_or_default().len() >= view.get_committee().get_weak_quorum()
+        (self.get_holders(round, author) - avoided).len() >= view.get_committee().get_weak_quorum()
     }
 
     /// Forgets the rounds at or below `floor`.

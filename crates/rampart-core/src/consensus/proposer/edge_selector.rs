@@ -8,6 +8,7 @@ use super::announcements::Announcements;
 use crate::consensus::attestation::{EdgePlan, is_heavy};
 use crate::consensus::common::View;
 use crate::consensus::dag::{Closure, DagRound, Node, NodeSet};
+use crate::protocol::ConsensusMessage;
 use rampart_types::{EdgeGroup, MAX_EDGES_PER_SERVER, Round, ServerIndex, ServerSet, hash_parents};
 use std::collections::BTreeMap;
 
@@ -104,15 +105,22 @@ impl EdgeSelector {
         self.get_eligible(view, round)
     }
 
-    /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the
-    /// own history for the sake of avoided authors, and that few servers have announced. Every peer may
-    /// have to fetch those from this server.
-    pub fn count_rare_additions(&self, view: &View, round: Round) -> usize {
+    /// Returns the number of vertices of `counted_authors`, up to `max_count`, that
+    /// [`Self::select_strong_parents`] would add to the own history for the sake of avoided authors, and
+    /// that few servers have announced. Every peer may have to fetch those from this server.
+    pub fn count_rare_additions(
+        &self,
+        view: &View,
+        round: Round,
+        counted_authors: ServerSet,
+        max_count: usize,
+    ) -> usize {
         let authors = self.find_completion(view, round) & self.avoided;
-        let (mut count, max_count) = (0, view.get_committee().get_max_faulty());
+        let mut count = 0;
         for (round, nodes) in self.history.iter_additions(&view.dag, round, authors) {
             let is_rare = |it: &_| !self.announcements.is_common(view, (round, *it), self.avoided);
-            count += nodes.twins.len() + nodes.first_versions.iter().filter(is_rare).count();
+            let first_versions = nodes.first_versions & counted_authors;
+            count += nodes.twins.len() + first_versions.iter().filter(is_rare).count();
             if count >= max_count {
                 return max_count;
             }
@@ -166,11 +174,18 @@ impl EdgeSelector {
         groups
     }
 
-    /// Ends a proposal, and returns the held vertices that this server has not announced yet.
-    pub fn take_announcement(&mut self, view: &View) -> Vec<(Round, ServerSet)> {
-        let (holds, excluded) = (std::mem::take(&mut self.holds), view.get_excluded());
-        let slots = holds.iter().map(|(round, it)| (*round, it.held.first_versions - excluded));
-        self.announcements.announce_slots(view, slots.collect())
+    /// Returns the announcement of the held vertices that this server has not announced yet, if any.
+    pub fn take_announcement(&mut self, view: &View) -> Option<ConsensusMessage> {
+        let excluded = view.get_excluded();
+        let slots =
+            self.holds.iter().map(|(round, it)| (*round, it.held.first_versions - excluded));
+        let slots = self.announcements.announce_slots(view, slots.collect());
+        (!slots.is_empty()).then_some(ConsensusMessage::Held(slots))
+    }
+
+    /// Discards the classification, which the next proposal repeats.
+    pub fn finish_proposal(&mut self) {
+        self.holds.clear();
     }
 
     /// Forgets the rounds at or below `floor`.

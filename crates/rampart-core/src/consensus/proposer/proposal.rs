@@ -7,7 +7,6 @@ use super::suspicion::Suspicion;
 use crate::Timestamp;
 use crate::consensus::attestation::EdgePlan;
 use crate::consensus::common::{Effects, View};
-use crate::protocol::ConsensusMessage;
 use rampart_types::{
     BatchHeader, Committee, DayCertificate, Round, ServerIndex, ServerSet, Vertex, VertexBody,
     encode,
@@ -92,8 +91,11 @@ impl Proposer {
         }
     }
 
-    /// Notes that a peer has requested vertices of `authors`.
-    pub fn observe_request(&mut self, authors: ServerSet) {
+    /// Notes that `peer` has requested vertices of `authors`.
+    pub fn observe_request(&mut self, peer: ServerIndex, authors: ServerSet) {
+        if !(authors & self.get_avoided()).is_empty() {
+            self.quorum_wait.observe_requester(peer);
+        }
         self.suspicion.observe_request(authors);
     }
 
@@ -175,6 +177,7 @@ impl Proposer {
     pub fn select_parents(
         &mut self,
         view: &View,
+        effects: &mut Effects,
         backlog_deadline: Timestamp,
         signing_floor: Round,
         paused_peers: ServerSet,
@@ -206,6 +209,10 @@ impl Proposer {
             let timeout_at =
                 self.quorum_wait.poll_deadline(view, &self.selector, expected, paused_peers);
             if timeout_at.is_some() {
+                if self.quorum_wait.poll_announcement(view) {
+                    let messages = Vec::from_iter(self.selector.take_announcement(view));
+                    effects.multicast(view.peers.get_reachable(), messages);
+                }
                 return Err(ProposalWait::Quorum { round, timeout_at });
             }
         }
@@ -241,10 +248,10 @@ impl Proposer {
         let vertex = Arc::new(Vertex::new(body, |digest| signer.sign_vertex(digest)));
         vertex.validate(&view.context.federation).expect("the selected edges are valid");
         effects.broadcast_vertex(vertex.clone(), view.now);
-        let slots = self.selector.take_announcement(view);
-        if !slots.is_empty() {
-            effects.broadcast_after_write(ConsensusMessage::Held(slots));
+        if let Some(message) = self.selector.take_announcement(view) {
+            effects.broadcast_after_write(message);
         }
+        self.selector.finish_proposal();
         effects.counters.proposed_vertex_count += 1;
         effects.counters.proposed_vertex_bytes += encode(&vertex).len() as u64;
         self.suspicion.observe_report(view, &vertex);

@@ -3,6 +3,7 @@
 //! A held vertex may cost every peer a fetch, and no wait that avoids that fetch is worth more.
 
 use super::edge_selector::EdgeSelector;
+use super::suspicion::compute_peer_majority;
 use crate::Timestamp;
 use crate::consensus::common::{LONG_STALL_TIMEOUT_COUNT, View};
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
@@ -15,13 +16,18 @@ use std::time::Duration;
 const MAX_WAITING_SHARE: f64 = 0.125;
 /// The limit on the wait for a peer without a link. It covers a restart, and delays commits after a crash.
 const MAX_RECONNECTION_WAIT: Duration = Duration::from_secs(2);
+/// The rounds of `f` vertices that can be rare only because their announcements are in flight.
+const UNANNOUNCED_ROUND_COUNT: usize = 2;
+/// The paced stall timeouts for which the sole holder of the vertices that complete its quorum waits.
+const SOLE_HOLDER_TIMEOUT_COUNT: u32 = 4;
 
 /// The wait of the next proposal, and the budget that all waits share.
 pub struct QuorumWait {
     /// Since when only held vertices complete the quorum.
     blocked_since: Option<Timestamp>,
-    /// The result of [`EdgeSelector::count_rare_additions`], from half an interval later on.
-    rare_count: Option<usize>,
+    /// The result of [`EdgeSelector::count_rare_additions`], from half an interval later on, and whether
+    /// those of avoided authors exceed [`UNANNOUNCED_ROUND_COUNT`] rounds.
+    rare_additions: Option<(usize, bool)>,
     /// When the DAG last accepted a vertex that the quorum can use.
     arrived_at: Timestamp,
     /// The latest round in which a wait for lagging peers has timed out. No wait starts again for
@@ -29,6 +35,11 @@ pub struct QuorumWait {
     timed_out_round: Round,
     /// The microseconds of [`MAX_WAITING_SHARE`].
     budget: TokenBucket,
+    /// The peers that have requested vertices of avoided authors since the last proposal, and in the
+    /// round before it.
+    requesters: [ServerSet; 2],
+    /// While this server waits as a sole holder, when it next announces its held vertices.
+    announce_at: Option<Timestamp>,
 }
 
 impl QuorumWait {
@@ -36,16 +47,30 @@ impl QuorumWait {
     pub fn new() -> Self {
         Self {
             blocked_since: None,
-            rare_count: None,
+            rare_additions: None,
             arrived_at: Timestamp::ZERO,
             timed_out_round: Round(0),
             budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
+            requesters: [ServerSet::EMPTY; 2],
+            announce_at: None,
         }
     }
 
     /// Notes that the DAG has accepted a vertex that the next quorum can use.
     pub fn observe_arrival(&mut self, now: Timestamp) {
         self.arrived_at = now;
+    }
+
+    /// Notes that `peer` has requested a vertex of an avoided author.
+    pub fn observe_requester(&mut self, peer: ServerIndex) {
+        self.requesters[0].insert(peer);
+    }
+
+    /// Returns whether the held vertices must be announced now. If their authors are honest, the
+    /// peers may wait as sole holders too, and only announcements end those waits.
+    pub fn poll_announcement(&mut self, view: &View) -> bool {
+        let due_at = self.announce_at.as_mut().filter(|due_at| view.now >= **due_at);
+        due_at.map(|due_at| *due_at = view.now + view.timing.get_pacing_interval() / 2).is_some()
     }
 
     /// Returns the end of the wait for the `expected` vertices of `round`, unless it has ended.
@@ -96,17 +121,18 @@ impl QuorumWait {
 
     /// Ends the wait, if there was one, and charges it.
     pub fn finish_wait(&mut self, view: &View) {
+        self.requesters = [ServerSet::EMPTY, self.requesters[0]];
         if let Some(blocked_since) = self.blocked_since.take() {
             let short_wait_end = blocked_since + view.timing.get_pacing_interval() / 2;
             let balance = self.get_balance(view, blocked_since);
             let duration = view.now.saturating_sub(short_wait_end).min(balance);
             self.budget.spend(duration.as_micros() as usize, view.now);
-            self.rare_count = None;
+            (self.rare_additions, self.announce_at) = (None, None);
         }
     }
 
     /// The wait is long only if it can keep avoided authors out of the quorum, and while vertices
-    /// still arrive.
+    /// still arrive or this server is a sole holder.
     fn compute_deadline(
         &mut self,
         view: &View,
@@ -121,8 +147,25 @@ impl QuorumWait {
         if view.now < short_wait_end || !(1..=expected.len()).contains(&missing_count) {
             return short_wait_end;
         }
-        let count =
-            *self.rare_count.get_or_insert_with(|| selector.count_rare_additions(view, round));
+        let (count, has_hidden_chain) = *self.rare_additions.get_or_insert_with(|| {
+            let max_faulty = committee.get_max_faulty();
+            let count = selector.count_rare_additions(view, round, committee.to_set(), max_faulty);
+            // Only held vertices are announced. A server that is behind also adds many others.
+            let limit = UNANNOUNCED_ROUND_COUNT * max_faulty;
+            let avoided = selector.get_avoided();
+            (count, selector.count_rare_additions(view, round, avoided, limit + 1) > limit)
+        });
+        // The expected peers are then late because they fetch the previous completion from this
+        // server, and another one would make them late in the next round too.
+        let is_supplying =
+            (self.requesters[0] | self.requesters[1]).len() >= compute_peer_majority(committee);
+        if (is_supplying || has_hidden_chain)
+            && count_shared_avoided(view, selector, round) < missing_count
+        {
+            self.announce_at.get_or_insert(view.now);
+            return blocked_since
+                + view.timing.get_paced_stall_timeout() * SOLE_HOLDER_TIMEOUT_COUNT;
+        }
         let duration =
             compute_fetch_duration(view, count).min(self.get_balance(view, blocked_since));
         (self.arrived_at + interval).min(short_wait_end + duration)
@@ -133,6 +176,19 @@ impl QuorumWait {
         let burst = compute_fetch_duration(view, view.get_committee().get_max_faulty());
         Duration::from_micros(self.budget.get_balance(burst.as_micros() as usize, now) as u64)
     }
+}
+
+/// Returns the number of avoided authors whose accepted vertex of `round` is no burden for this server
+/// alone: `f + 1` servers that are not avoided have announced it, or have left that round. At least as
+/// many are honest, so faulty servers cannot keep an honest author out of the result.
+fn count_shared_avoided(view: &View, selector: &EdgeSelector, round: Round) -> usize {
+    let (committee, avoided) = (view.get_committee(), selector.get_avoided());
+    let ahead = view.authors.find_authors_above(round);
+    let is_shared = |author: &ServerIndex| {
+        let servers = selector.announcements.get_holders(round, *author) | ahead;
+        (servers - avoided).len() >= committee.get_weak_quorum()
+    };
+    (view.dag.get_authors(round) & avoided).iter().filter(is_shared).count()
 }
 
 /// Returns the expected time in which all peers fetch `vertex_count` vertices from this server: half a

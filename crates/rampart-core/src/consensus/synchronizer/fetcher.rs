@@ -228,7 +228,7 @@ impl Fetcher {
             }
         }
         let policy = build_policy(view, view.get_committee().get_size(), 2);
-        let get_sources = |round| find_peers_above(view, round);
+        let get_sources = |round| view.authors.find_authors_above(round);
         for (peer, round) in self.rounds.poll_requests(&view.peers, &policy, view.now, get_sources)
         {
             let missing = view.context.federation.members - find_known(view, pending_set, round);
@@ -453,9 +453,4 @@ fn find_chain_suppliers(
 /// Returns the authors with an accepted or pending vertex in `round`.
 fn find_known(view: &View, pending_set: &PendingSet, round: Round) -> ServerSet {
     view.dag.get_authors(round) | pending_set.get_authors(round..round + 1)
-}
-
-/// Returns the servers that have signed a vertex above `round`, and so hold a quorum of it.
-fn find_peers_above(view: &View, round: Round) -> ServerSet {
-    view.get_committee().iter().filter(|it| view.authors.get_latest_round(*it) > round).collect()
 }

@@ -384,6 +384,41 @@ fn the_wait_for_a_quorum_ends_an_interval_after_the_last_arrival() {
     assert_eq!(count_wait_steps(10, 0, false), 2);
 }
 
+/// Returns the number of intervals for which a proposal waits, while its quorum needs the missing vertex
+/// of server 4, or the last of `chain_length` held vertices of [`SUSPECT`].
+fn count_sole_holder_intervals(chain_length: u64, requesters: &[u16], announcers: &[u16]) -> usize {
+    let mut proposer = TestProposer::new();
+    let mut vertices = proposer.sign_round(&[]);
+    for _ in 1..chain_length {
+        proposer.propose_after(&vertices).unwrap();
+        let chain_tip = proposer.sign_round(&vertices).remove(5);
+        vertices = proposer.sign_round(&vertices[..5]);
+        vertices[5] = chain_tip;
+    }
+    for requester in requesters {
+        let authors = Box::new(ServerSet::from_iter([SUSPECT]));
+        let request = ConsensusMessage::VerticesRequest { round: Round(1), authors };
+        receive_message(&mut proposer.server, proposer.now, *requester, request);
+    }
+    assert!(proposer.propose_after(&[&vertices[..3], &vertices[5..]].concat()).is_none());
+    assert!(proposer.propose_with_delay(ROUND_DURATION / 2, &[]).is_none());
+    proposer.announce_slot(announcers, chain_length, SUSPECT.0);
+    (1..).find(|_| proposer.propose_after(&[]).is_some()).unwrap()
+}
+
+#[test]
+fn a_sole_holder_waits_while_a_majority_of_its_peers_fetches_from_it() {
+    assert_eq!(count_sole_holder_intervals(2, &[1, 2, 3, 4], &[]), 20);
+    assert_eq!(count_sole_holder_intervals(2, &[1, 2, 3], &[]), 1);
+    assert_eq!(count_sole_holder_intervals(2, &[1, 2, 3, 4], &[1, 2]), 1);
+}
+
+#[test]
+fn a_hidden_chain_waits_for_the_announcements_of_a_weak_quorum() {
+    assert_eq!(count_sole_holder_intervals(5, &[], &[1]), 20);
+    assert_eq!(count_sole_holder_intervals(5, &[], &[1, 2]), 1);
+}
+
 #[test]
 fn a_sole_source_waits_for_more_vertices_if_its_quorum_needs_the_requested_authors() {
     for is_requested in [false, true] {
