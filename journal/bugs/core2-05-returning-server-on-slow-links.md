@@ -22,6 +22,10 @@ The requests of short rounds timed out meanwhile, and their repetitions filled t
 That suggests the download of the log, but the cause is not isolated, and it may differ from that of the 5.1 s on processes.
 `slow_uplinks::commits_resume_within_5_seconds_when_the_quorum_needs_a_server_after_a_long_absence` runs the second row, and is expected to fail.
 
+Sustained seed 8250024 pauses commits for over 60 s, also before this fix. It has ten servers on 3.2 Mbit/s and a `gc_depth` of 200, and its quorum needs two that were absent for 17 s.
+They have the whole log, and still fetch rounds when the run ends, at under two a second; peers refuse many of their requests.
+`seeds::returning_servers_fetch_a_large_gc_depth_within_60_seconds_on_slow_uplinks` is expected to fail.
+
 **Attempts.** Exempting such replies there gave 2.8 to 3.1 s on processes, but a returning server then fetched 16 vertices beside its download, which a test forbids.
 A longer back-off for whole rounds still left pauses of 6 s, and merging repeated requests in the queue 4.5 s. Exempting single replies at any `n` gave a simulated 1.3 s, but failed other tests; see [K26](K26-equivocation-in-turn.md).
 
