@@ -81,6 +81,14 @@ fn commits_take_under_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
 }
 
 #[test]
+#[should_panic(expected = "known issue model-01")]
+fn commits_take_under_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
+    let arguments = "--servers 28 --uplink-mbit 0.9 --rate 5 --seconds 15 --seed 3";
+    let attack = "--behaviour withhold-from-some --onset-round 25";
+    assert_latency("model-01", arguments, "--crashed-percent 33", attack);
+}
+
+#[test]
 #[should_panic(expected = "known issue K28")]
 fn a_new_hot_server_refuses_nothing_while_liars_forward_fresh_events() {
     let arguments =
