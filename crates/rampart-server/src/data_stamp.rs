@@ -35,8 +35,8 @@ struct Stamp {
     entered_epoch: Option<Epoch>,
     series_id: Option<Digest>,
     generation: u64,
-    /// Whether the home has kept its stamp across a start. If it then loses the stamp, `data/` may
-    /// be a snapshot of any age. A home that is rebuilt for each start never has.
+    /// Whether the home has a stamp and is expected to keep it. If it then loses the stamp, `data/`
+    /// may be a snapshot of any age.
     #[serde(default)]
     has_home_stamp: bool,
     /// `None` on a file system without creation times.
@@ -50,8 +50,8 @@ pub struct DataStamp {
     /// The series of the home's stamp.
     series_id: Option<Digest>,
     generation: u64,
-    /// Whether the home had a stamp when this process started.
-    has_home_stamp: bool,
+    /// Whether this process found a renewed stamp in `data/` and none in the home.
+    is_home_rebuilt: bool,
     /// Whether a missing stamp in the home is the only sign of a copy.
     is_only_suspected: bool,
     /// Keeps the renewal at the stop from overlapping a regular one.
@@ -91,7 +91,7 @@ impl DataStamp {
             series_id,
             generation,
             renewal_lock: Arc::default(),
-            has_home_stamp,
+            is_home_rebuilt: !has_home_stamp && inner_generation > 0,
             is_only_suspected: has_lost_home_stamp && !is_detected,
             is_copy: is_detected || has_lost_home_stamp,
         }
@@ -205,7 +205,7 @@ impl DataStamp {
     /// Renews the stamps unless `data/` is still a copy, so that every snapshot of this run is detected.
     pub(crate) fn renew_at_stop(&self) {
         let _guard = self.renewal_lock.lock();
-        let mut stamp = Self { has_home_stamp: self.has_home_stamp, ..Self::read(&self.home) };
+        let mut stamp = Self { is_home_rebuilt: self.is_home_rebuilt, ..Self::read(&self.home) };
         if !stamp.is_copy {
             stamp.renew_files();
         }
@@ -218,11 +218,18 @@ impl DataStamp {
         let [inner_path, outer_path] = [&self.home.get_data_directory(), self.home.get_directory()]
             .map(|directory| directory.join(STAMP_FILE_NAME));
         let home_stamp = read_stamp(&outer_path).ok().flatten();
-        self.series_id = (home_stamp.and_then(|(stamp, _)| stamp.series_id))
+        self.series_id = (home_stamp.as_ref().and_then(|(stamp, _)| stamp.series_id))
             .or_else(|| generate_seed().ok().map(Digest));
-        let Self { series_id, generation, has_home_stamp, .. } = *self;
+        let Self { series_id, generation, is_home_rebuilt, .. } = *self;
+        let has_home_stamp = home_stamp.is_some() && !is_home_rebuilt;
         let stamp = Stamp { series_id, generation, has_home_stamp, ..Stamp::default() };
-        let result = write_stamp(&inner_path, stamp).and_then(|()| write_stamp(&outer_path, stamp));
+        let mut result =
+            write_stamp(&inner_path, stamp).and_then(|()| write_stamp(&outer_path, stamp));
+        // `data/` records the home's first stamp only once that is durable, so that neither a crash
+        // nor a read-only home looks like its loss.
+        if result.is_ok() && !has_home_stamp && !is_home_rebuilt {
+            result = write_stamp(&inner_path, Stamp { has_home_stamp: true, ..stamp });
+        }
         if let Err(error) = result {
             tracing::debug!(%error, "cannot renew {STAMP_FILE_NAME}");
         }
@@ -335,15 +342,55 @@ mod tests {
     }
 
     #[test]
-    fn data_beside_a_home_that_is_rebuilt_for_each_start_is_no_copy() {
+    fn data_beside_a_home_that_is_rebuilt_for_each_start_is_suspected_only_once() {
         let (_directory, home) = create_home();
-        for _ in 0..3 {
+        for start_index in 0..5 {
             let mut stamp = DataStamp::open(&home);
-            assert!(!stamp.is_copy);
+            let expected = (start_index == 1).then_some(DiskCopy::Suspected);
+            assert_eq!(stamp.get_disk_copy(Epoch(0)), expected, "start {start_index}");
             stamp.renew_files();
             stamp.renew_at_stop();
             fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
         }
+    }
+
+    /// Returns whether a snapshot of `data/` from the next run is detected two starts later, in a
+    /// home without a stamp.
+    fn is_snapshot_of_next_run_detected(home: &Home) -> bool {
+        let path = home.get_data_directory().join(STAMP_FILE_NAME);
+        let snapshot_path = home.get_directory().join("snapshot");
+        DataStamp::open(home).renew_files();
+        fs::hard_link(&path, &snapshot_path).unwrap();
+        assert!(!is_copy(home) && !is_copy(home));
+        fs::rename(snapshot_path, &path).unwrap();
+        fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
+        is_copy(home)
+    }
+
+    #[test]
+    fn a_snapshot_of_data_from_the_first_run_is_a_copy_in_a_home_without_a_stamp() {
+        let (_directory, home) = create_home();
+        assert!(is_snapshot_of_next_run_detected(&home));
+        // An upgrade and a move start without either stamp.
+        fs::remove_file(home.get_data_directory().join(STAMP_FILE_NAME)).unwrap();
+        assert!(is_snapshot_of_next_run_detected(&home));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue K1")]
+    fn a_snapshot_of_data_from_a_run_in_a_rebuilt_home_is_a_copy_in_a_home_without_a_stamp() {
+        let (_directory, home) = create_home();
+        assert!(!is_copy(&home));
+        fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
+        let is_detected = is_snapshot_of_next_run_detected(&home);
+        assert!(is_detected, "known issue K1: the home looks as if it is rebuilt for each start");
+    }
+
+    #[test]
+    fn data_beside_a_read_only_home_is_no_copy() {
+        let (_directory, home) = create_home();
+        fs::create_dir(home.get_directory().join(TEMPORARY_FILE_NAME)).unwrap();
+        assert!((0..3).all(|_| !is_copy(&home)));
     }
 
     #[test]

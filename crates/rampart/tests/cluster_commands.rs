@@ -234,8 +234,8 @@ fn hosts_with_one_seed_create_their_own_homes_of_one_federation() {
     assert_ne!(create("other-seed", 2, 0, None), federation_id);
 }
 
-#[test]
-fn a_copy_of_a_stopped_cluster_starts() {
+/// Returns a workspace whose `dev` is a copy of a stopped cluster of 4 servers, and its ports.
+fn create_copied_cluster() -> (Workspace, impl Sized) {
     let workspace = Workspace::new();
     let ports = find_free_ports(8).unwrap();
     let options = format!("--servers 4 --base-port {} --detach", ports.base_port);
@@ -245,6 +245,29 @@ fn a_copy_of_a_stopped_cluster_starts() {
     fs::rename(&directory, &original).unwrap();
     let status = std::process::Command::new("cp").arg("-a").args([original, directory]).status();
     assert!(status.unwrap().success());
+    (workspace, ports)
+}
+
+#[test]
+fn a_copy_of_a_stopped_cluster_starts() {
+    let (workspace, _ports) = create_copied_cluster();
+    workspace.run_command("cluster up --dir dev --detach").expect_success();
+    assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
+}
+
+#[test]
+fn a_copy_of_a_cluster_with_an_empty_data_directory_starts() {
+    let (workspace, _ports) = create_copied_cluster();
+    let data_directory = workspace.0.path().join("dev/server-3/data");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::create_dir(&data_directory).unwrap();
+    workspace.run_command("cluster up --dir dev --detach").expect_success();
+    assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
+}
+
+#[test]
+fn a_copy_of_a_cluster_with_a_wiped_server_starts_after_a_failed_call() {
+    let (workspace, _ports) = create_copied_cluster();
     let get_data_directory = |index| workspace.0.path().join(format!("dev/server-{index}/data"));
     fs::remove_dir_all(get_data_directory(3)).unwrap();
     let lock = rampart_storage::FileDisk::open(&get_data_directory(1)).unwrap();

@@ -59,8 +59,6 @@ pub enum HandshakeState {
     Signing,
     /// It waits on a disk that is a copy, and may lack what it has signed.
     UnconfirmedCopy,
-    /// The same, if an installation or a rebuilt home explains the evidence too.
-    SuspectedCopy,
 }
 
 /// The expired batches that a server holds at their authors' request (B6).

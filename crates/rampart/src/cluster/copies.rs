@@ -2,20 +2,20 @@
 
 use super::Cluster;
 use anyhow::{Context, Result};
-use rampart_server::{DataStamp, Home};
+use rampart_server::{DataStamp, Home, STAMP_FILE_NAME};
 use rampart_storage::{FileDisk, atomic_file::replace_file};
 
 /// The file that exists while only some of the homes are accepted.
 const MARKER_FILE_NAME: &str = ".rampart-copy";
 
-/// Makes the homes of the stopped `cluster` originals if all that have `data/` are copies, and
+/// Makes the homes of the stopped `cluster` originals if all that have data are copies, and
 /// returns whether it did. No server could confirm them, and their one operator has chosen this
 /// directory. A second call completes an interrupted one.
 pub fn accept_copied_cluster(cluster: &Cluster) -> Result<bool> {
     let marker_path = cluster.genesis.with_file_name(MARKER_FILE_NAME);
     let (copies, others): (Vec<_>, Vec<_>) = (cluster.servers.iter())
         .map(|server| Home::new(&server.home))
-        .filter(|home| home.get_data_directory().exists())
+        .filter(|home| !has_lost_data(home))
         .partition(DataStamp::is_home_copied);
     if !marker_path.exists() && (copies.is_empty() || !others.is_empty()) {
         return Ok(false);
@@ -31,4 +31,15 @@ pub fn accept_copied_cluster(cluster: &Cluster) -> Result<bool> {
     std::fs::remove_file(&marker_path)
         .with_context(|| format!("cannot remove {}", marker_path.display()))?;
     Ok(true)
+}
+
+/// Returns whether `data/` of `home` is missing or empty, or has lost its stamp while the home has
+/// one. Its server then signs only after its peers have answered.
+fn has_lost_data(home: &Home) -> bool {
+    let data_directory = home.get_data_directory();
+    let [has_data_stamp, has_home_stamp] =
+        [&data_directory, home.get_directory()].map(|it| it.join(STAMP_FILE_NAME).exists());
+    !data_directory.exists()
+        || data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_none())
+        || (has_home_stamp && !has_data_stamp)
 }

@@ -59,8 +59,6 @@ pub(super) enum SignerDisk {
     #[default]
     Intact,
     Lost,
-    /// Lost, and the plan lists its present `data/`, which has all that it has signed since.
-    LostBeforeExport,
 }
 
 /// The first checkpoint of the new epoch, and the excerpts that lead to its log.

@@ -49,8 +49,6 @@ struct PlanQuorum {
     signature: QuorumSignature,
     signers: ServerSet,
     intact_signers: ServerSet,
-    /// The signers that still have the lost disks which they exported.
-    lost_exporters: ServerSet,
 }
 
 impl Resume {
@@ -208,11 +206,7 @@ impl Resume {
             has_lost_disk
         };
         let share = context.signer.sign_statement(&Statement::Checkpoint(checkpoint));
-        let disk = match plan.find_source(participant.stamp.read_original_id()) {
-            _ if !has_lost_disk => SignerDisk::Intact,
-            Some(_) => SignerDisk::LostBeforeExport,
-            None => SignerDisk::Lost,
-        };
+        let disk = if has_lost_disk { SignerDisk::Lost } else { SignerDisk::Intact };
         write_file(&path, &context.federation, &PlanSignature { share, disk })?;
         let quorum = context.federation.committee.get_quorum();
         let advice = format!("run `rampart resume finish` once {quorum} servers have signed");
@@ -364,13 +358,6 @@ impl Resume {
             let (mut present, mut intact) = (quorum.signers, quorum.intact_signers);
             // Only a signature ends signing. Other servers may have certified more after their
             // exports, together with signers that have lost their disks since.
-            let reported_losses =
-                exports.select_servers(|it| it.has_lost_disk) & quorum.lost_exporters;
-            let unbound = federation.members - intact - reported_losses;
-            if unbound.len() < federation.committee.get_quorum() {
-                present |= exports.select_servers(|_| true);
-                intact |= exports.select_servers(|it| !it.has_lost_disk);
-            }
             present.insert(*own_index);
             if !participant.has_lost_disk(&own) {
                 intact.insert(*own_index);
@@ -406,7 +393,6 @@ impl Resume {
 
     fn aggregate_shares(&self, context: &Context, checkpoint: Checkpoint) -> Result<PlanQuorum> {
         let (mut shares, mut intact_signers) = (ShareCollector::default(), ServerSet::EMPTY);
-        let mut lost_exporters = ServerSet::EMPTY;
         let get_path = |server| self.get_share_path(server);
         for (server, PlanSignature { share, disk }) in
             read_server_files(&context.federation, get_path, read_file)
@@ -414,8 +400,6 @@ impl Resume {
             shares.insert(server, share);
             if disk == SignerDisk::Intact {
                 intact_signers.insert(server);
-            } else if disk == SignerDisk::LostBeforeExport {
-                lost_exporters.insert(server);
             }
         }
         let (statement, mut invalid_signers) =
@@ -428,12 +412,7 @@ impl Resume {
                 "a quorum is {quorum} servers, but only servers {signers:?} have signed the plan"
             )
         })?;
-        Ok(PlanQuorum {
-            signature,
-            signers,
-            intact_signers: intact_signers & signers,
-            lost_exporters: lost_exporters & signers,
-        })
+        Ok(PlanQuorum { signature, signers, intact_signers: intact_signers & signers })
     }
 }
 

@@ -253,6 +253,19 @@ fn a_server_that_lacks_only_empty_commits_plans_no_log_without_the_later_ones() 
     (1..4).for_each(|index| cluster.restart(index));
     cluster.wait_for_cause(3, "too_many_lost_disks");
     cluster.wait_for_equal_heads(1..4);
-    resume_without_server_0(&mut cluster);
+    (1..4).for_each(|index| cluster.kill(index));
+    cluster.run_steps("export", 1..4);
+    cluster.run_steps("plan", [3]);
+    cluster.run_steps("sign", 1..4);
+    // The export of server 0 does not show that it has certified nothing since.
+    cluster.run_step("finish", 3).expect_failure(1, "make a quorum with the absent servers {0}");
+    (0..4).for_each(|index| cluster.restart(index));
+    cluster.wait_for_equal_heads(0..4);
+    (0..4).for_each(|index| cluster.kill(index));
+    cluster.run_steps("sign", [0]);
+    cluster.run_steps("finish", 1..4);
+    (1..4).for_each(|index| cluster.restart(index));
+    cluster.wait_until_current(&[1, 2, 3]);
+    cluster.save_vote(1);
     (1..4).for_each(|index| cluster.expect_entry(index, &receipt));
 }

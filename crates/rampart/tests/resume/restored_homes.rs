@@ -99,6 +99,11 @@ fn an_empty_disk_that_repeats_the_steps_of_a_started_epoch_does_not_pass_for_int
 /// Deletes `epoch.json` and the files in `data/` whose names start with one of `prefixes`.
 fn delete_epoch_and_files(home: &Home, prefixes: &[&str]) {
     fs::remove_file(home.get_epoch_path()).unwrap();
+    delete_data_files(home, prefixes);
+}
+
+/// Deletes the files in `data/` whose names start with one of `prefixes`.
+fn delete_data_files(home: &Home, prefixes: &[&str]) {
     for entry in fs::read_dir(home.get_data_directory()).unwrap().map(Result::unwrap) {
         if prefixes.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix)) {
             fs::remove_file(entry.path()).unwrap();
@@ -177,6 +182,26 @@ fn an_export_that_reports_a_loss_does_not_rule_out_later_certificates() {
 }
 
 #[test]
+fn an_export_that_reports_a_loss_is_outdated_by_a_start_on_the_same_data() {
+    for has_second_export in [false, true] {
+        let mut federation = LocalFederation::create();
+        federation.save_events(&ALL_SERVERS, 1);
+        federation.wipe(2);
+        federation.download_log(&[1, 2]);
+        federation.create_plan(0, &ALL_SERVERS);
+        federation.download_log(&ALL_SERVERS);
+        delete_data_files(&federation.homes[2], &["wal-", "log-"]);
+        federation.wipe(3);
+        federation.download_log(&[1, 2, 3]);
+        if has_second_export {
+            federation.run_steps(EXPORT, 1, &[2]);
+        }
+        federation.run_steps(SIGN, 0, &[1, 2, 3]);
+        federation.expect_refusal(FINISH, 0, 1, "make a quorum with the absent servers {0}");
+    }
+}
+
+#[test]
 fn a_signature_that_is_repeated_after_finish_still_reports_the_lost_disk() {
     let mut federation = restore_two_copies();
     federation.discard_after = Some(Position(1));
@@ -218,4 +243,17 @@ fn a_server_whose_payload_store_has_lost_batches_counts_as_lost_in_a_resume() {
     fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
     federation.run_steps(EXPORT, 1, &[1, 2, 3]);
     federation.expect_refusal(PLAN, 1, 1, "servers {2, 3} have lost their disks");
+}
+
+#[test]
+fn an_export_of_an_absent_server_that_has_run_since_does_not_replace_its_signature() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.run_steps(EXPORT, 0, &[0]);
+    federation.save_events(&[0, 2, 3], 1);
+    [2, 3].into_iter().for_each(|index| federation.wipe(index));
+    federation.download_log(&[1, 2, 3]);
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.expect_refusal(FINISH, 0, 1, "make a quorum with the absent servers {0}");
 }

@@ -52,7 +52,7 @@ pub struct Recovery {
     signing_reporters: ServerSet,
     /// The reporters that were unconfirmed copies, or have reported a lost disk since their replies.
     unconfirmed_reporters: ServerSet,
-    /// The reporters that were unconfirmed and detected copies.
+    /// The reporters that were unconfirmed copies.
     copy_reporters: ServerSet,
     /// The servers that cannot sign after a disk loss, and the quorum round at their reports.
     lost_disks: (ServerSet, Round),
@@ -256,11 +256,12 @@ impl Recovery {
                 nonce,
                 round: view.get_own_round(),
                 latest_vertex: view.authors.get_latest_vertex(peer).cloned(),
-                sender_state: match self.disk_copy.filter(|_| self.is_unconfirmed_copy()) {
-                    Some(DiskCopy::Detected) => HandshakeState::UnconfirmedCopy,
-                    Some(DiskCopy::Suspected) => HandshakeState::SuspectedCopy,
-                    None if self.may_sign() => HandshakeState::Signing,
-                    None => HandshakeState::Waiting,
+                sender_state: if self.is_unconfirmed_copy() {
+                    HandshakeState::UnconfirmedCopy
+                } else if self.may_sign() {
+                    HandshakeState::Signing
+                } else {
+                    HandshakeState::Waiting
                 },
             });
             effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
@@ -281,7 +282,6 @@ impl Recovery {
         match reply.sender_state {
             HandshakeState::Waiting => {}
             HandshakeState::Signing => self.signing_reporters |= reporter,
-            HandshakeState::SuspectedCopy => self.unconfirmed_reporters |= reporter,
             HandshakeState::UnconfirmedCopy => {
                 self.unconfirmed_reporters |= reporter;
                 self.copy_reporters |= reporter;
@@ -301,7 +301,7 @@ impl Recovery {
     /// Servers that start together may all be old copies, so they wait for the other peers. A
     /// server that joins `q - 1` signing ones does not. A known copy waits without a deadline,
     /// and for `f + 1` peers that are no copies, since those include a signer of every certificate.
-    /// While a reply is missing, those of detected copies do not count.
+    /// While a reply is missing, those of unconfirmed copies do not count.
     fn try_finish_probing(&mut self, view: &View, grace_deadline: Option<Timestamp>) {
         let (committee, confirmed_count) = (view.get_committee(), self.reported_rounds.len() + 1);
         let original_count = self.reported_rounds.len() - self.unconfirmed_reporters.len();

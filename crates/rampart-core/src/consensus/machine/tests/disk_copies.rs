@@ -122,7 +122,7 @@ fn an_old_disk_stops_signing_if_a_lost_vertex_arrives_before_the_last_reply() {
 #[test]
 fn the_reply_of_a_detected_copy_completes_no_quorum_while_a_reply_is_missing() {
     use HandshakeState::*;
-    for (peer, state) in [(2, Signing), (2, SuspectedCopy), (3, UnconfirmedCopy)] {
+    for (peer, state) in [(2, Signing), (3, UnconfirmedCopy)] {
         let mut server = Fixture::new().start_server(Vec::new());
         answer_requests(&mut server, 0, &[1], Waiting);
         for seconds in [3600, 7200] {
@@ -133,6 +133,20 @@ fn the_reply_of_a_detected_copy_completes_no_quorum_while_a_reply_is_missing() {
         server.poll_outputs(Duration::from_secs(14_400));
         assert!(server.recovery.may_sign(), "server {peer}: {state:?}");
     }
+}
+
+#[test]
+fn a_suspected_copy_replies_as_an_unconfirmed_copy() {
+    let mut server = Fixture::new().start_server(Vec::new());
+    server.mark_disk_as_copy(DiskCopy::Suspected);
+    let request = ConsensusMessage::RecoveryRequest { nonce: 1 };
+    receive_message(&mut server, Timestamp::ZERO, 1, request);
+    let messages = poll_messages(&mut server, Timestamp::ZERO);
+    let state = messages.iter().find_map(|(_, message)| match message {
+        ConsensusMessage::RecoveryReply(reply) => Some(reply.sender_state),
+        _ => None,
+    });
+    assert_eq!(state, Some(HandshakeState::UnconfirmedCopy));
 }
 
 /// This server and server 1 get the same inputs if they are old copies, server 2 is as far behind,
