@@ -19,6 +19,28 @@ pub fn forge_empty_entry_frame(offset: u64, position: u64) -> Vec<u8> {
     append_checksum(header, offset)
 }
 
+/// Returns a frame that holds the encoded `entry` at `position`, and is valid at log offset `offset`.
+pub fn forge_entry_frame(offset: u64, position: u64, entry: &[u8]) -> Vec<u8> {
+    let payload = [entry, &[0; 2]].concat();
+    let (length, checksum) = (payload.len() as u32, xxh3_64_with_seed(&payload, 0) as u32);
+    let header = encode(&(SEAL_VERSION, offset, 0u64, position, 1u32, length, checksum, [0u8; 16]));
+    [append_checksum(header, offset), payload].concat()
+}
+
+/// Rewrites the headers of the intact `segment`, which starts at log offset `start_offset`, as those
+/// of format version 3. Each gets a `synced_offset` equal to `start_offset`.
+pub fn convert_to_version_3(segment: &mut [u8], start_offset: u64) {
+    let mut index = 0;
+    while index < segment.len() {
+        let mut fields = segment[index..][..53].to_vec();
+        fields[9..17].copy_from_slice(&start_offset.to_le_bytes());
+        let payload_length = u32::from_le_bytes([fields[29], fields[30], fields[31], fields[32]]);
+        let header = append_checksum(fields, start_offset + index as u64);
+        segment[index..][..header.len()].copy_from_slice(&header);
+        index += header.len() + payload_length as usize;
+    }
+}
+
 /// Returns a frame of format version 2 that holds `state`, and is valid at log offset `offset`.
 pub fn forge_unsalted_state_frame(offset: u64, state: &CertifiedState) -> Vec<u8> {
     let (payload, log_size) = (encode(state), state.certificate.checkpoint.log_size);

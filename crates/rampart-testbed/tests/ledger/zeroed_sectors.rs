@@ -5,8 +5,9 @@ use crate::federation::{IMPORTED_ACCOUNT, TestFederation};
 use crate::network::Network;
 use rampart_core::{ledger::LedgerInput, protocol::LedgerRequest};
 use rampart_storage::{Disk, StorageConfig};
+use rampart_testbed::forged_frames::{convert_to_version_3, forge_entry_frame};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Entry, EventKind, Position};
+use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, EventKind, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, time::Duration};
@@ -129,6 +130,12 @@ fn time_random_repair(seed: u64, has_nested_entries: bool) -> Option<Duration> {
         }
         network.start(server);
     }
+    time_repair(&mut federation, &expected, seed)
+}
+
+/// Returns the time until all running servers serve `expected`, or `None` after the timeout.
+fn time_repair(federation: &mut TestFederation, expected: &[Entry], seed: u64) -> Option<Duration> {
+    let network = &mut federation.network;
     for server in 0..SERVER_COUNT {
         let target = Box::new(federation.certificates.last().unwrap().clone());
         network.deliver(server, LedgerInput::Request(LedgerRequest::CatchUp(target)));
@@ -178,4 +185,66 @@ fn logs_whose_event_bodies_imitate_entries_are_repaired() {
             "known issue fixtest5-04: the salvage takes entries from event bodies (seed {seed})"
         );
     }
+}
+
+/// Returns whether a block is assembled whose second event body holds a frame that claims the entry
+/// at `forged_position`. Each server loses the header of the real frame, and one other entry.
+fn is_block_with_forged_frame_assembled(forged_position: u64, is_version_3: bool) -> bool {
+    let mut federation = TestFederation::start(SERVER_COUNT, 0);
+    for server in 0..SERVER_COUNT {
+        federation.network.servers[server].storage_config =
+            StorageConfig { frame_bytes: 32 << 10, ..StorageConfig::small() };
+        federation.network.start(server);
+    }
+    federation.commit_votes(1, 2);
+    let frame_offset = read_segments(&federation.network.servers[0].disk)[0].2.len();
+    let mut events = federation.create_votes(8);
+    let nested_entry = [&[0; 5][..], events.pop().unwrap().as_bytes()].concat();
+    let body_offset =
+        frame_offset + FRAME_HEADER_BYTES + nested_entry.len() + 5 + EVENT_OVERHEAD_BYTES;
+    let body = forge_entry_frame(body_offset as u64, forged_position, &nested_entry);
+    let expiry = federation.get_log_size() + 500;
+    events.insert(1, federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body));
+    federation.commit(&events);
+    let expected = federation.read_log(0);
+    (0..SERVER_COUNT).for_each(|server| federation.network.stop(server));
+    for server in 0..SERVER_COUNT {
+        let disk = &federation.network.servers[server].disk;
+        let (name, _, mut segment) = read_segments(disk).remove(0);
+        assert!(segment[body_offset..].starts_with(&body));
+        if is_version_3 {
+            convert_to_version_3(&mut segment, 0);
+        }
+        segment[frame_offset..][..FRAME_HEADER_BYTES].fill(0);
+        segment[locate_records(disk, &expected)[5 + server].clone()].fill(0);
+        disk.open_file(&name).unwrap().write_at(0, &segment).unwrap();
+        federation.network.start(server);
+    }
+    time_repair(&mut federation, &expected, forged_position).is_some()
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest8-02")]
+fn block_whose_event_body_imitates_a_frame_is_assembled() {
+    for forged_position in [3, 4, 7, 10, 1 << 40] {
+        assert!(
+            is_block_with_forged_frame_assembled(forged_position, false),
+            "known issue fixtest8-02: the salvage accepts a forged frame at position {forged_position}"
+        );
+    }
+}
+
+/// The header of a frame that claims position 0 is implausible, and so is no header.
+#[test]
+fn block_of_version_3_whose_event_body_imitates_no_valid_frame_is_assembled() {
+    assert!(is_block_with_forged_frame_assembled(0, true));
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest8-02")]
+fn block_of_version_3_whose_event_body_imitates_a_frame_is_assembled() {
+    assert!(
+        is_block_with_forged_frame_assembled(3, true),
+        "known issue fixtest8-02: an entry header of format version 3 has no marker"
+    );
 }

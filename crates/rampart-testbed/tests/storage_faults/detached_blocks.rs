@@ -12,7 +12,7 @@ use rampart_core::ledger::{LedgerStore, StoreError};
 use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_storage::{Disk, Storage};
 use rampart_testbed::forged_frames::{
-    forge_empty_entry_frame, forge_group_headers, forge_state_header,
+    convert_to_version_3, forge_empty_entry_frame, forge_group_headers, forge_state_header,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Position, Round};
@@ -200,6 +200,47 @@ fn forged_headers_in_a_torn_log_tail_are_no_frames() {
         disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(body_offset, &body).unwrap();
         assert_eq!(is_damage_reported(&disk), knows_salt);
         assert!(!open_disk(&disk).unwrap().wal_contents.is_incomplete);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest8-01")]
+fn torn_tail_with_a_forged_header_leaves_no_detached_file() {
+    let model = LogModel::new(5);
+    for has_whole_entry in [false, true] {
+        let disk = create_written_disk(&model);
+        let end_offset = read_file(&disk, FIRST_SEGMENT_NAME).len() as u64;
+        let mut tail = vec![0; SECTOR_BYTES];
+        if has_whole_entry {
+            model.entries[0].encode_into(&mut tail);
+        }
+        tail.extend(forge_empty_entry_frame(end_offset + tail.len() as u64, 1 << 40));
+        disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(end_offset, &tail).unwrap();
+        let mut storage = open_disk(&disk).unwrap();
+        // A tail with a whole entry stays until the log has passed that entry's possible positions.
+        let block_count = if has_whole_entry { 8 } else { 6 };
+        count_fetched_blocks(&LogModel::new(block_count), &mut storage).unwrap();
+        assert_eq!(list_files(&disk, "detached"), [], "known issue fixtest8-01");
+    }
+}
+
+#[test]
+fn frames_behind_a_zeroed_header_are_intact_copies_in_versions_3_and_4() {
+    let model = LogModel::new(3);
+    for is_version_3 in [false, true] {
+        let disk = create_written_disk(&model);
+        let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
+        if is_version_3 {
+            convert_to_version_3(&mut segment, 0);
+        }
+        let state = frames.iter().filter(|frame| frame.is_state).nth(1).unwrap();
+        segment[state.offsets.start as usize..state.offsets.end as usize].fill(0);
+        disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &segment).unwrap();
+        let store = open_disk(&disk).unwrap().log_store;
+        for position in model.blocks[2].entries.iter().map(|entry| entry.position) {
+            let copy = store.salvage_entries(position..=position).unwrap();
+            assert!(copy.is_some_and(|it| it.is_intact), "position {position}, {is_version_3}");
+        }
     }
 }
 

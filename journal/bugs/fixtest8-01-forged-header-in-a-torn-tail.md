@@ -1,0 +1,9 @@
+# fixtest8-01: a torn tail whose event body imitated a frame header stayed as a detached file
+
+**Found by** an independent test of the fixes, by a model, on real processes. Its write-up and script are lost, so the script was not rerun. The test below reproduces the reported symptom.
+
+**Cause.** Behind a damaged header, the search of fixtest1-03 accepted any header with a correct checksum, which a client can compute. One that claimed position 2^40 kept the file until the log had that size.
+
+**Open.**
+
+**Test.** `torn_tail_with_a_forged_header_leaves_no_detached_file` is expected to fail.
