@@ -16,6 +16,8 @@ const PROBE_INTERVAL_MS = 1500;
 const MAX_LAG_MS = 1500;
 /** The time for the body of the preferred server's page of several entries, if no other server proves them. */
 const MAX_TRANSFER_MS = PROBE_INTERVAL_MS + MAX_LAG_MS;
+/** A body that has the link to itself is not cancelled while its rate predicts at most this duration. */
+const MAX_SOLE_TRANSFER_MS = 20_000;
 /** The longest use of a server whose pages are full while the feed is behind. */
 const ROTATION_INTERVAL_MS = 30_000;
 /** Each page costs one certificate check, so pages grow while they are full and their bodies arrive within this time. */
@@ -40,6 +42,8 @@ interface PageRequest {
   controller: AbortController;
   startTime: number;
   headersTime?: number;
+  /** The received fraction of `Content-Length`, or 0 without that header. Undefined before the first byte of the body. */
+  receivedFraction?: number;
   result?: { reply: Reply; transferMs: number } | { error: unknown };
 }
 
@@ -58,6 +62,8 @@ export class FeedReader {
   private nextHedgeTime = 0;
   /** The highest unverified log size of any probe, or -1 before the first reply. */
   private probedLogSize = -1;
+  /** The last value of `position` at which a probe reported that the log ends before it. */
+  private logEndPosition?: number;
   private probeCount = 0;
   private nextProbeTime = 0;
   private changeTime = 0;
@@ -145,6 +151,12 @@ export class FeedReader {
     return !result && this.readClock() >= headersTime + timeoutMs;
   }
 
+  /** Returns whether only `request` has received bytes, and its rate completes it within `MAX_SOLE_TRANSFER_MS`. */
+  private isSoleTransferOnTime(request: PageRequest): boolean {
+    const hasCompetitor = [...this.requests.values()].some((other) => other !== request && other.receivedFraction !== undefined);
+    return !hasCompetitor && !this.isBodyOverdue(request, Math.min(1, request.receivedFraction ?? 0) * MAX_SOLE_TRANSFER_MS);
+  }
+
   /** Pauses hedged requests once `f + 1` servers, or all listed ones, have been slow. One of them is correct, so the link is the cause. */
   private detectSlowLink(): void {
     for (const [url, request] of this.requests) {
@@ -157,19 +169,22 @@ export class FeedReader {
 
   /** Leaves a lagging server, and cancels pages that are too large for the link. The timeouts are constant, so no liar can raise them. */
   private async handleOverdueRequests(): Promise<void> {
-    const isOversized = (request: PageRequest, timeoutMs: number) => request.limit > 1 && this.isBodyOverdue(request, timeoutMs);
+    const isOversized = (request: PageRequest, timeoutMs: number) =>
+      request.limit > 1 && this.isBodyOverdue(request, timeoutMs) && !this.isSoleTransferOnTime(request);
     const url = this.servers.urls[0]!;
     const openRequest = this.requests.get(url);
     const isChangeDue = !openRequest || this.readClock() >= openRequest.startTime + MAX_LAG_MS;
-    let hasChanged = isChangeDue && (await this.replaceLaggingServer());
+    let isAbandoned = isChangeDue && (await this.replaceLaggingServer());
     // At the end of the log, a slow body is no evidence about the page size.
-    const isAtLogEnd = this.probedLogSize === this.position - 1;
-    if (!hasChanged && !isAtLogEnd && openRequest && isOversized(openRequest, MAX_TRANSFER_MS)) {
-      this.replaceServer(url);
-      hasChanged = true;
+    const hasOtherOffer = [...this.offers.keys()].some((otherUrl) => otherUrl !== url);
+    const isAtLogEnd = this.logEndPosition === this.position && !hasOtherOffer;
+    if (!isAbandoned && !isAtLogEnd && openRequest && isOversized(openRequest, MAX_TRANSFER_MS)) {
+      // A successor without an offer may be frozen, so the smaller page is then requested from the same server.
+      if (hasOtherOffer) this.replaceServer(url);
+      isAbandoned = true;
     }
-    if (hasChanged && openRequest?.headersTime !== undefined) this.limit = Math.ceil(this.limit / 4);
-    this.cancelRequests((request) => (hasChanged || request !== openRequest) && isOversized(request, MAX_LAG_MS));
+    if (isAbandoned && openRequest?.headersTime !== undefined) this.limit = Math.ceil(this.limit / 4);
+    this.cancelRequests((request) => (isAbandoned || request !== openRequest) && isOversized(request, MAX_LAG_MS));
   }
 
   private countHedgeServers(): number {
@@ -197,6 +212,9 @@ export class FeedReader {
       waitMs: FEED_WAIT_MS,
       maxBytes: Math.min(MAX_PAGE_BYTES, MAX_JSON_BYTES + limit * MAX_ENTRY_BYTES),
       onHeaders: () => (request.headersTime = this.readClock()),
+      onBodyProgress: (byteCount, contentLength) => {
+        if (byteCount > 0) request.receivedFraction = byteCount / contentLength;
+      },
     })
       .then(
         (reply) => (request.result = { reply, transferMs: this.readClock() - request.headersTime! }),
@@ -212,6 +230,8 @@ export class FeedReader {
       if ("error" in result) throw result.error;
       const { body, isCurrent } = result.reply;
       const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, firstPosition), signal);
+      // A change of server during this request has reduced `this.limit`, but the link has carried the page.
+      if (!isHedge) this.limit = Math.max(this.limit, Math.min(limit, 2 * entries.length));
       if (!isHedge && entries.length === limit && result.transferMs < PAGE_GROWTH_TIMEOUT_MS) {
         this.limit = Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT);
         this.progressTime = Math.min(this.readClock(), this.changeTime + ROTATION_INTERVAL_MS);
@@ -270,6 +290,7 @@ export class FeedReader {
     try {
       const { certificate } = await fetchCheckpoint(url, this.controller.signal);
       this.probedLogSize = Math.max(this.probedLogSize, certificate.checkpoint.log_size);
+      if (certificate.checkpoint.log_size === this.position - 1) this.logEndPosition = this.position;
       const isNewOffer = certificate.checkpoint.log_size >= this.position && !this.offers.has(url);
       if (isNewOffer) this.offers.set(url, { certificate, time: this.readClock() });
     } catch {

@@ -18,6 +18,8 @@ export interface RequestOptions extends HttpRequest {
   /** The size limit of a successful reply. */
   maxBytes?: number;
   onHeaders?: () => void;
+  /** Reports the bytes of the body so far, and the unverified `Content-Length` or `Infinity`. */
+  onBodyProgress?: (byteCount: number, contentLength: number) => void;
 }
 
 export interface Reply {
@@ -28,7 +30,7 @@ export interface Reply {
 
 /** Returns a successful reply. Throws an `ApiError` for any other, and the errors of the connection. */
 export async function sendRequest(url: string, options: RequestOptions): Promise<Reply> {
-  const { signal, waitMs = 0, maxBytes = MAX_JSON_BYTES, onHeaders, ...request } = options;
+  const { signal, waitMs = 0, maxBytes = MAX_JSON_BYTES, onHeaders, onBodyProgress, ...request } = options;
   signal.throwIfAborted();
   const controller = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
@@ -43,7 +45,11 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
     const response = await openResponse(url, request, controller.signal);
     onHeaders?.();
     const isSuccess = response.status >= 200 && response.status < 300;
-    const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, () => restartTimer(REPLY_TIMEOUT_MS));
+    const contentLength = Number(response.getHeader("Content-Length")) || Infinity;
+    const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, (byteCount) => {
+      restartTimer(REPLY_TIMEOUT_MS);
+      onBodyProgress?.(byteCount, contentLength);
+    });
     if (!isSuccess) throw buildApiError(response, body);
     return { status: response.status, isCurrent: response.getHeader("Rampart-State") === "current", body };
   } catch (error) {
@@ -60,10 +66,10 @@ export function parseReply(body: Uint8Array): Record<string, unknown> {
   return parseObject(JSON.parse(new TextDecoder().decode(body)), "reply");
 }
 
-async function readBody(response: HttpResponse, maxBytes: number, onProgress: () => void): Promise<Uint8Array> {
+async function readBody(response: HttpResponse, maxBytes: number, onProgress: (byteCount: number) => void): Promise<Uint8Array> {
   const body = new ByteWriter();
   for (let byteCount = 0; byteCount <= maxBytes; ) {
-    onProgress();
+    onProgress(byteCount);
     const chunk = await response.readChunk();
     if (chunk === undefined) return body.getBytes();
     body.writeBytes(chunk);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import type { RequestListener, ServerResponse } from "node:http";
+import type { IncomingMessage, RequestListener, ServerResponse } from "node:http";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setFlagsFromString } from "node:v8";
@@ -33,6 +33,21 @@ const serveLog: RequestListener = (request, response) =>
 const startServers = (context: TestContext, listeners: RequestListener[]) =>
   Promise.all(listeners.map((listener) => startHttpServer(context, listener)));
 const signVote = (client: Client) => client.signEvent(new Account(), { kind: "vote" });
+const readQueryNumber = (request: IncomingMessage, name: string) => Number(new URL(request.url!, "http://127.0.0.1").searchParams.get(name));
+
+/** Calls `callback` every 100 ms until `response` ends or closes. */
+function repeatUntilClose(response: ServerResponse, callback: () => void): void {
+  const timer = setInterval(() => response.writableEnded || callback(), 100);
+  response.on("close", () => clearInterval(timer));
+}
+
+/** Replaces `performance.now` by a clock of 100 ms ticks, which stops while this process gets no CPU time. */
+function installTickClock(context: TestContext): void {
+  let timeMs = Math.floor(performance.now());
+  context.mock.method(performance, "now", () => timeMs);
+  const timer = setInterval(() => (timeMs += 100), 100);
+  context.after(() => clearInterval(timer));
+}
 
 /** Returns a server that answers every submission with 410, and proves the log of `receipt`. */
 function createExpiryLiar(serverIndex: number): RequestListener {
@@ -94,6 +109,28 @@ test("interim responses and framing bytes have limits", TEST_OPTIONS, async (con
 });
 
 test("a page arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  // At this constant rate, 1,000 entries take 8 s, against 7 s for the long poll and the request timeout together.
+  const chunkBytes = Math.ceil(log.buildPage(1, 1000).length / 80);
+  const readAtConstantRate = async (hasContentLength: boolean) => {
+    let requestCount = 0;
+    const url = await startHttpServer(context, (request, response) => {
+      requestCount++;
+      const page = log.buildPage(readQueryNumber(request, "from"), readQueryNumber(request, "limit"));
+      if (hasContentLength) response.setHeader("Content-Length", page.length);
+      let offset = 0;
+      repeatUntilClose(response, () => {
+        response.write(page.subarray(offset, (offset += chunkBytes)));
+        if (offset >= page.length) response.end();
+      });
+    });
+    await readFeedUntil(new Client(log.federation, [url]), 1000, { onError: assert.ifError });
+    if (hasContentLength) assert.equal(requestCount, 1);
+  };
+  await Promise.all([true, false].map(readAtConstantRate));
+});
+
+test("a single entry arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
   const url = await startHttpServer(context, (request, response) => {
     const page = log.buildPage(1, Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("limit")));
     // Every page takes 12 s, against 7 s for the long poll and the request timeout together.
@@ -188,6 +225,109 @@ test("one stalled body leaves the feed a quarter of its page size", TEST_OPTIONS
     request.url === "/v1/checkpoint" ? serveLog(request, response) : limits.push(log.servePage(request, response));
   await readFeedUntil(new Client(log.federation, await startServers(context, [stallBody, recordLimit])), 1);
   assert.ok(limits[0]! >= 250, `the limit fell to ${limits[0]}`);
+});
+
+/** Returns the limits requested from an honest server that completes its first page 2 s after a liar has become preferred. */
+async function readSlowPageBesideLiar(context: TestContext, answerPageRequest: RequestListener): Promise<number[]> {
+  installTickClock(context);
+  const limits: number[] = [];
+  let completionTime = Infinity;
+  const serveSlowPage: RequestListener = (request, response) => {
+    if (request.url === "/v1/checkpoint") return serveLog(request, response);
+    if (limits.length > 0) return limits.push(log.servePage(request, response));
+    limits.push(readQueryNumber(request, "limit"));
+    const page = log.buildPage(1, 1000);
+    let offset = page.length - 1000;
+    response.writeHead(200, { "Rampart-State": "current", "Content-Length": page.length }).write(page.subarray(0, offset));
+    repeatUntilClose(response, () => {
+      if (performance.now() >= completionTime) response.end(page.subarray(offset));
+      else response.write(page.subarray(offset, ++offset));
+    });
+  };
+  const offerEntries: RequestListener = (request, response) => {
+    if (request.url === "/v1/checkpoint") return serveLog(request, response);
+    completionTime = Math.min(completionTime, performance.now() + 2000);
+    answerPageRequest(request, response);
+  };
+  await readFeedUntil(new Client(log.federation, await startServers(context, [serveSlowPage, offerEntries])), 1001);
+  return limits;
+}
+
+test("a server that withholds its page neither cancels the only transfer nor shrinks the next page", TEST_OPTIONS, async (context) => {
+  assert.deepEqual(await readSlowPageBesideLiar(context, () => undefined), [1000, 1000]);
+});
+
+test("a server that sends one byte of its page does not cancel an honest transfer", TEST_OPTIONS, async (context) => {
+  const limits = await readSlowPageBesideLiar(context, (_, response) => response.write("x"));
+  assert.throws(() => assert.equal(limits[1], 1000, "known issue fixtest6-01: any other body cancels the page"), /known issue fixtest6-01/);
+});
+
+test("a feed shrinks an oversized page without changing to a server that has no offer", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  const limits: number[] = [];
+  let frozenPageRequestCount = 0;
+  const trickleFirstPage: RequestListener = (request, response) => {
+    if (limits.push(readQueryNumber(request, "limit")) > 1) log.servePage(request, response);
+    else repeatUntilClose(response, () => response.write("x"));
+  };
+  const countPageRequest: RequestListener = (request) => (frozenPageRequestCount += Number(request.url !== "/v1/checkpoint"));
+  await readFeedUntil(new Client(log.federation, await startServers(context, [trickleFirstPage, countPageRequest])), 1);
+  assert.equal(frozenPageRequestCount, 0);
+  assert.deepEqual(limits, [1000, 250]);
+});
+
+test("a forged log size does not let a stalled body shrink pages at the end of the log", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  const controller = new AbortController();
+  const limits: number[] = [];
+  let probeCount = 0;
+  const createServer = (checkpointReply: string): RequestListener => (request, response) => {
+    if (request.url === "/v1/checkpoint") {
+      // The first probe interval has two probes and the second at most two, so the sixth is sent after 4.5 s or more.
+      if (++probeCount === 6) controller.abort();
+      return sendJson(response, 200, checkpointReply);
+    }
+    limits.push(readQueryNumber(request, "limit"));
+    repeatUntilClose(response, () => response.write("x"));
+  };
+  const reply = log.buildCheckpointReply();
+  const forgedReply = reply.replace('"log_size":3000', '"log_size":9000');
+  assert.notEqual(forgedReply, reply);
+  const urls = await startServers(context, [reply, forgedReply, reply].map(createServer));
+  await new Client(log.federation, urls).followFeed(3001, { signal: controller.signal }).next();
+  assert.deepEqual(limits, [1000]);
+});
+
+test("the preferred server's own forged offer does not let it shrink pages at the end of the log", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  const controller = new AbortController();
+  context.after(() => controller.abort());
+  const limits: number[] = [];
+  const failPageRequest: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? serveLog(request, response) : response.destroy();
+  const forgeOffer: RequestListener = (request, response) => {
+    if (request.url === "/v1/checkpoint") return sendJson(response, 200, log.buildCheckpointReply().replace('"log_size":3000', '"log_size":9000'));
+    if (limits.push(readQueryNumber(request, "limit")) > 1) controller.abort();
+    const abortTime = performance.now() + 5000;
+    repeatUntilClose(response, () => (performance.now() < abortTime ? response.write("x") : controller.abort()));
+  };
+  const urls = await startServers(context, [failPageRequest, forgeOffer, serveLog]);
+  await new Client(log.federation, urls).followFeed(3001, { signal: controller.signal }).next();
+  assert.deepEqual(limits, [1000]);
+});
+
+test("a server that stalls an almost complete page is left before its transfer is overdue", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  const stallLastBytes: RequestListener = (request, response) => {
+    if (request.url === "/v1/checkpoint") return serveLog(request, response);
+    response.writeHead(200, { "Content-Length": 100_000 }).write("x".repeat(99_000));
+    repeatUntilClose(response, () => response.write("x"));
+  };
+  const client = new Client(log.federation, await startServers(context, [stallLastBytes, stallLastBytes, serveLog]));
+  const startTime = performance.now();
+  await readFeedUntil(client, 1000);
+  const delayMs = performance.now() - startTime;
+  assert.ok(delayMs < 9000, `two liars delayed the page by ${delayMs} ms`);
 });
 
 test("a feed skips frozen servers after the first, without asking them for a page", TEST_OPTIONS, async (context) => {
