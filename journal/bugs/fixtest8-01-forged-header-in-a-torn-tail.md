@@ -4,6 +4,7 @@
 
 **Cause.** Behind a damaged header, the search of fixtest1-03 accepted any header with a correct checksum, which a client can compute. One that claimed position 2^40 kept the file until the log had that size.
 
-**Open.**
+**Fix.** That of fixtest8-02: the search accepts only headers with the server's marker, unless a state of version 2 or 3 follows, and a torn tail has none.
+A tail with a whole entry is still detached, as any other, until the log has passed the positions that its bytes can hold.
 
-**Test.** `torn_tail_with_a_forged_header_leaves_no_detached_file` is expected to fail.
+**Test.** `torn_tail_with_a_forged_header_leaves_no_detached_file` fails without the fix.

@@ -17,13 +17,27 @@ pub(super) const MAX_FRAME_BYTES: usize = 128 << 10;
 /// It is zero in the frames of format version 2.
 pub(super) type StateSalt = [u8; 16];
 
+/// The two highest bits of a marker, which no log offset has.
+const MARKER_PREFIX: u32 = 0b10;
+
+/// Returns 30 bits of `salt` below [`MARKER_PREFIX`].
+fn derive_marker(salt: &StateSalt) -> u32 {
+    MARKER_PREFIX << 30 | u32::from_le_bytes(salt.as_chunks().0[0]) >> 2
+}
+
+/// Returns the [`FrameHeader::sync_field`] of a frame at `offset`.
+pub(super) fn encode_sync_field(salt: &StateSalt, offset: u64, synced_offset: u64) -> u64 {
+    u64::from(derive_marker(salt)) << 32 | (offset - synced_offset).min(u32::MAX.into())
+}
+
 /// Precedes each payload in the log, and is repeated in the frame index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct FrameHeader {
     /// The frame's byte offset in the concatenation of all segments.
     pub offset: u64,
-    /// The length of the log that was durable when the frame was written.
-    pub synced_offset: u64,
+    /// The high half is a secret marker of this server. The low half is the saturated distance from
+    /// [`Self::get_synced_offset`] to `offset`. Before format version 4, it is that offset itself.
+    pub sync_field: u64,
     /// The position of the last entry in or before the frame.
     pub last_position: Position,
     /// Zero for a state frame.
@@ -47,6 +61,20 @@ impl FrameHeader {
 
     pub fn is_state(&self) -> bool {
         self.entry_count == 0
+    }
+
+    /// Returns the length of the log that was durable when the frame was written, or 0 if unknown.
+    pub fn get_synced_offset(&self) -> u64 {
+        match (self.sync_field >> 62 == u64::from(MARKER_PREFIX), self.sync_field as u32) {
+            (false, _) => self.sync_field,
+            (true, u32::MAX) => 0,
+            (true, distance) => self.offset.saturating_sub(distance.into()),
+        }
+    }
+
+    /// Returns whether the server with `salt` wrote this header in format version 4.
+    pub fn has_marker(&self, salt: &StateSalt) -> bool {
+        self.sync_field >> 32 == u64::from(derive_marker(salt))
     }
 
     pub fn get_positions(&self) -> RangeInclusive<Position> {

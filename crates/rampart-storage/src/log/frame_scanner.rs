@@ -3,6 +3,7 @@
 use super::frame::{Frame, FrameHeader, HEADER_BYTES, StateSalt};
 use super::unsalted_states::UnsaltedStateVerifier;
 use crate::DiskFile;
+use rampart_types::Position;
 use std::{io, sync::Arc};
 
 /// The size of one read in the search for a frame behind a damaged header.
@@ -28,8 +29,36 @@ impl FrameScanner {
         self.search_header(offset, |it| Ok(it.is_state() && self.is_authentic_state(it)?))
     }
 
+    /// Returns the first header behind the damaged one at `offset` that satisfies `predicate` and
+    /// has a secret of this server.
+    ///
+    /// An entry header before format version 4 has none. Any header therefore passes if the next
+    /// state above `log_size` is that old. An event body can copy only an earlier state.
+    pub fn search_authentic_header(
+        &self,
+        offset: u64,
+        log_size: Position,
+        predicate: impl Fn(&FrameHeader) -> bool,
+    ) -> io::Result<Option<FrameHeader>> {
+        let first_header = self.search_header(offset + 1, |it| Ok(predicate(&it)))?;
+        let (Some(first), Some(salt)) = (first_header, self.salt) else { return Ok(first_header) };
+        let has_secret = |header: &FrameHeader| {
+            header.has_marker(&salt) || (header.is_state() && header.leaves_digest == salt)
+        };
+        if has_secret(&first) {
+            return Ok(first_header);
+        }
+        let next_state = self.search_header(first.offset, |it| {
+            Ok(it.is_state() && it.last_position > log_size && self.is_authentic_state(it)?)
+        })?;
+        if next_state.is_some_and(|state| !state.has_marker(&salt)) {
+            return Ok(first_header);
+        }
+        self.search_header(first.offset, |it| Ok(predicate(&it) && has_secret(&it)))
+    }
+
     /// Returns the first header at any byte from `offset` on that satisfies `predicate`.
-    pub fn search_header(
+    fn search_header(
         &self,
         offset: u64,
         predicate: impl Fn(FrameHeader) -> io::Result<bool>,

@@ -61,8 +61,9 @@ impl Replayer<'_> {
         if self.log.segments.get_last_start().is_some_and(|start| start > offset) {
             return Ok(true);
         }
-        let is_proof =
-            |header: &FrameHeader| header.offset < self.log_length && header.synced_offset > offset;
+        let is_proof = |header: &FrameHeader| {
+            header.offset < self.log_length && header.get_synced_offset() > offset
+        };
         Ok(offset < self.log_length
             && self.create_scanner(tip, offset)?.contains_header(offset, is_proof)?)
     }

@@ -235,8 +235,8 @@ fn iter_extents(
             (offset, preceding_size) = (header.get_end_offset(), Some(header.last_position));
             return Ok(Some(Extent::Frame(header)));
         }
-        let next_header = scanner.search_header(start + 1, |header| {
-            Ok(is_plausible(&header) && header.get_length() < MAX_FRAME_BYTES)
+        let next_header = scanner.search_authentic_header(start, log_size, |header| {
+            is_plausible(header) && header.get_length() < MAX_FRAME_BYTES
         })?;
         offset = next_header.map_or(end, |header| header.offset);
         let last_position = next_header.map(|header| *header.get_positions().start() - 1);
@@ -252,7 +252,7 @@ fn iter_extents(
     std::iter::from_fn(move || read_extent().transpose())
 }
 
-/// An event body can imitate a header with any values.
+/// In a block before format version 4, an event body can imitate a header with any values.
 fn is_plausible(header: &FrameHeader) -> bool {
     (header.is_state() || header.get_length() < MAX_FRAME_BYTES)
         && u64::from(header.entry_count) <= header.last_position.0

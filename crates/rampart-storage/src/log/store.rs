@@ -4,7 +4,7 @@ use super::{
     Log, LogError, LogMaintenance, LogReader, LogResult, LogTip,
     detached::DetachedFiles,
     entries::format_day_record_name,
-    frame::{FrameHeader, HEADER_BYTES, encode_entries, hash_leaves},
+    frame::{FrameHeader, HEADER_BYTES, encode_entries, encode_sync_field, hash_leaves},
     proofs::NodeReader,
     shared_frame::{encode_frame_payload, find_event_offsets},
     synced_end::SyncedEnd,
@@ -219,11 +219,12 @@ impl LogStore {
         entry_index: usize,
         offset: u64,
     ) -> FrameHeader {
+        let salt = self.log.salt.unwrap_or_default();
         let header = FrameHeader {
             offset,
-            synced_offset: self.synced_offset,
+            sync_field: encode_sync_field(&salt, offset, self.synced_offset),
             last_position: block.state.certificate.checkpoint.log_size,
-            leaves_digest: self.log.salt.unwrap_or_default(),
+            leaves_digest: salt,
             ..FrameHeader::default()
         };
         header.encode_frame(&mut self.buffer, |header, buffer| {

@@ -224,12 +224,11 @@ fn is_block_with_forged_frame_assembled(forged_position: u64, is_version_3: bool
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest8-02")]
 fn block_whose_event_body_imitates_a_frame_is_assembled() {
     for forged_position in [3, 4, 7, 10, 1 << 40] {
         assert!(
             is_block_with_forged_frame_assembled(forged_position, false),
-            "known issue fixtest8-02: the salvage accepts a forged frame at position {forged_position}"
+            "forged_position is {forged_position}"
         );
     }
 }

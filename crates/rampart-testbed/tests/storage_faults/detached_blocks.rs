@@ -204,7 +204,6 @@ fn forged_headers_in_a_torn_log_tail_are_no_frames() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest8-01")]
 fn torn_tail_with_a_forged_header_leaves_no_detached_file() {
     let model = LogModel::new(5);
     for has_whole_entry in [false, true] {
@@ -220,7 +219,7 @@ fn torn_tail_with_a_forged_header_leaves_no_detached_file() {
         // A tail with a whole entry stays until the log has passed that entry's possible positions.
         let block_count = if has_whole_entry { 8 } else { 6 };
         count_fetched_blocks(&LogModel::new(block_count), &mut storage).unwrap();
-        assert_eq!(list_files(&disk, "detached"), [], "known issue fixtest8-01");
+        assert_eq!(list_files(&disk, "detached"), [], "has_whole_entry is {has_whole_entry}");
     }
 }
 
