@@ -39,6 +39,10 @@ struct Stamp {
     /// may be a snapshot of any age.
     #[serde(default)]
     has_home_stamp: bool,
+    /// Whether the home is expected to get a copy of its stamp for each start, as from a container
+    /// image. Otherwise such a copy may be as old as a snapshot of `data/` beside it.
+    #[serde(default)]
+    has_copied_home_stamp: bool,
     /// `None` on a file system without creation times.
     created_at: Option<SystemTime>,
 }
@@ -52,7 +56,9 @@ pub struct DataStamp {
     generation: u64,
     /// Whether this process found a renewed stamp in `data/` and none in the home.
     is_home_rebuilt: bool,
-    /// Whether a missing stamp in the home is the only sign of a copy.
+    /// Whether this process found a copied stamp in the home, and no other sign of a copy.
+    has_copied_home_stamp: bool,
+    /// Whether a missing or copied stamp in the home is the only sign of a copy.
     is_only_suspected: bool,
     /// Keeps the renewal at the stop from overlapping a regular one.
     renewal_lock: Arc<Mutex<()>>,
@@ -85,6 +91,11 @@ impl DataStamp {
         let is_detected = inner_generation < outer_generation
             || (series_id.is_some() && inner_series_id != series_id)
             || !matches!(inner, Ok(None | Some((_, FileOrigin::Original))));
+        let has_copied_home_stamp =
+            !is_detected && matches!(outer, Ok(Some((_, FileOrigin::Copy))));
+        let is_copy_expected =
+            matches!(inner, Ok(Some((Stamp { has_copied_home_stamp: true, .. }, _))));
+        let is_suspected = has_lost_home_stamp || (has_copied_home_stamp && !is_copy_expected);
         let generation = inner_generation.max(outer_generation);
         Self {
             home: home.clone(),
@@ -92,8 +103,9 @@ impl DataStamp {
             generation,
             renewal_lock: Arc::default(),
             is_home_rebuilt: !has_home_stamp && inner_generation > 0,
-            is_only_suspected: has_lost_home_stamp && !is_detected,
-            is_copy: is_detected || has_lost_home_stamp,
+            has_copied_home_stamp,
+            is_only_suspected: is_suspected && !is_detected,
+            is_copy: is_detected || is_suspected,
         }
     }
 
@@ -205,7 +217,8 @@ impl DataStamp {
     /// Renews the stamps unless `data/` is still a copy, so that every snapshot of this run is detected.
     pub(crate) fn renew_at_stop(&self) {
         let _guard = self.renewal_lock.lock();
-        let mut stamp = Self { is_home_rebuilt: self.is_home_rebuilt, ..Self::read(&self.home) };
+        let Self { is_home_rebuilt, has_copied_home_stamp, .. } = *self;
+        let mut stamp = Self { is_home_rebuilt, has_copied_home_stamp, ..Self::read(&self.home) };
         if !stamp.is_copy {
             stamp.renew_files();
         }
@@ -220,9 +233,15 @@ impl DataStamp {
         let home_stamp = read_stamp(&outer_path).ok().flatten();
         self.series_id = (home_stamp.as_ref().and_then(|(stamp, _)| stamp.series_id))
             .or_else(|| generate_seed().ok().map(Digest));
-        let Self { series_id, generation, is_home_rebuilt, .. } = *self;
+        let Self { series_id, generation, is_home_rebuilt, has_copied_home_stamp, .. } = *self;
         let has_home_stamp = home_stamp.is_some() && !is_home_rebuilt;
-        let stamp = Stamp { series_id, generation, has_home_stamp, ..Stamp::default() };
+        let stamp = Stamp {
+            series_id,
+            generation,
+            has_home_stamp,
+            has_copied_home_stamp,
+            ..Stamp::default()
+        };
         let mut result =
             write_stamp(&inner_path, stamp).and_then(|()| write_stamp(&outer_path, stamp));
         // `data/` records the home's first stamp only once that is durable, so that neither a crash
@@ -384,6 +403,69 @@ mod tests {
         fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
         let is_detected = is_snapshot_of_next_run_detected(&home);
         assert!(is_detected, "known issue K1: the home looks as if it is rebuilt for each start");
+    }
+
+    /// Replaces the file at `path` with a new one that holds `contents`, as a file backup does.
+    fn restore_file(path: &Path, contents: &[u8]) {
+        // Creation times have the resolution of the kernel's tick.
+        std::thread::sleep(Duration::from_millis(20));
+        fs::remove_file(path).unwrap();
+        fs::write(path, contents).unwrap();
+    }
+
+    #[test]
+    fn a_snapshot_of_data_beside_a_restored_home_stamp_is_a_copy() {
+        let (directory, home) = create_home();
+        let [inner_path, outer_path] =
+            [&home.get_data_directory(), home.get_directory()].map(|it| it.join(STAMP_FILE_NAME));
+        let snapshot_path = directory.path().join("snapshot");
+        // The second snapshot is from a run after a copy of the whole home.
+        for _ in 0..2 {
+            DataStamp::open(&home).renew_files();
+            fs::hard_link(&inner_path, &snapshot_path).unwrap();
+            let backup = fs::read(&outer_path).unwrap();
+            assert!(!is_copy(&home));
+            fs::rename(&snapshot_path, &inner_path).unwrap();
+            restore_file(&outer_path, &backup);
+            assert!(is_copy(&home));
+            assert_eq!(DataStamp::open(&home).get_disk_copy(Epoch(0)), Some(DiskCopy::Suspected));
+            restore_file(&inner_path, &fs::read(&inner_path).unwrap());
+        }
+    }
+
+    #[test]
+    fn data_beside_a_home_stamp_that_is_restored_for_each_start_is_suspected_only_once() {
+        for is_read_only in [false, true] {
+            let (_directory, home) = create_home();
+            let path = home.get_directory().join(STAMP_FILE_NAME);
+            assert!(!is_copy(&home));
+            let backup = fs::read(&path).unwrap();
+            if is_read_only {
+                fs::create_dir(home.get_directory().join(TEMPORARY_FILE_NAME)).unwrap();
+            }
+            for start_index in 0..4 {
+                restore_file(&path, &backup);
+                let mut stamp = DataStamp::open(&home);
+                let expected = (start_index == 0).then_some(DiskCopy::Suspected);
+                assert_eq!(stamp.get_disk_copy(Epoch(0)), expected, "start {start_index}");
+                stamp.renew_files();
+                stamp.renew_at_stop();
+            }
+            fs::remove_file(path).unwrap();
+            assert!(is_copy(&home));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue K1")]
+    fn a_snapshot_of_data_in_a_home_without_a_stamp_needs_peers_that_are_no_copies() {
+        let (_directory, home) = create_home();
+        assert!(is_snapshot_of_next_run_detected(&home));
+        assert_eq!(
+            DataStamp::open(&home).get_disk_copy(Epoch(0)),
+            Some(DiskCopy::Detected),
+            "known issue K1: suspected copies confirm each other once all servers have replied"
+        );
     }
 
     #[test]
