@@ -51,6 +51,14 @@ struct PlanQuorum {
     intact_signers: ServerSet,
 }
 
+impl PlanQuorum {
+    /// Returns whether the signers' `finish` refuses until the server of `context` has signed too.
+    fn needs_own_signature(&self, context: &Context) -> bool {
+        !self.signers.contains(context.own_index)
+            && self.intact_signers.len() <= context.federation.committee.get_max_faulty()
+    }
+}
+
 impl Resume {
     /// Returns the resume whose files are in `directory`, for the account rules.
     pub fn new(directory: PathBuf) -> Self {
@@ -194,11 +202,11 @@ impl Resume {
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
                 match self.aggregate_shares(&context, checkpoint) {
-                    Ok(_) => anyhow::anyhow!(
+                    Ok(quorum) if !quorum.needs_own_signature(&context) => anyhow::anyhow!(
                         "{error:#}\nA quorum has signed this plan already, so run `rampart resume \
                          finish` first: it refuses if a receipt is at risk"
                     ),
-                    Err(_) => error,
+                    _ => error,
                 }
             })?;
             let has_lost_disk = participant.has_lost_disk(&own);
@@ -363,6 +371,16 @@ impl Resume {
                 intact.insert(*own_index);
             }
             objections.check_absences(federation, present, intact);
+            // A server without an export has missed the resume, and joins its epoch.
+            let has_exported = exports.select_servers(|_| true).contains(*own_index);
+            if has_exported && quorum.needs_own_signature(&participant.context) {
+                objections.add(format!(
+                    "only servers {:?} have signed with intact disks, so the others' `finish` needs \
+                     this server's signature, which it cannot give after its own `finish`; collect \
+                     the latest signatures, or run it until it has downloaded the log, and sign",
+                    quorum.intact_signers
+                ));
+            }
             // A server that cannot read its log must still be able to join and repair it.
             let start = self.execute_commits(&participant, store, own.replay.commits, Epoch(0));
             let log_size = start.map_or(Position(0), |start| start.get_checkpoint().log_size);
@@ -503,7 +521,10 @@ fn compare_with_plan(
     let advice = match computed_size.cmp(&planned_size) {
         Ordering::Equal if computed == planned => return Ok(()),
         Ordering::Equal => "the entries differ; see \"After a fork\" in docs/resume.md",
-        Ordering::Less => "run this server until it has downloaded the log, or skip to `finish`",
+        Ordering::Less => {
+            "run this server until it has downloaded the log, and sign; skip to `finish` only once \
+             f + 1 servers with intact disks have signed"
+        }
         Ordering::Greater => &format!(
             "{} after the plan, and a client may hold a receipt of them; export, and plan again",
             describe_further_entries(exporters)

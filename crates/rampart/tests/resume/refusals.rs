@@ -314,3 +314,26 @@ fn a_plan_skips_many_epochs_only_on_demand() {
     federation.run_steps(FINISH, 16, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
+
+#[test]
+fn a_server_whose_signature_the_others_need_does_not_finish_before_it_has_signed() {
+    for has_lost_disk in [false, true] {
+        let mut federation = LocalFederation::create();
+        federation.save_events(&ALL_SERVERS, 1);
+        federation.save_events(&[0, 1, 2], 20);
+        [1, 2].into_iter().for_each(|index| federation.wipe(index));
+        federation.download_log(&[0, 1, 2]);
+        if has_lost_disk {
+            federation.wipe(3);
+        }
+        federation.create_plan(0, &ALL_SERVERS);
+        federation.run_steps(SIGN, 0, &[0, 1, 2]);
+        federation.expect_refusal(FINISH, 0, 3, "needs this server's signature");
+        let message = federation.try_step(SIGN, 0, 3).map(|it| it.message).unwrap_err();
+        assert!(!message.contains("A quorum has signed this plan already"), "{message}");
+        federation.download_log(&ALL_SERVERS);
+        federation.run_steps(SIGN, 0, &[3]);
+        federation.run_steps(FINISH, 0, &ALL_SERVERS);
+        federation.expect_complete_logs();
+    }
+}
