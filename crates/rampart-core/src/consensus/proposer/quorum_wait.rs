@@ -179,11 +179,12 @@ impl QuorumWait {
 }
 
 /// Returns the number of avoided authors whose accepted vertex of `round` is no burden for this server
-/// alone: `f + 1` servers that are not avoided have announced it, or have left that round. At least as
-/// many are honest, so faulty servers cannot keep an honest author out of the result.
+/// alone: `f + 1` servers that are not avoided have announced it, or have an accepted vertex in the next
+/// round. At least as many are honest, so faulty servers cannot keep an honest author out of the result.
+/// A pending vertex does not count, because it may reference an expected vertex instead of the avoided one.
 fn count_shared_avoided(view: &View, selector: &EdgeSelector, round: Round) -> usize {
     let (committee, avoided) = (view.get_committee(), selector.get_avoided());
-    let ahead = view.authors.find_authors_above(round);
+    let ahead = view.dag.get_authors(round + 1);
     let is_shared = |author: &ServerIndex| {
         let servers = selector.announcements.get_holders(round, *author) | ahead;
         (servers - avoided).len() >= committee.get_weak_quorum()

@@ -384,13 +384,15 @@ fn the_wait_for_a_quorum_ends_an_interval_after_the_last_arrival() {
     assert_eq!(count_wait_steps(10, 0, false), 2);
 }
 
-/// Returns the number of intervals for which a proposal waits, while its quorum needs the missing vertex
-/// of server 4, or the last of `chain_length` held vertices of [`SUSPECT`].
-fn count_sole_holder_intervals(chain_length: u64, requesters: &[u16], announcers: &[u16]) -> usize {
+/// Returns a proposer whose quorum needs the missing vertex of server 4, or the last of `chain_length`
+/// held vertices of [`SUSPECT`], and the vertices of that round by author.
+fn create_sole_holder(chain_length: u64, requesters: &[u16]) -> (TestProposer, Vec<Arc<Vertex>>) {
     let mut proposer = TestProposer::new();
     let mut vertices = proposer.sign_round(&[]);
+    let mut own_vertex = None;
     for _ in 1..chain_length {
-        proposer.propose_after(&vertices).unwrap();
+        own_vertex = proposer.propose_after(&vertices);
+        assert!(own_vertex.is_some());
         let chain_tip = proposer.sign_round(&vertices).remove(5);
         vertices = proposer.sign_round(&vertices[..5]);
         vertices[5] = chain_tip;
@@ -402,8 +404,27 @@ fn count_sole_holder_intervals(chain_length: u64, requesters: &[u16], announcers
     }
     assert!(proposer.propose_after(&[&vertices[..3], &vertices[5..]].concat()).is_none());
     assert!(proposer.propose_with_delay(ROUND_DURATION / 2, &[]).is_none());
+    (proposer, own_vertex.into_iter().chain(vertices).collect())
+}
+
+/// Returns the number of intervals for which the proposer of [`create_sole_holder`] waits.
+fn count_sole_holder_intervals(chain_length: u64, requesters: &[u16], announcers: &[u16]) -> usize {
+    let (mut proposer, _) = create_sole_holder(chain_length, requesters);
     proposer.announce_slot(announcers, chain_length, SUSPECT.0);
     (1..).find(|_| proposer.propose_after(&[]).is_some()).unwrap()
+}
+
+#[test]
+fn a_peer_in_the_next_round_ends_the_wait_of_a_sole_holder_only_with_an_accepted_vertex() {
+    // The ordinary wait then ends an interval after the arrival of that vertex.
+    for (last_parent, expected_count) in [(4, 20), (SUSPECT.as_usize(), 2)] {
+        let (mut proposer, vertices) = create_sole_holder(5, &[]);
+        proposer.announce_slot(&[1], 5, SUSPECT.0);
+        let parents = [0, 1, 2, 3, last_parent].map(|author| vertices[author].clone());
+        let next_vertex = [proposer.sign_round(&parents).remove(1)];
+        let interval_count = (1..).find(|_| proposer.propose_after(&next_vertex).is_some());
+        assert_eq!(interval_count, Some(expected_count), "last parent {last_parent}");
+    }
 }
 
 #[test]
