@@ -457,14 +457,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue K1")]
+    #[should_panic(expected = "known issue ops4-03")]
     fn a_snapshot_of_data_in_a_home_without_a_stamp_needs_peers_that_are_no_copies() {
         let (_directory, home) = create_home();
         assert!(is_snapshot_of_next_run_detected(&home));
         assert_eq!(
             DataStamp::open(&home).get_disk_copy(Epoch(0)),
             Some(DiskCopy::Detected),
-            "known issue K1: suspected copies confirm each other once all servers have replied"
+            "known issue ops4-03: suspected copies confirm each other once all servers have replied"
         );
     }
 
