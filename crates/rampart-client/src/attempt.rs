@@ -24,7 +24,8 @@ pub(crate) struct Attempt {
     /// The events for the next requests to this server, which did not fit this one.
     pub deferred_indexes: Vec<usize>,
     pub witness: Option<ExpiryWitness>,
-    has_fetched_witness: bool,
+    /// Whether the server has failed to prove an `expired` frame. It is then not asked again.
+    has_unproven_expiry: bool,
     wait: Duration,
     reply: Option<BulkReply>,
 }
@@ -43,7 +44,7 @@ impl Attempt {
             events,
             deferred_indexes,
             witness: None,
-            has_fetched_witness: false,
+            has_unproven_expiry: false,
             wait,
             reply: None,
         }
@@ -74,14 +75,25 @@ impl Attempt {
             }
         };
         let frame = reply.read_frame().await?;
-        let outcomes = frame.as_ref().map(|frame| &frame.outcomes);
-        if matches!(outcomes, Some(BulkOutcomes::Refused { code: ErrorCode::Expired, .. }))
-            && !self.has_fetched_witness
+        if let Some(BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes }) =
+            frame.as_ref().map(|frame| &frame.outcomes)
         {
-            self.has_fetched_witness = true;
-            self.witness = fetch_witness(client, self.server_index).await;
+            self.update_witness(client, event_indexes).await;
         }
         Ok(frame)
+    }
+
+    /// Fetches the witness unless its `log_size` has reached the expiry position of each event.
+    async fn update_witness(&mut self, client: &FederationClient, event_indexes: &[u16]) {
+        let events = event_indexes.iter().map(|index| &self.events[usize::from(*index)]);
+        let expiry_position = events.map(|event| event.get_header().expiry_position).max();
+        let is_proof = |witness: Option<ExpiryWitness>| {
+            witness.map(|witness| witness.log_size) >= expiry_position
+        };
+        if !self.has_unproven_expiry && !is_proof(self.witness) {
+            self.witness = fetch_witness(client, self.server_index).await.or(self.witness);
+            self.has_unproven_expiry = !is_proof(self.witness);
+        }
     }
 }
 

@@ -424,6 +424,46 @@ fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
 }
 
 #[tokio::test]
+async fn later_expired_frame_gets_a_newer_certificate_until_one_is_too_old() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let old_reply = fetch_status_with_certificate(&cluster).await;
+    cluster.save_events(&cluster.sign_votes(0..1)).await;
+    cluster.wait_for_position(0, Position(2)).await;
+    let new_reply = fetch_status_with_certificate(&cluster).await;
+    let events = [(1, 1), (2, 2), (3, 1), (4, 100), (5, 101)]
+        .map(|(nonce, expiry_position)| cluster.sign_event(nonce, expiry_position, b""));
+    // The server's first checkpoint has log size 1, and the later ones are from `later_reply`.
+    let start_server = |server_index: u16, later_reply: &Value| {
+        let mut replies = [old_reply.clone(), later_reply.clone()];
+        replies.iter_mut().for_each(|reply| reply["server_index"] = server_index.into());
+        let checkpoint_count = Arc::new(AtomicUsize::new(0));
+        let counter = Arc::clone(&checkpoint_count);
+        let url = start_mock_server(move |request| {
+            if request.starts_with("POST") {
+                return Some(build_expired_reply(5));
+            }
+            let is_later =
+                request.contains("/v1/checkpoint") && counter.fetch_add(1, Ordering::SeqCst) > 0;
+            Some(build_reply(200, "current", replies[usize::from(is_later)].to_string().as_bytes()))
+        });
+        (url, checkpoint_count)
+    };
+    for (later_reply, expected_expiries, expected_checkpoint_count) in [
+        (&new_reply, [true, true, true, false, false], 3),
+        (&old_reply, [true, false, true, false, false], 2),
+    ] {
+        let (first_url, _) = start_server(0, &new_reply);
+        let (second_url, checkpoint_count) = start_server(1, later_reply);
+        let client = connect_without_timeouts(&cluster, &[first_url, second_url], Duration::MAX);
+        let outcomes = timeout(TIMEOUT, client.submit_bulk(&events)).await.unwrap();
+        let expiries: Vec<_> =
+            outcomes.iter().map(|outcome| matches!(outcome, SubmitOutcome::Expired)).collect();
+        assert_eq!(expiries, expected_expiries, "{outcomes:?}");
+        assert_eq!(checkpoint_count.load(Ordering::SeqCst), expected_checkpoint_count);
+    }
+}
+
+#[tokio::test]
 async fn expiry_needs_a_certificate_valid_server_indexes_and_no_receipt() {
     let (cluster, saved_event) = start_cluster_with_event(4).await;
     let status = fetch_status_with_certificate(&cluster).await;
