@@ -203,3 +203,35 @@ test("dashboard repeats an open lookup, dims it, and keeps the focus in the entr
   cluster.sendSignal(0, "SIGKILL");
   await page.locator("#lookup-output.stale").waitFor();
 });
+
+test("dashboard replaces the entries of another log, also in the focused row", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const post = await submitEvent(cluster, 0, "post", "a");
+  const status = (await (await fetch(`${cluster.urls[0]}/v1/status`)).json()) as object;
+  const page = await openPage(context);
+  const buildLog = (federationByte: string, entryByte: string, position: number) => ({
+    status: { ...status, federation_id: federationByte.repeat(32), log_root: entryByte.repeat(32), committed_position: position },
+    page: { entries: [{ ...post, position, id: entryByte.repeat(32) }], next: position + 1 },
+  });
+  let log = buildLog("aa", "01", 1);
+  // The page changes only with a status request, so that no poll combines the replies of two logs.
+  let entryPage = log.page;
+  await page.route("**/v1/status", (route) => {
+    entryPage = log.page;
+    return route.fulfill({ json: log.status });
+  });
+  await page.route("**/v1/entries*", (route) => route.fulfill({ json: entryPage }));
+  await page.goto(cluster.urls[0]);
+  await page.keyboard.press("Tab");
+  for (const [federationByte, entryByte, position] of [
+    ["bb", "02", 1],
+    ["bb", "03", 1],
+    ["cc", "04", 20],
+    ["cc", "05", 2],
+  ] as const) {
+    await page.locator("#entries .position a").focus();
+    log = buildLog(federationByte, entryByte, position);
+    await page.locator("#entries .id", { hasText: entryByte.repeat(6) }).waitFor();
+    assert.deepEqual(await page.locator("#entries .position").allTextContents(), [String(position)]);
+  }
+});

@@ -42,11 +42,20 @@ function createRow({ position, day, kind, id, event, verdict = "" }) {
   return row;
 }
 
-/** Renders `entries`, newest first. A row with a keyboard-focused link stays in the table, after any newer rows. */
-export function renderEntries(entries) {
+const getRowPosition = (row) => Number(row.querySelector(".position a").title);
+
+/** Returns whether `row` is older than `entries`, or has the ID of the entry at its position. */
+function isRowConsistent(row, entries) {
+  const index = getRowPosition(row) - (entries[0]?.position ?? 1);
+  return index < 0 || entries[index]?.id === row.querySelector(".id a").title;
+}
+
+/** Renders `entries`, newest first. A row with a keyboard-focused link stays, after any newer rows, unless it is from another log. */
+export function renderEntries(entries, isSameFederation) {
   const table = getElement("entries");
-  const focusedRow = table.querySelector("a:focus-visible")?.closest("tr");
-  const focusedPosition = focusedRow ? Number(focusedRow.querySelector("a").title) : 0;
+  const activeRow = table.querySelector("a:focus-visible")?.closest("tr");
+  const focusedRow = activeRow && isSameFederation && isRowConsistent(activeRow, entries) ? activeRow : undefined;
+  const focusedPosition = focusedRow ? getRowPosition(focusedRow) : 0;
   const createRows = (isIncluded) => entries.filter(isIncluded).toReversed().map(createRow);
   [...table.children].filter((row) => row !== focusedRow).forEach((row) => row.remove());
   table.prepend(...createRows(({ position }) => position > focusedPosition));

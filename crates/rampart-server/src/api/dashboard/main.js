@@ -45,12 +45,14 @@ const diagnostics = new Poller(
 
 const entries = new Poller(
   async () => {
-    const position = status.reply.committed_position;
-    if (entries.reply?.next === position + 1) return entries.reply;
+    const { committed_position: position, federation_id: federationId, log_root: logRoot } = status.reply;
+    // A new cluster on this port, or a resume, can have other entries at the same positions.
+    const isSameFederation = entries.reply?.federationId === federationId;
+    if (isSameFederation && entries.reply.logRoot === logRoot && entries.reply.next === position + 1) return entries.reply;
     const reply = await fetchJson(`v1/entries?from=${Math.max(1, position - ENTRY_COUNT + 1)}&limit=${ENTRY_COUNT}`);
     while (isEntryLinkPressed()) await new Promise((resolve) => setTimeout(resolve, FRESHNESS_CHECK_INTERVAL_MS));
-    renderEntries(reply.entries);
-    return reply;
+    renderEntries(reply.entries, isSameFederation);
+    return { ...reply, federationId, logRoot };
   },
   () => renderFreshness(),
 );
