@@ -6,6 +6,7 @@ import { PositionTracker } from "./position.js";
 import { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
 import { Submission, type SubmitOutcome } from "./submission.js";
+import { sleepFor } from "./timers.js";
 
 export type { SubmitOutcome };
 
@@ -43,14 +44,27 @@ export class Client {
   /**
    * Submits `event` to more and more servers, until its outcome is known or `timeoutMs` has
    * passed. It takes at most one position, however often it is submitted.
-   * Throws a `VerificationError` if the event itself is invalid.
+   * Throws a `VerificationError` if it finds within that time that the event itself is invalid.
    */
   async submitEvent(event: SignedEvent, { timeoutMs = 30_000 } = {}): Promise<SubmitOutcome> {
     if (!(timeoutMs > 0)) throw new RangeError(`timeoutMs is ${timeoutMs}; expected a positive number`);
     const deadline = performance.now() + timeoutMs;
-    const eventCopy = { ...event };
-    const verifiedEvent = await timeSlicer.runStep(() => verifyEvent(this.federation, eventCopy));
+    const controller = new AbortController();
+    const { signal } = controller;
+    const preparation = this.prepareEvent({ ...event }, signal);
+    const verifiedEvent = await Promise.race([preparation, sleepFor(timeoutMs, signal)]).finally(() => controller.abort());
+    if (!verifiedEvent || performance.now() >= deadline) {
+      return { outcome: "unknown", error: new Error(`the event was still queued in the client after ${timeoutMs} ms`) };
+    }
     return new Submission(this.federation, this.servers, this.positionTracker, verifiedEvent, deadline).waitForOutcome(timeoutMs);
+  }
+
+  /** Resolves to the verified event when it may be sent. */
+  private async prepareEvent(event: SignedEvent, signal: AbortSignal): Promise<SignedEvent> {
+    const verifiedEvent = await timeSlicer.runStep(() => verifyEvent(this.federation, event), signal);
+    // Events that are sent together share certificates, so a longer queue needs fewer pairing checks for each receipt.
+    await timeSlicer.waitForGroup();
+    return verifiedEvent;
   }
 
   /** Yields verified, consecutive entries from `firstPosition`: history, then live. It retries for ever. */

@@ -5,6 +5,8 @@ export type Steps<T> = Generator<void, T, void>;
 
 /** The time after which a computation lets other tasks run. */
 const TIME_SLICE_MS = 5;
+/** The limit on the callers that `waitForGroup` resumes at once. */
+const MAX_GROUP_SIZE = 64;
 
 export function runSteps<T>(steps: Steps<T>): T {
   for (;;) {
@@ -18,6 +20,7 @@ class TimeSlicer {
   private deadline = 0;
   private nextSlice?: Promise<void>;
   private lastComputation: Promise<unknown> = Promise.resolve();
+  private readonly groupCallbacks: (() => void)[] = [];
 
   /** Runs `steps` after all earlier computations, whose cached results it can use. `signal` cancels it. */
   runSteps<T>(steps: Steps<T>, signal?: AbortSignal): Promise<T> {
@@ -33,14 +36,25 @@ class TimeSlicer {
     return computation;
   }
 
-  /** Runs `compute` as one step. */
-  runStep<T>(compute: () => T): Promise<T> {
+  /** Runs `compute` as one step. `signal` cancels it. */
+  runStep<T>(compute: () => T, signal?: AbortSignal): Promise<T> {
     return this.runSteps(
       (function* () {
         yield;
         return compute();
       })(),
+      signal,
     );
+  }
+
+  /** Resumes its callers together: when the group is full, or the computations queued before its first caller have ended. */
+  waitForGroup(): Promise<void> {
+    const resumeGroup = () => this.groupCallbacks.splice(0).forEach((resolve) => resolve());
+    return new Promise((resolve) => {
+      const groupSize = this.groupCallbacks.push(resolve);
+      if (groupSize === 1) void this.lastComputation.then(resumeGroup);
+      if (groupSize === MAX_GROUP_SIZE) resumeGroup();
+    });
   }
 
   isSliceOver(): boolean {

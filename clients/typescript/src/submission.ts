@@ -51,6 +51,8 @@ export class Submission {
   private mayBeAdmitted = false;
   private receipt?: Receipt<EventEntry>;
   private error?: Error;
+  /** Resolves when the check of the latest unverified receipt has ended. */
+  private receiptCheck?: Promise<unknown>;
 
   constructor(
     private readonly federation: Federation,
@@ -84,6 +86,8 @@ export class Submission {
     for (let delayCount = 0; !this.signal.aborted && this.unusedUrls.length > 0; delayCount++) {
       this.addServers(computeHedgeSize(delayCount, this.federation.maxFaultyCount));
       await sleepFor(delayCount === 0 ? firstDelayMs : delayMs, this.signal);
+      // The client's own queue is no evidence of a slow server.
+      await this.receiptCheck;
     }
   }
 
@@ -121,7 +125,9 @@ export class Submission {
       const reply = await sendRequest(`${url}/v1/events?wait_ms=${SUBMIT_WAIT_MS}`, { ...request, waitMs: SUBMIT_WAIT_MS, signal });
       this.mayBeAdmitted = true;
       if (reply.status === 202) return;
-      const receipt = await timeSlicer.runSteps(verifyReceiptInSteps(federation, parseReply(reply.body).receipt), signal);
+      const verification = timeSlicer.runSteps(verifyReceiptInSteps(federation, parseReply(reply.body).receipt), signal);
+      this.receiptCheck = verification.catch(() => undefined);
+      const receipt = await verification;
       requireCondition(receipt.entry.id === computeEventId(federation, event), "id", "the receipt is for another entry");
       this.receipt = receipt as Receipt<EventEntry>;
       this.positionTracker.position = Math.max(this.positionTracker.position, receipt.certificate.checkpoint.log_size);
