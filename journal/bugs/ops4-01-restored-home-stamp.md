@@ -8,4 +8,4 @@
 - **Tests:** `a_snapshot_of_data_beside_a_restored_home_stamp_is_a_copy`, `data_beside_a_home_stamp_that_is_restored_for_each_start_is_suspected_only_once`.
 - **The first case, rerun:** holds.
 - **Open, in [K1](K1-old-copies.md):** a snapshot from a run beside a copied stamp, restored beside a copied stamp again, has the inputs of such a container's restart.
-- **Cost:** one start of a home that is copied with its stamp and without `data/` needs the replies of all servers or of a signing quorum ([core2-03](core2-03-moved-servers-wait.md)). The stamp has one more field, which defaults to `false`.
+- **Cost:** a start beside a copied stamp needs the replies of all servers or of a signing quorum ([core2-03](core2-03-moved-servers-wait.md)), unless the previous start found such a stamp and no other sign of a copy. That wait can recur ([fixtest10-01](fixtest10-01-copied-home-stamp-is-suspected-again.md)). The stamp has one more field, which defaults to `false`.

@@ -456,6 +456,43 @@ mod tests {
         }
     }
 
+    /// Runs `intermediate_run` between starts that each get the same copy of the home's stamp, and
+    /// asserts that the next such start is no copy.
+    fn assert_no_copy_after_run(intermediate_run: impl FnOnce(&Home, &dyn Fn())) {
+        let (_directory, home) = create_home();
+        let path = home.get_directory().join(STAMP_FILE_NAME);
+        assert!(!is_copy(&home));
+        let backup = fs::read(&path).unwrap();
+        let install_stamp = || restore_file(&path, &backup);
+        install_stamp();
+        DataStamp::open(&home).renew_files();
+        install_stamp();
+        assert!(!is_copy(&home));
+        intermediate_run(&home, &install_stamp);
+        install_stamp();
+        let disk_copy = DataStamp::open(&home).get_disk_copy(Epoch(0));
+        assert_ne!(disk_copy, Some(DiskCopy::Detected));
+        assert_eq!(disk_copy, None, "known issue fixtest10-01: the home is suspected again");
+    }
+
+    /// `resume finish` has the same effect as such a restart, because it opens the stamps twice.
+    #[test]
+    #[should_panic(expected = "known issue fixtest10-01")]
+    fn a_home_stamp_from_an_image_is_no_copy_after_a_restart_in_place() {
+        assert_no_copy_after_run(|home, _| assert!(!is_copy(home)));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue fixtest10-01")]
+    fn a_home_stamp_from_an_image_is_no_copy_after_a_confirmed_copy_of_data() {
+        assert_no_copy_after_run(|home, install_stamp| {
+            let path = home.get_data_directory().join(STAMP_FILE_NAME);
+            restore_file(&path, &fs::read(&path).unwrap());
+            install_stamp();
+            DataStamp::open(home).renew_files();
+        });
+    }
+
     #[test]
     #[should_panic(expected = "known issue ops4-03")]
     fn a_snapshot_of_data_in_a_home_without_a_stamp_needs_peers_that_are_no_copies() {

@@ -337,3 +337,19 @@ fn a_server_whose_signature_the_others_need_does_not_finish_before_it_has_signed
         federation.expect_complete_logs();
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue fixtest10-02")]
+fn a_server_without_an_export_does_not_finish_while_the_others_need_its_signature() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.save_events(&[0, 1, 2], 20);
+    [1, 2].into_iter().for_each(|index| federation.wipe(index));
+    federation.download_log(&[0, 1, 2]);
+    federation.create_plan(0, &ALL_SERVERS);
+    fs::remove_file(federation.get_attempt_directory(0).join("export-3.bin")).unwrap();
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    let has_finished = federation.try_step(FINISH, 0, 3).is_ok();
+    federation.expect_refusal(FINISH, 0, 0, "wait until they have exported and signed");
+    assert!(!has_finished, "known issue fixtest10-02: server 3 can no longer sign the plan");
+}
