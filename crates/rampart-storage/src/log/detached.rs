@@ -155,7 +155,13 @@ impl DetachedFile {
     fn open_scanner(&self, log: &Log) -> io::Result<FrameScanner> {
         let file = log.disk.open_file_read_only(&self.format_name())?;
         let unsalted_states = Some(log.unsalted_states.clone());
-        Ok(FrameScanner { file, start_offset: self.start_offset, salt: log.salt, unsalted_states })
+        Ok(FrameScanner {
+            file,
+            start_offset: self.start_offset,
+            salt: log.salt,
+            unsalted_states,
+            follows_marker: false,
+        })
     }
 
     /// Returns the entries from `tip` to the next intact state. Otherwise sets `required_size`

@@ -17,6 +17,8 @@ pub(super) struct FrameScanner {
     pub salt: Option<StateSalt>,
     /// `None` finds no state of format version 2 behind a damaged header.
     pub unsalted_states: Option<Arc<UnsaltedStateVerifier>>,
+    /// Whether a header of format version 4 precedes the scanned frames, so that none is older.
+    pub follows_marker: bool,
 }
 
 impl FrameScanner {
@@ -29,8 +31,8 @@ impl FrameScanner {
         self.search_header(offset, |it| Ok(it.is_state() && self.is_authentic_state(it)?))
     }
 
-    /// Returns the first header behind the damaged one at `offset` that satisfies `predicate` and
-    /// has a secret of this server.
+    /// Returns the first header behind the damaged one at `offset` that satisfies `predicate` and,
+    /// if `is_secret_required`, has a secret of this server.
     ///
     /// An entry header before format version 4 has none. Any header therefore passes if the next
     /// state above `log_size` is that old. An event body can copy only an earlier state.
@@ -38,6 +40,7 @@ impl FrameScanner {
         &self,
         offset: u64,
         log_size: Position,
+        is_secret_required: bool,
         predicate: impl Fn(&FrameHeader) -> bool,
     ) -> io::Result<Option<FrameHeader>> {
         let first_header = self.search_header(offset + 1, |it| Ok(predicate(&it)))?;
@@ -45,7 +48,7 @@ impl FrameScanner {
         let has_secret = |header: &FrameHeader| {
             header.has_marker(&salt) || (header.is_state() && header.leaves_digest == salt)
         };
-        if has_secret(&first) {
+        if !is_secret_required || has_secret(&first) {
             return Ok(first_header);
         }
         let next_state = self.search_header(first.offset, |it| {

@@ -105,7 +105,8 @@ impl LogStore {
         scanner: &FrameScanner,
         offset: u64,
     ) -> impl Iterator<Item = io::Result<Extent>> {
-        iter_extents(scanner, offset, self.tip.get_log_size(), offset == self.tip.end_offset)
+        let (log_size, is_size_exact) = (self.tip.get_log_size(), offset == self.tip.end_offset);
+        iter_extents(scanner, offset, log_size, is_size_exact, scanner.follows_marker)
     }
 
     /// Compares `leaf_hashes`, which follow the tip, with the headers behind the tip.
@@ -204,7 +205,9 @@ pub(super) fn find_max_position(
     log_size: Position,
     is_size_exact: bool,
 ) -> io::Result<Position> {
-    iter_extents(scanner, offset, log_size, is_size_exact).try_fold(Position(0), |max, extent| {
+    // The scan starts with a required secret, because an imitated position can keep the file forever.
+    let mut extents = iter_extents(scanner, offset, log_size, is_size_exact, true);
+    extents.try_fold(Position(0), |max, extent| {
         let last_position = match extent? {
             Extent::Frame(header) => Some(header.last_position),
             Extent::Headerless(_, PositionBounds { last_position: Some(last), .. }) => Some(last),
@@ -218,11 +221,14 @@ pub(super) fn find_max_position(
 
 /// Iterates over the extents from `offset` on, before which the log had `log_size` if `is_size_exact`.
 /// Otherwise `log_size` serves as an upper bound in a file without any intact header.
+/// `is_secret_required` applies before the first intact header. From then on, a secret is required
+/// if the previous header has the marker, because no older frame follows such a header.
 fn iter_extents(
     scanner: &FrameScanner,
     mut offset: u64,
     log_size: Position,
     is_size_exact: bool,
+    mut is_secret_required: bool,
 ) -> impl Iterator<Item = io::Result<Extent>> {
     let mut preceding_size = is_size_exact.then_some(log_size);
     let mut read_extent = move || {
@@ -233,11 +239,13 @@ fn iter_extents(
         let header = decode_with_correction(scanner.read_at(start, HEADER_BYTES)?, start);
         if let Some(header) = header.filter(is_plausible) {
             (offset, preceding_size) = (header.get_end_offset(), Some(header.last_position));
+            is_secret_required = scanner.salt.is_some_and(|salt| header.has_marker(&salt));
             return Ok(Some(Extent::Frame(header)));
         }
-        let next_header = scanner.search_authentic_header(start, log_size, |header| {
-            is_plausible(header) && header.get_length() < MAX_FRAME_BYTES
-        })?;
+        let next_header =
+            scanner.search_authentic_header(start, log_size, is_secret_required, |header| {
+                is_plausible(header) && header.get_length() < MAX_FRAME_BYTES
+            })?;
         offset = next_header.map_or(end, |header| header.offset);
         let last_position = next_header.map(|header| *header.get_positions().start() - 1);
         let preceding_sizes = match preceding_size {
@@ -252,7 +260,7 @@ fn iter_extents(
     std::iter::from_fn(move || read_extent().transpose())
 }
 
-/// In a block before format version 4, an event body can imitate a header with any values.
+/// Where no secret is required, an event body can imitate a header with any values.
 fn is_plausible(header: &FrameHeader) -> bool {
     (header.is_state() || header.get_length() < MAX_FRAME_BYTES)
         && u64::from(header.entry_count) <= header.last_position.0

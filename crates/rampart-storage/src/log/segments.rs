@@ -125,7 +125,8 @@ impl Segments {
         salt: Option<StateSalt>,
     ) -> io::Result<FrameScanner> {
         let (file, file_offset) = self.locate(offset)?;
-        Ok(FrameScanner { file, start_offset: offset - file_offset, salt, unsalted_states: None })
+        let start_offset = offset - file_offset;
+        Ok(FrameScanner { file, start_offset, salt, unsalted_states: None, follows_marker: false })
     }
 
     /// Durably moves the newest segment out of the sequence.

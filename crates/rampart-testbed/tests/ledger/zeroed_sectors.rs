@@ -187,9 +187,17 @@ fn logs_whose_event_bodies_imitate_entries_are_repaired() {
     }
 }
 
+/// The blocks that have format version 3, relative to the damaged one.
+#[derive(Clone, Copy)]
+enum OldBlocks {
+    None,
+    Earlier,
+    All,
+}
+
 /// Returns whether a block is assembled whose second event body holds a frame that claims the entry
 /// at `forged_position`. Each server loses the header of the real frame, and one other entry.
-fn is_block_with_forged_frame_assembled(forged_position: u64, is_version_3: bool) -> bool {
+fn is_block_with_forged_frame_assembled(forged_position: u64, old_blocks: OldBlocks) -> bool {
     let mut federation = TestFederation::start(SERVER_COUNT, 0);
     for server in 0..SERVER_COUNT {
         federation.network.servers[server].storage_config =
@@ -212,8 +220,10 @@ fn is_block_with_forged_frame_assembled(forged_position: u64, is_version_3: bool
         let disk = &federation.network.servers[server].disk;
         let (name, _, mut segment) = read_segments(disk).remove(0);
         assert!(segment[body_offset..].starts_with(&body));
-        if is_version_3 {
-            convert_to_version_3(&mut segment, 0);
+        match old_blocks {
+            OldBlocks::None => {}
+            OldBlocks::Earlier => convert_to_version_3(&mut segment[..frame_offset], 0),
+            OldBlocks::All => convert_to_version_3(&mut segment, 0),
         }
         segment[frame_offset..][..FRAME_HEADER_BYTES].fill(0);
         segment[locate_records(disk, &expected)[5 + server].clone()].fill(0);
@@ -227,7 +237,7 @@ fn is_block_with_forged_frame_assembled(forged_position: u64, is_version_3: bool
 fn block_whose_event_body_imitates_a_frame_is_assembled() {
     for forged_position in [3, 4, 7, 10, 1 << 40] {
         assert!(
-            is_block_with_forged_frame_assembled(forged_position, false),
+            is_block_with_forged_frame_assembled(forged_position, OldBlocks::None),
             "forged_position is {forged_position}"
         );
     }
@@ -236,14 +246,23 @@ fn block_whose_event_body_imitates_a_frame_is_assembled() {
 /// The header of a frame that claims position 0 is implausible, and so is no header.
 #[test]
 fn block_of_version_3_whose_event_body_imitates_no_valid_frame_is_assembled() {
-    assert!(is_block_with_forged_frame_assembled(0, true));
+    assert!(is_block_with_forged_frame_assembled(0, OldBlocks::All));
 }
 
 #[test]
 #[should_panic(expected = "known issue fixtest8-02")]
 fn block_of_version_3_whose_event_body_imitates_a_frame_is_assembled() {
     assert!(
-        is_block_with_forged_frame_assembled(3, true),
+        is_block_with_forged_frame_assembled(3, OldBlocks::All),
         "known issue fixtest8-02: an entry header of format version 3 has no marker"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest8-02")]
+fn first_block_of_version_4_whose_event_body_imitates_a_frame_is_assembled() {
+    assert!(
+        is_block_with_forged_frame_assembled(3, OldBlocks::Earlier),
+        "known issue fixtest8-02: no header with a marker precedes the damaged header"
     );
 }

@@ -7,6 +7,7 @@ use crate::{
     },
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
+    shared_payloads::create_model,
 };
 use rampart_core::ledger::{LedgerStore, StoreError};
 use rampart_core::protocol::{Payload, WalRecord, WalWrite};
@@ -162,6 +163,42 @@ fn first_append_keeps_the_entries_of_a_tail_without_a_state_header() {
     assert_eq!(list_files(&disk, "detached"), []);
 }
 
+/// Returns whether a tail without a state header supplies its second block from the payload store.
+fn is_second_block_of_stateless_tail_salvaged(is_version_3: bool, has_first_header: bool) -> bool {
+    let model = create_model(3);
+    let disk = create_written_disk(&model);
+    let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
+    if is_version_3 {
+        convert_to_version_3(&mut segment, 0);
+    }
+    for state in frames.iter().filter(|frame| frame.is_state).skip(1) {
+        segment[state.offsets.start as usize..state.offsets.end as usize].fill(0);
+    }
+    if !has_first_header {
+        segment[frames[1].offsets.start as usize..][..FRAME_HEADER_BYTES as usize].fill(0);
+    }
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &segment).unwrap();
+    let mut expected = Vec::new();
+    model.blocks[2].entries.iter().for_each(|entry| entry.encode_into(&mut expected));
+    salvage_block(&model, &mut open_disk(&disk).unwrap(), 2) == expected
+}
+
+#[test]
+fn stateless_tail_keeps_its_references_to_the_payload_store() {
+    assert!(is_second_block_of_stateless_tail_salvaged(false, true));
+    assert!(is_second_block_of_stateless_tail_salvaged(false, false));
+    assert!(is_second_block_of_stateless_tail_salvaged(true, true));
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest9-02")]
+fn stateless_tail_of_version_3_without_its_first_header_keeps_its_references() {
+    assert!(
+        is_second_block_of_stateless_tail_salvaged(true, false),
+        "known issue fixtest9-02: find_max_position ignores entry headers without the marker"
+    );
+}
+
 #[test]
 fn detached_file_without_any_header_is_deleted_once_the_log_has_passed_it() {
     let disk = create_written_disk(&LogModel::new(3));
@@ -239,6 +276,37 @@ fn frames_behind_a_zeroed_header_are_intact_copies_in_versions_3_and_4() {
         for position in model.blocks[2].entries.iter().map(|entry| entry.position) {
             let copy = store.salvage_entries(position..=position).unwrap();
             assert!(copy.is_some_and(|it| it.is_intact), "position {position}, {is_version_3}");
+        }
+    }
+}
+
+#[test]
+fn frames_of_version_3_are_intact_copies_without_a_later_state_of_version_3() {
+    let model = LogModel::new(5);
+    for (has_later_blocks, is_detached) in [(true, false), (false, false), (true, true)] {
+        let disk = create_disk_without_snapshot(&model);
+        let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
+        let states: Vec<_> = frames.iter().filter(|frame| frame.is_state).collect();
+        let upgrade_offset = states[2].offsets.end as usize;
+        convert_to_version_3(&mut segment[..upgrade_offset], 0);
+        for state in &states[1..=2] {
+            segment[state.offsets.start as usize..state.offsets.end as usize].fill(0);
+        }
+        if !has_later_blocks {
+            segment[upgrade_offset..].fill(0);
+        }
+        disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &segment).unwrap();
+        let mut store = open_disk(&disk).unwrap().log_store;
+        if is_detached {
+            // The tip then has a marker, and ends where the detached block of version 3 starts.
+            store.append(&model.blocks[1]).and(store.sync()).unwrap();
+        }
+        for position in model.blocks[2].entries.iter().map(|entry| entry.position) {
+            let copy = store.salvage_entries(position..=position).unwrap();
+            assert!(
+                copy.is_some_and(|it| it.is_intact),
+                "position {position}, has_later_blocks {has_later_blocks}, is_detached {is_detached}"
+            );
         }
     }
 }
