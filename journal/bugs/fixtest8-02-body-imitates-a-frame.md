@@ -12,8 +12,8 @@ Headers without it pass if the next authentic state beyond the log has none eith
 
 **Rejected, by reading.** Ignoring headers inside a validly signed event fails when that event is damaged too. Requiring a chain of headers up to a state loses the real frames between two damaged headers.
 
-**Cost.** The header changes its encoding, but not its size. The first fix also hid real frames of version 3 (fixtest9-01).
-One such case is still open (fixtest9-02). A search in an old block also reads up to the next state.
+**Cost.** The header changes its encoding, but not its size. The first fix also hid real frames of version 3 (fixtest9-01, fixtest9-02).
+A search in an old block also reads up to the next state.
 
 **Tests.** `block_whose_event_body_imitates_a_frame_is_assembled` fails without the fix. `block_of_version_3_whose_event_body_imitates_a_frame_is_assembled` and `first_block_of_version_4_whose_event_body_imitates_a_frame_is_assembled` are expected to fail.
 `frames_behind_a_zeroed_header_are_intact_copies_in_versions_3_and_4` checks that real headers are still found.

@@ -47,7 +47,8 @@ impl DetachedFiles {
         if log.segments.get_last_start().is_none() {
             return log.segments.create_segment(0);
         }
-        let scanner = log.create_tail_scanner(end_offset)?;
+        let follows_marker = log.has_marked_head(tip);
+        let scanner = FrameScanner { follows_marker, ..log.create_tail_scanner(end_offset)? };
         let file_length = end_offset - scanner.start_offset;
         if scanner.contains_header(end_offset, FrameHeader::is_state)?
             || find_max_position(&scanner, end_offset, log_size, true)? > log_size
@@ -214,6 +215,13 @@ impl DetachedFile {
 }
 
 impl Log {
+    /// Returns whether the header of the last state of `tip` is readable and has the marker.
+    pub(super) fn has_marked_head(&self, tip: &LogTip) -> bool {
+        let header = self.segments.read_header(tip.head_offset).unwrap_or_default();
+        let header = header.filter(|_| tip.head.is_some());
+        header.zip(self.salt).is_some_and(|(header, salt)| header.has_marker(&salt))
+    }
+
     /// Returns a scanner of the segment that holds `offset`, which is not before the end of the log.
     pub(super) fn create_tail_scanner(&self, offset: u64) -> io::Result<FrameScanner> {
         let unsalted_states = Some(self.unsalted_states.clone());

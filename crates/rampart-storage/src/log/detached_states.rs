@@ -90,18 +90,11 @@ impl LogStore {
         let tail_offsets = (self.has_unused_tail.then_some(end_offset).into_iter())
             .flat_map(|offset| [offset].into_iter().chain(log.segments.list_starts_after(offset)));
         let open_tail = move |offset| {
-            let follows_marker = self.has_marked_head();
+            let follows_marker = log.has_marked_head(&self.tip);
             Ok((FrameScanner { follows_marker, ..log.create_tail_scanner(offset)? }, offset))
         };
         // A detached file can be older than the head, so `follows_marker` does not apply to it.
         tail_offsets.map(open_tail).chain(self.detached_files.iter_scanners(log))
-    }
-
-    /// Returns whether the header of the last state of the log is readable and has the marker.
-    fn has_marked_head(&self) -> bool {
-        let header = self.log.segments.read_header(self.tip.head_offset).unwrap_or_default();
-        let header = header.filter(|_| self.tip.head.is_some());
-        header.zip(self.log.salt).is_some_and(|(header, salt)| header.has_marker(&salt))
     }
 
     fn scan_states(

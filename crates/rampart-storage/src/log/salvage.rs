@@ -105,8 +105,7 @@ impl LogStore {
         scanner: &FrameScanner,
         offset: u64,
     ) -> impl Iterator<Item = io::Result<Extent>> {
-        let (log_size, is_size_exact) = (self.tip.get_log_size(), offset == self.tip.end_offset);
-        iter_extents(scanner, offset, log_size, is_size_exact, scanner.follows_marker)
+        iter_extents(scanner, offset, self.tip.get_log_size(), offset == self.tip.end_offset)
     }
 
     /// Compares `leaf_hashes`, which follow the tip, with the headers behind the tip.
@@ -205,9 +204,7 @@ pub(super) fn find_max_position(
     log_size: Position,
     is_size_exact: bool,
 ) -> io::Result<Position> {
-    // The scan starts with a required secret, because an imitated position can keep the file forever.
-    let mut extents = iter_extents(scanner, offset, log_size, is_size_exact, true);
-    extents.try_fold(Position(0), |max, extent| {
+    iter_extents(scanner, offset, log_size, is_size_exact).try_fold(Position(0), |max, extent| {
         let last_position = match extent? {
             Extent::Frame(header) => Some(header.last_position),
             Extent::Headerless(_, PositionBounds { last_position: Some(last), .. }) => Some(last),
@@ -221,15 +218,14 @@ pub(super) fn find_max_position(
 
 /// Iterates over the extents from `offset` on, before which the log had `log_size` if `is_size_exact`.
 /// Otherwise `log_size` serves as an upper bound in a file without any intact header.
-/// `is_secret_required` applies before the first intact header. From then on, a secret is required
-/// if the previous header has the marker, because no older frame follows such a header.
+/// A secret is required if the previous header has the marker, because no older frame follows such a header.
 fn iter_extents(
     scanner: &FrameScanner,
     mut offset: u64,
     log_size: Position,
     is_size_exact: bool,
-    mut is_secret_required: bool,
 ) -> impl Iterator<Item = io::Result<Extent>> {
+    let mut is_secret_required = scanner.follows_marker;
     let mut preceding_size = is_size_exact.then_some(log_size);
     let mut read_extent = move || {
         let (start, end) = (offset, scanner.start_offset + scanner.file.get_length()?);
