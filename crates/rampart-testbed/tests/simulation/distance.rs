@@ -267,6 +267,25 @@ fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     assert!(round_count > 30, "{round_count} rounds in 20 round trips");
 }
 
+/// The liar's vertices reach one server, which references their whole chain when its wait ends.
+#[test]
+#[should_panic(expected = "known issue fixtest11-01")]
+fn a_short_absence_beside_a_hidden_chain_pauses_commits_for_under_5_seconds() {
+    for absent_server in (0..3).map(ServerIndex) {
+        let mut scenario = create_nearby_scenario(4, 1, &[Behaviour::RevealToOne]);
+        let delay = Duration::from_millis(200);
+        scenario.distances = scenario.committee.iter().map(|server| (server, delay)).collect();
+        let mut simulation = Simulation::new(scenario).unwrap();
+        simulation.run_for(Duration::from_secs(30)).unwrap();
+        simulation.crash_server(absent_server, CrashKind::Kill);
+        simulation.run_for(Duration::from_millis(1200)).unwrap();
+        simulation.start_server(absent_server).unwrap();
+        let observer = (absent_server.0 + 1) % 3;
+        let pause = measure_longest_pause(&mut simulation, observer, 20).unwrap();
+        assert!(pause < MAX_DELAY, "known issue fixtest11-01: {pause:?} after {absent_server:?}");
+    }
+}
+
 #[test]
 fn a_server_with_a_round_trip_of_a_second_returns_with_f_cut_links() -> TestResult {
     for (server_count, seed) in [(7, 1), (7, 2), (4, 1), (4, 2), (4, 3)] {
