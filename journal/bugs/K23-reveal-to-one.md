@@ -7,9 +7,10 @@ So it referenced the next hidden round, and the cycle sustained itself. [The red
 With an even `n`, avoiding an author also needed one report more than a majority of its peers. At four servers that included the victim's.
 
 **Fix.** A server waits up to 20 pacing intervals for the honest vertices while most peers fetch from it, or before it adds a long hidden chain. Late honest authors look the same, so the server announces what it holds, and
-the announcements of `f + 1` servers end the wait. A majority of an author's peers now suffices to avoid it.
+the announcements of `f + 1` servers end the wait.
 
-**Rerun.** On the four processes, rounds take 303 ms instead of 625 ms, as with a crash. The p99 fell from 6.1 to 4.2 s.
+**Undone.** Avoiding an author on the reports of a majority of its peers gave the four processes rounds of 303 ms instead of 625 ms, and a p99 of 4.2 s instead of 6.1 s.
+But it caused [fixtest11-01](fixtest11-01-absence-beside-a-hidden-chain.md), which was worse. The figures below for an even `n` were taken with it.
 
 The wide-area model gives these predictions, with `--behaviour reveal-to-one` and rounds of 200 ms:
 
@@ -22,9 +23,10 @@ The wide-area model gives these predictions, with `--behaviour reveal-to-one` an
 The run of 400 servers does not show the cycle, so it says nothing about the benchmark's 15 s.
 At 31 servers both conditions of the wait matter: without the one on hidden chains 7 seeds exceed 20 s, and without the one on requests 1 does.
 
-**Tests.** `distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server`, `withheld_vertices::commits_continue_while_liars_reveal_…`, and the two tests of a sole holder and a hidden chain in `parent_selection`.
+**Tests.** `withheld_vertices::commits_continue_while_liars_reveal_…`, and the two tests of a sole holder and a hidden chain in `parent_selection`.
 
 **What remains.** Five of the 20 seeds exceed 5 s, so `withheld_vertices::commits_take_under_5_seconds_while_liars_reveal_…` is expected to fail. The cause is not isolated.
+So is `distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server`, the case of four servers.
 
 **Failed attempts.** `56c5e08` waited before a long hidden chain, without announcements. It did not end the cycle, caused [stalls/03](stalls-03-crash-beside-distant-server.md), and is removed.
 A first version of this fix counted the vertices of all authors as a hidden chain. Nobody announces ordinary vertices, so a server that was merely behind waited too, which `fills_no_round_below_the_signing_floor_of_a_late_recovery` showed.

@@ -255,6 +255,7 @@ fn a_server_with_slow_fsyncs_participates_before_it_has_stored_the_missed_day_pr
 /// The mechanism on four servers: the round trip stands for the time in which all of 400 servers
 /// fetch the hidden vertices from their only holder.
 #[test]
+#[should_panic(expected = "known issue K23")]
 fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     // The seed selects that server.
     let scenario = Scenario { seed: 0, ..create_nearby_scenario(4, 1, &[Behaviour::RevealToOne]) };
@@ -264,26 +265,40 @@ fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     simulation.run_for(Duration::from_secs(12)).unwrap();
     // Without the liar, a round takes half a round trip.
     let round_count = (get_view(&simulation, 1).consensus.round - first_round.0).0;
-    assert!(round_count > 30, "{round_count} rounds in 20 round trips");
+    assert!(round_count > 30, "known issue K23: {round_count} rounds in 20 round trips");
 }
 
-/// The liar's vertices reach one server, which references their whole chain when its wait ends.
-#[test]
-#[should_panic(expected = "known issue fixtest11-01")]
-fn a_short_absence_beside_a_hidden_chain_pauses_commits_for_under_5_seconds() {
-    for absent_server in (0..3).map(ServerIndex) {
-        let mut scenario = create_nearby_scenario(4, 1, &[Behaviour::RevealToOne]);
+/// Returns the longest pause of commits after a restart of one of three honest servers, beside `f` liars
+/// whose vertices reach one server.
+fn measure_pause_beside_hidden_chain(server_count: usize) -> Duration {
+    let measure_pause = |absent_server: u16| {
+        let liar_count = (server_count - 1) / 3;
+        let mut scenario =
+            create_nearby_scenario(server_count, liar_count, &[Behaviour::RevealToOne]);
         let delay = Duration::from_millis(200);
         scenario.distances = scenario.committee.iter().map(|server| (server, delay)).collect();
         let mut simulation = Simulation::new(scenario).unwrap();
         simulation.run_for(Duration::from_secs(30)).unwrap();
-        simulation.crash_server(absent_server, CrashKind::Kill);
+        simulation.crash_server(ServerIndex(absent_server), CrashKind::Kill);
         simulation.run_for(Duration::from_millis(1200)).unwrap();
-        simulation.start_server(absent_server).unwrap();
-        let observer = (absent_server.0 + 1) % 3;
-        let pause = measure_longest_pause(&mut simulation, observer, 20).unwrap();
-        assert!(pause < MAX_DELAY, "known issue fixtest11-01: {pause:?} after {absent_server:?}");
-    }
+        simulation.start_server(ServerIndex(absent_server)).unwrap();
+        measure_longest_pause(&mut simulation, (absent_server + 1) % 3, 20).unwrap()
+    };
+    (0..3).map(measure_pause).max().unwrap()
+}
+
+#[test]
+fn a_restart_beside_one_liar_that_hides_its_vertices_pauses_commits_for_under_5_seconds() {
+    let pause = measure_pause_beside_hidden_chain(4);
+    assert!(pause < MAX_DELAY, "{pause:?}");
+}
+
+/// With five servers the liar is avoided, so the sole holder references its whole chain when its wait ends.
+#[test]
+#[should_panic(expected = "known issue fixtest11-01")]
+fn a_restart_beside_a_hidden_chain_pauses_commits_for_under_5_seconds() {
+    let pause = measure_pause_beside_hidden_chain(5);
+    assert!(pause < MAX_DELAY, "known issue fixtest11-01: {pause:?}");
 }
 
 #[test]
