@@ -464,6 +464,37 @@ async fn later_expired_frame_gets_a_newer_certificate_until_one_is_too_old() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue fixtest12-01")]
+async fn expiry_is_proven_after_one_failed_status_request() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let mut reply = fetch_status_with_certificate(&cluster).await;
+    let first_url = start_expiry_liar(reply.clone(), 0);
+    reply["server_index"] = 1.into();
+    let event = cluster.sign_event(1, 1, b"");
+    let submit_event = async |failure_count: usize| {
+        let (body, status_count) = (reply.to_string(), AtomicUsize::new(0));
+        let second_url = start_mock_server(move |request| {
+            Some(if request.starts_with("POST") {
+                build_expired_reply(1)
+            } else if request.contains("/v1/status")
+                && status_count.fetch_add(1, Ordering::SeqCst) < failure_count
+            {
+                b"invalid HTTP status line\r\n\r\n".to_vec()
+            } else {
+                build_reply(200, "current", body.as_bytes())
+            })
+        });
+        let urls = [first_url.clone(), second_url];
+        let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
+        timeout(TIMEOUT, client.submit_bulk(std::slice::from_ref(&event))).await.unwrap().remove(0)
+    };
+    let outcome = submit_event(0).await;
+    assert!(matches!(outcome, SubmitOutcome::Expired), "without a failure: {outcome:?}");
+    let outcome = submit_event(1).await;
+    assert!(matches!(outcome, SubmitOutcome::Expired), "known issue fixtest12-01: {outcome:?}");
+}
+
+#[tokio::test]
 async fn expiry_needs_a_certificate_valid_server_indexes_and_no_receipt() {
     let (cluster, saved_event) = start_cluster_with_event(4).await;
     let status = fetch_status_with_certificate(&cluster).await;

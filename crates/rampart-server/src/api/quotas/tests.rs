@@ -356,6 +356,18 @@ fn an_excess_during_a_long_downtime_is_kept() {
     assert!(admitted_count == 0, "known issue history/02: {admitted_count} events were admitted");
 }
 
+#[test]
+#[should_panic(expected = "known issue core4-02")]
+fn a_burst_before_the_loss_of_the_data_directory_is_not_renewed() {
+    assert_eq!(count_admitted_after_downtime(MIN_BURST_BYTES, 0), 1, "with account-debts");
+    // Without `account-debts`, a server loads no debts before it counts the downloaded entries.
+    let (mut quotas, now) = (Quotas::new(&Config::default(), 4), Timestamp::ZERO);
+    let event = build_event_of_new_key(16 << 10);
+    (0..64).for_each(|_| quotas.count_for_downtime(&event, MIN_BURST_BYTES / 64, now));
+    let admitted_count = count_admitted(&mut quotas, &event, now);
+    assert!(admitted_count <= 1, "known issue core4-02: {admitted_count} events were admitted");
+}
+
 /// A delayed commit can put the logged debt of an account within its quota above the burst.
 #[test]
 fn a_reboot_keeps_only_the_debt_beyond_the_burst() {
