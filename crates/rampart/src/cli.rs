@@ -59,7 +59,13 @@ enum Command {
 
 /// Runs the command in this process's arguments and returns its exit code.
 pub fn run_command_line() -> ExitCode {
-    let arguments = Arguments::parse();
+    let arguments = Arguments::try_parse().unwrap_or_else(|error| {
+        let output = Output { is_json: std::env::args_os().any(|argument| argument == "--json") };
+        if error.use_stderr() {
+            output.print_failure("invalid_arguments", error.to_string().trim_end());
+        }
+        error.exit()
+    });
     let output = Output { is_json: arguments.json };
     run_command(arguments.command, output).unwrap_or_else(|error| output.report_error(&error))
 }

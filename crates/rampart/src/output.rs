@@ -33,10 +33,15 @@ impl Output {
     pub fn report_error(self, error: &anyhow::Error) -> ExitCode {
         let message = format!("{error:#}");
         print_diagnostic(format_args!("error: {message}"));
-        if self.is_json {
-            let _ = print_line(serde_json::json!({ "code": "command_failed", "message": message }));
-        }
+        self.print_failure("command_failed", &message);
         ExitCode::FAILURE
+    }
+
+    /// Prints the result of a failed command, which only `--json` has.
+    pub fn print_failure(self, code: &str, message: &str) {
+        if self.is_json {
+            let _ = print_line(serde_json::json!({ "code": code, "message": message }));
+        }
     }
 }
 

@@ -63,6 +63,19 @@ fn keygen_writes_owner_only_files_and_never_overwrites() {
 }
 
 #[test]
+fn invalid_arguments_print_one_json_object() {
+    let directory = TempDir::new().unwrap();
+    let run = |arguments| run_rampart(directory.path(), arguments);
+    for arguments in ["keygen --json", "--json unknown", "status --server=none --json"] {
+        let result = run(arguments);
+        result.expect_failure(2, "error:");
+        assert_eq!(result.expect_json(2)["code"], "invalid_arguments");
+    }
+    assert_eq!(run("keygen").stdout, "");
+    assert!(run("keygen --json --help").expect_success().contains("Usage:"));
+}
+
+#[test]
 fn submit_exits_with_0_for_every_verdict() {
     let cluster = start_cluster(4);
     run_in(&cluster, "keygen --output new.key").expect_success();
