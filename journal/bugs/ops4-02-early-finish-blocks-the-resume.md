@@ -7,5 +7,5 @@
 - **Failed attempt:** refusing without an export too, which stopped a server that had missed the resume (`a_fork_halts_both_sides_until_operators_resume_one`).
 - **Test:** `a_server_whose_signature_the_others_need_does_not_finish_before_it_has_signed`.
 - **The first case, rerun:** the early `finish` is refused, and the server can still sign.
-- **Open:** the bug remains for a server without an export ([fixtest10-02](fixtest10-02-early-finish-without-an-export.md)).
-- **Cost:** if the others have started such an epoch with `--discard-after`, a server that has only exported needs that option too.
+- **Follow-up:** [fixtest10-02](fixtest10-02-early-finish-without-an-export.md) covers a server without an export.
+- **Cost:** see that fix.

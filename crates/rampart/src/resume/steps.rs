@@ -54,8 +54,12 @@ struct PlanQuorum {
 impl PlanQuorum {
     /// Returns whether the signers' `finish` refuses until the server of `context` has signed too.
     fn needs_own_signature(&self, context: &Context) -> bool {
-        !self.signers.contains(context.own_index)
-            && self.intact_signers.len() <= context.federation.committee.get_max_faulty()
+        !self.signers.contains(context.own_index) && self.has_few_intact_signers(context)
+    }
+
+    /// Returns whether at most `f` signers have intact disks.
+    fn has_few_intact_signers(&self, context: &Context) -> bool {
+        self.intact_signers.len() <= context.federation.committee.get_max_faulty()
     }
 }
 
@@ -285,7 +289,7 @@ impl Resume {
         if let Some(mut start) = start
             && start.shorten_to(checkpoint)
         {
-            start.store_block(quorum.signature)?;
+            start.store_block(quorum.signature.clone())?;
         }
         if let Some(later_plan) = participant.epochs.signed_plan {
             advice += &format!(
@@ -294,7 +298,18 @@ impl Resume {
                 later_plan.epoch, later_plan.log_size
             );
         }
-        Ok(build_report(checkpoint, None, &advice))
+        let mut report = build_report(checkpoint, None, &advice);
+        if quorum.has_few_intact_signers(&context)
+            && quorum.signers != context.federation.members
+            && !self.has_finished_server(&context.federation, checkpoint)
+        {
+            let path = self.get_finished_path(context.own_index);
+            write_file(&path, &context.federation, &checkpoint)?;
+            report.message +=
+                &format!(" Publish {} for the servers that have not signed.", path.display());
+            report.published_file = Some(path);
+        }
+        Ok(report)
     }
 
     /// Returns the path of the plan.
@@ -309,6 +324,16 @@ impl Resume {
 
     fn get_share_path(&self, server: ServerIndex) -> PathBuf {
         self.directory.join(format!("signature-{server}.bin"))
+    }
+
+    fn get_finished_path(&self, server: ServerIndex) -> PathBuf {
+        self.directory.join(format!("finished-{server}.bin"))
+    }
+
+    /// Returns whether a server has entered the epoch of `checkpoint` without all signatures.
+    fn has_finished_server(&self, federation: &Federation, checkpoint: Checkpoint) -> bool {
+        read_server_files(federation, |it| self.get_finished_path(it), read_file::<Checkpoint>)
+            .any(|(_, finished)| finished == checkpoint)
     }
 
     /// Fails unless `participant` may sign `plan`. Returns the replay that gives the planned log.
@@ -371,24 +396,30 @@ impl Resume {
                 intact.insert(*own_index);
             }
             objections.check_absences(federation, present, intact);
-            // A server without an export has missed the resume, and joins its epoch.
-            let has_exported = exports.select_servers(|_| true).contains(*own_index);
-            if has_exported && quorum.needs_own_signature(&participant.context) {
+            if quorum.needs_own_signature(&participant.context)
+                && !self.has_finished_server(federation, plan.checkpoint)
+            {
                 objections.add(format!(
                     "only servers {:?} have signed with intact disks, so the others' `finish` needs \
                      this server's signature, which it cannot give after its own `finish`; collect \
-                     the latest signatures, or run it until it has downloaded the log, and sign",
+                     the latest signature-* and finished-* files, or run it until it has downloaded \
+                     the log, and sign",
                     quorum.intact_signers
                 ));
             }
             // A server that cannot read its log must still be able to join and repair it.
+            let max_size = participant.get_log_size() + count_max_entries(&own.replay.commits);
             let start = self.execute_commits(&participant, store, own.replay.commits, Epoch(0));
-            let log_size = start.map_or(Position(0), |start| start.get_checkpoint().log_size);
+            let (log_size, source) = match start {
+                Ok(start) => (start.get_checkpoint().log_size, describe_further_entries(exporters)),
+                Err(_) => {
+                    (max_size, "this server cannot read its log, and may have entries".to_owned())
+                }
+            };
             if log_size > plan.checkpoint.log_size {
                 objections.add(format!(
-                    "{} up to position {log_size}, and signers have lost their disks, so a client \
-                     may hold a receipt of them; export, and plan again in a new --dir",
-                    describe_further_entries(exporters)
+                    "{source} up to position {log_size}, and signers have lost their disks, so a \
+                     client may hold a receipt of them; export, and plan again in a new --dir"
                 ));
             }
         }
@@ -502,6 +533,14 @@ fn has_voided_entries(participant: &Participant, store: &LogStore, planned: Chec
     head.log_size < planned.log_size
         || (planned.log_size > Position(0)
             && store.read_root(planned.log_size).is_ok_and(|root| root != planned.log_root))
+}
+
+/// Returns an upper bound on the number of entries that `commits` add to a log.
+fn count_max_entries(commits: &[Commit]) -> u64 {
+    let batches = commits.iter().flat_map(|commit| &commit.batches);
+    let event_count: usize = batches.map(|batch| batch.events.len()).sum();
+    let day_count: usize = commits.iter().map(|commit| commit.day_certificates.len()).sum();
+    (event_count + day_count) as u64
 }
 
 fn describe_further_entries(exporters: ServerSet) -> String {

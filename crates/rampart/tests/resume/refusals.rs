@@ -339,7 +339,6 @@ fn a_server_whose_signature_the_others_need_does_not_finish_before_it_has_signed
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest10-02")]
 fn a_server_without_an_export_does_not_finish_while_the_others_need_its_signature() {
     let mut federation = LocalFederation::create();
     federation.save_events(&ALL_SERVERS, 1);
@@ -349,7 +348,39 @@ fn a_server_without_an_export_does_not_finish_while_the_others_need_its_signatur
     federation.create_plan(0, &ALL_SERVERS);
     fs::remove_file(federation.get_attempt_directory(0).join("export-3.bin")).unwrap();
     federation.run_steps(SIGN, 0, &[0, 1, 2]);
-    let has_finished = federation.try_step(FINISH, 0, 3).is_ok();
+    federation.expect_refusal(FINISH, 0, 3, "needs this server's signature");
     federation.expect_refusal(FINISH, 0, 0, "wait until they have exported and signed");
-    assert!(!has_finished, "known issue fixtest10-02: server 3 can no longer sign the plan");
+    federation.download_log(&ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &[3]);
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn an_exporter_joins_an_epoch_that_has_started_without_its_signature() {
+    let mut federation = lose_two_disks(1);
+    federation.download_log(&[0, 2, 3]);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &[0, 2, 3]);
+    federation.expect_refusal(FINISH, 0, 1, "needs this server's signature");
+    federation.discard_after = Some(Position(2));
+    let report = federation.try_step(FINISH, 0, 0).unwrap();
+    assert!(report.published_file.unwrap().ends_with("finished-0.bin"));
+    federation.run_steps(FINISH, 0, &[2, 3]);
+    federation.discard_after = None;
+    federation.run_steps(FINISH, 0, &[1]);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn finish_keeps_uncertified_commits_that_an_unreadable_log_cannot_execute() {
+    let (mut federation, _) = stop_with_server_0_ahead();
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2]);
+    federation.wipe(3);
+    federation.download_log(&[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[3]);
+    federation.write_snapshot(0);
+    assert!(federation.corrupt_entry(0, Position(1)));
+    federation.expect_refusal(FINISH, 0, 0, "this server cannot read its log");
 }
