@@ -66,7 +66,12 @@ pub struct DayCertificate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Statement {
     Checkpoint(Checkpoint),
-    DayEnd { day: Day, proof_digest: Digest },
+    DayEnd {
+        day: Day,
+        proof_digest: Digest,
+    },
+    /// The signer of this first checkpoint of an epoch can compute all that it has signed before.
+    IntactDisk(Checkpoint),
 }
 
 impl Statement {
@@ -78,6 +83,9 @@ impl Statement {
             }
             Self::DayEnd { day, proof_digest } => {
                 build_server_message(b"rampart/day/v1", federation_id, &(day, proof_digest))
+            }
+            Self::IntactDisk(checkpoint) => {
+                build_server_message(b"rampart/intact_disk/v1", federation_id, checkpoint)
             }
         }
     }

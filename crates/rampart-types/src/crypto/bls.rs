@@ -53,6 +53,12 @@ pub(super) fn verify_compressed(
     }
 }
 
+/// Decodes and checks both `share` and `key`.
+pub(super) fn verify_share(share: &SignatureShare, message: &[u8], key: &BlsPublicKey) -> bool {
+    Signature::deserialize(&share.0)
+        .is_ok_and(|point| verify_compressed(&BlsSignature(point.compress()), message, key))
+}
+
 /// Decodes `shares`, checking only that each is on the curve.
 pub(super) fn decode_shares(
     shares: &[(ServerIndex, SignatureShare)],

@@ -26,8 +26,8 @@ pub use signer::{MembershipError, ServerSigner};
 pub use verifier::FederationVerifier;
 
 use crate::{
-    BlsSignature, Coin, Digest, Event, QuorumSignature, Round, ServerIndex, ServerSet, Signature,
-    SignatureShare, Statement, VerifiedEvent, Vertex,
+    BlsSignature, Coin, Digest, Event, Federation, QuorumSignature, Round, ServerIndex, ServerSet,
+    Signature, SignatureShare, Statement, VerifiedEvent, Vertex,
 };
 
 /// One server's secret keys, bound to a federation.
@@ -119,6 +119,17 @@ impl QuorumSignature {
 /// Returns the coin of a verified threshold `signature`.
 pub fn derive_coin(signature: &BlsSignature) -> Coin {
     Coin(Digest::compute_sha256(&[messages::COIN_TAG, &signature.0]).0)
+}
+
+/// Returns whether the member `signer` has signed `statement` with `share`.
+pub fn verify_share(
+    federation: &Federation,
+    signer: ServerIndex,
+    statement: &Statement,
+    share: &SignatureShare,
+) -> bool {
+    let key = &federation.genesis.servers[signer.as_usize()].certificate_key;
+    bls::verify_share(share, &statement.build_message(&federation.id), key)
 }
 
 /// Verifies `events` together. Each result is the verified event, or `None` if it is invalid.

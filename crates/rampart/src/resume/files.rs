@@ -6,7 +6,7 @@ use rampart_core::consensus::DagExcerpt;
 use rampart_storage::atomic_file::replace_file;
 use rampart_types::{
     Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, FederationId, Position,
-    ServerIndex, SignatureShare, encode,
+    ServerIndex, SignatureShare, Statement, crypto::verify_share, encode,
 };
 use std::{
     fs, io,
@@ -16,7 +16,7 @@ use std::{
 const MAGIC: [u8; 8] = *b"RMPTRSUM";
 /// The format version of all files of a resume. Earlier versions lack fields that
 /// [`read_appended_field`] reads.
-const RESUME_VERSION: u32 = 3;
+const RESUME_VERSION: u32 = 4;
 /// The size limit of a file. 80 uncertified rounds of the default budget take a quarter of it.
 const MAX_FILE_BYTES: u64 = 2 << 30;
 
@@ -54,11 +54,27 @@ pub(super) struct PlanSignature {
 }
 
 /// Whether a signer may have signed commits that it cannot compute again.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) enum SignerDisk {
+    /// A file of version 3 or earlier. It counts as lost, because anyone can write this value.
     #[default]
-    Intact,
+    Unknown,
     Lost,
+    /// With the signer's share of [`Statement::IntactDisk`].
+    Intact(SignatureShare),
+}
+
+impl SignerDisk {
+    /// Returns whether `signer` has signed that its disk was intact for the plan of `checkpoint`.
+    pub fn is_intact(
+        &self,
+        federation: &Federation,
+        signer: ServerIndex,
+        checkpoint: Checkpoint,
+    ) -> bool {
+        let statement = Statement::IntactDisk(checkpoint);
+        matches!(self, Self::Intact(share) if verify_share(federation, signer, &statement, share))
+    }
 }
 
 /// The first checkpoint of the new epoch, and the excerpts that lead to its log.

@@ -15,7 +15,7 @@ use rampart_server::{Home, generate_seed};
 use rampart_storage::{LogStore, atomic_file::create_directory};
 use rampart_types::{
     Checkpoint, CommitIndex, Epoch, Federation, Parameters, Position, QuorumSignature, ServerIndex,
-    ServerSet, Statement,
+    ServerSet, Statement, crypto::verify_share,
 };
 use std::{cmp::Ordering, mem::take, path::PathBuf};
 
@@ -201,7 +201,10 @@ impl Resume {
             // `finish` clears the mark of a lost disk, which other signers must still see.
             let has_entered = participant.epochs.epoch >= checkpoint.commit_index.get_epoch();
             let previous = read_file::<PlanSignature>(&path, &context.federation);
-            (has_entered && previous.ok().is_none_or(|it| it.disk != SignerDisk::Intact))
+            let was_intact = previous.is_ok_and(|it| {
+                it.disk.is_intact(&context.federation, context.own_index, checkpoint)
+            });
+            (has_entered && !was_intact)
                 || participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?)
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
@@ -218,7 +221,12 @@ impl Resume {
             has_lost_disk
         };
         let share = context.signer.sign_statement(&Statement::Checkpoint(checkpoint));
-        let disk = if has_lost_disk { SignerDisk::Lost } else { SignerDisk::Intact };
+        let disk = match has_lost_disk {
+            true => SignerDisk::Lost,
+            false => SignerDisk::Intact(
+                context.signer.sign_statement(&Statement::IntactDisk(checkpoint)),
+            ),
+        };
         write_file(&path, &context.federation, &PlanSignature { share, disk })?;
         let quorum = context.federation.committee.get_quorum();
         let advice = format!("run `rampart resume finish` once {quorum} servers have signed");
@@ -442,26 +450,41 @@ impl Resume {
 
     fn aggregate_shares(&self, context: &Context, checkpoint: Checkpoint) -> Result<PlanQuorum> {
         let (mut shares, mut intact_signers) = (ShareCollector::default(), ServerSet::EMPTY);
+        let (federation, statement) = (&context.federation, Statement::Checkpoint(checkpoint));
         let get_path = |server| self.get_share_path(server);
         for (server, PlanSignature { share, disk }) in
-            read_server_files(&context.federation, get_path, read_file)
+            read_server_files(federation, get_path, read_file)
         {
+            // An aggregation checks only `q` shares, but the refusals count every signer.
+            if !verify_share(federation, server, &statement, &share) {
+                let path = get_path(server);
+                eprintln!(
+                    "warning: {} is not server {server}'s signature of this plan",
+                    path.display()
+                );
+                continue;
+            }
             shares.insert(server, share);
-            if disk == SignerDisk::Intact {
+            if disk.is_intact(federation, server, checkpoint) {
                 intact_signers.insert(server);
+            } else if !matches!(disk, SignerDisk::Lost) {
+                let path = get_path(server);
+                eprintln!(
+                    "warning: {} has no signed state of the disk, which counts as lost; repeat \
+                     `rampart resume sign` on server {server}",
+                    path.display()
+                );
             }
         }
-        let (statement, mut invalid_signers) =
-            (Statement::Checkpoint(checkpoint), ServerSet::EMPTY);
-        let signature = shares.try_aggregate(context, &statement, &mut invalid_signers);
-        let signers = shares.get_senders() - invalid_signers;
+        let signers = shares.get_senders();
+        let signature = shares.try_aggregate(context, &statement, &mut ServerSet::default());
         let signature = signature.with_context(|| {
             let quorum = context.federation.committee.get_quorum();
             format!(
                 "a quorum is {quorum} servers, but only servers {signers:?} have signed the plan"
             )
         })?;
-        Ok(PlanQuorum { signature, signers, intact_signers: intact_signers & signers })
+        Ok(PlanQuorum { signature, signers, intact_signers })
     }
 }
 

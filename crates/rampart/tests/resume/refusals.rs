@@ -249,13 +249,63 @@ fn rewrite_file(path: &std::path::Path, edit: impl FnOnce(&mut Vec<u8>)) {
 }
 
 #[test]
+fn a_relay_cannot_make_a_lost_disk_count_as_intact() {
+    let mut federation = lose_two_disks(20);
+    federation.download_log(&[1, 2, 3]);
+    federation.discard_after = Some(Position(1));
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.discard_after = None;
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    let get_path =
+        |index| federation.get_attempt_directory(0).join(format!("signature-{index}.bin"));
+    let share_end = 8 + 4 + 32 + encode(&SignatureShare::default()).len();
+    let intact_file = fs::read(get_path(1)).unwrap();
+    let other_claim = &intact_file[share_end..intact_file.len() - 32];
+    for (version, claim) in [(1, &[][..]), (3, &[0]), (4, other_claim)] {
+        for index in [2, 3] {
+            rewrite_file(&get_path(index), |bytes| {
+                bytes[8] = version;
+                bytes.truncate(share_end);
+                bytes.extend(claim);
+            });
+        }
+        for index in 1..4 {
+            federation.expect_refusal(
+                FINISH,
+                0,
+                index,
+                "make a quorum with the absent servers {0}",
+            );
+        }
+    }
+}
+
+#[test]
+fn an_invalid_signature_beyond_the_quorum_does_not_count_for_an_absent_server() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.save_events(&[1, 2, 3], 20);
+    [1, 2].into_iter().for_each(|index| federation.wipe(index));
+    federation.download_log(&[0, 1, 2]);
+    federation.discard_after = Some(Position(1));
+    federation.create_plan(0, &[0, 1, 2]);
+    federation.discard_after = None;
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    let directory = federation.get_attempt_directory(0);
+    fs::copy(directory.join("signature-0.bin"), directory.join("signature-3.bin")).unwrap();
+    federation.expect_refusal(FINISH, 0, 0, "make a quorum with the absent servers {3}");
+}
+
+#[test]
 fn files_of_version_1_complete_a_resume() {
     let mut federation = LocalFederation::create();
     federation.save_events(&ALL_SERVERS, 1);
     federation.create_plan(0, &[0, 1, 2]);
     federation.run_steps(SIGN, 0, &[0, 1, 2]);
-    let appended_lengths =
-        [("export", encode(&(false, false, Epoch(0), Some([0_u8; 32]))).len()), ("signature", 1)];
+    let appended_lengths = [
+        ("export", encode(&(false, false, Epoch(0), Some([0_u8; 32]))).len()),
+        ("signature", 1 + 96),
+    ];
     for (name, length) in appended_lengths {
         for index in 0..3 {
             let path = federation.get_attempt_directory(0).join(format!("{name}-{index}.bin"));
@@ -265,6 +315,9 @@ fn files_of_version_1_complete_a_resume() {
             });
         }
     }
+    // Version 1 does not state that a disk is intact.
+    federation.expect_refusal(FINISH, 0, 0, "make a quorum with the absent servers {3}");
+    federation.run_steps(SIGN, 0, &[0, 1]);
     federation.run_steps(FINISH, 0, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
