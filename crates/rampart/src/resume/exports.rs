@@ -7,7 +7,8 @@ use rampart_core::Context;
 use rampart_core::consensus::CommitReplay;
 use rampart_core::ledger::EpochStart;
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, ServerIndex, ServerSet,
+    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, QuorumSignature,
+    ServerIndex, ServerSet,
 };
 use std::path::{Path, PathBuf};
 
@@ -20,6 +21,8 @@ pub(super) struct ExportSummary {
     pub has_lost_disk: bool,
     pub used_epoch: Epoch,
     data_id: Option<Digest>,
+    /// Valid if `head` is present.
+    head_quorum: Option<QuorumSignature>,
 }
 
 pub(super) struct Exports {
@@ -39,6 +42,7 @@ impl Exports {
         let mut summaries: Vec<_> = read_server_files(&context.federation, get_path, read_export)
             .map(|(server, Export { head, last_index, history, .. })| ExportSummary {
                 server,
+                head_quorum: head.as_ref().map(|it| it.quorum.clone()),
                 head: verify(head),
                 detached_checkpoint: verify(history.detached_certificate),
                 last_index,
@@ -80,6 +84,12 @@ impl Exports {
             Some(PlanSource { data_id: export.data_id?, kept_checkpoint })
         };
         self.summaries.iter().filter_map(build_source).collect()
+    }
+
+    /// Returns the quorum signature of `checkpoint`, if an exporter's log ends with it.
+    pub fn find_quorum(&self, checkpoint: Checkpoint) -> Option<QuorumSignature> {
+        let summary = self.summaries.iter().find(|it| it.head == Some(checkpoint))?;
+        summary.head_quorum.clone()
     }
 
     pub fn select_servers(&self, predicate: impl Fn(&ExportSummary) -> bool) -> ServerSet {

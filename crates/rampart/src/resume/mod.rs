@@ -4,6 +4,7 @@ mod exports;
 mod files;
 mod objections;
 mod participant;
+mod signatures;
 mod steps;
 
 pub use steps::{Resume, StepReport, follow_epoch};

@@ -7,15 +7,16 @@ use super::files::{
 };
 use super::objections::Objections;
 use super::participant::{OwnReplay, Participant, apply_excerpts};
+use super::signatures::{PlanQuorum, get_signature_path, read_signatures};
 use anyhow::{Context as _, Result, bail, ensure};
+use rampart_core::Context;
 use rampart_core::ledger::{AccountRules, Application, EpochStart, LedgerStore};
 use rampart_core::protocol::Commit;
-use rampart_core::{Context, ShareCollector};
 use rampart_server::{Home, generate_seed};
 use rampart_storage::{LogStore, atomic_file::create_directory};
 use rampart_types::{
-    Checkpoint, CommitIndex, Epoch, Federation, Parameters, Position, QuorumSignature, ServerIndex,
-    ServerSet, Statement, crypto::verify_share,
+    Checkpoint, CommitIndex, Epoch, Federation, Parameters, Position, ServerIndex, ServerSet,
+    Statement,
 };
 use std::{cmp::Ordering, mem::take, path::PathBuf};
 
@@ -42,25 +43,6 @@ pub struct StepReport {
     /// The file that the other operators need.
     pub published_file: Option<PathBuf>,
     pub message: String,
-}
-
-/// The signatures of a plan that has a quorum.
-struct PlanQuorum {
-    signature: QuorumSignature,
-    signers: ServerSet,
-    intact_signers: ServerSet,
-}
-
-impl PlanQuorum {
-    /// Returns whether the signers' `finish` refuses until the server of `context` has signed too.
-    fn needs_own_signature(&self, context: &Context) -> bool {
-        !self.signers.contains(context.own_index) && self.has_few_intact_signers(context)
-    }
-
-    /// Returns whether at most `f` signers have intact disks.
-    fn has_few_intact_signers(&self, context: &Context) -> bool {
-        self.intact_signers.len() <= context.federation.committee.get_max_faulty()
-    }
 }
 
 impl Resume {
@@ -123,11 +105,12 @@ impl Resume {
     pub fn create_plan(&self, home: &Home) -> Result<StepReport> {
         let (participant, store) = Participant::open(home)?;
         let federation = &participant.context.federation;
-        if let Some(signer) =
-            federation.committee.iter().find(|it| self.get_share_path(*it).exists())
-        {
-            bail!(
-                "server {signer} has signed a plan in {}; use a new --dir",
+        if let Ok(plan) = read_plan(&self.get_plan_path(), federation) {
+            let (shares, _) = read_signatures(&self.directory, federation, plan.checkpoint);
+            let signers = shares.get_senders();
+            ensure!(
+                signers.is_empty(),
+                "servers {signers:?} have signed a plan in {}; use a new --dir",
                 self.directory.display()
             );
         }
@@ -195,7 +178,7 @@ impl Resume {
         let context = participant.context.clone();
         let plan = read_plan(&self.get_plan_path(), &context.federation)?;
         let checkpoint = plan.checkpoint;
-        let path = self.get_share_path(context.own_index);
+        let path = get_signature_path(&self.directory, context.own_index);
         let has_lost_disk = if participant.is_bound_to(checkpoint) {
             participant.write_epochs()?;
             // `finish` clears the mark of a lost disk, which other signers must still see.
@@ -208,7 +191,7 @@ impl Resume {
                 || participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?)
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
-                match self.aggregate_shares(&context, checkpoint) {
+                match PlanQuorum::read(&self.directory, &context, checkpoint) {
                     Ok(quorum) if !quorum.needs_own_signature(&context) => anyhow::anyhow!(
                         "{error:#}\nA quorum has signed this plan already, so run `rampart resume \
                          finish` first: it refuses if a receipt is at risk"
@@ -240,7 +223,7 @@ impl Resume {
         let context = participant.context.clone();
         let plan = read_plan(&self.get_plan_path(), &context.federation)?;
         let (checkpoint, epoch) = (plan.checkpoint, plan.checkpoint.commit_index.get_epoch());
-        let quorum = self.aggregate_shares(&context, checkpoint)?;
+        let quorum = PlanQuorum::read(&self.directory, &context, checkpoint)?;
         let own_epoch = participant.epochs.epoch.max(participant.get_log_epoch());
         ensure!(
             epoch >= own_epoch,
@@ -328,10 +311,6 @@ impl Resume {
     /// Returns whether the directory has a readable plan of `federation`.
     pub fn has_valid_plan(&self, federation: &Federation) -> bool {
         read_plan(&self.get_plan_path(), federation).is_ok()
-    }
-
-    fn get_share_path(&self, server: ServerIndex) -> PathBuf {
-        self.directory.join(format!("signature-{server}.bin"))
     }
 
     fn get_finished_path(&self, server: ServerIndex) -> PathBuf {
@@ -447,45 +426,6 @@ impl Resume {
         EpochStart::execute(context, Box::new(store), application, commits, epoch, hash_seed)
             .context("cannot read the stored log; run the server until it has repaired it")
     }
-
-    fn aggregate_shares(&self, context: &Context, checkpoint: Checkpoint) -> Result<PlanQuorum> {
-        let (mut shares, mut intact_signers) = (ShareCollector::default(), ServerSet::EMPTY);
-        let (federation, statement) = (&context.federation, Statement::Checkpoint(checkpoint));
-        let get_path = |server| self.get_share_path(server);
-        for (server, PlanSignature { share, disk }) in
-            read_server_files(federation, get_path, read_file)
-        {
-            // An aggregation checks only `q` shares, but the refusals count every signer.
-            if !verify_share(federation, server, &statement, &share) {
-                let path = get_path(server);
-                eprintln!(
-                    "warning: {} is not server {server}'s signature of this plan",
-                    path.display()
-                );
-                continue;
-            }
-            shares.insert(server, share);
-            if disk.is_intact(federation, server, checkpoint) {
-                intact_signers.insert(server);
-            } else if !matches!(disk, SignerDisk::Lost) {
-                let path = get_path(server);
-                eprintln!(
-                    "warning: {} has no signed state of the disk, which counts as lost; repeat \
-                     `rampart resume sign` on server {server}",
-                    path.display()
-                );
-            }
-        }
-        let signers = shares.get_senders();
-        let signature = shares.try_aggregate(context, &statement, &mut ServerSet::default());
-        let signature = signature.with_context(|| {
-            let quorum = context.federation.committee.get_quorum();
-            format!(
-                "a quorum is {quorum} servers, but only servers {signers:?} have signed the plan"
-            )
-        })?;
-        Ok(PlanQuorum { signature, signers, intact_signers })
-    }
 }
 
 /// Lets the server of `home` link in `epoch`, and only serve and download the log, until the next
@@ -534,7 +474,8 @@ fn check_export(
     ensure!(
         epoch <= log_epoch,
         "the log of server {server} is in epoch {epoch}, so a quorum has signed that epoch's plan; \
-         run `rampart resume finish` with it, or create the plan on that server"
+         run `rampart resume finish` with it and that server's export, or create the plan on that \
+         server"
     );
     ensure!(
         head.commit_index <= replayed_index || last_index <= head.commit_index,

@@ -66,6 +66,31 @@ fn no_plan_starts_from_an_epoch_that_another_server_has_left() {
 }
 
 #[test]
+fn an_export_completes_a_quorum_whose_last_signature_is_withheld() {
+    let mut federation = create_federation(2);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &[0, 1, 3]);
+    federation.run_steps(FINISH, 0, &[3]);
+    std::fs::remove_file(federation.get_attempt_directory(0).join("signature-3.bin")).unwrap();
+    federation.expect_refusal(FINISH, 0, 0, "only servers {0, 1} have signed");
+    federation.run_steps(EXPORT, 0, &[3]);
+    federation.run_steps(FINISH, 0, &[0, 1, 2]);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_file_that_is_no_signature_blocks_no_plan() {
+    let mut federation = create_federation(2);
+    federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+    std::fs::write(federation.get_attempt_directory(0).join("signature-3.bin"), []).unwrap();
+    federation.run_steps(PLAN, 0, &[0, 1]);
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    federation.expect_refusal(PLAN, 0, 0, "use a new --dir");
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
 fn servers_without_the_files_of_an_epoch_follow_it_and_sign_the_next_plan() {
     let mut federation = create_federation(2);
     federation.create_plan(0, &ALL_SERVERS);
