@@ -11,7 +11,7 @@ use rampart_types::Position;
 use std::io;
 
 /// The limit on remembered corrupt frames. Others are found again when they are next read.
-const MAX_CORRUPT_FRAME_COUNT: usize = 1024;
+pub(super) const MAX_CORRUPT_FRAME_COUNT: usize = 1024;
 /// A search for a frame interpolates this many times, each with one read, before it bisects.
 const MAX_INTERPOLATION_COUNT: usize = 6;
 /// A search for an intact record checks for an outage of the device at this interval of records.

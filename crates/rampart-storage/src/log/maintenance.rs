@@ -3,6 +3,7 @@
 use super::{
     Log, LogError, LogResult, LogTip,
     frame::FrameHeader,
+    frame_index::MAX_CORRUPT_FRAME_COUNT,
     key_index::KeyIndex,
     run::{Record, Run, RunDescriptor, RunWriter},
     snapshot::{SNAPSHOT_FILE_NAME, Snapshot},
@@ -50,8 +51,8 @@ impl LogMaintenance {
         log.guard_write(|| Ok(log.flush_pending_tip(state)? || log.merge_any_runs(state)?))
     }
 
-    /// Blocks until a flush is due or `timeout` has passed. Damage that a reader finds is handled
-    /// after the timeout.
+    /// Blocks until a flush is due, a frame is repaired or `timeout` has passed. Damage that a
+    /// reader finds is handled after the timeout.
     pub fn wait_for_work(&self, timeout: Duration) {
         let mut pending_tips = self.0.pending_tips.lock();
         if pending_tips.is_empty() {
@@ -236,13 +237,26 @@ impl Log {
         {
             return Err(StoreError::Corrupt(positions).into());
         }
-        let (mut position, mut records) = (first_position, Vec::new());
+        let (mut position, mut records, mut corrupt_range) = (first_position, Vec::new(), None);
         while position <= damaged.last_position {
             let positions = position..=damaged.last_position;
-            let entries =
-                self.read_entries(&files.flushed_tip, positions, MAX_REBUILD_READ_BYTES)?;
-            records.extend(index.build_records(&entries));
-            position = position + entries.len() as u64;
+            match self.read_entries(&files.flushed_tip, positions, MAX_REBUILD_READ_BYTES) {
+                Ok(entries) => {
+                    records.extend(index.build_records(&entries));
+                    position = position + entries.len() as u64;
+                }
+                // The scan continues, so that the ledger repairs all corrupt frames before a retry.
+                Err(LogError::Store(StoreError::Corrupt(positions)))
+                    if self.corrupt_frames.lock().len() < MAX_CORRUPT_FRAME_COUNT =>
+                {
+                    position = *positions.end() + 1;
+                    corrupt_range.get_or_insert(positions);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if let Some(positions) = corrupt_range {
+            return Err(StoreError::Corrupt(positions).into());
         }
         let mut new_runs = Vec::new();
         if first_position > damaged.first_position {

@@ -266,6 +266,7 @@ impl LogStore {
             self.log.write_patch(header, &bytes[HEADER_BYTES..])?;
         }
         self.log.corrupt_frames.lock().remove(&first_position);
+        self.log.maintenance_signal.notify_one();
         Ok(true)
     }
 }

@@ -89,6 +89,32 @@ fn derived_files_are_rebuilt_without_peers() {
 }
 
 #[test]
+fn index_rebuild_lists_all_corrupt_frames_of_a_step_at_once() {
+    let model = LogModel::new(60);
+    let disk = create_written_disk(&model);
+    for frame in list_frames(&disk).iter().filter(|frame| !frame.is_state).take(8) {
+        disk.flip_bit(FIRST_SEGMENT_NAME, 8 * (frame.offsets.end - 1));
+    }
+    list_files(&disk, "index-").iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
+    let mut storage = open_disk(&disk).unwrap();
+    let mut max_range_count = 0;
+    loop {
+        while storage.maintenance.run_step().unwrap() {}
+        let ranges = storage.log_store.get_corrupt_ranges();
+        if ranges.is_empty() {
+            break;
+        }
+        for positions in &ranges {
+            assert!(storage.log_store.repair_entries(get_entries(&model, positions)).unwrap());
+        }
+        assert!(storage.maintenance.run_step().unwrap(), "the step needs more than {ranges:?}");
+        max_range_count = max_range_count.max(ranges.len());
+    }
+    assert!(max_range_count > 1);
+    model.check_intact(&storage.log_reader, 1);
+}
+
+#[test]
 fn repair_accepts_only_the_certified_entries() {
     let model = LogModel::new(40);
     let disk = create_written_disk(&model);
