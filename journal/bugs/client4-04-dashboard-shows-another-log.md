@@ -4,7 +4,7 @@ Found by an independent test of the dashboard, by a model: a cluster was created
 
 **Cause.** The cached page was keyed by the position alone. The row with the keyboard focus was also kept whatever the log.
 
-**Fix.** The key includes `federation_id` and `log_root`. The focused row is replaced if the federation has changed, or if the new page has another entry or none at its position. A focused row that is older than the page is not compared, so it stays until the focus moves.
+**Fix.** The key includes `federation_id` and `log_root`. The focused row is replaced if the federation has changed, or if the new page has another entry or none at its position. [client4-05](client4-05-focused-row-survives-resume.md) covers a focused row that is older than the page.
 
 **Test.** In `dashboard.test.ts`: "dashboard replaces the entries of another log, also in the focused row".
 

@@ -235,3 +235,32 @@ test("dashboard replaces the entries of another log, also in the focused row", T
     assert.deepEqual(await page.locator("#entries .position").allTextContents(), [String(position)]);
   }
 });
+
+test("dashboard keeps a focused row that is older than the page only while the log has its entry", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const post = await submitEvent(cluster, 0, "post", "a");
+  const status = (await (await fetch(`${cluster.urls[0]}/v1/status`)).json()) as object;
+  const page = await openPage(context);
+  let log = { size: 1, firstEntry: post };
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, committed_position: log.size } }));
+  await page.route("**/v1/entries*", (route) => {
+    const from = Number(new URL(route.request().url()).searchParams.get("from"));
+    // Each later page has only its last entry.
+    const entry = from === 1 ? log.firstEntry : { ...post, position: from + 9 };
+    return route.fulfill({ json: { entries: [entry], next: entry.position + 1 } });
+  });
+  const showLog = async (size: number, firstEntry: EventEntry) => {
+    log = { size, firstEntry };
+    await page.locator("#entries .position", { hasText: new RegExp(`^${size}$`) }).waitFor();
+    return page.locator("#entries .position").allTextContents();
+  };
+  await page.goto(cluster.urls[0]);
+  await page.keyboard.press("Tab");
+  for (const replacement of [{ id: "01".repeat(32) }, { verdict: "unknown_account" }] as const) {
+    assert.deepEqual(await showLog(1, post), ["1"]);
+    await page.locator("#entries .position a").focus();
+    assert.deepEqual(await showLog(20, post), ["20", "1"]);
+    assert.equal(await page.evaluate(() => document.activeElement?.textContent), "1");
+    assert.deepEqual(await showLog(30, { ...post, ...replacement }), ["30"]);
+  }
+});

@@ -1,9 +1,11 @@
 // Renders the latest entries.
 
+import { fetchJson } from "./api.js";
 import { createElement, formatNumber, getElement } from "./dom.js";
 
 const MAX_PREVIEW_BYTES = 256;
 const PREFIX_LENGTH = 12;
+const PRESS_CHECK_INTERVAL_MS = 250;
 
 /** Returns a link to the lookup of `query`. */
 export function createLookupLink(query, text = query) {
@@ -44,25 +46,30 @@ function createRow({ position, day, kind, id, event, verdict = "" }) {
 
 const getRowPosition = (row) => Number(row.querySelector(".position a").title);
 
-/** Returns whether `row` is older than `entries`, or has the ID of the entry at its position. */
-function isRowConsistent(row, entries) {
-  const index = getRowPosition(row) - (entries[0]?.position ?? 1);
-  return index < 0 || entries[index]?.id === row.querySelector(".id a").title;
-}
+const getFocusedRow = () => getElement("entries").querySelector("a:focus-visible")?.closest("tr");
 
-/** Renders `entries`, newest first. A row with a keyboard-focused link stays, after any newer rows, unless it is from another log. */
-export function renderEntries(entries, isSameFederation) {
+/** Renders `entries`, newest first. A row with a keyboard-focused link stays, after any newer rows, if the log still has its entry. */
+export async function renderEntries(entries, isSameFederation) {
   const table = getElement("entries");
-  const activeRow = table.querySelector("a:focus-visible")?.closest("tr");
-  const focusedRow = activeRow && isSameFederation && isRowConsistent(activeRow, entries) ? activeRow : undefined;
+  const entriesByPosition = new Map(entries.map((entry) => [entry.position, entry]));
+  let activeRow;
+  for (;;) {
+    activeRow = isSameFederation ? getFocusedRow() : undefined;
+    const position = activeRow && getRowPosition(activeRow);
+    if (position < entries[0]?.position && !entriesByPosition.has(position)) {
+      entriesByPosition.set(position, (await fetchJson(`v1/entries?from=${position}&limit=1`)).entries[0]);
+    } else if (table.querySelector("a:active")) {
+      // Replacing the row of a pressed link would lose the click.
+      await new Promise((resolve) => setTimeout(resolve, PRESS_CHECK_INTERVAL_MS));
+    } else {
+      break;
+    }
+  }
+  const activeEntry = activeRow && entriesByPosition.get(getRowPosition(activeRow));
+  const focusedRow = activeEntry && createRow(activeEntry).isEqualNode(activeRow) ? activeRow : undefined;
   const focusedPosition = focusedRow ? getRowPosition(focusedRow) : 0;
   const createRows = (isIncluded) => entries.filter(isIncluded).toReversed().map(createRow);
   [...table.children].filter((row) => row !== focusedRow).forEach((row) => row.remove());
   table.prepend(...createRows(({ position }) => position > focusedPosition));
   table.append(...createRows(({ position }) => position < focusedPosition));
-}
-
-/** Returns whether a link is pressed. Replacing its row would lose the click. */
-export function isEntryLinkPressed() {
-  return getElement("entries").querySelector("a:active") !== null;
 }

@@ -3,7 +3,7 @@
 import { fetchJson } from "./api.js";
 import { renderDag } from "./dag.js";
 import { formatDuration, getElement, setText } from "./dom.js";
-import { isEntryLinkPressed, renderEntries } from "./entries.js";
+import { renderEntries } from "./entries.js";
 import { installLookup, pollLookup, renderLookupFreshness } from "./lookup.js";
 import { renderEquivocations, renderPeers, renderState, renderStatus } from "./panels.js";
 import { Poller } from "./poller.js";
@@ -50,8 +50,7 @@ const entries = new Poller(
     const isSameFederation = entries.reply?.federationId === federationId;
     if (isSameFederation && entries.reply.logRoot === logRoot && entries.reply.next === position + 1) return entries.reply;
     const reply = await fetchJson(`v1/entries?from=${Math.max(1, position - ENTRY_COUNT + 1)}&limit=${ENTRY_COUNT}`);
-    while (isEntryLinkPressed()) await new Promise((resolve) => setTimeout(resolve, FRESHNESS_CHECK_INTERVAL_MS));
-    renderEntries(reply.entries, isSameFederation);
+    await renderEntries(reply.entries, isSameFederation);
     return { ...reply, federationId, logRoot };
   },
   () => renderFreshness(),
