@@ -135,6 +135,23 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/ConsistencyReply" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/proofs/absence:
+    get:
+      operationId: getAbsenceStatement
+      summary: Get this server's signed statement that its log has none of some events
+      parameters:
+        - name: ids
+          in: query
+          required: true
+          explode: false
+          schema: { type: array, minItems: 1, maxItems: 64, items: { $ref: "#/components/schemas/Hex32" } }
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/AbsenceStatement" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/days/{day}:
     get:
       operationId: getDay
@@ -412,6 +429,14 @@ components:
         old_size: { $ref: "#/components/schemas/Count" }
         new_size: { $ref: "#/components/schemas/Count" }
         proof: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+    AbsenceStatement:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [server_index, log_size, signature]
+      properties:
+        server_index: { $ref: "#/components/schemas/Count" }
+        log_size: { $ref: "#/components/schemas/Count" }
+        signature: { $ref: "#/components/schemas/Hex64" }
     DayReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]

@@ -117,11 +117,12 @@ async fn serve_until_signal(
 
     let health = Health::new(log_output.stall_detector.clone());
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
+    let signer = ServerSigner::new(handle.get_federation(), &secrets)?;
     let disk_copy = stamp.get_disk_copy(handle.get_federation().epoch);
     let (drivers, threads) =
         start_threads(&handle, &secrets, storage, disk_copy, peer_listener, extensions)?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listeners, handle.clone(), home.get_data_directory(), api_descriptor_count, stream_runtime) => {
+        result = crate::api::serve(api_listeners, handle.clone(), signer, home.get_data_directory(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
         }
         _ = join4(

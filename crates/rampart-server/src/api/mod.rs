@@ -36,6 +36,7 @@ use parking_lot::Mutex;
 use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, ErrorReply};
+use rampart_types::crypto::ServerSigner;
 use shares::{Lease, ShareTable};
 use std::sync::{Arc, Weak};
 use tokio::sync::mpsc;
@@ -43,6 +44,8 @@ use tokio::sync::mpsc;
 /// What all requests share.
 struct Api {
     handle: ServerHandle,
+    /// Signs statements of absence.
+    signer: Arc<ServerSigner>,
     limits: limits::ApiLimits,
     shares: Arc<ShareTable>,
     quotas: Arc<Mutex<quotas::Quotas>>,
@@ -69,6 +72,7 @@ struct Api {
 pub async fn serve(
     listeners: ApiListeners,
     handle: ServerHandle,
+    signer: ServerSigner,
     data_directory: std::path::PathBuf,
     descriptor_count: usize,
     stream_runtime: tokio::runtime::Handle,
@@ -90,6 +94,7 @@ pub async fn serve(
         chunk_cache: Mutex::default(),
         read_pools: read_pool::ReadPools::new(worker_count)?,
         refusal_pool: WorkerPool::new("api-refusal", Priority::Normal, 1)?,
+        signer: Arc::new(signer),
         worker_count,
         limits,
         handle,

@@ -16,7 +16,7 @@ const THREAD_COUNT: usize = 2;
 /// History gets one thread for this many workers, and at least one.
 const WORKERS_PER_HISTORY_THREAD: usize = 4;
 /// The cost of a lookup or a proof, where an entry of a page costs 1.
-const LOOKUP_COST: usize = 32;
+pub(super) const LOOKUP_COST: usize = 32;
 /// The cost of one batch, which takes about 1 ms. Each queued batch starts another thread.
 const BATCH_COST: usize = 1024;
 /// A thread that has found this many jobs lets further ones collect for [`COLLECTION_DELAY`].

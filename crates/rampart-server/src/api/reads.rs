@@ -2,7 +2,7 @@
 
 use super::reply::{self, ApiResult, JSON_MEDIA_TYPE, Reply};
 use super::request::{self, Request, RequestHead};
-use super::{Api, shares::Lease, snapshot::Snapshot};
+use super::{Api, read_pool::LOOKUP_COST, shares::Lease, snapshot::Snapshot};
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_storage::LogReader;
 use rampart_types::api::{
@@ -10,8 +10,11 @@ use rampart_types::api::{
     EntriesReply, EntryPage, ErrorCode, ErrorReply, InclusionReply, JsonEntry, Label,
     MAX_PAGE_ENTRY_COUNT, UnlockDays, list_multiproof_ranges,
 };
+use rampart_types::crypto::{AbsenceStatement, MAX_ABSENCE_ID_COUNT};
 use rampart_types::day_proof::DayProof;
-use rampart_types::{AccountKey, Day, Entry, MAX_EVENT_BYTES, MAX_JSON_INTEGER, Position, encode};
+use rampart_types::{
+    AccountKey, Day, Entry, EventId, MAX_EVENT_BYTES, MAX_JSON_INTEGER, Position, encode,
+};
 use serde::Deserialize;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -185,6 +188,31 @@ pub(super) async fn get_consistency_proof(api: &Arc<Api>, request: &Request) -> 
     let proof =
         api.read_log(&request.lease, move |log| log.prove_consistency(old_size, new_size)).await?;
     Ok(snapshot.build_json(ConsistencyReply { old_size, new_size, proof }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AbsenceParameters {
+    ids: String,
+}
+
+pub(super) async fn get_absence_statement(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let parameters: AbsenceParameters = request.head.parse_query()?;
+    let ids = (parameters.ids.split(',').map(str::parse).collect::<Result<Vec<EventId>, _>>())
+        .map_err(|error| request::build_request_error(format!("ids is invalid: {error}")))?;
+    request::check_range("the length of ids", ids.len() as u64, 1..=MAX_ABSENCE_ID_COUNT as u64)?;
+    // The lookups follow the snapshot, so they cover at least its entries.
+    let (snapshot, signer) = (Snapshot::capture(&api.handle), api.signer.clone());
+    let (lease, cost) = (&request.lease, ids.len() * LOOKUP_COST);
+    let build_reply = move |log: &LogReader| {
+        for id in &ids {
+            if log.find_entry(id)?.is_some_and(|entry| entry.position <= snapshot.position) {
+                return Ok(snapshot.build_not_found(format!("event {id} is in the log")));
+            }
+        }
+        Ok(snapshot.build_json(AbsenceStatement::sign(&signer, snapshot.position, &ids)))
+    };
+    api.read_entries(lease.class, lease, cost, build_reply).await
 }
 
 /// Validates a position and the size of a log that must hold it, each with its parameter name.

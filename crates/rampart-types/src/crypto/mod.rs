@@ -3,6 +3,7 @@
 //! The state machines reach cryptography only through [`Signer`] and [`Verifier`], so that a
 //! simulation can substitute a cheaper scheme with the same contract.
 
+mod absence;
 mod account;
 mod bls;
 pub mod ceremony;
@@ -17,6 +18,7 @@ mod secrets;
 mod signer;
 mod verifier;
 
+pub use absence::{AbsenceStatement, MAX_ABSENCE_ID_COUNT};
 pub use account::AccountSigner;
 pub use dealer::deal_federation;
 pub use ed25519::is_strong_key;

@@ -24,10 +24,10 @@ pub enum MembershipError {
 
 /// Signs with one member's secret keys.
 pub struct ServerSigner {
-    federation_id: FederationId,
+    pub(super) federation_id: FederationId,
     epoch: Epoch,
     server_index: ServerIndex,
-    identity_key: SigningKey,
+    pub(super) identity_key: SigningKey,
     certificate_key: BlsSecretKey,
     coin_share: BlsSecretKey,
 }

@@ -95,6 +95,9 @@ fn invalid_paths_and_parameters_get_labelled_errors() {
         ("/v1/proofs/inclusion", "position"),
         ("/v1/proofs/inclusion?position=5&log_size=4", "position is 5"),
         ("/v1/proofs/consistency?old_size=0", "old_size is 0"),
+        ("/v1/proofs/absence", "ids"),
+        ("/v1/proofs/absence?ids=", "ids is invalid"),
+        (&format!("/v1/proofs/absence?ids={}", vec!["00".repeat(32); 65].join(",")), "ids is 65"),
     ];
     for (path, message_part) in invalid_requests {
         cluster.get_json(0, path).assert_error(400, "invalid_request", message_part);
