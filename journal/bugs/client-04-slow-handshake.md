@@ -6,11 +6,13 @@ connection timed out.
 **Cause.** 2 s covered DNS, TCP and TLS together.
 
 **Fix.** An `https` URL gets `connect_timeout` for each of five round trips, in addition to the
-reply timeout. The defaults suit round trips of up to 2 s. Slower links need a `TransportConfig`,
-which the commands do not offer. That remains open, and
-`a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows` is expected to fail.
+reply timeout. The defaults suit round trips of up to 2 s. If the first requests of a command time out, it repeats them with timeouts four times as long:
+`submit` until `--timeout-seconds`, and the others once.
 
-**Test.** In `api_cluster/client_faults.rs`:
-`tls_handshake_gets_the_connect_timeout_for_each_round_trip`. The case that showed the bug holds.
+`sign`, `status` and `tail` must fail when no server answers, so their documented limits are 8 s for a connection and 20 s for a reply.
 
-**Cost.** A request to a frozen `https` server takes up to 10 s longer to fail.
+**Tests.** In `api_cluster/client_faults.rs`: `tls_handshake_gets_the_connect_timeout_for_each_round_trip`,
+`a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows` and `sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seconds`.
+
+**Cost.** A request to a frozen `https` server takes up to 10 s longer to fail. If all listed servers are frozen, `sign`, `status` and `tail`
+fail after five times as long: 25 s over `http`, and 75 s over `https`.

@@ -4,12 +4,48 @@ use crate::cluster::read_federation;
 use anyhow::Result;
 use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
-use rampart_client::{ClientError, FederationClient, RetryConfig, ServerClient};
+use rampart_client::{
+    ClientError, ErrorCause, FederationClient, RetryConfig, ServerClient, TransportConfig,
+};
 use rampart_types::{Federation, api::ReceiptVerifier};
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// The longest time after which the other servers are asked for the genesis too.
 const GENESIS_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// The factor by which a command extends its timeouts after they have ended its first requests.
+const TIMEOUT_GROWTH_FACTOR: u32 = 4;
+/// The number of such extensions in a command without `--timeout-seconds`.
+pub(super) const DEFAULT_EXTENSION_COUNT: u32 = 1;
+
+/// Runs `start` with the default timeouts. While it times out, as on a slow link, repeats it with
+/// longer ones, up to `max_extension_count` times.
+pub(super) async fn retry_with_longer_timeouts<T>(
+    max_extension_count: u32,
+    mut start: impl AsyncFnMut(&TransportConfig) -> Result<T>,
+) -> Result<T> {
+    let mut config = TransportConfig::default();
+    for _ in 0..max_extension_count {
+        let start_time = Instant::now();
+        let result = start(&config).await;
+        let has_timed_out = match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+            Some(ClientError::Server { cause: ErrorCause::Timeout, .. }) => true,
+            Some(ClientError::Server { cause: ErrorCause::Connect(_), .. }) => {
+                start_time.elapsed() >= config.connect_timeout
+            }
+            _ => false,
+        };
+        if !has_timed_out {
+            return result;
+        }
+        config.connect_timeout *= TIMEOUT_GROWTH_FACTOR;
+        config.reply_timeout *= TIMEOUT_GROWTH_FACTOR;
+    }
+    start(&config).await
+}
 
 #[derive(Args)]
 pub(super) struct ConnectionArguments {
@@ -23,22 +59,32 @@ pub(super) struct ConnectionArguments {
 
 impl ConnectionArguments {
     /// Returns a client of the servers. Without `--genesis`, it asks them for the genesis.
-    pub async fn connect(&self, retry_config: RetryConfig) -> Result<FederationClient> {
+    pub async fn connect(
+        &self,
+        transport_config: &TransportConfig,
+        retry_config: RetryConfig,
+    ) -> Result<FederationClient> {
+        let servers = (self.servers.iter())
+            .map(|server| ServerClient::with_config(server.get_url(), transport_config))
+            .collect::<Result<Vec<_>, _>>()?;
         let federation = match &self.genesis_path {
             Some(path) => read_federation(path)?,
             None => {
                 let hedge_delay = GENESIS_HEDGE_DELAY.min(retry_config.submit_timeout / 3);
-                self.fetch_federation(hedge_delay).await?
+                Self::fetch_federation(&servers, hedge_delay).await?
             }
         };
         let verifier = Arc::new(ReceiptVerifier::new(Arc::new(federation))?);
-        Ok(FederationClient::with_config(verifier, self.servers.clone(), retry_config)?)
+        Ok(FederationClient::with_config(verifier, servers, retry_config)?)
     }
 
     /// Returns the first genesis that arrives. The first listed server is asked alone at first.
-    async fn fetch_federation(&self, hedge_delay: Duration) -> Result<Federation, ClientError> {
+    async fn fetch_federation(
+        servers: &[ServerClient],
+        hedge_delay: Duration,
+    ) -> Result<Federation, ClientError> {
         let mut last_error = ClientError::NoServers;
-        let mut requests = self.servers.iter().map(ServerClient::get_federation);
+        let mut requests = servers.iter().map(ServerClient::get_federation);
         let mut replies: FuturesUnordered<_> = requests.next().into_iter().collect();
         match tokio::time::timeout(hedge_delay, replies.next()).await {
             Ok(Some(Ok(reply))) => return Ok(reply.body),

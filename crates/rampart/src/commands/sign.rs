@@ -1,6 +1,7 @@
 //! `rampart sign`.
 
-use super::{connection::ConnectionArguments, keygen::read_key_file};
+use super::connection::{ConnectionArguments, DEFAULT_EXTENSION_COUNT, retry_with_longer_timeouts};
+use super::keygen::read_key_file;
 use crate::output::print_line;
 use anyhow::Result;
 use clap::{
@@ -30,9 +31,12 @@ pub struct SignArguments {
 /// Prints a signed event as JSON.
 pub async fn run_sign(arguments: SignArguments) -> Result<()> {
     let account = read_key_file(&arguments.key_path)?;
-    let client = arguments.connection.connect(RetryConfig::default()).await?;
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
-    let event = client.sign_event(&account, arguments.kind, &body).await?;
+    let event = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, async |config| {
+        let client = arguments.connection.connect(config, RetryConfig::default()).await?;
+        Ok(client.sign_event(&account, arguments.kind, &body).await?)
+    })
+    .await?;
     print_line(serde_json::to_string(&JsonEvent::from(&event))?)
 }
 

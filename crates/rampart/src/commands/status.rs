@@ -1,5 +1,6 @@
 //! `rampart status`.
 
+use super::connection::{DEFAULT_EXTENSION_COUNT, retry_with_longer_timeouts};
 use crate::output::{Output, create_progress_bar};
 use anyhow::{Result, bail};
 use clap::Args;
@@ -22,10 +23,14 @@ pub struct StatusArguments {
 
 /// Prints a server's status.
 pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<()> {
-    let status = match arguments.is_watching {
-        true => watch_catch_up(&arguments.server).await?,
-        false => arguments.server.get_status().await?,
-    };
+    let status = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, async |config| {
+        let server = ServerClient::with_config(arguments.server.get_url(), config)?;
+        match arguments.is_watching {
+            true => watch_catch_up(&server).await,
+            false => Ok(server.get_status().await?),
+        }
+    })
+    .await?;
     output.print_result(&status, describe_status(&status))
 }
 

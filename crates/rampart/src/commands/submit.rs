@@ -1,6 +1,7 @@
 //! `rampart submit`.
 
-use super::{connection::ConnectionArguments, keygen::read_key_file, sign::build_kind_parser};
+use super::connection::{ConnectionArguments, retry_with_longer_timeouts};
+use super::{keygen::read_key_file, sign::build_kind_parser};
 use crate::{
     files::read_json,
     output::{Output, describe_entry, print_diagnostic, print_line},
@@ -10,6 +11,7 @@ use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use rampart_client::{
     ClientError, FederationClient, LARGE_REQUEST_BYTES, Refusal, RetryConfig, SubmitOutcome,
+    TransportConfig,
 };
 use rampart_types::{
     Event, EventError, EventKind,
@@ -21,6 +23,9 @@ use tokio::time::{Instant, error::Elapsed, timeout, timeout_at};
 
 const REFUSED_EXIT_CODE: u8 = 3;
 const UNKNOWN_EXIT_CODE: u8 = 4;
+/// The reply timeout then exceeds the largest `--timeout-seconds`, which ends the retries first.
+const MAX_EXTENSION_COUNT: u32 = 8;
+const MAX_INITIAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The arguments of `rampart submit`.
 #[derive(Args)]
@@ -117,9 +122,15 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
     let deadline = Instant::now() + Duration::from_secs(arguments.timeout_seconds);
     let create_retry_config =
         || RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
-    let preparation = async {
-        let client = arguments.connection.connect(create_retry_config()).await?;
-        let event = match (signed_event, account, arguments.kind) {
+    // With `--event` and `--genesis`, no request precedes the submission to show a long round trip.
+    let min_connect_timeout =
+        (Duration::from_secs(arguments.timeout_seconds) / 8).min(MAX_INITIAL_CONNECT_TIMEOUT);
+    let body = arguments.body.unwrap_or_default().into_encoded_bytes();
+    let preparation = retry_with_longer_timeouts(MAX_EXTENSION_COUNT, async |config| {
+        let connect_timeout = config.connect_timeout.max(min_connect_timeout);
+        let config = TransportConfig { connect_timeout, ..*config };
+        let client = arguments.connection.connect(&config, create_retry_config()).await?;
+        let event = match (&signed_event, &account, arguments.kind) {
             (Some(event), ..) => {
                 let event = event.to_event(&client.get_federation().id)?;
                 // A large event goes late to further servers. As in signing, the poll replaces a frozen one.
@@ -129,14 +140,11 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
                 }
                 event
             }
-            (None, Some(account), Some(kind)) => {
-                let body = arguments.body.unwrap_or_default().into_encoded_bytes();
-                client.sign_event(&account, kind, &body).await?
-            }
+            (None, Some(account), Some(kind)) => client.sign_event(account, kind, &body).await?,
             _ => unreachable!("the parser requires --key and --kind without --event"),
         };
         Ok((client.with_retry_config(create_retry_config()), event))
-    };
+    });
     timeout_at(deadline, preparation)
         .await
         .context("no reply of a current server within --timeout-seconds")?

@@ -1,10 +1,10 @@
 //! `rampart tail`.
 
-use super::connection::ConnectionArguments;
+use super::connection::{ConnectionArguments, DEFAULT_EXTENSION_COUNT, retry_with_longer_timeouts};
 use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, RetryConfig};
+use rampart_client::{ClientError, Feed, RetryConfig, TransportConfig};
 use rampart_types::api::{ErrorCode, JsonEntry};
 use rampart_types::{Entry, MAX_JSON_INTEGER, Position};
 use std::{
@@ -27,9 +27,8 @@ pub struct TailArguments {
     entry_count: Option<usize>,
 }
 
-/// Prints verified entries, one on each line.
-pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<()> {
-    let client = arguments.connection.connect(RetryConfig::default()).await?;
+async fn open_feed(arguments: &TailArguments, config: &TransportConfig) -> Result<Feed> {
+    let client = arguments.connection.connect(config, RetryConfig::default()).await?;
     // The first request fails on a wrong URL or genesis, which retries would hide.
     let first_position = match arguments.first_position {
         Some(position) => client.fetch_certified_position().await.map(|_| Position(position))?,
@@ -42,7 +41,13 @@ pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<()> {
             result => result? + 1,
         },
     };
-    let mut feed = client.follow_feed(first_position);
+    Ok(client.follow_feed(first_position))
+}
+
+/// Prints verified entries, one on each line.
+pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<()> {
+    let start = async |config: &TransportConfig| open_feed(arguments, config).await;
+    let mut feed = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, start).await?;
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let mut entries = retry_request(async || feed.read_entries().await).await;
