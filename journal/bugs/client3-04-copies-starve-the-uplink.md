@@ -6,6 +6,7 @@ Found by an independent test of the clients, by a model, with 9 of 25 honest ser
 
 **Fix.** A large request has the uplink to itself for twice the delay, which is its own timeout. In Rust, each completed request of a series restarts that time, up to one delay before the deadline.
 After `f + 1` copies of a large request have failed, the next call starts with one.
+A new Rust client limits its requests to 64 KiB until it has timed one, unless `submit_timeout` is at most 10 s. The table predates that limit.
 
 | Case, one run each | Before | One copy after 5 s, `f` after 10 s | Fix |
 |---|---|---|---|
@@ -15,9 +16,9 @@ After `f + 1` copies of a large request have failed, the next call starts with o
 
 **Failed.** The middle column: even one abandoned copy fills the link for the next call.
 
-**Open.** Once a bulk request times out, its smaller retries go to `f + 1` servers at once. The client cannot tell its own uplink from a frozen server, because the kernel's buffer hides an upload's progress.
+**Open.** A request still times out on a very slow uplink, or on one that slows down. Once a bulk request times out, its smaller retries go to `f + 1` servers at once. The client cannot tell its own uplink from a frozen server, because the kernel's buffer hides an upload's progress.
 A retry to one server alone would make `f` frozen servers cost 20 s.
 
-**Tests.** `client_faults::a_large_event_has_the_uplink_to_itself_for_two_delays`, and its twin in `faults.test.ts`. `the_retry_of_a_large_request_has_the_uplink_to_itself` shows the mechanism of the remainder, and is expected to fail.
+**Tests.** `client_faults::a_large_event_has_the_uplink_to_itself_for_two_delays`, and its twin in `faults.test.ts`. `bulk_request_shrinks_after_a_timeout` checks the initial limit. `the_retry_of_a_large_request_has_the_uplink_to_itself` shows the mechanism of the remainder, and is expected to fail.
 
-**Cost.** A frozen first server delays a large request by 10 s instead of 5 s, once. A liar that saves one request of a series after another can delay the copies until 5 s before the deadline.
+**Cost.** A new client's first call of over 64 KiB waits for at least one more commit. A frozen first server delays a large request by 10 s instead of 5 s, once. A liar that saves one request of a series after another can delay the copies until 5 s before the deadline.

@@ -4,10 +4,10 @@ Found by an independent test of the clients, by a model: with two of four server
 
 **Cause.** An attempt fetched the server's certificate once, at its first `expired` frame. That certificate was older than the expiry position of an event in a later frame, so the server did not count as a witness, and was not asked again.
 
-**Fix.** The attempt fetches the certificate again if a frame has a higher expiry position. It stops once a server fails to prove a frame, so a liar cannot cause a request for each frame. `Expired` still needs a certificate from each of `f + 1` servers.
+**Fix.** Each `expired` frame gets its own [statements of absence](client-03-one-server-proves-expiry.md). The rerun is of an earlier fix, which fetched the certificate again.
 
-**Test.** `client_faults::later_expired_frame_gets_a_newer_certificate_until_one_is_too_old`.
+**Test.** `client_faults::each_expired_frame_needs_a_statement_that_reaches_its_expiry_position`.
 
 **Rerun.** 527 `Expired` and no `Refused`. None of those events is in the log.
 
-**Cost.** Two requests and one certificate check for each such frame, which delay the later frames of that reply.
+**Cost.** At least one request for each such frame, which delays the later frames of that reply.

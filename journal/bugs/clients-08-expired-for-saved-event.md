@@ -9,7 +9,7 @@ expiry.
 code 3.
 
 **Test.** In `api_cluster/client_faults.rs`:
-`expiry_needs_a_certificate_valid_server_indexes_and_no_receipt`. The case that showed the bug
+`expiry_needs_valid_statements_of_distinct_servers`. The case that showed the bug
 holds.
 
 **Cost.** None.

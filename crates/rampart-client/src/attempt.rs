@@ -1,18 +1,14 @@
 //! One bulk request of a submission to one server.
 
 use crate::{BulkReply, ClientError, FederationClient};
+use futures::StreamExt;
 use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode};
-use rampart_types::{Event, Position, ServerIndex};
-use std::time::Duration;
+use rampart_types::crypto::MAX_ABSENCE_ID_COUNT;
+use rampart_types::{Event, EventId, ServerIndex};
+use std::{collections::HashMap, time::Duration};
 
-/// A server that answered `expired`.
-#[derive(Clone, Copy)]
-pub(crate) struct ExpiryWitness {
-    /// The index in the committee that the server claims.
-    pub server_index: ServerIndex,
-    /// The log size that the server proves.
-    pub log_size: Position,
-}
+/// The limit on the requests for statements of absence that one attempt has in flight.
+const MAX_CONCURRENT_STATEMENT_COUNT: usize = 8;
 
 /// A request and its reply, which is read one frame at a time.
 pub(crate) struct Attempt {
@@ -23,9 +19,8 @@ pub(crate) struct Attempt {
     pub events: Vec<Event>,
     /// The events for the next requests to this server, which did not fit this one.
     pub deferred_indexes: Vec<usize>,
-    pub witness: Option<ExpiryWitness>,
-    /// Whether the server has failed to prove an `expired` frame. It is then not asked again.
-    has_unproven_expiry: bool,
+    /// For each expired event, the server that has signed its absence at its expiry position.
+    pub expiry_witnesses: HashMap<EventId, ServerIndex>,
     wait: Duration,
     reply: Option<BulkReply>,
 }
@@ -43,8 +38,7 @@ impl Attempt {
             event_indexes,
             events,
             deferred_indexes,
-            witness: None,
-            has_unproven_expiry: false,
+            expiry_witnesses: HashMap::new(),
             wait,
             reply: None,
         }
@@ -78,30 +72,32 @@ impl Attempt {
         if let Some(BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes }) =
             frame.as_ref().map(|frame| &frame.outcomes)
         {
-            self.update_witness(client, event_indexes).await;
+            self.fetch_witnesses(client, event_indexes).await;
         }
         Ok(frame)
     }
 
-    /// Fetches the witness unless its `log_size` has reached the expiry position of each event.
-    async fn update_witness(&mut self, client: &FederationClient, event_indexes: &[u16]) {
-        let events = event_indexes.iter().map(|index| &self.events[usize::from(*index)]);
-        let expiry_position = events.map(|event| event.get_header().expiry_position).max();
-        let is_proof = |witness: Option<ExpiryWitness>| {
-            witness.map(|witness| witness.log_size) >= expiry_position
+    /// Adds to `expiry_witnesses` those events at `event_indexes` that get a valid statement.
+    async fn fetch_witnesses(&mut self, client: &FederationClient, event_indexes: &[u16]) {
+        let server = &client.servers[self.server_index];
+        let fetch_statement = async |indexes: &[u16]| {
+            let events: Vec<_> =
+                indexes.iter().map(|index| &self.events[usize::from(*index)]).collect();
+            let ids: Vec<_> = events.iter().map(|event| event.get_id()).collect();
+            let statement = server.get_absence_statement(&ids).await.ok()?.body;
+            let has_expired =
+                |event: &&Event| event.get_header().expiry_position <= statement.log_size;
+            (events.iter().all(has_expired) && statement.is_valid(client.get_federation(), &ids))
+                .then_some((ids, statement.server_index))
         };
-        if !self.has_unproven_expiry && !is_proof(self.witness) {
-            self.witness = fetch_witness(client, self.server_index).await.or(self.witness);
-            self.has_unproven_expiry = !is_proof(self.witness);
+        let requests: Vec<_> =
+            event_indexes.chunks(MAX_ABSENCE_ID_COUNT).map(&fetch_statement).collect();
+        let mut replies =
+            futures::stream::iter(requests).buffer_unordered(MAX_CONCURRENT_STATEMENT_COUNT);
+        while let Some(reply) = replies.next().await {
+            if let Some((ids, signer_index)) = reply {
+                self.expiry_witnesses.extend(ids.into_iter().map(|id| (id, signer_index)));
+            }
         }
     }
-}
-
-async fn fetch_witness(client: &FederationClient, index: usize) -> Option<ExpiryWitness> {
-    let replies =
-        futures::future::try_join(client.fetch_status(index), client.fetch_checkpoint(index));
-    let (status, (log_size, _)) = replies.await.ok()?;
-    let server_index = status.body.server_index;
-    let is_member = client.get_federation().committee.contains(server_index);
-    is_member.then_some(ExpiryWitness { server_index, log_size })
 }

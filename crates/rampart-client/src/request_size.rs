@@ -1,25 +1,36 @@
 //! Fits bulk requests to the client's uplink.
 
 use rampart_types::api::MAX_BULK_REQUEST_BYTES;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// The limit before any upload is measured. A request that times out wastes the uplink, and causes
+/// copies to `f` more servers.
+const INITIAL_REQUEST_BYTES: usize = 64 << 10;
+/// Up to this submit timeout, a second request may not fit, so `INITIAL_REQUEST_BYTES` is no limit.
+const SHORT_SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_REQUEST_BYTES: usize = 1 << 10;
 const SHRINK_FACTOR: usize = 8;
 /// The size from which the client's uplink is a plausible cause of a late reply.
 pub const LARGE_REQUEST_BYTES: usize = SHRINK_FACTOR * MIN_REQUEST_BYTES;
 
 /// The size limit of a request, which all submissions of a client share. One event always fits.
-pub(crate) struct RequestSize(AtomicUsize);
+pub(crate) struct RequestSize {
+    max_bytes: AtomicUsize,
+    is_measured: AtomicBool,
+}
 
 impl RequestSize {
     pub fn new() -> Self {
-        Self(AtomicUsize::new(MAX_BULK_REQUEST_BYTES))
+        Self { max_bytes: INITIAL_REQUEST_BYTES.into(), is_measured: false.into() }
     }
 
-    pub fn get_max_bytes(&self) -> usize {
-        self.0.load(Relaxed)
+    pub fn get_max_bytes(&self, submit_timeout: Duration) -> usize {
+        if submit_timeout <= SHORT_SUBMIT_TIMEOUT && !self.is_measured.load(Relaxed) {
+            return MAX_BULK_REQUEST_BYTES;
+        }
+        self.max_bytes.load(Relaxed)
     }
 
     /// Starts to time a request of `byte_count` bytes, which should take under `target_duration`.
@@ -50,10 +61,13 @@ impl Drop for Upload<'_> {
         let speed_factor = self.target_duration.div_duration_f64(self.start_time.elapsed());
         // The failure of a small request is the server's, and says nothing about the uplink.
         let is_large = self.byte_count >= LARGE_REQUEST_BYTES;
+        let RequestSize { max_bytes, is_measured } = self.size;
         if self.is_accepted {
-            self.size.0.fetch_max((self.byte_count as f64 * speed_factor) as usize, Relaxed);
+            max_bytes.fetch_max((self.byte_count as f64 * speed_factor) as usize, Relaxed);
+            is_measured.fetch_or(is_large, Relaxed);
         } else if speed_factor < 1.0 && is_large {
-            self.size.0.fetch_min(self.byte_count / SHRINK_FACTOR, Relaxed);
+            max_bytes.fetch_min(self.byte_count / SHRINK_FACTOR, Relaxed);
+            is_measured.store(true, Relaxed);
         }
     }
 }

@@ -26,9 +26,8 @@ const BODY_END_TIMEOUT: Duration = Duration::from_millis(100);
 pub enum SubmitOutcome {
     /// The event has a position. Its proof and certificate are verified.
     Saved(SavedEvent),
-    /// `f + 1` servers say that the event is not saved and never will be, each proves that the log
-    /// has reached its expiry position, and no listed server has a receipt. It is safe to sign it
-    /// anew, provided that no lying server is listed under two URLs.
+    /// `f + 1` servers have signed that the log has reached the event's expiry position without
+    /// it. It is safe to sign it anew.
     Expired,
     /// No honest server has admitted the event in this call. An earlier call, or a server that
     /// lied, may still save it.
@@ -104,17 +103,14 @@ struct EventProgress {
     unanswered_attempt_count: usize,
     /// The indexes in the client's list of the servers whose refusal will not change.
     refusing_servers: BTreeSet<usize>,
-    /// The servers that said "expired", by their own index, so that two URLs of one count once.
+    /// The committee indexes of the servers that have signed the event's expiry.
     expiry_witnesses: BTreeSet<ServerIndex>,
-    /// Whether there are `f + 1` `expiry_witnesses`.
-    is_expired: bool,
 }
 
 impl EventProgress {
     fn finish_without_receipt(&mut self) {
         let refusal = self.last_refusal.clone();
         self.outcome.get_or_insert(match self.unanswered_attempt_count {
-            _ if self.is_expired => SubmitOutcome::Expired,
             0 => SubmitOutcome::Refused(refusal),
             _ => SubmitOutcome::Unknown(refusal),
         });
@@ -141,8 +137,6 @@ pub(crate) struct Submission<'a> {
     queued_servers: VecDeque<usize>,
     pass_count: usize,
     next_pass_time: Option<Instant>,
-    /// The time until which the other servers can refute an expiry with a receipt.
-    expiry_deadline: Option<Instant>,
     has_receipt: bool,
 }
 
@@ -154,7 +148,6 @@ impl<'a> Submission<'a> {
             unanswered_attempt_count: 0,
             refusing_servers: BTreeSet::new(),
             expiry_witnesses: BTreeSet::new(),
-            is_expired: false,
         };
         let config = client.retry_config;
         let byte_count: usize = events.iter().map(|event| event.as_bytes().len()).sum();
@@ -170,7 +163,6 @@ impl<'a> Submission<'a> {
             queued_servers: VecDeque::new(),
             pass_count: 0,
             next_pass_time: None,
-            expiry_deadline: None,
             has_receipt: false,
         }
     }
@@ -205,8 +197,7 @@ impl<'a> Submission<'a> {
                 return;
             }
             let can_hedge = self.max_attempt_count < self.client.servers.len();
-            let timers =
-                [can_hedge.then_some(hedge_time), self.next_pass_time, self.expiry_deadline];
+            let timers = [can_hedge.then_some(hedge_time), self.next_pass_time];
             let wake_time =
                 timers.into_iter().flatten().min().unwrap_or(deadline + FINAL_REPLY_TIMEOUT);
             if attempts.is_empty() {
@@ -218,7 +209,7 @@ impl<'a> Submission<'a> {
                     None => Ok(false),
                 });
                 if let Err(error) = &is_open {
-                    self.record_error(&attempt.event_indexes, error);
+                    self.record_error(&attempt, error);
                 }
                 // Copies would slow a series of requests that makes progress on a slow uplink.
                 if attempt.event_indexes.iter().all(|index| self.progress[*index].outcome.is_some())
@@ -226,9 +217,12 @@ impl<'a> Submission<'a> {
                     let last_time = deadline - self.hedge_delay;
                     hedge_time = hedge_time.max(last_time.min(Instant::now() + first_delay));
                 }
+                // An account's quota may refuse one request of a series, and admit the next.
+                let is_overloaded =
+                    |error: &ClientError| error.get_code() == Some(ErrorCode::Overloaded);
                 if matches!(is_open, Ok(true)) {
                     attempts.push(attempt.read_next_frame(self.client));
-                } else if is_open.is_ok()
+                } else if is_open.as_ref().err().is_none_or(is_overloaded)
                     && Instant::now() < deadline
                     && let Some(attempt) =
                         self.build_attempt(attempt.server_index, attempt.deferred_indexes, deadline)
@@ -250,9 +244,6 @@ impl<'a> Submission<'a> {
             if now >= hedge_time {
                 self.raise_concurrency();
                 hedge_time = now + self.hedge_delay;
-            }
-            if self.expiry_deadline.take_if(|time| now >= *time).is_some() {
-                self.finish_events(|event| event.is_expired);
             }
             if self.next_pass_time.take_if(|time| now >= *time).is_some() {
                 self.start_pass();
@@ -276,9 +267,7 @@ impl<'a> Submission<'a> {
         self.next_pass_time.get_or_insert(Instant::now() + self.retry_delay);
         if self.active_servers.is_empty() {
             let is_last_pass = self.pass_count >= self.client.retry_config.max_refused_pass_count;
-            self.finish_events(|event| {
-                event.is_expired || is_last_pass && event.unanswered_attempt_count == 0
-            });
+            self.finish_events(|event| is_last_pass && event.unanswered_attempt_count == 0);
         }
     }
 
@@ -319,8 +308,9 @@ impl<'a> Submission<'a> {
         // Concurrent attempts then send different events first.
         indexes.sort_by_key(|index| self.progress[*index].unanswered_attempt_count);
         let events = indexes.iter().map(|index| &self.events[*index]);
-        let event_count =
-            count_fitting_events(events.clone(), self.client.request_size.get_max_bytes());
+        let max_bytes =
+            self.client.request_size.get_max_bytes(self.client.retry_config.submit_timeout);
+        let event_count = count_fitting_events(events.clone(), max_bytes);
         let events = events.take(event_count).cloned().collect();
         let deferred_indexes = indexes.split_off(event_count);
         for index in &indexes {
@@ -384,13 +374,16 @@ impl<'a> Submission<'a> {
         Ok(())
     }
 
-    fn record_error(&mut self, indexes: &[usize], error: &ClientError) {
+    fn record_error(&mut self, attempt: &Attempt, error: &ClientError) {
         if let Some(retry_after) = error.get_refused_reply().and_then(|reply| reply.retry_after) {
             self.retry_delay = self.retry_delay.max(retry_after.min(MAX_RETRY_DELAY));
         }
         let refusal = Refusal { code: error.get_code(), message: error.to_string().into() };
         // An error after the first frame is never a definite one, so no attempt is answered twice.
-        self.record_refusal(indexes, &refusal, !error.is_outcome_unknown());
+        self.record_refusal(&attempt.event_indexes, &refusal, !error.is_outcome_unknown());
+        for index in &attempt.deferred_indexes {
+            self.progress[*index].last_refusal = refusal.clone();
+        }
     }
 
     fn record_refusal(&mut self, indexes: &[usize], refusal: &Refusal, is_definite: bool) {
@@ -412,19 +405,17 @@ impl<'a> Submission<'a> {
             if progress.outcome.is_some() {
                 continue;
             }
-            let witness = attempt.witness.filter(|witness| {
-                code == ErrorCode::Expired && witness.log_size >= event.get_header().expiry_position
-            });
+            if code == ErrorCode::Expired {
+                // The request for the statement may have failed, so the next pass asks again.
+                let Some(witness) = attempt.expiry_witnesses.get(&event.get_id()) else { continue };
+                progress.expiry_witnesses.insert(*witness);
+            }
             progress.refusing_servers.insert(attempt.server_index);
-            progress.expiry_witnesses.extend(witness.map(|witness| witness.server_index));
-            progress.is_expired = progress.expiry_witnesses.len() >= weak_quorum;
             let refusal_count = progress.refusing_servers.len();
-            if refusal_count == self.client.servers.len() {
+            if progress.expiry_witnesses.len() >= weak_quorum {
+                progress.outcome = Some(SubmitOutcome::Expired);
+            } else if refusal_count == self.client.servers.len() {
                 progress.finish_without_receipt();
-            } else if progress.is_expired {
-                // A liar with two URLs is two witnesses, so every other server is asked too.
-                self.max_attempt_count = self.client.servers.len();
-                self.expiry_deadline.get_or_insert(Instant::now() + self.hedge_delay);
             } else if code == ErrorCode::InvalidSignature
                 && self.client.get_verifier().verify_event(event).is_err()
             {

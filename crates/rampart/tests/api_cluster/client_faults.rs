@@ -8,10 +8,13 @@ use crate::{TIMEOUT, TestCluster, get_saved_entry};
 use rampart_client::{
     ErrorCause, FederationClient, RetryConfig, ServerClient, SubmitOutcome, TransportConfig,
 };
+use rampart_server::Home;
 use rampart_types::api::{
-    BulkFrame, BulkOutcomes, ErrorCode, JsonEvent, Label, MAX_BULK_EVENT_COUNT, ServerState,
+    BulkFrame, BulkOutcomes, ErrorCode, JsonEvent, Label, Labelled, MAX_BULK_EVENT_COUNT,
+    ServerState,
 };
-use rampart_types::{Day, Event, Position, encode};
+use rampart_types::crypto::{AbsenceStatement, ServerSigner};
+use rampart_types::{Day, Event, EventId, Position, ServerIndex, encode};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -68,6 +71,38 @@ fn start_expiry_liar(mut status: Value, server_index: u16) -> String {
         true => Some(build_expired_reply(1)),
         false => Some(build_reply(200, "current", status.to_string().as_bytes())),
     })
+}
+
+/// Starts a server that calls each of `event_count` events expired. `build_statement` gets the keys
+/// of server `signer_index` and the requested IDs, and fails the request by returning `None`.
+fn start_expiry_signer(
+    cluster: &TestCluster,
+    signer_index: usize,
+    event_count: u16,
+    build_statement: impl Fn(&ServerSigner, &[EventId]) -> Option<AbsenceStatement>
+    + Send
+    + Sync
+    + 'static,
+) -> String {
+    let secrets = Home::new(cluster.get_home(signer_index)).read_secrets().unwrap();
+    let signer = ServerSigner::new(&cluster.federation, &secrets).unwrap();
+    let label = Label { committed_position: Position(9), day: Day(0), state: ServerState::Current };
+    start_mock_server(move |request| {
+        let Some(query) = request.strip_prefix("GET /v1/proofs/absence?ids=") else {
+            return Some(build_expired_reply(event_count));
+        };
+        let ids: Vec<_> = query.split([',', ' ']).filter_map(|id| id.parse().ok()).collect();
+        Some(match build_statement(&signer, &ids) {
+            Some(body) => {
+                build_reply(200, "current", json!(Labelled { label, body }).to_string().as_bytes())
+            }
+            None => b"invalid HTTP status line\r\n\r\n".to_vec(),
+        })
+    })
+}
+
+fn sign_absence(signer: &ServerSigner, ids: &[EventId]) -> Option<AbsenceStatement> {
+    Some(AbsenceStatement::sign(signer, Position(1), ids))
 }
 
 /// Starts a cluster whose log has one event, which has `expiry_position` 1.
@@ -412,7 +447,6 @@ async fn a_bulk_submission_completes_on_an_uplink_too_slow_for_one_request() {
 }
 
 #[test]
-#[should_panic(expected = "known issue client-04")]
 fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
     let cluster = TestCluster::start(1, 1);
     let run = |arguments: &str| run_rampart(cluster.get_directory(), arguments);
@@ -420,95 +454,192 @@ fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
     let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), 100);
     let result =
         run(&format!("submit --server {url} --key a.key --kind vote --timeout-seconds 600"));
-    assert!(result.stderr.contains("Saved"), "known issue client-04: {}", result.stderr);
+    assert!(result.stderr.contains("Saved"), "{}", result.stderr);
 }
 
 #[tokio::test]
-async fn later_expired_frame_gets_a_newer_certificate_until_one_is_too_old() {
-    let (cluster, _) = start_cluster_with_event(4).await;
-    let old_reply = fetch_status_with_certificate(&cluster).await;
-    cluster.save_events(&cluster.sign_votes(0..1)).await;
-    cluster.wait_for_position(0, Position(2)).await;
-    let new_reply = fetch_status_with_certificate(&cluster).await;
-    let events = [(1, 1), (2, 2), (3, 1), (4, 100), (5, 101)]
-        .map(|(nonce, expiry_position)| cluster.sign_event(nonce, expiry_position, b""));
-    // The server's first checkpoint has log size 1, and the later ones are from `later_reply`.
-    let start_server = |server_index: u16, later_reply: &Value| {
-        let mut replies = [old_reply.clone(), later_reply.clone()];
-        replies.iter_mut().for_each(|reply| reply["server_index"] = server_index.into());
-        let checkpoint_count = Arc::new(AtomicUsize::new(0));
-        let counter = Arc::clone(&checkpoint_count);
-        let url = start_mock_server(move |request| {
-            if request.starts_with("POST") {
-                return Some(build_expired_reply(5));
-            }
-            let is_later =
-                request.contains("/v1/checkpoint") && counter.fetch_add(1, Ordering::SeqCst) > 0;
-            Some(build_reply(200, "current", replies[usize::from(is_later)].to_string().as_bytes()))
-        });
-        (url, checkpoint_count)
-    };
-    for (later_reply, expected_expiries, expected_checkpoint_count) in [
-        (&new_reply, [true, true, true, false, false], 3),
-        (&old_reply, [true, false, true, false, false], 2),
-    ] {
-        let (first_url, _) = start_server(0, &new_reply);
-        let (second_url, checkpoint_count) = start_server(1, later_reply);
-        let client = connect_without_timeouts(&cluster, &[first_url, second_url], Duration::MAX);
-        let outcomes = timeout(TIMEOUT, client.submit_bulk(&events)).await.unwrap();
-        let expiries: Vec<_> =
-            outcomes.iter().map(|outcome| matches!(outcome, SubmitOutcome::Expired)).collect();
-        assert_eq!(expiries, expected_expiries, "{outcomes:?}");
-        assert_eq!(checkpoint_count.load(Ordering::SeqCst), expected_checkpoint_count);
+async fn sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seconds() {
+    let (cluster, _) = start_cluster_with_event(1).await;
+    run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
+    let reply = fetch_status_with_certificate(&cluster).await.to_string().into_bytes();
+    let server = connect_server(&cluster.get_url(0), TIMEOUT);
+    let page = encode(&server.get_page(Position(1), 1, Duration::ZERO).await.unwrap().body);
+    let url = start_mock_server(move |request| {
+        thread::sleep(Duration::from_secs(6));
+        Some(build_reply(200, "current", if request.contains("entries") { &page } else { &reply }))
+    });
+    let commands = [
+        "status",
+        "sign --genesis genesis.json --key a.key --kind vote",
+        "tail --genesis genesis.json --from 1 --count 1",
+    ]
+    .map(|name| RunningCommand::start(cluster.get_directory(), &format!("{name} --server {url}")));
+    for mut command in commands {
+        command.wait_for_result().expect_success();
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue fixtest12-01")]
-async fn expiry_is_proven_after_one_failed_status_request() {
-    let (cluster, _) = start_cluster_with_event(4).await;
-    let mut reply = fetch_status_with_certificate(&cluster).await;
-    let first_url = start_expiry_liar(reply.clone(), 0);
-    reply["server_index"] = 1.into();
-    let event = cluster.sign_event(1, 1, b"");
-    let submit_event = async |failure_count: usize| {
-        let (body, status_count) = (reply.to_string(), AtomicUsize::new(0));
-        let second_url = start_mock_server(move |request| {
-            Some(if request.starts_with("POST") {
-                build_expired_reply(1)
-            } else if request.contains("/v1/status")
-                && status_count.fetch_add(1, Ordering::SeqCst) < failure_count
-            {
-                b"invalid HTTP status line\r\n\r\n".to_vec()
-            } else {
-                build_reply(200, "current", body.as_bytes())
-            })
-        });
-        let urls = [first_url.clone(), second_url];
-        let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
-        timeout(TIMEOUT, client.submit_bulk(std::slice::from_ref(&event))).await.unwrap().remove(0)
-    };
-    let outcome = submit_event(0).await;
-    assert!(matches!(outcome, SubmitOutcome::Expired), "without a failure: {outcome:?}");
-    let outcome = submit_event(1).await;
-    assert!(matches!(outcome, SubmitOutcome::Expired), "known issue fixtest12-01: {outcome:?}");
+async fn a_single_entry_of_a_feed_does_not_time_out_while_bytes_arrive() {
+    let cluster = TestCluster::start(1, 1);
+    cluster.save_events(&[cluster.sign_event(0, 1, &[0; 16_000])]).await;
+    let server = connect_server(&cluster.get_url(0), TIMEOUT);
+    let page = server.get_page(Position(1), 1, Duration::ZERO).await.unwrap().body;
+    let reply = build_reply(200, "current", &encode(&page));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    // Each reply takes 15 s. The `wait` and the reply timeout together are 7 s.
+    thread::spawn(move || {
+        for mut stream in listener.incoming().map_while(Result::ok) {
+            let reply = reply.clone();
+            thread::spawn(move || {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                reply.chunks(reply.len() / 150).try_for_each(|chunk| {
+                    thread::sleep(Duration::from_millis(100));
+                    stream.write_all(chunk)
+                })
+            });
+        }
+    });
+    let page = ServerClient::new(&url).unwrap().get_page(Position(1), 1, Duration::ZERO).await;
+    assert!(matches!(page.err().unwrap().get_cause(), Some(ErrorCause::Timeout)));
+    let mut feed = cluster.connect_federation(&[url]).follow_feed(Position(1));
+    drop(cluster);
+    // Requests for 64 and for 8 entries time out first.
+    for _ in 0..2 {
+        timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap_err();
+    }
+    assert_eq!(timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap().len(), 1);
 }
 
 #[tokio::test]
-async fn expiry_needs_a_certificate_valid_server_indexes_and_no_receipt() {
-    let (cluster, saved_event) = start_cluster_with_event(4).await;
-    let status = fetch_status_with_certificate(&cluster).await;
-    let [liar, alias, non_member] =
-        [2, 3, 999].map(|index| start_expiry_liar(status.clone(), index));
-    let submit = async |urls: &[String], event: &Event| {
-        connect_without_timeouts(&cluster, urls, TIMEOUT).submit(event).await
+async fn a_stalled_body_times_out_at_every_page_size_of_a_feed() {
+    let verifier = Arc::new(TestCluster::start(1, 1).create_verifier());
+    let mut reply = build_reply(200, "current", b"{}");
+    reply.pop();
+    let server = connect_server(&start_mock_server(move |_| Some(reply.clone())), SHORT_TIMEOUT);
+    let client = FederationClient::with_config(verifier, vec![server], RetryConfig::default());
+    let mut feed = client.unwrap().follow_feed(Position(1));
+    for entry_count in [64, 8, 1] {
+        let error = timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap_err();
+        assert!(matches!(error.get_cause(), Some(ErrorCause::Timeout)), "{entry_count}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position() {
+    let cluster = TestCluster::start(4, 1);
+    let events = [(1, 1), (2, 2), (3, 1), (4, 100), (5, 101)]
+        .map(|(nonce, expiry_position)| cluster.sign_event(nonce, expiry_position, b""));
+    // The server's first statement has log size 1, and the later ones have `later_log_size`.
+    let start_server = |signer_index: usize, later_log_size: u64| {
+        let statement_count = AtomicUsize::new(0);
+        start_expiry_signer(&cluster, signer_index, 5, move |signer, ids| {
+            let is_later = statement_count.fetch_add(1, Ordering::SeqCst) > 0;
+            let log_size = Position(if is_later { later_log_size } else { 1 });
+            Some(AbsenceStatement::sign(signer, log_size, ids))
+        })
     };
-    let urls = [liar.clone(), alias, cluster.get_url(0)];
-    assert_eq!(get_saved_entry(&submit(&urls, &saved_event).await).position, Position(1));
-    let outcome = submit(&urls[..2], &cluster.sign_vote(0)).await;
-    assert!(matches!(outcome, SubmitOutcome::Refused(_)), "{outcome:?}");
-    let outcome = submit(&[liar.clone(), non_member], &saved_event).await;
-    assert!(matches!(outcome, SubmitOutcome::Refused(_)), "{outcome:?}");
+    for (later_log_size, expected_expiries) in
+        [(2, [true, true, true, false, false]), (1, [true, false, true, false, false])]
+    {
+        let urls = [start_server(0, 2), start_server(1, later_log_size)];
+        // The mock's reply fits only the first request, which has all five events.
+        let config = RetryConfig {
+            submit_timeout: TIMEOUT,
+            attempt_timeout: TIMEOUT,
+            max_refused_pass_count: 1,
+            ..Default::default()
+        };
+        let outcomes = cluster.connect_with_retries(&urls, config).submit_bulk(&events).await;
+        let expiries: Vec<_> =
+            outcomes.iter().map(|outcome| matches!(outcome, SubmitOutcome::Expired)).collect();
+        assert_eq!(expiries, expected_expiries, "{outcomes:?}");
+    }
+}
+
+#[tokio::test]
+async fn expiry_is_proven_after_one_failed_request_for_a_statement() {
+    let cluster = TestCluster::start(4, 1);
+    let event = cluster.sign_event(1, 1, b"");
+    for failure_count in [0, 1] {
+        let request_count = AtomicUsize::new(0);
+        let unreliable_url = start_expiry_signer(&cluster, 1, 1, move |signer, ids| {
+            sign_absence(signer, ids)
+                .filter(|_| request_count.fetch_add(1, Ordering::SeqCst) >= failure_count)
+        });
+        let urls = [start_expiry_signer(&cluster, 0, 1, sign_absence), unreliable_url];
+        let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
+        let outcome = timeout(TIMEOUT, client.submit(&event)).await.unwrap();
+        assert!(matches!(outcome, SubmitOutcome::Expired), "{failure_count}: {outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_full_request_expires_beside_a_faulty_server_in_any_order() {
+    let (cluster, saved_event) = start_cluster_with_event(4).await;
+    cluster.wait_for_position(1, Position(1)).await;
+    let mut events: Vec<_> = (0..200).map(|nonce| cluster.sign_event(nonce, 1, b"")).collect();
+    events.push(saved_event);
+    let faulty_urls = [
+        start_frozen_server(),
+        start_expiry_signer(&cluster, 3, 201, sign_absence),
+        start_expiry_signer(&cluster, 3, 201, |_, _| None),
+    ];
+    for (faulty_url, index) in faulty_urls.iter().flat_map(|url| [0, 1, 2].map(|i| (url, i))) {
+        let mut urls = cluster.get_urls()[..2].to_vec();
+        urls.insert(index, faulty_url.clone());
+        let client = connect_without_timeouts(&cluster, &urls, SHORT_TIMEOUT);
+        let mut outcomes = timeout(TIMEOUT, client.submit_bulk(&events)).await.unwrap();
+        assert_eq!(get_saved_entry(&outcomes.pop().unwrap()).position, Position(1));
+        assert!(outcomes.iter().all(|outcome| matches!(outcome, SubmitOutcome::Expired)));
+    }
+}
+
+#[tokio::test]
+async fn a_server_signs_the_absence_only_of_events_that_its_log_lacks() {
+    let (cluster, saved_event) = start_cluster_with_event(1).await;
+    let (server, absent_id) = (cluster.connect_server(0), cluster.sign_vote(0).get_id());
+    let statement = server.get_absence_statement(&[absent_id; 64]).await.unwrap().body;
+    assert_eq!(statement.log_size, Position(1));
+    assert!(statement.is_valid(&cluster.federation, &[absent_id; 64]));
+    let error = server.get_absence_statement(&[absent_id, saved_event.get_id()]).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
+}
+
+#[tokio::test]
+async fn expiry_needs_valid_statements_of_distinct_servers() {
+    let (cluster, saved_event) = start_cluster_with_event(4).await;
+    let liar = start_expiry_signer(&cluster, 2, 1, sign_absence);
+    let start_alias = |server_index| {
+        start_expiry_signer(&cluster, 2, 1, move |signer, ids| {
+            Some(AbsenceStatement { server_index, ..sign_absence(signer, ids)? })
+        })
+    };
+    // The liar relays true statements of server 0: for another event, and for a shorter log.
+    let other_id = cluster.sign_vote(0).get_id();
+    let second_urls = [
+        start_alias(ServerIndex(2)),
+        start_alias(ServerIndex(3)),
+        start_alias(ServerIndex(999)),
+        start_expiry_signer(&cluster, 0, 1, move |signer, _| sign_absence(signer, &[other_id])),
+        start_expiry_signer(&cluster, 0, 1, |signer, ids| {
+            Some(AbsenceStatement::sign(signer, Position(0), ids))
+        }),
+        start_expiry_signer(&cluster, 0, 1, |signer, ids| {
+            let statement = AbsenceStatement::sign(signer, Position(0), ids);
+            Some(AbsenceStatement { log_size: Position(1), ..statement })
+        }),
+    ];
+    let submit = async |urls: &[String]| {
+        connect_without_timeouts(&cluster, urls, TIMEOUT).submit(&saved_event).await
+    };
+    for second_url in second_urls {
+        let urls = [liar.clone(), second_url, cluster.get_url(0)];
+        assert_eq!(get_saved_entry(&submit(&urls).await).position, Position(1));
+        let outcome = submit(&urls[..2]).await;
+        assert!(matches!(outcome, SubmitOutcome::Refused(_)), "{outcome:?}");
+    }
 
     let event_json = json!(JsonEvent::from(&saved_event)).to_string();
     fs::write(cluster.get_directory().join("event.json"), event_json).unwrap();
@@ -521,7 +652,6 @@ async fn expiry_needs_a_certificate_valid_server_indexes_and_no_receipt() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue client-03")]
 async fn liar_with_two_urls_cannot_prove_an_expiry_without_an_honest_reply() {
     let (cluster, saved_event) = start_cluster_with_event(4).await;
     let status = fetch_status_with_certificate(&cluster).await;
@@ -529,8 +659,48 @@ async fn liar_with_two_urls_cannot_prove_an_expiry_without_an_honest_reply() {
     let outcome = connect_without_timeouts(&cluster, &urls, TIMEOUT).submit(&saved_event).await;
     assert!(
         !matches!(outcome, SubmitOutcome::Expired),
-        "known issue client-03: one server proves the expiry of a saved event"
+        "one server proves the expiry of a saved event"
     );
+}
+
+#[tokio::test]
+async fn a_refusal_of_the_first_request_of_a_series_hides_neither_later_events_nor_its_code() {
+    let cluster = TestCluster::start(1, 1);
+    // Three requests of four events each.
+    let events: Vec<_> = (0..12).map(|nonce| cluster.sign_event(nonce, 1, &[0; 16_000])).collect();
+    for (code, expected_count) in [(ErrorCode::Overloaded, 3), (ErrorCode::Unavailable, 1)] {
+        let (sender, requests) = std::sync::mpsc::channel();
+        let error = json!({ "code": code, "message": "" }).to_string();
+        let url = start_mock_server(move |_| {
+            sender.send(()).ok()?;
+            Some(build_reply(code.get_http_status(), "current", error.as_bytes()))
+        });
+        let config = RetryConfig {
+            submit_timeout: TIMEOUT,
+            max_refused_pass_count: 1,
+            ..Default::default()
+        };
+        let client = connect_without_timeouts(&cluster, &[url], TIMEOUT).with_retry_config(config);
+        for outcome in client.submit_bulk(&events).await {
+            assert!(
+                matches!(&outcome, SubmitOutcome::Refused(refusal) if refusal.code == Some(code)),
+                "{outcome:?}"
+            );
+        }
+        assert_eq!(requests.try_iter().count(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn a_short_submission_of_a_new_client_sends_all_events_in_its_first_request() {
+    let cluster = TestCluster::start(1, 1);
+    let events: Vec<_> = (0..12).map(|nonce| cluster.sign_event(nonce, 1, &[0; 16_000])).collect();
+    let config = RetryConfig { submit_timeout: Duration::ZERO, ..Default::default() };
+    let client = connect_without_timeouts(&cluster, &[start_frozen_server()], TIMEOUT);
+    let submission = async move { client.with_retry_config(config).submit_bulk(&events).await };
+    for outcome in tokio::spawn(submission).await.unwrap() {
+        assert!(matches!(outcome, SubmitOutcome::Unknown(_)), "{outcome:?}");
+    }
 }
 
 #[tokio::test]
@@ -563,6 +733,7 @@ async fn bulk_request_shrinks_after_a_timeout() {
         let _ = timeout(Duration::from_secs(2), client.submit_bulk(&events)).await;
     }
     let [first_bytes, second_bytes] = receiver.join().unwrap();
+    assert!(first_bytes <= 64 << 10, "{first_bytes} bytes are sent before the uplink is measured");
     assert!(
         second_bytes < first_bytes,
         "the retry has {second_bytes} bytes after {first_bytes} timed out"
@@ -682,9 +853,9 @@ async fn tail_retries_while_it_waits_for_current_and_submit_keeps_ignoring_a_sig
     let event = json!(JsonEvent::from(&event)).to_string();
     fs::write(cluster.get_directory().join("event.json"), event).unwrap();
     let barrier = Arc::new(std::sync::Barrier::new(2));
-    let server_barrier = Arc::clone(&barrier);
+    let (server_barrier, submission_count) = (Arc::clone(&barrier), AtomicUsize::new(0));
     let url = start_mock_server(move |request| {
-        if request.starts_with("POST") {
+        if request.starts_with("POST") && submission_count.fetch_add(1, Ordering::SeqCst) == 0 {
             server_barrier.wait();
             server_barrier.wait();
         }
