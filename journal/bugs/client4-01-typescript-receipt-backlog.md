@@ -1,15 +1,16 @@
-# client4-01: TypeScript reported saved events as `unknown` at 100 events/s (partly open)
+# client4-01: TypeScript reported saved events as `unknown` at 100 events/s
 
 **Found by** an independent test of the clients, by a model. On four healthy servers, the latency of `submitEvent` grew to its timeout, and most calls returned `unknown` for events that were in the log.
 
 **Cause.** Events that are sent one by one get distinct certificates, and each costs a pairing check of 20 to 40 ms. The submission also took its own queue delay for a slow server, and asked further ones.
 
-**Fix.** While computations are queued, up to 64 verified events are sent together, so their receipts share certificates. A hedge waits for the check of a receipt that has arrived. Verification is unchanged.
+**Fix.** While computations are queued, up to 64 verified events are sent together, so their receipts share certificates. A hedge waits for the check of a receipt that has arrived. A server's first receipt for an event is checked before the events of later calls; without that, a burst of 3,000 calls gave 381 `unknown`. Its further receipts have no priority, or a liar could starve the queue.
 
 **Tests.** In `backlog.test.ts`, these fail without the fix:
 
 - "queued submissions are sent in groups of up to 64"
 - "a submission asks no further server until its queued receipt proves invalid"
+- "a receipt is checked before the event of a later submission"
 
 **Rerun.** The finder's script at 100 events/s, one run each. The process had about 60% of a core.
 
@@ -22,4 +23,4 @@
 
 **Cost.** On a busy client, an event waits for up to one further pass of the queue before it is sent. An invalid receipt delays a hedge until its check has ended.
 
-**Open.** Above the process's capacity, receipts time out behind the checks of later events. A burst of 3,000 calls gave 381 `unknown` on a shared core. Expected to fail: "a receipt is checked before the event of a later submission".
+A call whose timeout ends while it waits for CPU time still gives `unknown`.

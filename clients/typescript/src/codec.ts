@@ -14,7 +14,8 @@ export interface Codec<T> {
 export type ValueOf<C> = C extends Codec<infer T> ? T : never;
 
 export class ByteReader {
-  private offset = 0;
+  /** The number of bytes that have been read. */
+  offset = 0;
 
   constructor(private readonly bytes: Uint8Array) {}
 

@@ -1,8 +1,9 @@
 // Reads pages from one server, and changes to another that proves a longer log than the first delivers.
 
+import { ByteReader } from "./codec.js";
 import type { Federation } from "./federation.js";
-import type { Certificate, Entry } from "./formats.js";
-import { MAX_JSON_BYTES, type Reply, sendRequest } from "./http.js";
+import { type Certificate, type Entry, PAGE_HEADER } from "./formats.js";
+import { MAX_JSON_BYTES, type Reply, REPLY_TIMEOUT_MS, sendRequest, TimeoutError } from "./http.js";
 import { fetchCheckpoint } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
@@ -16,8 +17,8 @@ const PROBE_INTERVAL_MS = 1500;
 const MAX_LAG_MS = 1500;
 /** The time for the body of the preferred server's page of several entries, if no other server proves them. */
 const MAX_TRANSFER_MS = PROBE_INTERVAL_MS + MAX_LAG_MS;
-/** A body that has the link to itself is not cancelled while its rate predicts at most this duration. */
-const MAX_SOLE_TRANSFER_MS = 20_000;
+/** The body that has received the most bytes is not cancelled while its rate predicts at most this duration. */
+const MAX_LEADING_TRANSFER_MS = 20_000;
 /** The longest use of a server whose pages are full while the feed is behind. */
 const ROTATION_INTERVAL_MS = 30_000;
 /** Each page costs one certificate check, so pages grow while they are full and their bodies arrive within this time. */
@@ -26,8 +27,12 @@ const INITIAL_PAGE_ENTRY_COUNT = 1000;
 const MAX_PAGE_ENTRY_COUNT = 10_000;
 /** The hedged requests of one change of server together ask for this fraction of a page. */
 const HEDGE_PAGE_FRACTION = 1 / 4;
+/** A page had the link to itself if all others together received at most this fraction of its bytes meanwhile. */
+const MAX_SHARED_FRACTION = 1 / 16;
 /** The time without hedged requests after they have filled the link. */
 const HEDGE_PAUSE_MS = 30_000;
+/** The limit on the reply timeout of a server, which doubles each time that a page request exceeds it. */
+const MAX_REPLY_TIMEOUT_MS = 40_000;
 /** A page has at most 4 MiB of entries. */
 const MAX_PAGE_BYTES = 8 << 20;
 const MAX_ENTRY_BYTES = 17 << 10;
@@ -37,14 +42,29 @@ const PAGE_HEADERS = { Accept: "application/vnd.rampart.entries.v1" };
 interface PageRequest {
   firstPosition: number;
   limit: number;
-  /** Whether it is a small request beside that to the preferred server. Its page never makes its server preferred. */
+  /** Whether it is a request beside that to the preferred server. Its page never makes its server preferred. */
   isHedge: boolean;
   controller: AbortController;
   startTime: number;
+  /** The value of `FeedReader.receivedByteCount` at `startTime`. */
+  earlierByteCount: number;
   headersTime?: number;
-  /** The received fraction of `Content-Length`, or 0 without that header. Undefined before the first byte of the body. */
-  receivedFraction?: number;
+  /** The body so far. */
+  bytes?: Uint8Array;
+  contentLength?: number;
   result?: { reply: Reply; transferMs: number } | { error: unknown };
+}
+
+const countReceivedBytes = ({ bytes }: PageRequest) => bytes?.length ?? 0;
+
+/** Returns the unverified size of a page from its first bytes, or `Infinity` if they hold no page header. */
+function readPageSize(bytes: Uint8Array): number {
+  const reader = new ByteReader(bytes.subarray(0, MAX_JSON_BYTES));
+  try {
+    return PAGE_HEADER.decode(reader).entries_length + reader.offset;
+  } catch {
+    return Infinity;
+  }
 }
 
 export class FeedReader {
@@ -59,12 +79,16 @@ export class FeedReader {
   private hedgeUrls = new Set<string>();
   /** The servers whose body for a single entry has taken `MAX_LAG_MS`, since the last pause of hedged requests began. */
   private readonly slowUrls = new Set<string>();
+  /** The reply timeouts that exceed the default. */
+  private readonly replyTimeouts = new Map<string, number>();
   private nextHedgeTime = 0;
   /** The highest unverified log size of any probe, or -1 before the first reply. */
   private probedLogSize = -1;
   /** The last value of `position` at which a probe reported that the log ends before it. */
   private logEndPosition?: number;
   private probeCount = 0;
+  /** The bytes that all page requests have received. */
+  private receivedByteCount = 0;
   private nextProbeTime = 0;
   private changeTime = 0;
   /** The time of the last change of server, or of the last page that was full and fast. */
@@ -100,7 +124,6 @@ export class FeedReader {
     this.pausedMs += performance.now() - this.pauseStartTime;
     try {
       const entries = await this.waitForPage();
-      this.position += entries.length;
       this.cancelRequests(({ firstPosition, limit }) => firstPosition + limit <= this.position);
       for (const [url, { certificate }] of this.offers) {
         if (certificate.checkpoint.log_size < this.position) this.offers.delete(url);
@@ -128,7 +151,10 @@ export class FeedReader {
         const entries = await this.processResult(url, request, request.result);
         if (entries.length === 0) continue;
         // Hedged requests stay open, or a liar's short page would cancel that of an honest server.
+        const nextLimit = this.computeNextHedgeLimit(url, request, entries);
         if (!request.isHedge) this.cancelRequests(({ isHedge }) => !isHedge);
+        this.position += entries.length;
+        if (nextLimit > 0 && !this.controller.signal.aborted) this.requestPage(url, { limit: nextLimit, isHedge: true });
         return entries;
       }
       this.detectSlowLink();
@@ -147,14 +173,26 @@ export class FeedReader {
     return [];
   }
 
+  /** Returns the limit of a further request to a server that has delivered a full page in place of the preferred one, or 0. */
+  private computeNextHedgeLimit(url: string, request: PageRequest, newEntries: Entry[]): number {
+    const { firstPosition, limit, isHedge } = request;
+    if (url === this.servers.urls[0] || this.position + newEntries.length < firstPosition + limit) return 0;
+    const otherByteCount = this.receivedByteCount - request.earlierByteCount - countReceivedBytes(request);
+    if (otherByteCount > MAX_SHARED_FRACTION * countReceivedBytes(request)) return 0;
+    // The pages must grow, or a near liar's small ones could make every request to the preferred server obsolete.
+    return isHedge ? Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT) : Math.ceil(limit * HEDGE_PAGE_FRACTION);
+  }
+
   private isBodyOverdue({ headersTime = Infinity, result }: PageRequest, timeoutMs: number): boolean {
     return !result && this.readClock() >= headersTime + timeoutMs;
   }
 
-  /** Returns whether only `request` has received bytes, and its rate completes it within `MAX_SOLE_TRANSFER_MS`. */
-  private isSoleTransferOnTime(request: PageRequest): boolean {
-    const hasCompetitor = [...this.requests.values()].some((other) => other !== request && other.receivedFraction !== undefined);
-    return !hasCompetitor && !this.isBodyOverdue(request, Math.min(1, request.receivedFraction ?? 0) * MAX_SOLE_TRANSFER_MS);
+  /** Returns whether `request` has received the most bytes, and its rate completes it within `MAX_LEADING_TRANSFER_MS`. */
+  private isLeadingTransferOnTime(request: PageRequest): boolean {
+    const { bytes, contentLength } = request;
+    if (!bytes || [...this.requests.values()].some((other) => countReceivedBytes(other) > bytes.length)) return false;
+    const receivedFraction = Math.min(1, bytes.length / (contentLength ?? readPageSize(bytes)));
+    return !this.isBodyOverdue(request, receivedFraction * MAX_LEADING_TRANSFER_MS);
   }
 
   /** Pauses hedged requests once `f + 1` servers, or all listed ones, have been slow. One of them is correct, so the link is the cause. */
@@ -170,7 +208,7 @@ export class FeedReader {
   /** Leaves a lagging server, and cancels pages that are too large for the link. The timeouts are constant, so no liar can raise them. */
   private async handleOverdueRequests(): Promise<void> {
     const isOversized = (request: PageRequest, timeoutMs: number) =>
-      request.limit > 1 && this.isBodyOverdue(request, timeoutMs) && !this.isSoleTransferOnTime(request);
+      request.limit > 1 && this.isBodyOverdue(request, timeoutMs) && !this.isLeadingTransferOnTime(request);
     const url = this.servers.urls[0]!;
     const openRequest = this.requests.get(url);
     const isChangeDue = !openRequest || this.readClock() >= openRequest.startTime + MAX_LAG_MS;
@@ -204,16 +242,18 @@ export class FeedReader {
 
   private requestPage(url: string, { limit, isHedge }: Pick<PageRequest, "limit" | "isHedge">): void {
     const controller = new AbortController();
-    const request: PageRequest = { firstPosition: this.position, limit, isHedge, controller, startTime: this.readClock() };
+    const request: PageRequest = { firstPosition: this.position, limit, isHedge, controller, startTime: this.readClock(), earlierByteCount: this.receivedByteCount };
     this.requests.set(url, request);
     void sendRequest(`${url}/v1/entries?from=${this.position}&limit=${limit}&wait_ms=${FEED_WAIT_MS}`, {
       signal: controller.signal,
       headers: PAGE_HEADERS,
       waitMs: FEED_WAIT_MS,
+      replyTimeoutMs: this.replyTimeouts.get(url),
       maxBytes: Math.min(MAX_PAGE_BYTES, MAX_JSON_BYTES + limit * MAX_ENTRY_BYTES),
       onHeaders: () => (request.headersTime = this.readClock()),
-      onBodyProgress: (byteCount, contentLength) => {
-        if (byteCount > 0) request.receivedFraction = byteCount / contentLength;
+      onBodyProgress: (bytes, contentLength) => {
+        this.receivedByteCount += bytes.length - countReceivedBytes(request);
+        Object.assign(request, { bytes, contentLength });
       },
     })
       .then(
@@ -224,11 +264,12 @@ export class FeedReader {
   }
 
   /** Returns the new verified entries of a finished request. */
-  private async processResult(url: string, { firstPosition, limit, isHedge }: PageRequest, result: NonNullable<PageRequest["result"]>) {
+  private async processResult(url: string, { firstPosition, limit, isHedge, startTime }: PageRequest, result: NonNullable<PageRequest["result"]>) {
     const { signal } = this.controller;
     try {
       if ("error" in result) throw result.error;
       const { body, isCurrent } = result.reply;
+      if (this.readClock() < startTime + REPLY_TIMEOUT_MS) this.replyTimeouts.delete(url);
       const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, firstPosition), signal);
       // A change of server during this request has reduced `this.limit`, but the link has carried the page.
       if (!isHedge) this.limit = Math.max(this.limit, Math.min(limit, 2 * entries.length));
@@ -240,6 +281,9 @@ export class FeedReader {
       return entries.slice(this.position - firstPosition);
     } catch (error) {
       if (signal.aborted) return [];
+      if (error instanceof TimeoutError) {
+        this.replyTimeouts.set(url, Math.min(2 * (this.replyTimeouts.get(url) ?? REPLY_TIMEOUT_MS), MAX_REPLY_TIMEOUT_MS));
+      }
       this.replaceServer(url);
       this.onError?.(error as Error, url);
       return [];
@@ -283,12 +327,26 @@ export class FeedReader {
     const urls = this.servers.urls.slice(1).filter((url) => !this.excludedProbeUrls.has(url));
     const serverCount = Math.min(urls.length, Math.max(1, this.federation.maxFaultyCount));
     for (let index = 0; index < serverCount; index++) void this.probeServer(urls[this.probeCount++ % urls.length]!);
+    // An outage raises the reply timeout as a slow link does, and a probe shows its end.
+    const preferredUrl = this.servers.urls[0]!;
+    if (this.hasLateHeaders(preferredUrl) && !this.excludedProbeUrls.has(preferredUrl)) void this.probeServer(preferredUrl);
+  }
+
+  /** Returns whether the request to `url` has had no headers for the default timeout, and is open because of a raised one. */
+  private hasLateHeaders(url: string): boolean {
+    const request = this.requests.get(url);
+    if (!request || request.result || request.headersTime !== undefined) return false;
+    return this.replyTimeouts.has(url) && this.readClock() >= request.startTime + FEED_WAIT_MS + REPLY_TIMEOUT_MS;
   }
 
   private async probeServer(url: string): Promise<void> {
     this.excludedProbeUrls.add(url);
     try {
       const { certificate } = await fetchCheckpoint(url, this.controller.signal);
+      if (this.hasLateHeaders(url)) {
+        this.replyTimeouts.delete(url);
+        this.cancelRequests((request) => request === this.requests.get(url));
+      }
       this.probedLogSize = Math.max(this.probedLogSize, certificate.checkpoint.log_size);
       if (certificate.checkpoint.log_size === this.position - 1) this.logEndPosition = this.position;
       const isNewOffer = certificate.checkpoint.log_size >= this.position && !this.offers.has(url);

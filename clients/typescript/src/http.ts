@@ -10,16 +10,21 @@ export const REPLY_TIMEOUT_MS = 5000;
 /** The size limit of JSON replies, which are parsed in one step. The largest receipt has about 40 KB. */
 export const MAX_JSON_BYTES = 64 << 10;
 
+/** No byte has arrived within the timeout of a request. */
+export class TimeoutError extends Error {}
+
 export interface RequestOptions extends HttpRequest {
   /** Limits the total duration: the request itself only times out when no byte arrives. */
   signal: AbortSignal;
   /** The `wait_ms` of the URL. */
   waitMs?: number;
+  /** The time that the server may send nothing, beyond `waitMs`. */
+  replyTimeoutMs?: number;
   /** The size limit of a successful reply. */
   maxBytes?: number;
   onHeaders?: () => void;
-  /** Reports the bytes of the body so far, and the unverified `Content-Length` or `Infinity`. */
-  onBodyProgress?: (byteCount: number, contentLength: number) => void;
+  /** Reports the body so far, and the unverified `Content-Length`. */
+  onBodyProgress?: (bytes: Uint8Array, contentLength?: number) => void;
 }
 
 export interface Reply {
@@ -30,25 +35,25 @@ export interface Reply {
 
 /** Returns a successful reply. Throws an `ApiError` for any other, and the errors of the connection. */
 export async function sendRequest(url: string, options: RequestOptions): Promise<Reply> {
-  const { signal, waitMs = 0, maxBytes = MAX_JSON_BYTES, onHeaders, onBodyProgress, ...request } = options;
+  const { signal, waitMs = 0, replyTimeoutMs = REPLY_TIMEOUT_MS, maxBytes = MAX_JSON_BYTES, onHeaders, onBodyProgress, ...request } = options;
   signal.throwIfAborted();
   const controller = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
   const restartTimer = (timeoutMs: number) => {
     clearTimeout(timer);
-    timer = setTimeout(() => controller.abort(new Error(`no reply within ${timeoutMs} ms`)), timeoutMs);
+    timer = setTimeout(() => controller.abort(new TimeoutError(`no reply within ${timeoutMs} ms`)), timeoutMs);
   };
   const forwardAbort = () => controller.abort(signal.reason);
   signal.addEventListener("abort", forwardAbort);
   try {
-    restartTimer(waitMs + REPLY_TIMEOUT_MS);
+    restartTimer(waitMs + replyTimeoutMs);
     const response = await openResponse(url, request, controller.signal);
     onHeaders?.();
     const isSuccess = response.status >= 200 && response.status < 300;
-    const contentLength = Number(response.getHeader("Content-Length")) || Infinity;
-    const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, (byteCount) => {
-      restartTimer(REPLY_TIMEOUT_MS);
-      onBodyProgress?.(byteCount, contentLength);
+    const contentLength = Number(response.getHeader("Content-Length")) || undefined;
+    const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, (bytes) => {
+      restartTimer(replyTimeoutMs);
+      onBodyProgress?.(bytes, contentLength);
     });
     if (!isSuccess) throw buildApiError(response, body);
     return { status: response.status, isCurrent: response.getHeader("Rampart-State") === "current", body };
@@ -66,10 +71,10 @@ export function parseReply(body: Uint8Array): Record<string, unknown> {
   return parseObject(JSON.parse(new TextDecoder().decode(body)), "reply");
 }
 
-async function readBody(response: HttpResponse, maxBytes: number, onProgress: (byteCount: number) => void): Promise<Uint8Array> {
+async function readBody(response: HttpResponse, maxBytes: number, onProgress: (bytes: Uint8Array) => void): Promise<Uint8Array> {
   const body = new ByteWriter();
   for (let byteCount = 0; byteCount <= maxBytes; ) {
-    onProgress(byteCount);
+    onProgress(body.getBytes());
     const chunk = await response.readChunk();
     if (chunk === undefined) return body.getBytes();
     body.writeBytes(chunk);

@@ -150,7 +150,7 @@ export async function fetchCheckpoint(url: string, signal: AbortSignal) {
 }
 
 /** Returns a server's unverified status. Throws if it names another federation. */
-export async function fetchStatus(federation: Federation, url: string, signal: AbortSignal) {
+async function fetchStatus(federation: Federation, url: string, signal: AbortSignal) {
   const status = parseReply((await sendRequest(`${url}/v1/status`, { signal })).body);
   if (status.federation_id !== federation.id) throw new Error(`${url} belongs to another federation`);
   return status;

@@ -3,6 +3,8 @@
 /** A computation of `T` that yields wherever it may be suspended. */
 export type Steps<T> = Generator<void, T, void>;
 
+type Computation = () => Promise<void> | void;
+
 /** The time after which a computation lets other tasks run. */
 const TIME_SLICE_MS = 5;
 /** The limit on the callers that `waitForGroup` resumes at once. */
@@ -19,21 +21,43 @@ export function runSteps<T>(steps: Steps<T>): T {
 class TimeSlicer {
   private deadline = 0;
   private nextSlice?: Promise<void>;
-  private lastComputation: Promise<unknown> = Promise.resolve();
+  private readonly urgentComputations = new Set<Computation>();
+  private readonly otherComputations = new Set<Computation>();
+  private isRunning = false;
   private readonly groupCallbacks: (() => void)[] = [];
 
-  /** Runs `steps` after all earlier computations, whose cached results it can use. `signal` cancels it. */
-  runSteps<T>(steps: Steps<T>, signal?: AbortSignal): Promise<T> {
-    const computation = this.lastComputation.then(async () => {
+  /**
+   * Runs `steps` after all earlier computations, whose cached results it can use. `signal` cancels it.
+   * With `isUrgent`, it passes the waiting computations that are not urgent.
+   */
+  runSteps<T>(steps: Steps<T>, signal?: AbortSignal, { isUrgent = false } = {}): Promise<T> {
+    const runInSlices = async () => {
       for (;;) {
         if (this.isSliceOver()) await this.waitForNextSlice();
         signal?.throwIfAborted();
         const step = steps.next();
         if (step.done) return step.value;
       }
-    });
-    this.lastComputation = computation.then(() => undefined, () => undefined);
-    return computation;
+    };
+    return new Promise((resolve, reject) => this.queueComputation(() => runInSlices().then(resolve, reject), isUrgent));
+  }
+
+  private queueComputation(computation: Computation, isUrgent: boolean): void {
+    (isUrgent ? this.urgentComputations : this.otherComputations).add(computation);
+    if (this.isRunning) return;
+    this.isRunning = true;
+    queueMicrotask(() => void this.runComputations());
+  }
+
+  private async runComputations(): Promise<void> {
+    for (;;) {
+      const queue = this.urgentComputations.size > 0 ? this.urgentComputations : this.otherComputations;
+      const [computation] = queue;
+      if (!computation) break;
+      queue.delete(computation);
+      await computation();
+    }
+    this.isRunning = false;
   }
 
   /** Runs `compute` as one step. `signal` cancels it. */
@@ -52,7 +76,7 @@ class TimeSlicer {
     const resumeGroup = () => this.groupCallbacks.splice(0).forEach((resolve) => resolve());
     return new Promise((resolve) => {
       const groupSize = this.groupCallbacks.push(resolve);
-      if (groupSize === 1) void this.lastComputation.then(resumeGroup);
+      if (groupSize === 1) this.queueComputation(resumeGroup, false);
       if (groupSize === MAX_GROUP_SIZE) resumeGroup();
     });
   }

@@ -1,16 +1,15 @@
 // One call of `submitEvent`: concurrent requests to a growing number of servers, of which the first receipt wins.
 
-import { U16 } from "./codec.js";
 import { ApiError, requireCondition } from "./errors.js";
 import { computeEventId } from "./event.js";
 import type { Federation } from "./federation.js";
 import type { EventEntry, Receipt, SignedEvent } from "./formats.js";
-import { parseReply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
-import { fetchCheckpoint, fetchStatus, type PositionTracker } from "./position.js";
+import { parseReply, sendRequest } from "./http.js";
+import type { PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
 import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
-import { verifyReceiptInSteps } from "./verify.js";
+import { verifyAbsenceStatement, verifyReceiptInSteps } from "./verify.js";
 
 const SUBMIT_WAIT_MS = 5000;
 /** The time after which further servers get the event. A healthy federation saves it sooner, and so gets no duplicate. */
@@ -25,7 +24,7 @@ const MAX_RETRY_DELAY_MS = 2000;
 export type SubmitOutcome =
   /** The event has a position, and the receipt is verified. The entry's verdict may be a rejection. */
   | { outcome: "saved"; receipt: Receipt<EventEntry> }
-  /** The log has reached the expiry position, and `f + 1` servers say that it lacks the event: sign it anew. */
+  /** `f + 1` servers have signed that the log has reached the expiry position without the event: sign it anew. */
   | { outcome: "expired" }
   /** Every request of this call was refused. An earlier call may still save the event. */
   | { outcome: "refused"; error: Error }
@@ -46,8 +45,10 @@ export class Submission {
   private readonly activeUrls = new Set<string>();
   /** The servers with an open submission. */
   private readonly pendingUrls = new Set<string>();
-  /** The servers that said "expired", by index, so that two URLs of one server count once. */
+  /** The committee indexes of the servers that have signed the event's expiry. */
   private readonly expiryWitnesses = new Set<number>();
+  /** The servers that have sent a receipt. */
+  private readonly receiptUrls = new Set<string>();
   private mayBeAdmitted = false;
   private receipt?: Receipt<EventEntry>;
   private error?: Error;
@@ -125,7 +126,10 @@ export class Submission {
       const reply = await sendRequest(`${url}/v1/events?wait_ms=${SUBMIT_WAIT_MS}`, { ...request, waitMs: SUBMIT_WAIT_MS, signal });
       this.mayBeAdmitted = true;
       if (reply.status === 202) return;
-      const verification = timeSlicer.runSteps(verifyReceiptInSteps(federation, parseReply(reply.body).receipt), signal);
+      // Behind the checks of unsent events, the receipt of a saved one would time out. A liar's repeated receipts must not starve those checks.
+      const isUrgent = !this.receiptUrls.has(url);
+      this.receiptUrls.add(url);
+      const verification = timeSlicer.runSteps(verifyReceiptInSteps(federation, parseReply(reply.body).receipt), signal, { isUrgent });
       this.receiptCheck = verification.catch(() => undefined);
       const receipt = await verification;
       requireCondition(receipt.entry.id === computeEventId(federation, event), "id", "the receipt is for another entry");
@@ -144,25 +148,21 @@ export class Submission {
     if (!(error instanceof ApiError) || error.code === undefined) {
       // A browser does not tell a refused connection from one that broke after the request.
       this.mayBeAdmitted = true;
-      return this.hasExpiryQuorum() ? undefined : RETRY_DELAY_MS;
+      return RETRY_DELAY_MS;
     }
     if (error.status === 410) return this.recordExpiry(url).then(() => undefined, () => MAX_RETRY_DELAY_MS);
     if (error.status === 400 || error.status === 413) return undefined;
     return Math.max(RETRY_DELAY_MS, Math.min(error.retryAfterMs, MAX_RETRY_DELAY_MS));
   }
 
-  /** Counts the server as a witness if a certificate proves that the log has reached the expiry position. */
+  /** Counts the signer of the server's statement as a witness, if it covers the expiry position. Throws if the request fails. */
   private async recordExpiry(url: string): Promise<void> {
-    const { federation, event, positionTracker, signal } = this;
-    const serverIndex = U16.parse((await fetchStatus(federation, url, signal)).server_index, "server_index");
-    if (positionTracker.position < event.expiry_position) {
-      await timeSlicer.runSteps(positionTracker.raisePosition((await fetchCheckpoint(url, signal)).certificate), signal);
-    }
-    if (serverIndex >= federation.genesis.servers.length || positionTracker.position < event.expiry_position) return;
-    this.expiryWitnesses.add(serverIndex);
-    if (!this.hasExpiryQuorum()) return;
-    // A liar can give a different index at each of its URLs, so every other server may still show a receipt.
-    this.addServers(Infinity);
-    void sleepFor(REPLY_TIMEOUT_MS, signal).then(() => this.controller.abort());
+    const { federation, event, signal } = this;
+    const id = computeEventId(federation, event);
+    const { body } = await sendRequest(`${url}/v1/proofs/absence?ids=${id}`, { signal });
+    // An invalid statement is the server's final answer.
+    const statement = await timeSlicer.runStep(() => verifyAbsenceStatement(federation, parseReply(body), id), signal).catch(() => undefined);
+    if (statement && statement.logSize >= event.expiry_position) this.expiryWitnesses.add(statement.serverIndex);
+    if (this.hasExpiryQuorum()) this.controller.abort();
   }
 }

@@ -1,5 +1,7 @@
 // Offline verification of receipts and binary pages, in the order that docs/formats.md gives.
 
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import { bytesToHex, ByteWriter, computeHash, hashBytes } from "./bytes.js";
 import { ByteReader, parseObject, U8, U16, U32, U64 } from "./codec.js";
 import { requireCondition, VerificationError } from "./errors.js";
@@ -64,6 +66,19 @@ export function* verifyPageInSteps(federation: Federation, page: Uint8Array, fir
   yield* verifyLeafRange(certificate.checkpoint, firstPosition - 1, leafHashes, multiproof);
   yield* federation.verifyCertificateInSteps(certificate);
   return entries;
+}
+
+/** Checks a statement that the log lacks the event `id`, and returns its signer and log size. Throws if it is invalid. */
+export function verifyAbsenceStatement(federation: Federation, reply: Record<string, unknown>, id: string) {
+  const serverIndex = U16.parse(reply.server_index, "server_index");
+  const logSize = U64.parse(reply.log_size, "log_size");
+  const signature = hexToBytes(formats.SIGNATURE.parse(reply.signature, "signature"));
+  const prefix = U64.encode(new ByteWriter().writeAscii("\x12rampart/absence/v1").writeHex(federation.id), 0);
+  const message = U32.encode(U64.encode(prefix, logSize), 1).writeHex(id).getBytes();
+  const key = federation.genesis.servers[serverIndex]?.identity_key;
+  requireCondition(key, "unknown_signer", `server_index ${serverIndex} is not in the federation`);
+  if (!ed25519.verify(signature, message, hexToBytes(key), { zip215: true })) throw new Error("the signature of the statement is invalid");
+  return { serverIndex, logSize };
 }
 
 /** Returns the hash of the entry's Merkle leaf. */

@@ -99,6 +99,13 @@ test("a receipt is checked before the event of a later submission", TEST_OPTIONS
   context.mock.method(timeSlicer, "isSliceOver", () => true);
   unblockQueue();
   await Promise.all([firstSubmission, laterSubmission]);
-  assert.deepEqual([...outcomes].sort(), ["invalid", "saved"]);
-  assert.throws(() => assert.equal(outcomes[0], "saved", "known issue client4-01: receipts have no priority"), /known issue client4-01/);
+  assert.deepEqual(outcomes, ["saved", "invalid"]);
+});
+
+test("only a server's first receipt for an event has priority", TEST_OPTIONS, async (context) => {
+  let requestCount = 0;
+  const url = await startHttpServer(context, (request, response) => (++requestCount < 3 ? response.end("{}") : serveReceipt(request, response)));
+  const runSteps = context.mock.method(timeSlicer, "runSteps");
+  assert.equal((await new Client(federation, [url]).submitEvent(event, LONG_TIMEOUT)).outcome, "saved");
+  assert.equal(runSteps.mock.calls.filter((call) => call.arguments[2]?.isUrgent).length, 1);
 });

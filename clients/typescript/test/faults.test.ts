@@ -5,11 +5,13 @@ import { readFileSync } from "node:fs";
 import type { IncomingMessage, RequestListener, ServerResponse } from "node:http";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { gzipSync } from "node:zlib";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { sendRequest } from "../src/http.js";
-import { Account, Client, type EventEntry, Federation, type FeedOptions, type Receipt } from "../src/index.js";
+import { Account, Client, type EventEntry, Federation, type FeedOptions, type Genesis, type Receipt } from "../src/index.js";
 import { timeSlicer } from "../src/steps.js";
 import { computeHedgeSize } from "../src/submission.js";
 import { REPOSITORY_DIRECTORY, startHttpServer, TEST_OPTIONS } from "./support.js";
@@ -41,12 +43,13 @@ function repeatUntilClose(response: ServerResponse, callback: () => void): void 
   response.on("close", () => clearInterval(timer));
 }
 
-/** Replaces `performance.now` by a clock of 100 ms ticks, which stops while this process gets no CPU time. */
-function installTickClock(context: TestContext): void {
+/** Replaces `performance.now` by a clock of 100 ms ticks, which stops while this process gets no CPU time. Returns a function that stops it. */
+function installTickClock(context: TestContext): () => void {
   let timeMs = Math.floor(performance.now());
   context.mock.method(performance, "now", () => timeMs);
   const timer = setInterval(() => (timeMs += 100), 100);
   context.after(() => clearInterval(timer));
+  return () => clearInterval(timer);
 }
 
 /** Returns a server that answers every submission with 410, and proves the log of `receipt`. */
@@ -55,6 +58,31 @@ function createExpiryLiar(serverIndex: number): RequestListener {
     if (request.method === "POST") sendJson(response, 410, { code: "expired" });
     else sendJson(response, 200, { federation_id: federation.id, server_index: serverIndex, certificate: receipt.certificate });
   };
+}
+
+/** In this federation, each byte of the secret identity key of server `i` is `i`. */
+const signerFederation = new Federation({
+  ...federation.genesis,
+  servers: federation.genesis.servers.slice(0, 4).map((server, index) => {
+    return { ...server, identity_key: Buffer.from(ed25519.getPublicKey(Buffer.alloc(32, index))).toString("hex") };
+  }),
+} satisfies Genesis);
+
+/** Returns a server that answers every submission with 410, and signs the absence from a log of `logSize`. `fields` override its statement. */
+function createExpirySigner(signerIndex: number, logSize: number, fields: object = {}, otherId?: string): RequestListener {
+  return (request, response) => {
+    if (request.method === "POST") return sendJson(response, 410, { code: "expired" });
+    const id = otherId ?? request.url!.split("?ids=")[1]!;
+    const content = [Buffer.alloc(8), Buffer.from(BigUint64Array.of(BigInt(logSize)).buffer), Buffer.from(`01000000${id}`, "hex")];
+    const message = Buffer.concat([Buffer.from("\x12rampart/absence/v1"), Buffer.from(signerFederation.id, "hex"), ...content]);
+    const signature = Buffer.from(ed25519.sign(message, Buffer.alloc(32, signerIndex))).toString("hex");
+    sendJson(response, 200, { server_index: signerIndex, log_size: logSize, signature, ...fields });
+  };
+}
+
+async function submitToSigners(context: TestContext, listeners: RequestListener[]): Promise<string> {
+  const vote = new Account().signEvent(signerFederation, { kind: "vote", expiryPosition: 5 });
+  return (await new Client(signerFederation, await startServers(context, listeners)).submitEvent(vote, LONG_TIMEOUT)).outcome;
 }
 
 async function readFeedUntil(client: Client, lastPosition: number, options?: FeedOptions): Promise<void> {
@@ -125,7 +153,7 @@ test("a page arrives over a link that needs longer than the request timeout", TE
       });
     });
     await readFeedUntil(new Client(log.federation, [url]), 1000, { onError: assert.ifError });
-    if (hasContentLength) assert.equal(requestCount, 1);
+    assert.equal(requestCount, 1);
   };
   await Promise.all([true, false].map(readAtConstantRate));
 });
@@ -133,8 +161,8 @@ test("a page arrives over a link that needs longer than the request timeout", TE
 test("a single entry arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
   const url = await startHttpServer(context, (request, response) => {
     const page = log.buildPage(1, Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("limit")));
-    // Every page takes 12 s, against 7 s for the long poll and the request timeout together.
-    const chunkCount = 120;
+    // Every page takes 24 s, against 7 s for the long poll and the request timeout together, and 20 s for several entries.
+    const chunkCount = 240;
     const getOffset = (index: number) => Math.ceil((index * page.length) / chunkCount);
     let chunkIndex = 0;
     const timer = setInterval(() => {
@@ -194,7 +222,18 @@ test("a feed raises its timeout for a link on which the headers need 8 s", TEST_
   const onError = () => ++errorCount === 2 && controller.abort();
   const { done } = await new Client(log.federation, [url]).followFeed(1, { signal: controller.signal, onError }).next();
   controller.abort();
-  assert.throws(() => assert.equal(done, false, "known issue client3-08: the timeout stays at 7 s"), /known issue client3-08/);
+  assert.equal(done, false);
+});
+
+test("a raised timeout does not delay a feed after an outage", TEST_OPTIONS, async (context) => {
+  let [pageRequestCount, errorCount] = [0, 0];
+  // The outage loses the first two requests. The second has a raised timeout.
+  const url = await startHttpServer(context, (request, response) => (request.url === "/v1/checkpoint" || ++pageRequestCount > 2) && serveLog(request, response));
+  // The second timeout never fires, so only a probe can end that request.
+  const startTimer = setTimeout;
+  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) => startTimer(delayMs === 12_000 ? () => undefined : callback, delayMs));
+  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: context.signal, onError: () => errorCount++ });
+  assert.equal(errorCount, 1);
 });
 
 test("servers that stall their bodies at the end of the log do not raise the feed's timeouts", TEST_OPTIONS, async (context) => {
@@ -259,7 +298,7 @@ test("a server that withholds its page neither cancels the only transfer nor shr
 
 test("a server that sends one byte of its page does not cancel an honest transfer", TEST_OPTIONS, async (context) => {
   const limits = await readSlowPageBesideLiar(context, (_, response) => response.write("x"));
-  assert.throws(() => assert.equal(limits[1], 1000, "known issue fixtest6-01: any other body cancels the page"), /known issue fixtest6-01/);
+  assert.equal(limits[1], 1000);
 });
 
 test("a feed shrinks an oversized page without changing to a server that has no offer", TEST_OPTIONS, async (context) => {
@@ -391,13 +430,43 @@ test("the successor of a withholding server gets no probe interval of its own", 
   assert.doesNotMatch(earlierKinds, /withheld.*withheld.*probe.*probe/);
 });
 
-test("servers that withhold a backlog delay it once in all", TEST_OPTIONS, async (context) => {
+/** Reads 3,000 entries beside two liars, and returns the limits requested from the honest server. `onPageRequest` precedes each of its replies. */
+async function readBacklogBesideLiars(context: TestContext, answerPageRequest: RequestListener, onPageRequest: () => unknown): Promise<number[]> {
   const limits: number[] = [];
-  const withholdPages: RequestListener = (request, response) => request.url === "/v1/checkpoint" && serveLog(request, response);
-  const recordLimit: RequestListener = (request, response) =>
-    request.url === "/v1/checkpoint" ? response.destroy() : limits.push(log.servePage(request, response));
-  await readFeedUntil(new Client(log.federation, await startServers(context, [withholdPages, withholdPages, recordLimit])), 1000);
-  const checkLimit = () => assert.equal(limits[0], 1000, "known issue clients/07: the rest of the page waits for each liar");
+  const offerEntries: RequestListener = (request, response) => (request.url === "/v1/checkpoint" ? serveLog : answerPageRequest)(request, response);
+  const recordLimit: RequestListener = (request, response) => {
+    // Without a checkpoint from this server, the second liar is the successor.
+    if (request.url === "/v1/checkpoint") return response.destroy();
+    limits.push(readQueryNumber(request, "limit"));
+    void Promise.resolve(onPageRequest()).then(() => log.servePage(request, response));
+  };
+  await readFeedUntil(new Client(log.federation, await startServers(context, [offerEntries, offerEntries, recordLimit])), 3000);
+  return limits;
+}
+
+test("servers that withhold a backlog delay it once in all", TEST_OPTIONS, async (context) => {
+  // The clock stops at the first hedged request, so the backlog arrives only if it needs no further change of server.
+  const limits = await readBacklogBesideLiars(context, () => undefined, installTickClock(context));
+  assert.deepEqual(limits.slice(0, 2), [125, 250]);
+});
+
+test("servers that trickle single bytes of a backlog delay it once in all", TEST_OPTIONS, async (context) => {
+  const trickleBytes: RequestListener = (_, response) => repeatUntilClose(response, () => response.write("x"));
+  const limits = await readBacklogBesideLiars(context, trickleBytes, installTickClock(context));
+  assert.deepEqual(limits, [32, 64, 128, 256, 512, 1024, 2048]);
+});
+
+test("servers that send parts of their pages delay a backlog once in all", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  let partCount = 0;
+  const sendParts: RequestListener = (_, response) => repeatUntilClose(response, () => (partCount++, response.write("x".repeat(2000))));
+  let isFirstRequest = true;
+  const waitForParts = async () => {
+    for (const lastCount = partCount + 6; isFirstRequest && partCount < lastCount; ) await sleep(50);
+    isFirstRequest = false;
+  };
+  const limits = await readBacklogBesideLiars(context, sendParts, waitForParts);
+  const checkLimit = () => assert.equal(limits[1], 2 * limits[0]!, "known issue clients/07: the rest of the backlog waits for each liar");
   assert.throws(checkLimit, /known issue clients\/07/);
 });
 
@@ -430,26 +499,38 @@ test("a large event has the uplink to itself for two delays", TEST_OPTIONS, asyn
 });
 
 test("one liar with two URLs cannot prove an expiry", TEST_OPTIONS, async (context) => {
-  const [firstUrl, secondUrl, invalidUrl, honestUrl] = await startServers(context, [
-    ...[2, 3, 999].map((serverIndex) => createExpiryLiar(serverIndex)),
-    serveReceipt,
-  ]);
-  const submitTo = async (expiryPosition: number, ...urls: string[]) => {
-    const vote = new Account().signEvent(federation, { kind: "vote", expiryPosition });
-    return (await new Client(federation, urls).submitEvent(vote, LONG_TIMEOUT)).outcome;
+  const liar = createExpirySigner(2, 5);
+  assert.equal(await submitToSigners(context, [liar, createExpirySigner(3, 5)]), "expired");
+  for (const alias of [
+    ...[2, 3, 999].map((serverIndex) => createExpirySigner(2, 5, { server_index: serverIndex })),
+    // The liar relays true statements of server 0: for a shorter log, and for another event.
+    createExpirySigner(0, 4),
+    createExpirySigner(0, 4, { log_size: 5 }),
+    createExpirySigner(0, 5, {}, "00".repeat(32)),
+  ]) {
+    assert.equal(await submitToSigners(context, [liar, alias]), "refused");
+  }
+  const urls = await startServers(context, [...[2, 3].map(createExpiryLiar), serveReceipt]);
+  assert.equal((await new Client(federation, urls).submitEvent(event, LONG_TIMEOUT)).outcome, "saved");
+});
+
+test("an expiry is proven beside a frozen server in any order, and after a failed request for a statement", TEST_OPTIONS, async (context) => {
+  const submitBesideFrozenServer = (frozenIndex: number) => {
+    let statementCount = 0;
+    const failFirstStatement: RequestListener = (request, response) =>
+      request.method === "GET" && statementCount++ === 0 ? response.destroy() : createExpirySigner(1, 5)(request, response);
+    const listeners = [createExpirySigner(0, 5), failFirstStatement];
+    listeners.splice(frozenIndex, 0, () => undefined);
+    return submitToSigners(context, listeners);
   };
-  const logSize = receipt.certificate.checkpoint.log_size;
-  assert.equal(await submitTo(logSize, firstUrl!, secondUrl!), "expired");
-  assert.equal(await submitTo(logSize + 1, firstUrl!, secondUrl!), "refused");
-  assert.equal(await submitTo(logSize, firstUrl!, invalidUrl!), "refused");
-  assert.equal((await new Client(federation, [firstUrl!, secondUrl!, honestUrl!]).submitEvent(event, LONG_TIMEOUT)).outcome, "saved");
+  assert.deepEqual(await Promise.all([0, 1, 2].map(submitBesideFrozenServer)), ["expired", "expired", "expired"]);
 });
 
 test("one liar with two URLs cannot report an expiry while no honest server replies", TEST_OPTIONS, async (context) => {
   const urls = await startServers(context, [2, 3].map(createExpiryLiar));
   const vote = new Account().signEvent(federation, { kind: "vote", expiryPosition: receipt.certificate.checkpoint.log_size });
   const { outcome } = await new Client(federation, urls).submitEvent(vote, LONG_TIMEOUT);
-  assert.throws(() => assert.notEqual(outcome, "expired", "known issue client-03: server_index has no proof"), /known issue client-03/);
+  assert.notEqual(outcome, "expired");
 });
 
 test("the timeout of a submission also ends the check of an expiry", TEST_OPTIONS, async (context) => {
