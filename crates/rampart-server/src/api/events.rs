@@ -1,6 +1,6 @@
 //! `POST /v1/events` in JSON and in bulk, and `GET /v1/events/{id}`.
 
-use super::admission::{Claim, Submission};
+use super::admission::{Claim, Submission, check_expiry};
 use super::outcome_channel::OutcomeChannel;
 use super::pending::{Outcome, SavedFields};
 use super::reply::{self, ApiResult, Reply};
@@ -13,7 +13,7 @@ use rampart_storage::LogReader;
 use rampart_types::api::{
     BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes, DEFAULT_SUBMIT_WAIT_MS, ErrorCode,
     ErrorReply, FieldError, JsonEntry, JsonEvent, Label, MAX_BULK_EVENT_COUNT, PendingReply,
-    Placement, Receipt, ReceiptReply, SavedGroup, ServerState, list_multiproof_ranges,
+    Placement, Receipt, ReceiptReply, SavedGroup, list_multiproof_ranges,
 };
 use rampart_types::{
     CommitCertificate, Digest, Entry, EntryContent, Event, EventError, EventId, FederationId,
@@ -49,10 +49,10 @@ pub(super) async fn submit_events(api: &Arc<Api>, request: &mut Request) -> ApiR
         lease.reserve(events.len() * OUTCOME_BYTES).inspect_err(|error| {
             api.metrics.count_refusals(error.code, events.len());
         })?;
-        let signatures = events.iter().map(Event::get_signature).collect();
+        let fields = events.iter().map(SubmittedFields::from).collect();
         let outcomes = OutcomeReceiver::submit(api, events, lease, deadline)?;
         outcomes.wait_for_checks().await;
-        reply_in_bulk(api.clone(), outcomes, signatures)
+        reply_in_bulk(api.clone(), outcomes, fields)
     } else {
         let event = decode_json_event(federation_id, bytes)?;
         let outcomes = OutcomeReceiver::submit(api, vec![event.clone()], lease, deadline)?;
@@ -157,10 +157,17 @@ impl OutcomeReceiver {
     }
 }
 
-/// Returns the code of a refusal in a reply with `label`, whose state is newer than the checks.
-fn reconcile_code(code: ErrorCode, label: Label) -> ErrorCode {
+/// Returns the code of a refusal in a reply with `label`, which is newer than the checks.
+fn reconcile_code(
+    code: ErrorCode,
+    label: Label,
+    expiry_position: Position,
+    replay_window: u64,
+) -> ErrorCode {
     match code {
-        ErrorCode::ExpiryTooFar if label.state != ServerState::Current => ErrorCode::Unavailable,
+        ErrorCode::ExpiryTooFar => check_expiry(label, expiry_position, replay_window)
+            .err()
+            .unwrap_or(ErrorCode::Unavailable),
         _ => code,
     }
 }
@@ -186,7 +193,9 @@ async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Re
             }
         }
         Some((_, Outcome::Refused(code))) => {
-            let code = reconcile_code(code, label);
+            let replay_window = api.handle.get_federation().get_parameters().replay_window;
+            let code =
+                reconcile_code(code, label, event.get_header().expiry_position, replay_window);
             build_refusal(code, describe_refusal(api, label, &event, code))
         }
         Some((_, Outcome::BeyondQuota(error))) => {
@@ -278,11 +287,11 @@ fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>
 fn reply_in_bulk(
     api: Arc<Api>,
     receiver: OutcomeReceiver,
-    signatures: Vec<Signature>,
+    fields: Vec<SubmittedFields>,
 ) -> ApiResult {
     let outcomes = receiver.channel.take_outcomes();
-    if let Some(code) = find_common_refusal(&outcomes, signatures.len()) {
-        api.metrics.count_refusals(code, signatures.len());
+    if let Some(code) = find_common_refusal(&outcomes, fields.len()) {
+        api.metrics.count_refusals(code, fields.len());
         return Err(match outcomes[0] {
             (_, Outcome::BeyondQuota(error)) => ErrorReply::new(code, error),
             _ if code == ErrorCode::Unavailable => {
@@ -291,8 +300,8 @@ fn reply_in_bulk(
             _ => code.into(),
         });
     }
-    let (label, is_answered) = (api.handle.get_label(), vec![false; signatures.len()]);
-    let reply = BulkReply { api, receiver, signatures, is_answered };
+    let (label, is_answered) = (api.handle.get_label(), vec![false; fields.len()]);
+    let reply = BulkReply { api, receiver, fields, is_answered };
     let frames = futures::stream::unfold((reply, outcomes), async |(mut reply, outcomes)| {
         let frames = reply.produce_frames(outcomes).await?;
         Some((frames.into(), (reply, Vec::new())))
@@ -300,11 +309,26 @@ fn reply_in_bulk(
     Ok(reply::build_streamed_reply(label, BULK_OUTCOMES_MEDIA_TYPE, frames))
 }
 
+/// What a bulk reply needs of a submitted event.
+struct SubmittedFields {
+    signature: Signature,
+    expiry_position: Position,
+}
+
+impl From<&Event> for SubmittedFields {
+    fn from(event: &Event) -> Self {
+        Self {
+            signature: event.get_signature(),
+            expiry_position: event.get_header().expiry_position,
+        }
+    }
+}
+
 /// The reply to a bulk request. It builds frames only when its connection can take them.
 struct BulkReply {
     api: Arc<Api>,
     receiver: OutcomeReceiver,
-    signatures: Vec<Signature>,
+    fields: Vec<SubmittedFields>,
     is_answered: Vec<bool>,
 }
 
@@ -319,9 +343,7 @@ impl BulkReply {
         outcomes.retain(|(event_index, _)| !self.is_answered[usize::from(*event_index)]);
         let frames = match outcomes.is_empty() {
             true => vec![self.build_unknown_frame()?],
-            false => {
-                build_frames(&self.api, &self.receiver.lease, outcomes, &self.signatures).await
-            }
+            false => build_frames(&self.api, &self.receiver.lease, outcomes, &self.fields).await,
         };
         for event_index in frames.iter().flat_map(|frame| frame.outcomes.list_event_indexes()) {
             self.is_answered[usize::from(event_index)] = true;
@@ -331,7 +353,7 @@ impl BulkReply {
 
     /// Returns the frame of the events that are not answered, if there are any.
     fn build_unknown_frame(&self) -> Option<BulkFrame> {
-        let event_indexes: Vec<_> = (0..self.signatures.len() as u16)
+        let event_indexes: Vec<_> = (0..self.fields.len() as u16)
             .filter(|index| !self.is_answered[usize::from(*index)])
             .collect();
         (!event_indexes.is_empty()).then(|| BulkFrame {
@@ -354,15 +376,22 @@ async fn build_frames(
     api: &Api,
     lease: &Arc<Lease>,
     outcomes: Vec<(u16, Outcome)>,
-    signatures: &[Signature],
+    fields: &[SubmittedFields],
 ) -> Vec<BulkFrame> {
+    let snapshot = Snapshot::capture(&api.handle);
+    let label = snapshot.get_label();
+    let replay_window = api.handle.get_federation().get_parameters().replay_window;
     let mut refusals = BTreeMap::<_, Vec<_>>::new();
     let mut placements = Vec::new();
     for (event_index, outcome) in outcomes {
         match outcome.into_result() {
-            Err(code) => refusals.entry(code).or_default().push(event_index),
+            Err(code) => {
+                let expiry_position = fields[usize::from(event_index)].expiry_position;
+                let code = reconcile_code(code, label, expiry_position, replay_window);
+                refusals.entry(code).or_default().push(event_index);
+            }
             Ok(SavedFields { position, day, verdict, signature }) => {
-                let is_different = signature != signatures[usize::from(event_index)];
+                let is_different = signature != fields[usize::from(event_index)].signature;
                 let logged_signature = is_different.then(|| Box::new(signature));
                 placements.push(Placement {
                     event_index,
@@ -374,7 +403,6 @@ async fn build_frames(
             }
         }
     }
-    let snapshot = Snapshot::capture(&api.handle);
     let mut contents = Vec::new();
     if !placements.is_empty() {
         placements.sort_by_key(|placement| placement.position);
@@ -383,9 +411,7 @@ async fn build_frames(
             contents.push(BulkOutcomes::Saved(Box::new(group)));
         }
     }
-    let label = snapshot.get_label();
     for (code, event_indexes) in refusals {
-        let code = reconcile_code(code, label);
         api.metrics.count_refusals(code, event_indexes.len());
         contents.push(BulkOutcomes::Refused { code, event_indexes });
     }
@@ -413,15 +439,24 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
 mod tests {
     use super::*;
     use crate::api::shares::create_test_lease;
+    use rampart_types::api::ServerState;
 
     #[test]
     fn only_a_reply_labelled_current_calls_an_expiry_too_far() {
-        let get_code = |state| {
-            let label = Label { committed_position: Position(0), day: Default::default(), state };
-            reconcile_code(ErrorCode::ExpiryTooFar, label)
-        };
+        let get_code = |state| reconcile_expiry_102(state, 0);
         assert_eq!(get_code(ServerState::Current), ErrorCode::ExpiryTooFar);
         assert_eq!(get_code(ServerState::NoQuorum), ErrorCode::Unavailable);
+    }
+
+    #[test]
+    fn an_expiry_that_is_valid_at_the_label_is_not_called_too_far() {
+        assert_eq!(reconcile_expiry_102(ServerState::Current, 1), ErrorCode::Unavailable);
+    }
+
+    fn reconcile_expiry_102(state: ServerState, position: u64) -> ErrorCode {
+        let label =
+            Label { committed_position: Position(position), day: Default::default(), state };
+        reconcile_code(ErrorCode::ExpiryTooFar, label, Position(102), 100)
     }
 
     #[tokio::test(start_paused = true)]
