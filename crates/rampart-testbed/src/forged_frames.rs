@@ -14,9 +14,15 @@ pub fn forge_state_header(offset: u64, salt: [u8; 16]) -> Vec<u8> {
 /// Returns a frame without a payload that claims the entry at `position`, and is valid at log offset
 /// `offset`.
 pub fn forge_empty_entry_frame(offset: u64, position: u64) -> Vec<u8> {
+    forge_header(offset, position, 1, 0)
+}
+
+/// Returns a header without a marker that is valid at log offset `offset`. Its payload checksum is
+/// that of an empty payload.
+pub fn forge_header(offset: u64, last_position: u64, entry_count: u32, length: u32) -> Vec<u8> {
     let checksum = xxh3_64_with_seed(&[], 0) as u32;
-    let header = encode(&(SEAL_VERSION, offset, 0u64, position, 1u32, 0u32, checksum, [0u8; 16]));
-    append_checksum(header, offset)
+    let fields = (offset, 0u64, last_position, entry_count, length, checksum, [0u8; 16]);
+    append_checksum(encode(&(SEAL_VERSION, fields)), offset)
 }
 
 /// Returns a frame that holds the encoded `entry` at `position`, and is valid at log offset `offset`.

@@ -29,8 +29,9 @@ pub struct CertifiedBlock {
 #[derive(Debug)]
 pub struct SalvagedEntries {
     pub bytes: Bytes,
-    /// If `false`, the entries are well-formed, but their frame fails its checksum. If the damage
-    /// hides their positions, they can start before the requested range and end after it.
+    /// If `false`, the entries are well-formed, but their frame fails its checksum or may be part
+    /// of an event body. If the damage hides their positions, they can start before the requested
+    /// range and end after it.
     pub is_intact: bool,
 }
 
@@ -39,6 +40,8 @@ pub struct SalvagedEntries {
 pub struct FrameComparison {
     pub positions: RangeInclusive<Position>,
     pub is_equal: bool,
+    /// If `false`, the header may be part of an event body.
+    pub is_proven: bool,
 }
 
 /// Small values that the ledger stores beside the log, in its own encoding.

@@ -3,9 +3,8 @@
 //! The Merkle tree cannot grow past a damaged block, and a copy from a peer need not have the same
 //! length. The first append after the start therefore moves the rest of the log to detached files.
 
-use super::{
-    Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner, salvage::find_max_position,
-};
+use super::extents::{Extent, find_max_position, iter_extents};
+use super::{Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner};
 use crate::{Disk, DiskFile};
 use rampart_core::ledger::CertifiedBlock;
 use rampart_types::{CertifiedState, Entry, Position};
@@ -17,14 +16,18 @@ const COPY_BYTES: usize = 1 << 20;
 
 pub(super) struct DetachedFiles(Vec<DetachedFile>);
 
-/// A former segment, or its part from a block boundary on.
+/// A former segment, or its part from the last state of the log on.
 struct DetachedFile {
     /// The log offset that the first byte had.
     start_offset: u64,
     /// Distinguishes files with the same `start_offset`.
     number: u64,
-    /// The log has the contents of all frames before this offset.
+    /// The log has all whole blocks before this offset, which may be inside an event body.
     next_offset: u64,
+    /// A proven frame boundary before which the log has all entries.
+    proven_offset: u64,
+    /// The log size from which `proven_offset` can advance.
+    next_proven_size: Position,
     /// The file has nothing to offer until the log has this size.
     required_size: Position,
     /// The log's size when it was first seen beyond `start_offset`.
@@ -53,8 +56,12 @@ impl DetachedFiles {
         if scanner.contains_header(end_offset, FrameHeader::is_state)?
             || find_max_position(&scanner, end_offset, log_size, true)? > log_size
         {
-            copy_tail(&*scanner.file, file_length, &*log.disk.create_file(TEMPORARY_FILE_NAME)?)?;
-            log.disk.rename_file(TEMPORARY_FILE_NAME, &self.add_file(end_offset))?;
+            // The last state gives the file its first position and its format version.
+            let head_length = tip.head.as_ref().map_or(0, |_| end_offset - tip.head_offset);
+            let file = log.disk.create_file(TEMPORARY_FILE_NAME)?;
+            file.write_at(0, &log.segments.read_at(tip.head_offset, head_length as usize)?)?;
+            copy_tail(&*scanner.file, file_length, &*file, head_length)?;
+            log.disk.rename_file(TEMPORARY_FILE_NAME, &self.add_file(end_offset - head_length))?;
             log.disk.sync_directory()?;
         }
         scanner.file.set_length(file_length)?;
@@ -87,7 +94,7 @@ impl DetachedFiles {
         &self,
         log: &Log,
     ) -> impl Iterator<Item = io::Result<(FrameScanner, u64)>> {
-        self.0.iter().map(|file| Ok((file.open_scanner(log)?, file.next_offset)))
+        self.0.iter().map(|file| Ok((file.open_scanner(log)?, file.proven_offset)))
     }
 
     /// Forgets all files, and returns their names.
@@ -138,6 +145,8 @@ impl DetachedFile {
             start_offset,
             number,
             next_offset: start_offset,
+            proven_offset: start_offset,
+            next_proven_size: Position(0),
             required_size: Position(0),
             max_preceding_size: None,
         }
@@ -165,17 +174,42 @@ impl DetachedFile {
         })
     }
 
+    fn advance_proven_offset(
+        &mut self,
+        scanner: &FrameScanner,
+        log_size: Position,
+    ) -> io::Result<()> {
+        if log_size < self.next_proven_size {
+            return Ok(());
+        }
+        for extent in iter_extents(scanner, self.proven_offset, log_size, false) {
+            let Extent::Frame(header) = extent? else { continue };
+            if header.get_preceding_size() > log_size {
+                self.next_proven_size = header.get_preceding_size();
+                return Ok(());
+            }
+            self.proven_offset = header.offset;
+        }
+        self.next_proven_size = Position(u64::MAX);
+        Ok(())
+    }
+
     /// Returns the entries from `tip` to the next intact state. Otherwise sets `required_size`
     /// above the size of `tip`, unless the file has no later entry.
     fn read_block(&mut self, log: &Log, tip: &LogTip) -> io::Result<Option<CertifiedBlock>> {
         let scanner = self.open_scanner(log)?;
         let get_index = |state: &CertifiedState| state.certificate.checkpoint.commit_index;
         let (log_size, mut offset) = (tip.get_log_size(), self.next_offset);
-        let mut entries = Vec::new();
+        self.advance_proven_offset(&scanner, log_size)?;
+        // The log size at the end of the first missing or corrupt frame.
+        let (mut entries, mut damage_end) = (Vec::new(), None::<Position>);
         while let Some(header) = scanner.find_header(offset)? {
-            let preceding_size = *header.get_positions().start() - 1;
-            // The search behind a damaged header passes over entry frames, which a repair may need.
-            if entries.is_empty() && preceding_size <= log_size {
+            let preceding_size = header.get_preceding_size();
+            if header.last_position <= log_size {
+                // Any earlier frame beyond `log_size` was part of an event body.
+                (entries, damage_end) = (Vec::new(), None);
+            }
+            if entries.is_empty() && damage_end.is_none() && preceding_size <= log_size {
                 self.next_offset = header.offset;
             }
             offset = header.get_end_offset();
@@ -183,24 +217,33 @@ impl DetachedFile {
                 continue;
             }
             if preceding_size > log_size + entries.len() as u64 {
-                self.required_size = preceding_size;
-                break;
+                damage_end.get_or_insert(preceding_size);
             }
-            // An event body can hold a copy of an earlier state, which must not lower this.
-            self.required_size = self.required_size.max(header.last_position);
+            if let Some(size) = damage_end {
+                if header.is_state() {
+                    damage_end = Some(size.min(header.last_position));
+                    break;
+                }
+                continue;
+            }
             let frame = log.expand_frame(header, scanner.read_frame(header)?)?;
             if !header.is_state() {
-                let decoded = frame.and_then(|frame| frame.decode_entries(&log.federation_id));
-                let Some(decoded) = decoded else { break };
-                entries.extend(decoded.into_iter().filter(|entry| entry.position > log_size));
+                match frame.and_then(|frame| frame.decode_entries(&log.federation_id)) {
+                    Some(decoded) => {
+                        entries.extend(decoded.into_iter().filter(|it| it.position > log_size))
+                    }
+                    None => damage_end = Some(header.last_position),
+                }
             } else if let Some(state) = frame.and_then(|frame| frame.decode_state())
                 && Some(get_index(&state)) > tip.head.as_deref().map(get_index)
             {
+                self.required_size = header.last_position;
                 let leaf_hashes = Entry::compute_leaf_hashes(&entries);
                 let block = CertifiedBlock { entries, leaf_hashes, state };
                 return Ok(tip.extend_tree(&block).is_ok().then_some(block));
             }
         }
+        self.required_size = damage_end.unwrap_or(log_size + entries.len() as u64);
         if self.required_size <= log_size {
             // Entries can follow a damaged header without any state behind them.
             if tip.end_offset > self.start_offset {
@@ -208,7 +251,7 @@ impl DetachedFile {
             }
             let preceding_size = self.max_preceding_size.unwrap_or(log_size);
             self.required_size =
-                find_max_position(&scanner, self.next_offset, preceding_size, false)?;
+                find_max_position(&scanner, self.proven_offset, preceding_size, false)?;
         }
         Ok(None)
     }
@@ -229,14 +272,16 @@ impl Log {
     }
 }
 
-/// Durably copies `source` from `start_offset` on to the start of `destination`.
+/// Durably copies `source` from `start_offset` on to `destination_offset` of `destination`.
 fn copy_tail(
     source: &dyn DiskFile,
     start_offset: u64,
     destination: &dyn DiskFile,
+    destination_offset: u64,
 ) -> io::Result<()> {
     for offset in (start_offset..source.get_length()?).step_by(COPY_BYTES) {
-        destination.write_at(offset - start_offset, &source.read_at(offset, COPY_BYTES)?)?;
+        let bytes = source.read_at(offset, COPY_BYTES)?;
+        destination.write_at(destination_offset + offset - start_offset, &bytes)?;
     }
     destination.sync()
 }

@@ -77,6 +77,16 @@ impl FrameHeader {
         self.sync_field >> 32 == u64::from(derive_marker(salt))
     }
 
+    /// Returns whether this header has the marker or the state salt, which no event body can imitate.
+    pub fn has_secret(&self, salt: &StateSalt) -> bool {
+        self.has_marker(salt) || (self.is_state() && self.leaves_digest == *salt)
+    }
+
+    /// Returns the size of the log before the frame.
+    pub fn get_preceding_size(&self) -> Position {
+        *self.get_positions().start() - 1
+    }
+
     pub fn get_positions(&self) -> RangeInclusive<Position> {
         self.last_position + 1 - u64::from(self.entry_count)..=self.last_position
     }

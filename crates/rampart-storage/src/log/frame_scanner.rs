@@ -3,7 +3,6 @@
 use super::frame::{Frame, FrameHeader, HEADER_BYTES, StateSalt};
 use super::unsalted_states::UnsaltedStateVerifier;
 use crate::DiskFile;
-use rampart_types::Position;
 use std::{io, sync::Arc};
 
 /// The size of one read in the search for a frame behind a damaged header.
@@ -31,44 +30,14 @@ impl FrameScanner {
         self.search_header(offset, |it| Ok(it.is_state() && self.is_authentic_state(it)?))
     }
 
-    /// Returns the first header behind the damaged one at `offset` that satisfies `predicate` and,
-    /// if `is_secret_required`, has a secret of this server.
-    ///
-    /// An entry header before format version 4 has none. Any header therefore passes if the next
-    /// state above `log_size` is that old. An event body can copy only an earlier state.
-    pub fn search_authentic_header(
-        &self,
-        offset: u64,
-        log_size: Position,
-        is_secret_required: bool,
-        predicate: impl Fn(&FrameHeader) -> bool,
-    ) -> io::Result<Option<FrameHeader>> {
-        let first_header = self.search_header(offset + 1, |it| Ok(predicate(&it)))?;
-        let (Some(first), Some(salt)) = (first_header, self.salt) else { return Ok(first_header) };
-        let has_secret = |header: &FrameHeader| {
-            header.has_marker(&salt) || (header.is_state() && header.leaves_digest == salt)
-        };
-        if !is_secret_required || has_secret(&first) {
-            return Ok(first_header);
-        }
-        let next_state = self.search_header(first.offset, |it| {
-            Ok(it.is_state() && it.last_position > log_size && self.is_authentic_state(it)?)
-        })?;
-        if next_state.is_some_and(|state| !state.has_marker(&salt)) {
-            return Ok(first_header);
-        }
-        self.search_header(first.offset, |it| Ok(predicate(&it) && has_secret(&it)))
-    }
-
     /// Returns the first header at any byte from `offset` on that satisfies `predicate`.
-    fn search_header(
+    pub fn search_header(
         &self,
         offset: u64,
-        predicate: impl Fn(FrameHeader) -> io::Result<bool>,
+        mut predicate: impl FnMut(FrameHeader) -> io::Result<bool>,
     ) -> io::Result<Option<FrameHeader>> {
-        let end_offset = self.start_offset + self.file.get_length()?;
-        for chunk_offset in (offset..end_offset).step_by(SCAN_BYTES) {
-            let bytes = self.read_at(chunk_offset, SCAN_BYTES + HEADER_BYTES)?;
+        for chunk_offset in (offset..self.get_end_offset()?).step_by(SCAN_BYTES) {
+            let bytes = self.read_at(chunk_offset, SCAN_BYTES + HEADER_BYTES - 1)?;
             let headers = (bytes.windows(HEADER_BYTES).zip(chunk_offset..))
                 .filter_map(|(bytes, offset)| FrameHeader::decode(bytes, offset));
             for header in headers {
@@ -105,6 +74,10 @@ impl FrameScanner {
     /// Returns the frame that `header` describes, or `None` if it is corrupt.
     pub fn read_frame(&self, header: FrameHeader) -> io::Result<Option<Frame>> {
         Ok(Frame::verify(header, self.read_at(header.offset, header.get_length())?))
+    }
+
+    pub fn get_end_offset(&self) -> io::Result<u64> {
+        Ok(self.start_offset + self.file.get_length()?)
     }
 
     pub fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {

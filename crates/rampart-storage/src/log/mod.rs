@@ -8,6 +8,7 @@ mod detached;
 mod detached_states;
 mod entries;
 mod entry_search;
+mod extents;
 mod frame;
 mod frame_index;
 mod frame_scanner;

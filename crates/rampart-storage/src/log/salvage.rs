@@ -3,27 +3,21 @@
 //! Nothing here is trusted, not even a frame boundary. The reader verifies the result against a digest.
 
 use super::entry_search::{Candidate, FoundEntries, PositionBounds, get_entry_length};
-use super::frame::{Frame, FrameHeader, HEADER_BYTES, MAX_FRAME_BYTES, hash_leaves};
-use super::frame_scanner::{FrameScanner, decode_with_correction};
+use super::extents::{Extent, Gap, iter_extents};
+use super::frame::{Frame, FrameHeader, HEADER_BYTES, hash_leaves};
+use super::frame_scanner::FrameScanner;
 use super::{Log, LogResult, LogStore};
 use crate::checksum::compute_checksum;
 use bytes::Bytes;
 use rampart_core::ledger::{FrameComparison, SalvagedEntries};
 use rampart_types::{Digest, Position};
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::{io, sync::atomic::Ordering};
 
 /// The limit on the frames that one call passes. The ledger needs only the first ones behind its log.
 const MAX_SCANNED_FRAME_COUNT: usize = 1 << 16;
-/// The bytes at each end of a range without headers that are searched for entries.
-const MAX_SEARCHED_BYTES: usize = 1 << 20;
-
-/// A part of a log file.
-pub(super) enum Extent {
-    Frame(FrameHeader),
-    /// The log offsets from a damaged header to the next intact one, or to the end of the file.
-    Headerless(Range<u64>, PositionBounds),
-}
+/// The limit on the parts of one gap that one call searches.
+const MAX_SEARCHED_PART_COUNT: usize = 16;
 
 /// What one extent holds of the requested positions.
 enum FrameCopy {
@@ -63,22 +57,21 @@ impl LogStore {
             let (scanner, offset) = result?;
             for extent in self.iter_extents(&scanner, offset).take(remaining_count) {
                 remaining_count -= 1;
-                match extent? {
-                    Extent::Frame(header) if header.last_position < *positions.start() => {}
-                    Extent::Frame(header) => {
-                        let bytes = read_bytes(&scanner, header.offset, header.get_length())?;
-                        match self.log.salvage_bytes(header, bytes, positions)? {
+                let extent = extent?;
+                let is_relevant = extent.may_contain(*positions.start());
+                match extent {
+                    Extent::Frame(header) if is_relevant => {
+                        match self.salvage_scanned_frame(&scanner, header, positions)? {
                             FrameCopy::Damaged(found) => candidates.extend(found),
                             copy => return Ok(copy),
                         }
                         break;
                     }
-                    Extent::Headerless(offsets, bounds) => {
-                        if bounds.last_position.is_none_or(|last| last >= *positions.start()) {
-                            let entries = search_entries(&scanner, offsets, bounds)?;
-                            candidates.extend(entries.list_candidates(positions));
-                        }
+                    Extent::Frame(header) if header.last_position >= *positions.start() => break,
+                    Extent::Gap(gap) if is_relevant => {
+                        candidates.extend(self.salvage_gap(&scanner, &gap, positions)?);
                     }
+                    _ => {}
                 }
             }
             if remaining_count == 0 {
@@ -88,16 +81,66 @@ impl LogStore {
         Ok(FrameCopy::Damaged(candidates))
     }
 
+    fn salvage_scanned_frame(
+        &self,
+        scanner: &FrameScanner,
+        header: FrameHeader,
+        positions: &RangeInclusive<Position>,
+    ) -> io::Result<FrameCopy> {
+        let bytes = scanner.read_at(header.offset, header.get_length())?;
+        self.log.salvage_bytes(header, bytes, positions)
+    }
+
+    /// Returns the candidates of one pseudorandom part of `gap`. The search ignores the unproven
+    /// headers in one of four calls, and if they lead to no entry.
+    fn salvage_gap(
+        &self,
+        scanner: &FrameScanner,
+        gap: &Gap,
+        positions: &RangeInclusive<Position>,
+    ) -> io::Result<Vec<Candidate>> {
+        let is_relevant = |extent: &Extent| extent.may_contain(*positions.start());
+        let mut parts: Vec<_> = gap.iter_parts().filter(is_relevant).collect();
+        if !gap.unproven_headers.is_empty() {
+            parts.sort_by_cached_key(|_| self.draw_below(u64::MAX));
+            parts.truncate(MAX_SEARCHED_PART_COUNT);
+            let iter_suffixes = || gap.iter_suffixes().map(Extent::Gap).filter(is_relevant);
+            // The first suffix is the whole gap, which imitated frames must not make improbable.
+            let suffix_index = self.draw_below(2) * self.draw_below(iter_suffixes().count() as u64);
+            let index = if self.draw_below(4) == 0 { 0 } else { parts.len() };
+            parts.splice(index..index, iter_suffixes().nth(suffix_index as usize));
+        }
+        for part in parts {
+            let mut candidates = match part {
+                Extent::Gap(gap) => gap.search_entries(scanner)?.list_candidates(positions),
+                Extent::Frame(header) => {
+                    match self.salvage_scanned_frame(scanner, header, positions)? {
+                        FrameCopy::Intact(bytes) => {
+                            vec![Candidate { bytes, is_exact: true, distance: 0 }]
+                        }
+                        FrameCopy::Damaged(candidates) => candidates,
+                    }
+                }
+            };
+            candidates.retain(|candidate| !candidate.bytes.is_empty());
+            if !candidates.is_empty() {
+                return Ok(candidates);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Returns a pseudorandom number below `limit`, or 0.
+    fn draw_below(&self, limit: u64) -> u64 {
+        let count = self.salvage_count.fetch_add(1, Ordering::Relaxed);
+        compute_checksum(&count.to_le_bytes(), 0) as u64 % limit.max(1)
+    }
+
     /// Selects pseudorandomly, so that repeated requests get each candidate. Each takes part only
     /// with the probability `1 / (1 + distance)`, since a wrong one spoils an attempt.
-    fn select_candidate(&self, candidates: Vec<Candidate>) -> Option<Bytes> {
-        let draw_below = |limit: u64| {
-            let count = self.salvage_count.fetch_add(1, Ordering::Relaxed);
-            compute_checksum(&count.to_le_bytes(), 0) as u64 % limit.max(1)
-        };
-        let retained: Vec<_> =
-            candidates.iter().filter(|it| draw_below(it.distance.saturating_add(1)) == 0).collect();
-        Some(retained.get(draw_below(retained.len() as u64) as usize)?.bytes.clone())
+    fn select_candidate(&self, mut candidates: Vec<Candidate>) -> Option<Bytes> {
+        candidates.retain(|it| self.draw_below(it.distance.saturating_add(1)) == 0);
+        Some(candidates.get(self.draw_below(candidates.len() as u64) as usize)?.bytes.clone())
     }
 
     fn iter_extents(
@@ -114,18 +157,23 @@ impl LogStore {
         leaf_hashes: &[Digest],
     ) -> LogResult<Vec<FrameComparison>> {
         let (log_size, mut comparisons) = (self.tip.get_log_size(), Vec::new());
+        let compare_frame = |header: &FrameHeader, is_proven| {
+            let start_index = header.get_preceding_size().0.checked_sub(log_size.0)? as usize;
+            let hashes = leaf_hashes.get(start_index..)?.get(..header.entry_count as usize)?;
+            let is_equal = hash_leaves(hashes) == header.leaves_digest;
+            let positions = header.get_positions();
+            (!header.is_state()).then_some(FrameComparison { positions, is_equal, is_proven })
+        };
+        let last_position = log_size + leaf_hashes.len() as u64;
         for result in self.iter_detached_scanners() {
             let (scanner, offset) = result?;
             for extent in self.iter_extents(&scanner, offset).take(MAX_SCANNED_FRAME_COUNT) {
-                let Extent::Frame(header) = extent? else { continue };
-                let end_index = header.last_position.0.saturating_sub(log_size.0) as usize;
-                let Some(prefix) = leaf_hashes.get(..end_index) else { break };
-                if !header.is_state()
-                    && let Some(start_index) = end_index.checked_sub(header.entry_count as usize)
-                {
-                    let is_equal = hash_leaves(&prefix[start_index..]) == header.leaves_digest;
-                    comparisons
-                        .push(FrameComparison { positions: header.get_positions(), is_equal });
+                match extent? {
+                    Extent::Frame(header) if header.last_position > last_position => break,
+                    Extent::Frame(header) => comparisons.extend(compare_frame(&header, true)),
+                    Extent::Gap(gap) => comparisons.extend(
+                        gap.unproven_headers.values().filter_map(|it| compare_frame(it, false)),
+                    ),
                 }
             }
         }
@@ -195,89 +243,4 @@ impl Log {
 fn measure_entries(bytes: &[u8], max_count: usize) -> usize {
     let ends = std::iter::successors(Some(0), |end| Some(end + get_entry_length(&bytes[*end..])?));
     ends.take(max_count.saturating_add(1)).last().unwrap_or(0)
-}
-
-/// Returns the highest position that an entry from `offset` on can have. See [`iter_extents`].
-pub(super) fn find_max_position(
-    scanner: &FrameScanner,
-    offset: u64,
-    log_size: Position,
-    is_size_exact: bool,
-) -> io::Result<Position> {
-    iter_extents(scanner, offset, log_size, is_size_exact).try_fold(Position(0), |max, extent| {
-        let last_position = match extent? {
-            Extent::Frame(header) => Some(header.last_position),
-            Extent::Headerless(_, PositionBounds { last_position: Some(last), .. }) => Some(last),
-            Extent::Headerless(offsets, bounds) => {
-                search_entries(scanner, offsets, bounds)?.get_max_position()
-            }
-        };
-        Ok(max.max(last_position.unwrap_or_default()))
-    })
-}
-
-/// Iterates over the extents from `offset` on, before which the log had `log_size` if `is_size_exact`.
-/// Otherwise `log_size` serves as an upper bound in a file without any intact header.
-/// A secret is required if the previous header has the marker, because no older frame follows such a header.
-fn iter_extents(
-    scanner: &FrameScanner,
-    mut offset: u64,
-    log_size: Position,
-    is_size_exact: bool,
-) -> impl Iterator<Item = io::Result<Extent>> {
-    let mut is_secret_required = scanner.follows_marker;
-    let mut preceding_size = is_size_exact.then_some(log_size);
-    let mut read_extent = move || {
-        let (start, end) = (offset, scanner.start_offset + scanner.file.get_length()?);
-        if start >= end {
-            return Ok(None);
-        }
-        let header = decode_with_correction(scanner.read_at(start, HEADER_BYTES)?, start);
-        if let Some(header) = header.filter(is_plausible) {
-            (offset, preceding_size) = (header.get_end_offset(), Some(header.last_position));
-            is_secret_required = scanner.salt.is_some_and(|salt| header.has_marker(&salt));
-            return Ok(Some(Extent::Frame(header)));
-        }
-        let next_header =
-            scanner.search_authentic_header(start, log_size, is_secret_required, |header| {
-                is_plausible(header) && header.get_length() < MAX_FRAME_BYTES
-            })?;
-        offset = next_header.map_or(end, |header| header.offset);
-        let last_position = next_header.map(|header| *header.get_positions().start() - 1);
-        let preceding_sizes = match preceding_size {
-            Some(size) => (size.0, size.0),
-            None => (0, last_position.unwrap_or(log_size).0),
-        };
-        Ok(Some(Extent::Headerless(
-            start..offset,
-            PositionBounds { preceding_sizes, last_position },
-        )))
-    };
-    std::iter::from_fn(move || read_extent().transpose())
-}
-
-/// Where no secret is required, an event body can imitate a header with any values.
-fn is_plausible(header: &FrameHeader) -> bool {
-    (header.is_state() || header.get_length() < MAX_FRAME_BYTES)
-        && u64::from(header.entry_count) <= header.last_position.0
-        && header.last_position.0 < u64::MAX / 2
-}
-
-/// Searches the [`MAX_SEARCHED_BYTES`] at each end of `offsets`. Zeros stand for the rest, up to
-/// that length.
-fn search_entries(
-    scanner: &FrameScanner,
-    offsets: Range<u64>,
-    bounds: PositionBounds,
-) -> io::Result<FoundEntries> {
-    let length = (offsets.end - offsets.start) as usize;
-    let mut bytes = scanner.read_at(offsets.start, length.min(MAX_SEARCHED_BYTES))?;
-    let suffix_length = (length - bytes.len()).min(MAX_SEARCHED_BYTES);
-    bytes.resize((length - suffix_length).min(2 * MAX_SEARCHED_BYTES), 0);
-    bytes.extend(scanner.read_at(offsets.end - suffix_length as u64, suffix_length)?);
-    Ok(FoundEntries::new(bytes.into(), bounds))
-}
-
-fn read_bytes(scanner: &FrameScanner, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-    scanner.file.read_at(offset - scanner.start_offset, length.min(MAX_FRAME_BYTES))
 }

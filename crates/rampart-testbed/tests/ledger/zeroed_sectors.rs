@@ -47,12 +47,42 @@ fn locate_records(disk: &MemoryDisk, entries: &[Entry]) -> Vec<Range<usize>> {
     ranges
 }
 
-/// Returns stopped servers with blocks of random sizes, and their log. With `has_nested_entries`,
-/// each event body consists of encoded entries.
+/// The contents of all event bodies of a random log.
+#[derive(Clone, Copy, PartialEq)]
+enum BodyKind {
+    Random,
+    Entries,
+    /// Frames that are valid at their log offsets, and claim positions near their own.
+    Frames,
+}
+
+/// Returns a body of `kind` for the entry at `position`. The body starts at log offset `offset`.
+fn create_body(
+    federation: &TestFederation,
+    kind: BodyKind,
+    random_bytes: Vec<u8>,
+    (offset, position): (usize, u64),
+) -> Vec<u8> {
+    if kind == BodyKind::Random {
+        return random_bytes;
+    }
+    let first_position = (position + random_bytes.len() as u64 % 7).saturating_sub(2).max(1);
+    let (events, mut body) = (federation.create_votes(1 + random_bytes.len() % 6), Vec::new());
+    for (event, position) in events.iter().zip(first_position..) {
+        let entry = [&[0; 5][..], event.as_bytes()].concat();
+        body.extend(match kind {
+            BodyKind::Frames => forge_entry_frame((offset + body.len()) as u64, position, &entry),
+            _ => entry,
+        });
+    }
+    body
+}
+
+/// Returns stopped servers with blocks of random sizes, and their log.
 fn create_random_log(
     random: &mut ChaCha8Rng,
     frame_bytes: u16,
-    has_nested_entries: bool,
+    body_kind: BodyKind,
 ) -> (TestFederation, Vec<Entry>) {
     let mut federation = TestFederation::start(SERVER_COUNT, 0);
     for server in 0..SERVER_COUNT {
@@ -68,12 +98,20 @@ fn create_random_log(
         }
         let event_count = [0, 1, 8, 30, 90][random.random_range(0..5)];
         let expiry = federation.get_log_size() + 500;
-        let events = (0..event_count).map(|_| {
-            let mut body: Vec<u8> =
+        let (_, start, segment) = read_segments(&federation.network.servers[0].disk).pop().unwrap();
+        let (log_size, mut payload_offset) =
+            (federation.get_log_size().0, start + segment.len() + FRAME_HEADER_BYTES);
+        let (mut payload_length, mut entry_count) = (0, 0);
+        let events = (1..=event_count).map(|number| {
+            let random_bytes =
                 (0..random.random_range(0..max_body_length)).map(|_| random.random()).collect();
-            if has_nested_entries {
-                let events = federation.create_votes(1 + body.len() % 6);
-                body = events.iter().flat_map(|it| [&[0; 5][..], it.as_bytes()].concat()).collect();
+            payload_length += 5 + EVENT_OVERHEAD_BYTES;
+            let location = (payload_offset + payload_length, log_size + number);
+            let body = create_body(&federation, body_kind, random_bytes, location);
+            (payload_length, entry_count) = (payload_length + body.len(), entry_count + 1);
+            if payload_length >= usize::from(frame_bytes) {
+                payload_offset += payload_length + 2 * entry_count + FRAME_HEADER_BYTES;
+                (payload_length, entry_count) = (0, 0);
             }
             federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body)
         });
@@ -116,12 +154,17 @@ fn zero_sectors(network: &Network, entries: &[Entry], random: &mut ChaCha8Rng, a
 }
 
 /// Returns the time until all servers serve the whole log, or `None` after the timeout.
-fn time_random_repair(seed: u64, has_nested_entries: bool) -> Option<Duration> {
+fn time_random_repair(seed: u64, body_kind: BodyKind, is_version_3: bool) -> Option<Duration> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let frame_bytes = [1 << 10, 8 << 10, 32 << 10][seed as usize % 3];
-    let (mut federation, expected) =
-        create_random_log(&mut random, frame_bytes, has_nested_entries);
+    let (mut federation, expected) = create_random_log(&mut random, frame_bytes, body_kind);
     let (network, attempt_count) = (&mut federation.network, random.random_range(4..=40));
+    for disk in network.servers.iter().map(|it| &it.disk).filter(|_| is_version_3) {
+        for (name, start, mut segment) in read_segments(disk) {
+            convert_to_version_3(&mut segment, start as u64);
+            disk.open_file(&name).unwrap().write_at(0, &segment).unwrap();
+        }
+    }
     zero_sectors(network, &expected, &mut random, attempt_count);
     for server in 0..SERVER_COUNT {
         if random.random() {
@@ -158,22 +201,45 @@ fn time_repair(federation: &mut TestFederation, expected: &[Entry], seed: u64) -
 }
 
 /// `RAMPART_REPAIR_SEEDS=FIRST..END` selects other seeds.
-#[test]
-fn logs_with_random_zeroed_sectors_are_repaired() {
+fn check_random_repairs(body_kind: BodyKind, is_version_3: bool) {
     let seeds = std::env::var("RAMPART_REPAIR_SEEDS").unwrap_or("0..30".to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
     let failed_seeds = (first.parse().unwrap()..end.parse().unwrap()).filter(|seed| {
-        let duration = time_random_repair(*seed, false);
+        let duration = time_random_repair(*seed, body_kind, is_version_3);
         println!("seed {seed}: {duration:?}");
         duration.is_none()
     });
     assert_eq!(failed_seeds.collect::<Vec<u64>>(), [0; 0], "seeds without a complete repair");
 }
 
+#[test]
+fn logs_with_random_zeroed_sectors_are_repaired() {
+    check_random_repairs(BodyKind::Random, false);
+}
+
+#[test]
+fn logs_of_version_3_with_random_zeroed_sectors_are_repaired() {
+    check_random_repairs(BodyKind::Random, true);
+}
+
+#[test]
+fn logs_of_version_3_whose_event_bodies_imitate_frames_are_repaired() {
+    check_random_repairs(BodyKind::Frames, true);
+}
+
+#[test]
+fn logs_tmp_entries() {
+    check_random_repairs(BodyKind::Entries, false);
+}
+
 /// In these seeds, zeros give a damaged event the ID of an earlier one.
 #[test]
 fn damaged_event_with_a_known_id_does_not_hide_the_rest_of_its_copy() {
-    assert!([10499, 11090].into_iter().all(|seed| time_random_repair(seed, false).is_some()));
+    assert!(
+        [10499, 11090]
+            .into_iter()
+            .all(|seed| time_random_repair(seed, BodyKind::Random, false).is_some())
+    );
 }
 
 #[test]
@@ -181,7 +247,7 @@ fn damaged_event_with_a_known_id_does_not_hide_the_rest_of_its_copy() {
 fn logs_whose_event_bodies_imitate_entries_are_repaired() {
     for seed in 0..200 {
         assert!(
-            time_random_repair(seed, true).is_some(),
+            time_random_repair(seed, BodyKind::Entries, false).is_some(),
             "known issue fixtest5-04: the salvage takes entries from event bodies (seed {seed})"
         );
     }
@@ -250,19 +316,15 @@ fn block_of_version_3_whose_event_body_imitates_no_valid_frame_is_assembled() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest8-02")]
 fn block_of_version_3_whose_event_body_imitates_a_frame_is_assembled() {
-    assert!(
-        is_block_with_forged_frame_assembled(3, OldBlocks::All),
-        "known issue fixtest8-02: an entry header of format version 3 has no marker"
-    );
+    for forged_position in [3, 4, 7, 10, 1 << 40] {
+        assert!(is_block_with_forged_frame_assembled(forged_position, OldBlocks::All));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest8-02")]
 fn first_block_of_version_4_whose_event_body_imitates_a_frame_is_assembled() {
-    assert!(
-        is_block_with_forged_frame_assembled(3, OldBlocks::Earlier),
-        "known issue fixtest8-02: no header with a marker precedes the damaged header"
-    );
+    for forged_position in [3, 4, 7, 10, 1 << 40] {
+        assert!(is_block_with_forged_frame_assembled(forged_position, OldBlocks::Earlier));
+    }
 }

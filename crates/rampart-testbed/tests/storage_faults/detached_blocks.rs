@@ -13,10 +13,11 @@ use rampart_core::ledger::{LedgerStore, StoreError};
 use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_storage::{Disk, Storage};
 use rampart_testbed::forged_frames::{
-    convert_to_version_3, forge_empty_entry_frame, forge_group_headers, forge_state_header,
+    convert_to_version_3, forge_empty_entry_frame, forge_entry_frame, forge_group_headers,
+    forge_header, forge_state_header,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Position, Round};
+use rampart_types::{Entry, Position, Round};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -237,10 +238,15 @@ fn forged_headers_in_a_torn_log_tail_are_no_frames() {
 }
 
 /// Returns whether a torn tail with a forged header leaves a detached file.
-fn is_forged_tail_kept(has_whole_entry: bool) -> bool {
+fn is_forged_tail_kept(has_whole_entry: bool, is_version_3: bool) -> bool {
     let model = LogModel::new(5);
     let disk = create_written_disk(&model);
-    let end_offset = read_file(&disk, FIRST_SEGMENT_NAME).len() as u64;
+    let mut segment = read_file(&disk, FIRST_SEGMENT_NAME);
+    if is_version_3 {
+        convert_to_version_3(&mut segment, 0);
+        disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &segment).unwrap();
+    }
+    let end_offset = segment.len() as u64;
     let mut tail = vec![0; SECTOR_BYTES];
     if has_whole_entry {
         model.entries[0].encode_into(&mut tail);
@@ -256,21 +262,98 @@ fn is_forged_tail_kept(has_whole_entry: bool) -> bool {
 
 #[test]
 fn torn_tail_with_a_forged_header_leaves_no_detached_file() {
-    assert!(!is_forged_tail_kept(false));
+    assert!(!is_forged_tail_kept(false, false));
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest8-01")]
 fn torn_tail_with_a_whole_entry_and_a_forged_header_leaves_no_detached_file() {
-    assert!(
-        !is_forged_tail_kept(true),
-        "known issue fixtest8-01: no marker precedes a detached file"
-    );
+    assert!(!is_forged_tail_kept(true, false));
 }
 
 #[test]
-fn frames_behind_a_zeroed_header_are_intact_copies_in_versions_3_and_4() {
+fn torn_tail_of_version_3_with_a_forged_header_leaves_no_detached_file() {
+    assert!(!is_forged_tail_kept(false, true));
+    assert!(!is_forged_tail_kept(true, true));
+}
+
+pub fn encode_entry(entry: &Entry) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    entry.encode_into(&mut bytes);
+    bytes
+}
+
+/// Returns how many of 200 requests for the position of `entry` get that entry.
+pub fn count_correct_copies(store: &impl LedgerStore, entry: &Entry) -> usize {
+    let copies = (0..200).map(|_| store.salvage_entries(entry.position..=entry.position).unwrap());
+    copies.flatten().filter(|copy| copy.bytes.starts_with(&encode_entry(entry))).count()
+}
+
+#[test]
+fn forged_frame_in_a_detached_file_hides_no_entry_of_another_file() {
     let model = LogModel::new(3);
+    let entry = &model.blocks[2].entries[0];
+    let forged_frames = [
+        forge_header(512, u32::MAX.into(), u32::MAX, 0),
+        forge_empty_entry_frame(512, entry.position.0),
+        forge_entry_frame(512, entry.position.0, &encode_entry(&model.entries[0])),
+    ];
+    for (index, forged_frame) in forged_frames.iter().enumerate() {
+        for is_real_frame_detached in [false, true] {
+            let disk = create_written_disk(&model);
+            let file = disk.create_file(&format!("detached-{:020}-0", 0)).unwrap();
+            file.write_at(512, forged_frame).unwrap();
+            let frames = list_frames(&disk);
+            let state_index = (0..frames.len()).filter(|it| frames[*it].is_state).nth(1).unwrap();
+            let (damaged_offset, expected_count) = match is_real_frame_detached {
+                true => (frames[1].offsets.end - 1, 200),
+                false => (frames[state_index + 1].offsets.end - 1, 20),
+            };
+            disk.flip_bit(FIRST_SEGMENT_NAME, 8 * damaged_offset);
+            let mut store = open_disk(&disk).unwrap().log_store;
+            if is_real_frame_detached {
+                store.append(&model.blocks[1]).and(store.sync()).unwrap();
+            }
+            let count = count_correct_copies(&store, entry);
+            assert!(count >= expected_count, "frame {index}, {is_real_frame_detached}: {count}");
+        }
+    }
+}
+
+#[test]
+fn forged_length_hides_no_later_frame() {
+    let model = LogModel::new(3);
+    for (entry_count, length) in [(0, u32::MAX), (0, 100_000), (1, 100_000)] {
+        let disk = create_written_disk(&model);
+        let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
+        convert_to_version_3(&mut segment, 0);
+        let start = frames[1].offsets.start;
+        let headers = [
+            vec![0; FRAME_HEADER_BYTES as usize],
+            forge_header(start + FRAME_HEADER_BYTES, 0, 0, 0),
+            forge_header(start + 2 * FRAME_HEADER_BYTES, 1, entry_count, length),
+        ]
+        .concat();
+        segment[start as usize..][..headers.len()].copy_from_slice(&headers);
+        disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &segment).unwrap();
+        let store = open_disk(&disk).unwrap().log_store;
+        let count = count_correct_copies(&store, &model.blocks[2].entries[0]);
+        assert_eq!(count, 200, "entry_count {entry_count}, length {length}");
+    }
+}
+
+/// Checks that every request gets `entry`. Its event is in the payload store, so only the header of
+/// its frame leads to it.
+fn check_copies(store: &impl LedgerStore, entry: &Entry, is_intact: bool) {
+    for _ in 0..20 {
+        let copy = store.salvage_entries(entry.position..=entry.position).unwrap().unwrap();
+        assert!(copy.bytes == encode_entry(entry), "position {}", entry.position);
+        assert_eq!(copy.is_intact, is_intact, "position {}", entry.position);
+    }
+}
+
+#[test]
+fn frames_behind_a_zeroed_header_are_salvaged_and_only_those_of_version_4_are_intact() {
+    let model = create_model(3);
     for is_version_3 in [false, true] {
         let disk = create_written_disk(&model);
         let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
@@ -281,16 +364,13 @@ fn frames_behind_a_zeroed_header_are_intact_copies_in_versions_3_and_4() {
         segment[state.offsets.start as usize..state.offsets.end as usize].fill(0);
         disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &segment).unwrap();
         let store = open_disk(&disk).unwrap().log_store;
-        for position in model.blocks[2].entries.iter().map(|entry| entry.position) {
-            let copy = store.salvage_entries(position..=position).unwrap();
-            assert!(copy.is_some_and(|it| it.is_intact), "position {position}, {is_version_3}");
-        }
+        model.blocks[2].entries.iter().for_each(|it| check_copies(&store, it, !is_version_3));
     }
 }
 
 #[test]
-fn frames_of_version_3_are_intact_copies_without_a_later_state_of_version_3() {
-    let model = LogModel::new(5);
+fn frames_of_version_3_are_salvaged_without_a_later_state_of_version_3() {
+    let model = create_model(5);
     for (has_later_blocks, is_detached) in [(true, false), (false, false), (true, true)] {
         let disk = create_disk_without_snapshot(&model);
         let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
@@ -309,13 +389,7 @@ fn frames_of_version_3_are_intact_copies_without_a_later_state_of_version_3() {
             // The tip then has a marker, and ends where the detached block of version 3 starts.
             store.append(&model.blocks[1]).and(store.sync()).unwrap();
         }
-        for position in model.blocks[2].entries.iter().map(|entry| entry.position) {
-            let copy = store.salvage_entries(position..=position).unwrap();
-            assert!(
-                copy.is_some_and(|it| it.is_intact),
-                "position {position}, has_later_blocks {has_later_blocks}, is_detached {is_detached}"
-            );
-        }
+        model.blocks[2].entries.iter().for_each(|it| check_copies(&store, it, false));
     }
 }
 

@@ -2,12 +2,13 @@
 //!
 //! The release binary of commit 920c0be wrote `version_2_home` as server 0 of a development cluster.
 
+use crate::detached_blocks::{count_correct_copies, encode_entry};
 use crate::fixtures::{list_frames, read_file};
 use crate::log_corruption::FIRST_SEGMENT_NAME;
 use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore};
 use rampart_server::Home;
 use rampart_storage::{AccountFile, Disk, FORMAT_VERSION, Storage, StorageConfig, open_storage};
-use rampart_testbed::forged_frames::forge_unsalted_state_frame;
+use rampart_testbed::forged_frames::{forge_entry_frame, forge_unsalted_state_frame};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Day, Digest, Entry, Position};
 use std::{fs, sync::Arc};
@@ -106,6 +107,10 @@ fn copy_of_an_earlier_state_in_an_event_body_deletes_no_detached_block() {
     disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(frames[6].offsets.start).unwrap();
 
     let Storage { mut log_store, log_reader, .. } = open_home_disk(&disk);
+    // The copy is certified and follows the log, so it ends an empty block.
+    let block = log_store.read_detached_block().unwrap().unwrap();
+    assert!(block.entries.is_empty() && block.state == states[5]);
+    log_store.append(&block).and(log_store.sync()).unwrap();
     assert!(log_store.read_detached_block().unwrap().is_none());
     let entries = peer.read_entries(Position(2)..=Position(2), usize::MAX).unwrap();
     let leaf_hashes = Entry::compute_leaf_hashes(&entries);
@@ -115,6 +120,44 @@ fn copy_of_an_earlier_state_in_an_event_body_deletes_no_detached_block() {
         next_block = log_store.read_detached_block().unwrap();
     }
     assert_eq!(log_reader.get_log_size().0 as usize, ENTRY_COUNT);
+}
+
+#[test]
+fn copy_of_an_earlier_state_in_an_event_body_hides_no_detached_entry() {
+    let (disk, peer) = (load_disk(), open_home_disk(&load_disk()).log_reader);
+    let state = peer.iter_states().nth(5).unwrap().unwrap();
+    let entry = peer.read_entries(Position(2)..=Position(2), usize::MAX).unwrap().remove(0);
+    // Frame 7 holds entry 2, and follows state 5.
+    let start_offset = list_frames(&disk)[7].offsets.start;
+    let mut bytes = [vec![0; 57], encode_entry(&entry), vec![0; 100]].concat();
+    bytes.extend(forge_unsalted_state_frame(start_offset + bytes.len() as u64, &state));
+    let file = disk.create_file(&format!("detached-{start_offset:020}-0")).unwrap();
+    file.write_at(0, &bytes).unwrap();
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(start_offset).unwrap();
+    let mut store = open_home_disk(&disk).log_store;
+    assert!(store.read_detached_block().unwrap().is_none());
+    assert!(count_correct_copies(&store, &entry) > 0);
+}
+
+#[test]
+fn copy_of_a_state_admits_no_forged_frame_behind_a_marker() {
+    let (disk, peer) = (load_disk(), open_home_disk(&load_disk()).log_reader);
+    let states: Vec<_> = peer.iter_states().map(Result::unwrap).collect();
+    let entries = peer.read_entries(Position(1)..=Position(2), usize::MAX).unwrap();
+    let file = disk.open_file(FIRST_SEGMENT_NAME).unwrap();
+    file.set_length(list_frames(&disk)[6].offsets.start).unwrap();
+    let mut store = open_home_disk(&disk).log_store;
+    let block = CertifiedBlock { entries: vec![], leaf_hashes: vec![], state: states[5].clone() };
+    store.append(&block).and(store.sync()).unwrap();
+    drop(store);
+    let offset = file.get_length().unwrap() + 200;
+    file.write_at(offset, &forge_entry_frame(offset, 2, &encode_entry(&entries[0]))).unwrap();
+    file.write_at(offset + 2000, &forge_unsalted_state_frame(offset + 2000, &states[6])).unwrap();
+    let store = open_home_disk(&disk).log_store;
+    for _ in 0..200 {
+        let copy = store.salvage_entries(Position(2)..=Position(2)).unwrap();
+        assert!(copy.is_none_or(|it| !it.is_intact));
+    }
 }
 
 #[test]

@@ -38,6 +38,14 @@ const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(10);
 /// The number of entries before a range that are recognized in a damaged copy.
 const PRECEDING_ENTRY_COUNT: u64 = 256;
 
+/// Entries that match the digest in a stored header.
+struct KeptFrame {
+    last_position: Position,
+    bytes: Bytes,
+    /// See [`FrameComparison::is_proven`].
+    is_proven: bool,
+}
+
 /// The download of one range, which is a corrupt frame or a damaged block.
 ///
 /// If every copy is damaged, each attempt joins random parts of different copies. It succeeds if
@@ -48,9 +56,10 @@ struct RangeRepair {
     filter: CopyFilter,
     entries: Vec<Entry>,
     byte_count: usize,
-    /// The last position and the encoded entries of each kept frame, by first position. They are
-    /// disjoint.
-    kept_frames: BTreeMap<Position, (Position, Bytes)>,
+    /// By first position. They are disjoint.
+    kept_frames: BTreeMap<Position, KeptFrame>,
+    /// Whether this attempt fetches the kept frames with an unproven header again.
+    ignores_unproven_frames: bool,
     /// Whether this attempt waits for intact copies, since the last one was wrong only in frames
     /// without a stored header. All of those must be right in one attempt.
     prefers_intact_copies: bool,
@@ -78,10 +87,16 @@ struct RangeRepair {
 }
 
 impl RangeRepair {
+    /// Returns the first kept frame from `position` on that this attempt uses, and its first position.
+    fn find_kept_frame(&self, position: Position) -> Option<(&Position, &KeptFrame)> {
+        let mut frames = self.kept_frames.range(position..);
+        frames.find(|(_, frame)| frame.is_proven || !self.ignores_unproven_frames)
+    }
+
     /// Returns the next positions of the attempt, which end before the next kept frame.
     fn get_missing_range(&self) -> PositionRange {
         let first = self.range.first + self.entries.len() as u64;
-        let next_frame = self.kept_frames.range(first + 1..).next();
+        let next_frame = self.find_kept_frame(first + 1);
         PositionRange { first, last: next_frame.map_or(self.range.last, |(start, _)| *start - 1) }
     }
 
@@ -95,19 +110,22 @@ impl RangeRepair {
     /// Keeps the correct frames among the `entries` of a failed attempt.
     fn keep_frames(&mut self, entries: &[Entry], comparisons: &[FrameComparison], now: Timestamp) {
         let mut has_new_frame = false;
-        for FrameComparison { positions, .. } in comparisons.iter().filter(|it| it.is_equal) {
+        for FrameComparison { positions, is_proven, .. } in
+            comparisons.iter().filter(|it| it.is_equal)
+        {
             let (first, last) = positions.clone().into_inner();
-            if self.kept_frames.range(..=last).next_back().is_none_or(|(_, (end, _))| *end < first)
-            {
+            let previous_frame = self.kept_frames.range(..=last).next_back();
+            if previous_frame.is_none_or(|(_, frame)| frame.last_position < first) {
                 // A copy, because the entries would keep their whole replies in memory.
                 let get_index = |position: Position| (position.0 - self.range.first.0) as usize;
                 let bytes = encode_entries(&entries[get_index(first)..=get_index(last)]);
-                self.kept_frames.insert(first, (last, bytes));
+                let frame = KeptFrame { last_position: last, bytes, is_proven: *is_proven };
+                self.kept_frames.insert(first, frame);
                 has_new_frame = true;
             }
         }
         let kept_count: u64 =
-            self.kept_frames.iter().map(|(first, (last, _))| last.0 + 1 - first.0).sum();
+            self.kept_frames.iter().map(|(first, it)| it.last_position.0 + 1 - first.0).sum();
         if kept_count == self.range.get_entry_count() {
             // The root is wrong nevertheless, so a header belongs to another log.
             self.kept_frames.clear();
@@ -269,8 +287,9 @@ impl Repair {
         }
         if !std::mem::replace(&mut repair.is_own_copy_used, true) {
             let positions = missing_range.first..=missing_range.last;
-            let kept_entries = (repair.kept_frames.get(&missing_range.first))
-                .map(|(_, bytes)| SalvagedEntries { bytes: bytes.clone(), is_intact: true });
+            let kept_entries = (repair.find_kept_frame(missing_range.first))
+                .filter(|(first, _)| **first == missing_range.first)
+                .map(|(_, frame)| SalvagedEntries { bytes: frame.bytes.clone(), is_intact: true });
             let is_damage_accepted =
                 repair.has_damaged_copies && (have_peers_refused || !repair.prefers_intact_copies);
             if let Some(entries) = kept_entries
@@ -320,7 +339,10 @@ impl Repair {
                     ignore_read_error(log.store.compare_detached_frames(&leaf_hashes))
                         .unwrap_or_default();
                 repair.keep_frames(&entries, &comparisons, effects.now);
-                let has_unlocated_error = comparisons.iter().all(|it| it.is_equal);
+                repair.ignores_unproven_frames =
+                    comparisons.iter().any(|it| !it.is_proven) && self.random.random_ratio(1, 3);
+                let has_unlocated_error = (comparisons.iter())
+                    .all(|it| it.is_equal || (!it.is_proven && repair.ignores_unproven_frames));
                 repair.prefers_intact_copies = has_unlocated_error && self.random.random();
                 // The fewer the sources, the likelier all are honest, but they may lack an entry.
                 let (peer_count, max_faulty) =
