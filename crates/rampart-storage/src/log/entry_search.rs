@@ -25,7 +25,10 @@ pub(super) struct FoundEntries {
 
 struct FoundEntry {
     range: Range<usize>,
+    /// The possible positions if no found entry is part of an event body.
     positions: RangeInclusive<u64>,
+    /// The possible positions if any other ones behind damaged bytes are.
+    positions_with_nesting: RangeInclusive<u64>,
     /// The position if the lost entries have the average length. `None` without any intact header.
     estimated_position: Option<u64>,
 }
@@ -37,6 +40,13 @@ pub(super) struct Candidate {
     pub is_exact: bool,
     /// The distance from the requested position to the nearest estimated one.
     pub distance: u64,
+}
+
+/// The entries that one search looks for.
+pub(super) struct EntryQuery {
+    pub positions: RangeInclusive<Position>,
+    /// Whether the bounds of the positions allow for entries inside event bodies.
+    pub allows_nesting: bool,
 }
 
 impl FoundEntries {
@@ -61,15 +71,28 @@ impl FoundEntries {
             None => (found_count, count_fitting(found_length)),
         };
         let scale_count = |count: u64| count.saturating_mul(numerator) / denominator.max(1);
+        // The successors of a real entry in its sequence are real.
+        let sequences = ranges.chunk_by(|left, right| left.end == right.start);
+        let successor_counts = sequences.flat_map(|sequence| (0..sequence.len() as u64).rev());
+        // No event header fits before these first entries, so they are in no body.
+        let previous_ends = std::iter::once(0).chain(ranges.iter().map(|range| range.end));
+        let real_count = (ranges.iter().zip(previous_ends))
+            .take_while(|(range, end)| (*end..end + EVENT_OVERHEAD_BYTES).contains(&range.start))
+            .count() as u64;
+        let counts = lost_counts.into_iter().zip(successor_counts).zip(1..);
         let entries =
-            (ranges.into_iter().zip(lost_counts).zip(1..)).map(|((range, lost), number)| {
+            ranges.iter().cloned().zip(counts).map(|(range, ((lost, successor_count), number))| {
                 let (mut min, mut max) =
                     (min_size + number, max_size.saturating_add(number + lost));
+                let mut positions_with_nesting = min_size + number.min(real_count + 1)..=max;
                 let mut estimate =
                     (min_size == max_size).then(|| min.saturating_add(scale_count(lost)));
                 if let Some(last_position) = bounds.last_position {
                     let max_position = last_position.0.saturating_sub(found_count - number);
-                    min = min.max(max_position.saturating_sub(lost_count - lost));
+                    let min_position = max_position.saturating_sub(lost_count - lost);
+                    positions_with_nesting = min_position.max(*positions_with_nesting.start())
+                        ..=max.min(last_position.0.saturating_sub(successor_count));
+                    min = min.max(min_position);
                     max = max.min(max_position);
                     estimate
                         .get_or_insert(max_position.saturating_sub(scale_count(lost_count - lost)));
@@ -77,7 +100,12 @@ impl FoundEntries {
                 // The bounds cross if other bytes pass for an entry.
                 let (min, max) = (min.min(max), min.max(max));
                 let estimated_position = estimate.map(|position| position.clamp(min, max));
-                FoundEntry { range, positions: min..=max, estimated_position }
+                FoundEntry {
+                    range,
+                    positions: min..=max,
+                    positions_with_nesting,
+                    estimated_position,
+                }
             });
         Self { entries: entries.collect(), bytes }
     }
@@ -87,25 +115,29 @@ impl FoundEntries {
         self.entries.last().map(|entry| Position(*entry.positions.end()))
     }
 
-    /// Returns each sequence of adjacent entries that may hold the first of `positions`, without the
-    /// entries that are certainly outside `positions`.
-    pub fn list_candidates(&self, positions: &RangeInclusive<Position>) -> Vec<Candidate> {
-        let (first, last) = (positions.start().0, positions.end().0);
+    /// Returns each sequence of adjacent entries that may hold the first position of `query`, without
+    /// the entries that are certainly outside its positions.
+    pub fn list_candidates(&self, query: &EntryQuery) -> Vec<Candidate> {
+        let (first, last) = (query.positions.start().0, query.positions.end().0);
+        let get_positions = |entry: &FoundEntry| match query.allows_nesting {
+            true => entry.positions_with_nesting.clone(),
+            false => entry.positions.clone(),
+        };
         let sequences = self.entries.chunk_by(|left, right| left.range.end == right.range.start);
         let candidates = sequences.filter_map(|entries| {
             let entries =
-                &entries[entries.iter().position(|it| it.positions.contains(&first))?..];
+                &entries[entries.iter().position(|it| get_positions(it).contains(&first))?..];
             let start = entries[0].range.start;
             let last_entry = (entries.iter())
                 .take_while(|it| {
-                    *it.positions.start() <= last && it.range.end - start <= MAX_FRAME_BYTES
+                    *get_positions(it).start() <= last && it.range.end - start <= MAX_FRAME_BYTES
                 })
                 .last()?;
             let distances =
                 entries.iter().filter_map(|it| Some(it.estimated_position?.abs_diff(first)));
             Some(Candidate {
                 bytes: self.bytes.slice(start..last_entry.range.end),
-                is_exact: entries[0].positions == (first..=first),
+                is_exact: get_positions(&entries[0]) == (first..=first),
                 distance: distances.min().unwrap_or(0),
             })
         });

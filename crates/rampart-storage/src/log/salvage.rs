@@ -2,7 +2,7 @@
 //!
 //! Nothing here is trusted, not even a frame boundary. The reader verifies the result against a digest.
 
-use super::entry_search::{Candidate, FoundEntries, PositionBounds, get_entry_length};
+use super::entry_search::{Candidate, EntryQuery, FoundEntries, PositionBounds, get_entry_length};
 use super::extents::{Extent, Gap, iter_extents};
 use super::frame::{Frame, FrameHeader, HEADER_BYTES, hash_leaves};
 use super::frame_scanner::FrameScanner;
@@ -32,12 +32,13 @@ impl LogStore {
         positions: RangeInclusive<Position>,
     ) -> LogResult<Option<SalvagedEntries>> {
         let (log, position) = (&*self.log, *positions.start());
+        let query = EntryQuery { positions, allows_nesting: self.draw_below(3) == 0 };
         let copy = if position <= self.tip.get_log_size() {
             let header = log.read_frame_header(log.find_frame(&self.tip, 0, position)?)?;
             let bytes = log.segments.read_at(header.offset, header.get_length())?;
-            log.salvage_bytes(header, bytes, &positions)?
+            log.salvage_bytes(header, bytes, &query)?
         } else {
-            self.salvage_detached_frame(&positions)?
+            self.salvage_detached_frame(&query)?
         };
         Ok(match copy {
             FrameCopy::Intact(bytes) => {
@@ -48,28 +49,27 @@ impl LogStore {
         })
     }
 
-    fn salvage_detached_frame(
-        &self,
-        positions: &RangeInclusive<Position>,
-    ) -> io::Result<FrameCopy> {
+    fn salvage_detached_frame(&self, query: &EntryQuery) -> io::Result<FrameCopy> {
         let (mut remaining_count, mut candidates) = (MAX_SCANNED_FRAME_COUNT, Vec::new());
         for result in self.iter_detached_scanners() {
             let (scanner, offset) = result?;
             for extent in self.iter_extents(&scanner, offset).take(remaining_count) {
                 remaining_count -= 1;
                 let extent = extent?;
-                let is_relevant = extent.may_contain(*positions.start());
+                let is_relevant = extent.may_contain(*query.positions.start());
                 match extent {
                     Extent::Frame(header) if is_relevant => {
-                        match self.salvage_scanned_frame(&scanner, header, positions)? {
+                        match self.salvage_scanned_frame(&scanner, header, query)? {
                             FrameCopy::Damaged(found) => candidates.extend(found),
                             copy => return Ok(copy),
                         }
                         break;
                     }
-                    Extent::Frame(header) if header.last_position >= *positions.start() => break,
+                    Extent::Frame(header) if header.last_position >= *query.positions.start() => {
+                        break;
+                    }
                     Extent::Gap(gap) if is_relevant => {
-                        candidates.extend(self.salvage_gap(&scanner, &gap, positions)?);
+                        candidates.extend(self.salvage_gap(&scanner, &gap, query)?);
                     }
                     _ => {}
                 }
@@ -85,10 +85,10 @@ impl LogStore {
         &self,
         scanner: &FrameScanner,
         header: FrameHeader,
-        positions: &RangeInclusive<Position>,
+        query: &EntryQuery,
     ) -> io::Result<FrameCopy> {
         let bytes = scanner.read_at(header.offset, header.get_length())?;
-        self.log.salvage_bytes(header, bytes, positions)
+        self.log.salvage_bytes(header, bytes, query)
     }
 
     /// Returns the candidates of one pseudorandom part of `gap`. The search ignores the unproven
@@ -97,9 +97,9 @@ impl LogStore {
         &self,
         scanner: &FrameScanner,
         gap: &Gap,
-        positions: &RangeInclusive<Position>,
+        query: &EntryQuery,
     ) -> io::Result<Vec<Candidate>> {
-        let is_relevant = |extent: &Extent| extent.may_contain(*positions.start());
+        let is_relevant = |extent: &Extent| extent.may_contain(*query.positions.start());
         let mut parts: Vec<_> = gap.iter_parts().filter(is_relevant).collect();
         if !gap.unproven_headers.is_empty() {
             parts.sort_by_cached_key(|_| self.draw_below(u64::MAX));
@@ -112,9 +112,9 @@ impl LogStore {
         }
         for part in parts {
             let mut candidates = match part {
-                Extent::Gap(gap) => gap.search_entries(scanner)?.list_candidates(positions),
+                Extent::Gap(gap) => gap.search_entries(scanner)?.list_candidates(query),
                 Extent::Frame(header) => {
-                    match self.salvage_scanned_frame(scanner, header, positions)? {
+                    match self.salvage_scanned_frame(scanner, header, query)? {
                         FrameCopy::Intact(bytes) => {
                             vec![Candidate { bytes, is_exact: true, distance: 0 }]
                         }
@@ -182,19 +182,20 @@ impl LogStore {
 }
 
 impl Log {
-    /// Looks for the first of `positions` in the stored `bytes` of the frame of `header`.
+    /// Looks for the first position of `query` in the stored `bytes` of the frame of `header`.
     fn salvage_bytes(
         &self,
         header: FrameHeader,
         mut bytes: Vec<u8>,
-        positions: &RangeInclusive<Position>,
+        query: &EntryQuery,
     ) -> io::Result<FrameCopy> {
-        let (first, frame_positions) = (*positions.start(), header.get_positions());
+        let (first, frame_positions) = (*query.positions.start(), header.get_positions());
         if !frame_positions.contains(&first) {
             return Ok(FrameCopy::Damaged(Vec::new()));
         }
         let index = (first.0 - frame_positions.start().0) as usize;
-        let count = (header.last_position.min(*positions.end()).0 + 1).saturating_sub(first.0);
+        let count =
+            (header.last_position.min(*query.positions.end()).0 + 1).saturating_sub(first.0);
         let slice_entries = |payload: &Bytes, offset: usize| {
             let payload = payload.slice(offset.min(payload.len())..);
             payload.slice(..measure_entries(&payload, count as usize))
@@ -203,7 +204,7 @@ impl Log {
             let size = frame_positions.start().0 - 1;
             let last_position = Some(header.last_position);
             let bounds = PositionBounds { preceding_sizes: (size, size), last_position };
-            FoundEntries::new(payload, bounds).list_candidates(positions)
+            FoundEntries::new(payload, bounds).list_candidates(query)
         };
         // A file can end inside the frame.
         bytes.resize(header.get_length(), 0);

@@ -4,7 +4,7 @@
 //! attempt more likely; a digest decides what is stored.
 
 use rampart_types::crypto::Verifier;
-use rampart_types::{Entry, EventId};
+use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, Event, EventError, EventId};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +12,15 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The limit on the entries of one copy, and on those of the attempt that are recognized in it.
 const MAX_COMPARED_ENTRY_COUNT: usize = 1024;
 const MAX_PREDECESSOR_COUNT: usize = 1 << 16;
+const MAX_NESTED_EVENT_COUNT: usize = 1 << 18;
 /// The number of copies that contradict the end of an attempt, after which that presumably holds an
 /// error. It then takes all validly signed entries, so that it ends.
 const MAX_CONFLICT_COUNT: u32 = 12;
-/// The share of attempts that ignore `predecessors`, which a liar can falsify.
+/// The share of attempts that ignore `predecessors` and `successors`, which a liar can falsify.
 const UNORDERED_PROBABILITY: f64 = 1.0 / 8.0;
+
+/// The last bytes of an event's signature.
+type SignatureSuffix = [u8; 16];
 
 #[derive(Default)]
 pub(super) struct CopyFilter {
@@ -24,17 +28,47 @@ pub(super) struct CopyFilter {
     preceding_ids: Vec<EventId>,
     /// The entry that directly preceded each one in a damaged copy of any attempt.
     predecessors: BTreeMap<EventId, EventId>,
+    /// The inverse of `predecessors`.
+    successors: BTreeMap<EventId, EventId>,
     ignores_predecessors: bool,
+    /// The events inside the bodies of received ones. A search behind damaged bytes finds them too.
+    nested_events: BTreeSet<SignatureSuffix>,
+    /// A body can also hold a copy of a real entry.
+    ignores_nesting: bool,
     conflict_count: u32,
 }
 
 impl CopyFilter {
-    pub fn new(preceding_ids: Vec<EventId>) -> Self {
-        Self { preceding_ids, ..Self::default() }
+    pub fn new(preceding_entries: &[Entry]) -> Self {
+        let preceding_ids = preceding_entries.iter().map(Entry::get_id).collect();
+        let mut filter = Self { preceding_ids, ..Self::default() };
+        filter.record_nested_events(preceding_entries);
+        filter
+    }
+
+    /// Notes each well-formed event header in the bodies of `entries`.
+    pub fn record_nested_events<'a>(&mut self, entries: impl IntoIterator<Item = &'a Entry>) {
+        if self.nested_events.len() > MAX_NESTED_EVENT_COUNT {
+            self.nested_events.clear();
+        }
+        let headers = (entries.into_iter().filter_map(Entry::get_event))
+            .flat_map(|event| event.get_body().windows(EVENT_OVERHEAD_BYTES))
+            .filter(|it| {
+                matches!(Event::get_encoded_length(it), Ok(_) | Err(EventError::Truncated { .. }))
+            });
+        self.nested_events.extend(headers.filter_map(<[u8]>::last_chunk));
+    }
+
+    fn is_nested(&self, entry: &Entry) -> bool {
+        let suffix =
+            entry.get_event().and_then(|it| it.as_bytes()[..EVENT_OVERHEAD_BYTES].last_chunk());
+        !self.ignores_nesting
+            && suffix.is_some_and(|it: &SignatureSuffix| self.nested_events.contains(it))
     }
 
     pub fn start_attempt(&mut self, random: &mut ChaCha8Rng) {
         self.ignores_predecessors = random.random_bool(UNORDERED_PROBABILITY);
+        self.ignores_nesting = random.random_bool(UNORDERED_PROBABILITY);
         self.conflict_count = 0;
     }
 
@@ -46,35 +80,52 @@ impl CopyFilter {
         copy: &mut Vec<Entry>,
     ) {
         copy.truncate(MAX_COMPARED_ENTRY_COUNT);
-        let ids = list_valid_ids(verifier, copy);
-        let count_valid = |start: usize| ids[start..].iter().take_while(|id| id.is_some()).count();
+        let mut ids = list_valid_ids(verifier, copy);
+        let count_valid =
+            |ids: &[Option<EventId>]| ids.iter().take_while(|id| id.is_some()).count();
         if self.conflict_count >= MAX_CONFLICT_COUNT {
-            return copy.truncate(count_valid(0));
+            return copy.truncate(count_valid(&ids));
         }
-        if self.predecessors.len() > MAX_PREDECESSOR_COUNT {
+        // An invalid first entry says nothing about the attempt.
+        let is_conflict = ids.first().is_some_and(Option::is_some);
+        self.record_nested_events(copy.iter().zip(&ids).filter_map(|(it, id)| id.and(Some(it))));
+        let nested_count = copy.iter().take_while(|entry| self.is_nested(entry)).count();
+        copy.drain(..nested_count);
+        ids.drain(..nested_count);
+        if self.predecessors.len().max(self.successors.len()) > MAX_PREDECESSOR_COUNT {
             self.predecessors.clear();
+            self.successors.clear();
         }
-        self.predecessors.extend(ids.windows(2).filter_map(|ids| Some((ids[1]?, ids[0]?))));
+        for (previous_id, id) in ids.windows(2).filter_map(|ids| ids[0].zip(ids[1])) {
+            self.predecessors.insert(id, previous_id);
+            self.successors.insert(previous_id, id);
+        }
         let recent_ids = attempt.iter().rev().take(MAX_COMPARED_ENTRY_COUNT).map(Entry::get_id);
         let known_ids: BTreeSet<_> = recent_ids.chain(self.preceding_ids.iter().copied()).collect();
         // Damage can give an invalid entry the ID of any other one.
         let known_index = ids.iter().rposition(|id| id.is_some_and(|id| known_ids.contains(&id)));
         let mut start = known_index.map_or(0, |index| index + 1);
         start += copy[start..].iter().take_while(|it| known_ids.contains(&it.get_id())).count();
-        copy.truncate(start + count_valid(start));
+        copy.truncate(start + count_valid(&ids[start..]));
         copy.drain(..start);
-        if let Some(predecessor) = copy.first().and_then(|it| self.predecessors.get(&it.get_id()))
+        if let Some(id) = copy.first().map(Entry::get_id)
             && let Some(last_id) =
                 attempt.last().map(Entry::get_id).or(self.preceding_ids.last().copied())
-            && *predecessor != last_id
+            && !self.may_follow(last_id, id)
             && !self.ignores_predecessors
         {
             copy.clear();
         }
-        // An invalid first entry says nothing about the attempt.
-        let is_conflict = ids.first().is_some_and(Option::is_some);
         self.conflict_count =
             if copy.is_empty() { self.conflict_count + u32::from(is_conflict) } else { 0 };
+    }
+
+    /// Returns whether a copy had `id` directly after `previous_id`, or none had another order.
+    fn may_follow(&self, previous_id: EventId, id: EventId) -> bool {
+        match (self.predecessors.get(&id), self.successors.get(&previous_id)) {
+            (None, None) => true,
+            (predecessor, successor) => predecessor == Some(&previous_id) || successor == Some(&id),
+        }
     }
 }
 

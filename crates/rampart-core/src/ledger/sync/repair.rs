@@ -10,9 +10,7 @@ use crate::link::Backoff;
 use crate::protocol::{DataRequest, Payload, PositionRange};
 use crate::{Context, Timestamp};
 use bytes::Bytes;
-use rampart_types::{
-    CertifiedState, CommitIndex, Entry, EventId, Position, ServerIndex, ServerSet,
-};
+use rampart_types::{CertifiedState, CommitIndex, Entry, Position, ServerIndex, ServerSet};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -145,7 +143,9 @@ impl RangeRepair {
         let (range, mut byte_count) = (self.get_missing_range(), bytes.len());
         let decode = |range, bytes| decode_entries(&context.federation.id, range, &Payload(bytes));
         let entries = if is_intact {
-            decode(range, bytes)?
+            let entries = decode(range, bytes)?;
+            self.filter.record_nested_events(&entries);
+            entries
         } else {
             let last = range.last + byte_count as u64;
             let mut entries = decode(PositionRange { last, ..range }, bytes)?;
@@ -402,27 +402,26 @@ impl Repair {
         if current.is_none_or(|repair| effects.check_deadline(repair.progress.1 + timeout)) {
             self.turns.insert(range, (MAX_TURN_COUNT.min(turn_count + 1), effects.now));
             let progress = (0, effects.now);
-            let filter = CopyFilter::new(self.read_preceding_ids(log, range.first));
+            let filter = CopyFilter::new(&self.read_preceding_entries(log, range.first));
             self.current = Some(RangeRepair { range, filter, progress, ..RangeRepair::default() });
         }
     }
 
-    /// Returns the IDs of the last intact entries before `position`, or none if the last one is
-    /// damaged.
-    fn read_preceding_ids(&self, log: &Log, position: Position) -> Vec<EventId> {
+    /// Returns the last intact entries before `position`, or none if the last one is damaged.
+    fn read_preceding_entries(&self, log: &Log, position: Position) -> Vec<Entry> {
         let mut next = Position(position.0.saturating_sub(PRECEDING_ENTRY_COUNT).max(1));
-        let mut ids = Vec::new();
+        let mut preceding_entries = Vec::new();
         while next < position {
             let copy = ignore_read_error(log.store.salvage_entries(next..=position - 1)).flatten();
             let entries = (copy.filter(|copy| copy.is_intact))
                 .and_then(|it| Entry::decode_all(&self.context.federation.id, next, it.bytes).ok())
                 .unwrap_or_default();
             if entries.is_empty() {
-                ids.clear();
+                preceding_entries.clear();
             }
-            ids.extend(entries.iter().map(Entry::get_id));
             next = next + entries.len().max(1) as u64;
+            preceding_entries.extend(entries);
         }
-        ids
+        preceding_entries
     }
 }
