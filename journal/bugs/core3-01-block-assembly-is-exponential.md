@@ -8,8 +8,9 @@
 If only frames without a header can be wrong, half of the attempts discard each peer's first damaged copy of a range, so that an intact one at another peer is mostly taken.
 Since fixtest1-03, a damaged copy also ends at its first invalid event signature.
 
-**Still open.** No signature covers an entry's day and verdict, or the coin of a `day_end`. In frames that have lost the server's own header and have no intact copy, those must still be guessed right at once.
-A vote among the copies would help unless they tie, and was not built. `block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled` is expected to fail.
+No signature covers an entry's day and verdict, but both follow from the order of the entries. After a wrong root, the ledger recomputes them and checks the root again.
+`block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled` fails without that.
+A sole server never used its own damaged copy, because it waited for a peer's refusal first. `sole_server_recomputes_the_days_and_verdicts_of_a_frame_without_a_header` covers both.
 
 **Tests.** `block_with_damage_in_every_copy_of_many_frames_is_assembled`: 36 frames take 9 s of simulated time, and over 600 s without the fix. Also `block_whose_damaged_frames_have_no_headers_is_assembled` and `block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled`.
 

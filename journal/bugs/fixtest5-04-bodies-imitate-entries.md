@@ -4,7 +4,10 @@
 
 **Cause, by reading.** Behind a damaged range, the search of fixtest1-03 cannot tell the rest of a body from entries. Those pass the signature check, and shift the position bounds of the real ones.
 
-**Open.** No fix was built. The requester could discard entries that occur in the body of one that it has, and the bounds could allow for false entries. A body can also copy real entries of the log, which defeats the first measure.
-A complete fix needs a marker with the server's salt before each entry, which changes the format.
+**Fix.** One of three searches uses bounds that hold whichever found entries are false. The requester skips the start of a copy if it has seen those entries in a body,
+and rejects an entry if another copy had a different successor there. A body can also copy real entries, so one of eight attempts ignores each rule, as does an attempt after 12 rejected copies.
 
-**Test.** `logs_whose_event_bodies_imitate_entries_are_repaired` is expected to fail. It also checks that no server returns a wrong entry.
+**Tests.** `logs_whose_event_bodies_imitate_entries_are_repaired` has 200 seeds, and 7 of the first 30 fail without the fix. Also `logs_whose_event_bodies_copy_real_entries_are_repaired`.
+Both check that no server returns a wrong entry.
+
+**Cost.** The requester scans each received body, and keeps about 262,000 keys of 16 B at most. No format or message changed.

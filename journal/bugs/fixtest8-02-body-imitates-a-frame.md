@@ -6,14 +6,11 @@ In the test below, 4 servers lose one frame header and a different entry each, a
 **Cause.** That of fixtest8-01. Each server took the imitation for an intact copy of the position that it claimed, so every attempt had a wrong root.
 
 **Fix.** In format version 4, each header holds a marker with 30 bits of the server's salt, in the upper half of the former `synced_offset`. Behind a damaged header, the search requires it.
-Headers without it pass if the next authentic state beyond the log has none either, or, since fixtest9-01, if no header with the marker precedes them.
-
-**Still open.** Blocks that releases 0.1.0 and 0.2.0 wrote have no marker. No marker precedes the first header of the first version 4 block, or of a detached file. If the damage also hits the event around the imitation, its nested entries are a case of fixtest5-04.
+Headers without it, as in releases 0.1.0 and 0.2.0, are only candidates since fixtest13-01.
 
 **Rejected, by reading.** Ignoring headers inside a validly signed event fails when that event is damaged too. Requiring a chain of headers up to a state loses the real frames between two damaged headers.
 
 **Cost.** The header changes its encoding, but not its size. The first fix also hid real frames of version 3 (fixtest9-01, fixtest9-02).
-A search in an old block also reads up to the next state.
 
-**Tests.** `block_whose_event_body_imitates_a_frame_is_assembled` fails without the fix. `block_of_version_3_whose_event_body_imitates_a_frame_is_assembled` and `first_block_of_version_4_whose_event_body_imitates_a_frame_is_assembled` are expected to fail.
-`frames_behind_a_zeroed_header_are_intact_copies_in_versions_3_and_4` checks that real headers are still found.
+**Tests.** `block_whose_event_body_imitates_a_frame_is_assembled` fails without the fix. `block_of_version_3_whose_event_body_imitates_a_frame_is_assembled` and `first_block_of_version_4_whose_event_body_imitates_a_frame_is_assembled` fail without that of fixtest13-01.
+`frames_behind_a_zeroed_header_are_salvaged_and_only_those_of_version_4_are_intact` checks that real headers are still found.

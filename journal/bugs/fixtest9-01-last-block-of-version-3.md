@@ -9,6 +9,6 @@ Without them, events in the payload store are not found.
 **Fix.** The search for entries requires the marker only behind a header that has it: the last state of the log, or the previous header of the same scan.
 The last state does not count for a detached file, which can be older.
 
-**Cost.** An event body can again imitate a frame if the damaged header is the first of version 4 or the first of a detached file. See fixtest8-02.
+**Cost.** An event body could again imitate a frame if the damaged header is the first of version 4 or the first of a detached file. fixtest13-01 fixed that.
 
-**Test.** `frames_of_version_3_are_intact_copies_without_a_later_state_of_version_3` fails without the fix.
+**Test.** `frames_of_version_3_are_salvaged_without_a_later_state_of_version_3` fails without the fix.

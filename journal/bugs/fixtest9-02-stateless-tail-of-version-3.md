@@ -7,6 +7,6 @@ The last two blocks refer to the payload store and lose their states. Once the f
 
 **Fix.** It requires the marker only behind a header that has it, as the search for entries does.
 
-**Cost.** A part of fixtest8-01 is open again. That bug keeps a file, while this one deleted a copy of entries.
+**Cost.** A part of fixtest8-01 was open again until fixtest13-01. That bug kept a file, while this one deleted a copy of entries.
 
 **Tests.** `stateless_tail_keeps_its_references_to_the_payload_store` and `stateless_tail_of_version_3_without_its_first_header_keeps_its_references` fail without the fix.

@@ -287,17 +287,13 @@ fn destroy_header(disk: &MemoryDisk, votes: &[Event]) {
 }
 
 #[test]
-#[should_panic(expected = "known issue core3-01")]
 fn block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled() {
     let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
         destroy_header(disk, votes);
         let (name, offset) = locate_signature(disk, &votes[1 + 3 * server]);
         disk.flip_bit(&name, 8 * (offset - 53));
     });
-    assert!(
-        duration < BLOCK_REPAIR_TIMEOUT,
-        "known issue core3-01: only the block's root verifies the verdicts of frames without a header"
-    );
+    assert!(duration < Duration::from_secs(20), "{duration:?}");
 }
 
 #[test]

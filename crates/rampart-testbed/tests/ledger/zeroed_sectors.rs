@@ -7,7 +7,7 @@ use rampart_core::{ledger::LedgerInput, protocol::LedgerRequest};
 use rampart_storage::{Disk, StorageConfig};
 use rampart_testbed::forged_frames::{convert_to_version_3, forge_entry_frame};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, EventKind, Position};
+use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, Event, EventKind, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, time::Duration};
@@ -52,6 +52,8 @@ fn locate_records(disk: &MemoryDisk, entries: &[Entry]) -> Vec<Range<usize>> {
 enum BodyKind {
     Random,
     Entries,
+    /// Entries of which half are copies of short earlier ones in the same block.
+    Copies,
     /// Frames that are valid at their log offsets, and claim positions near their own.
     Frames,
 }
@@ -62,14 +64,20 @@ fn create_body(
     kind: BodyKind,
     random_bytes: Vec<u8>,
     (offset, position): (usize, u64),
+    short_events: &[Event],
 ) -> Vec<u8> {
     if kind == BodyKind::Random {
         return random_bytes;
     }
+    if kind == BodyKind::Copies && position % 3 != 0 {
+        return Vec::new();
+    }
     let first_position = (position + random_bytes.len() as u64 % 7).saturating_sub(2).max(1);
     let (events, mut body) = (federation.create_votes(1 + random_bytes.len() % 6), Vec::new());
     for (event, position) in events.iter().zip(first_position..) {
-        let entry = [&[0; 5][..], event.as_bytes()].concat();
+        let real_event = (short_events.iter().nth_back(position as usize % 5))
+            .filter(|_| kind == BodyKind::Copies && position % 2 == 0);
+        let entry = [&[0; 5][..], real_event.unwrap_or(event).as_bytes()].concat();
         body.extend(match kind {
             BodyKind::Frames => forge_entry_frame((offset + body.len()) as u64, position, &entry),
             _ => entry,
@@ -101,19 +109,21 @@ fn create_random_log(
         let (_, start, segment) = read_segments(&federation.network.servers[0].disk).pop().unwrap();
         let (log_size, mut payload_offset) =
             (federation.get_log_size().0, start + segment.len() + FRAME_HEADER_BYTES);
-        let (mut payload_length, mut entry_count) = (0, 0);
+        let (mut payload_length, mut entry_count, mut short_events) = (0, 0, Vec::new());
         let events = (1..=event_count).map(|number| {
             let random_bytes =
                 (0..random.random_range(0..max_body_length)).map(|_| random.random()).collect();
             payload_length += 5 + EVENT_OVERHEAD_BYTES;
             let location = (payload_offset + payload_length, log_size + number);
-            let body = create_body(&federation, body_kind, random_bytes, location);
+            let body = create_body(&federation, body_kind, random_bytes, location, &short_events);
             (payload_length, entry_count) = (payload_length + body.len(), entry_count + 1);
             if payload_length >= usize::from(frame_bytes) {
                 payload_offset += payload_length + 2 * entry_count + FRAME_HEADER_BYTES;
                 (payload_length, entry_count) = (0, 0);
             }
-            federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body)
+            let event = federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body);
+            short_events.extend(body.is_empty().then(|| event.clone()));
+            event
         });
         federation.commit(&events.collect::<Vec<_>>());
     }
@@ -179,21 +189,22 @@ fn time_random_repair(seed: u64, body_kind: BodyKind, is_version_3: bool) -> Opt
 /// Returns the time until all running servers serve `expected`, or `None` after the timeout.
 fn time_repair(federation: &mut TestFederation, expected: &[Entry], seed: u64) -> Option<Duration> {
     let network = &mut federation.network;
-    for server in 0..SERVER_COUNT {
+    let server_count = network.servers.len();
+    for server in 0..server_count {
         let target = Box::new(federation.certificates.last().unwrap().clone());
         network.deliver(server, LedgerInput::Request(LedgerRequest::CatchUp(target)));
     }
     let start = network.now;
     while network.now - start < REPAIR_TIMEOUT {
         network.run_for(Duration::from_secs(1));
-        let complete_servers = (0..SERVER_COUNT).filter(|server| {
+        let complete_servers = (0..server_count).filter(|server| {
             let positions = Position(1)..=Position(expected.len() as u64);
             let result = network.get_process(*server).log.read_entries(positions, usize::MAX);
             let actual = result.unwrap_or_default();
             assert!(expected.starts_with(&actual), "seed {seed}: server {server} is wrong");
             actual.len() == expected.len()
         });
-        if complete_servers.count() == SERVER_COUNT {
+        if complete_servers.count() == server_count {
             return Some(network.now - start);
         }
     }
@@ -201,8 +212,8 @@ fn time_repair(federation: &mut TestFederation, expected: &[Entry], seed: u64) -
 }
 
 /// `RAMPART_REPAIR_SEEDS=FIRST..END` selects other seeds.
-fn check_random_repairs(body_kind: BodyKind, is_version_3: bool) {
-    let seeds = std::env::var("RAMPART_REPAIR_SEEDS").unwrap_or("0..30".to_owned());
+fn check_random_repairs(body_kind: BodyKind, is_version_3: bool, seed_count: u64) {
+    let seeds = std::env::var("RAMPART_REPAIR_SEEDS").unwrap_or(format!("0..{seed_count}"));
     let (first, end) = seeds.split_once("..").unwrap();
     let failed_seeds = (first.parse().unwrap()..end.parse().unwrap()).filter(|seed| {
         let duration = time_random_repair(*seed, body_kind, is_version_3);
@@ -214,22 +225,17 @@ fn check_random_repairs(body_kind: BodyKind, is_version_3: bool) {
 
 #[test]
 fn logs_with_random_zeroed_sectors_are_repaired() {
-    check_random_repairs(BodyKind::Random, false);
+    check_random_repairs(BodyKind::Random, false, 30);
 }
 
 #[test]
 fn logs_of_version_3_with_random_zeroed_sectors_are_repaired() {
-    check_random_repairs(BodyKind::Random, true);
+    check_random_repairs(BodyKind::Random, true, 30);
 }
 
 #[test]
 fn logs_of_version_3_whose_event_bodies_imitate_frames_are_repaired() {
-    check_random_repairs(BodyKind::Frames, true);
-}
-
-#[test]
-fn logs_tmp_entries() {
-    check_random_repairs(BodyKind::Entries, false);
+    check_random_repairs(BodyKind::Frames, true, 30);
 }
 
 /// In these seeds, zeros give a damaged event the ID of an earlier one.
@@ -243,14 +249,37 @@ fn damaged_event_with_a_known_id_does_not_hide_the_rest_of_its_copy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest5-04")]
 fn logs_whose_event_bodies_imitate_entries_are_repaired() {
-    for seed in 0..200 {
-        assert!(
-            time_random_repair(seed, BodyKind::Entries, false).is_some(),
-            "known issue fixtest5-04: the salvage takes entries from event bodies (seed {seed})"
-        );
+    check_random_repairs(BodyKind::Entries, false, 200);
+}
+
+#[test]
+fn logs_whose_event_bodies_copy_real_entries_are_repaired() {
+    check_random_repairs(BodyKind::Copies, false, 30);
+}
+
+#[test]
+fn sole_server_recomputes_the_days_and_verdicts_of_a_frame_without_a_header() {
+    let mut federation = TestFederation::start(1, 1);
+    federation.finish_day();
+    let first_index = federation.get_log_size().0 as usize;
+    let kinds =
+        [EventKind::Vote, EventKind::Registration, EventKind::Post, EventKind::Registration];
+    federation.commit(&kinds.map(|kind| federation.create_event(IMPORTED_ACCOUNT + 1, kind)));
+    let (expected, network) = (federation.read_log(0), &mut federation.network);
+    network.stop(0);
+    let disk = &network.servers[0].disk;
+    let (records, (name, start, mut segment)) =
+        (locate_records(disk, &expected), read_segments(disk).pop().unwrap());
+    for record in &records[first_index..expected.len()] {
+        segment[record.start - start] ^= 2;
+        segment[record.start - start + 4] ^= 1;
     }
+    segment[records[first_index].start - start - FRAME_HEADER_BYTES..][..FRAME_HEADER_BYTES]
+        .fill(0);
+    disk.open_file(&name).unwrap().write_at(0, &segment).unwrap();
+    network.start(0);
+    assert!(time_repair(&mut federation, &expected, 0).is_some());
 }
 
 /// The blocks that have format version 3, relative to the damaged one.

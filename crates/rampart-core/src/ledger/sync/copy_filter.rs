@@ -3,8 +3,12 @@
 //! The sender of such a copy may know only bounds of its positions. The filter only makes a correct
 //! attempt more likely; a digest decides what is stored.
 
+use borsh::BorshDeserialize;
 use rampart_types::crypto::Verifier;
-use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, Event, EventError, EventId};
+use rampart_types::{
+    DAY_END_TAG, DayEnd, EVENT_OVERHEAD_BYTES, Entry, EntryContent, Event, EventError, EventId,
+    encode,
+};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,15 +16,15 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The limit on the entries of one copy, and on those of the attempt that are recognized in it.
 const MAX_COMPARED_ENTRY_COUNT: usize = 1024;
 const MAX_PREDECESSOR_COUNT: usize = 1 << 16;
-const MAX_NESTED_EVENT_COUNT: usize = 1 << 18;
+const MAX_NESTED_ENTRY_COUNT: usize = 1 << 18;
 /// The number of copies that contradict the end of an attempt, after which that presumably holds an
 /// error. It then takes all validly signed entries, so that it ends.
 const MAX_CONFLICT_COUNT: u32 = 12;
 /// The share of attempts that ignore `predecessors` and `successors`, which a liar can falsify.
 const UNORDERED_PROBABILITY: f64 = 1.0 / 8.0;
 
-/// The last bytes of an event's signature.
-type SignatureSuffix = [u8; 16];
+/// The last bytes of an event's signature, or of a `day_end`.
+type ContentKey = [u8; 16];
 
 #[derive(Default)]
 pub(super) struct CopyFilter {
@@ -31,8 +35,8 @@ pub(super) struct CopyFilter {
     /// The inverse of `predecessors`.
     successors: BTreeMap<EventId, EventId>,
     ignores_predecessors: bool,
-    /// The events inside the bodies of received ones. A search behind damaged bytes finds them too.
-    nested_events: BTreeSet<SignatureSuffix>,
+    /// The entries inside the bodies of received events. A search behind damaged bytes finds them too.
+    nested_entries: BTreeSet<ContentKey>,
     /// A body can also hold a copy of a real entry.
     ignores_nesting: bool,
     conflict_count: u32,
@@ -42,28 +46,27 @@ impl CopyFilter {
     pub fn new(preceding_entries: &[Entry]) -> Self {
         let preceding_ids = preceding_entries.iter().map(Entry::get_id).collect();
         let mut filter = Self { preceding_ids, ..Self::default() };
-        filter.record_nested_events(preceding_entries);
+        filter.record_nested_entries(preceding_entries);
         filter
     }
 
-    /// Notes each well-formed event header in the bodies of `entries`.
-    pub fn record_nested_events<'a>(&mut self, entries: impl IntoIterator<Item = &'a Entry>) {
-        if self.nested_events.len() > MAX_NESTED_EVENT_COUNT {
-            self.nested_events.clear();
+    /// Notes each well-formed event header and `day_end` in the bodies of `entries`.
+    pub fn record_nested_entries<'a>(&mut self, entries: impl IntoIterator<Item = &'a Entry>) {
+        if self.nested_entries.len() > MAX_NESTED_ENTRY_COUNT {
+            self.nested_entries.clear();
         }
-        let headers = (entries.into_iter().filter_map(Entry::get_event))
-            .flat_map(|event| event.get_body().windows(EVENT_OVERHEAD_BYTES))
-            .filter(|it| {
-                matches!(Event::get_encoded_length(it), Ok(_) | Err(EventError::Truncated { .. }))
-            });
-        self.nested_events.extend(headers.filter_map(<[u8]>::last_chunk));
+        for body in entries.into_iter().filter_map(Entry::get_event).map(Event::get_body) {
+            self.nested_entries
+                .extend((0..body.len()).filter_map(|at| read_content_key(&body[at..])));
+        }
     }
 
     fn is_nested(&self, entry: &Entry) -> bool {
-        let suffix =
-            entry.get_event().and_then(|it| it.as_bytes()[..EVENT_OVERHEAD_BYTES].last_chunk());
-        !self.ignores_nesting
-            && suffix.is_some_and(|it: &SignatureSuffix| self.nested_events.contains(it))
+        let key: Option<ContentKey> = match &entry.content {
+            EntryContent::Event { event, .. } => read_content_key(event.as_bytes()),
+            EntryContent::DayEnd(day_end) => encode(day_end).last_chunk().copied(),
+        };
+        !self.ignores_nesting && key.is_some_and(|key| self.nested_entries.contains(&key))
     }
 
     pub fn start_attempt(&mut self, random: &mut ChaCha8Rng) {
@@ -88,7 +91,7 @@ impl CopyFilter {
         }
         // An invalid first entry says nothing about the attempt.
         let is_conflict = ids.first().is_some_and(Option::is_some);
-        self.record_nested_events(copy.iter().zip(&ids).filter_map(|(it, id)| id.and(Some(it))));
+        self.record_nested_entries(copy.iter().zip(&ids).filter_map(|(it, id)| id.and(Some(it))));
         let nested_count = copy.iter().take_while(|entry| self.is_nested(entry)).count();
         copy.drain(..nested_count);
         ids.drain(..nested_count);
@@ -127,6 +130,19 @@ impl CopyFilter {
             (predecessor, successor) => predecessor == Some(&previous_id) || successor == Some(&id),
         }
     }
+}
+
+/// Returns the key of the event header, or of the tag and `day_end`, at the start of `bytes`.
+fn read_content_key(bytes: &[u8]) -> Option<ContentKey> {
+    let length = if let Some((&DAY_END_TAG, mut rest)) = bytes.split_first() {
+        DayEnd::deserialize(&mut rest).ok()?;
+        bytes.len() - rest.len()
+    } else if let Ok(_) | Err(EventError::Truncated { .. }) = Event::get_encoded_length(bytes) {
+        EVENT_OVERHEAD_BYTES
+    } else {
+        return None;
+    };
+    bytes.get(..length)?.last_chunk().copied()
 }
 
 /// Returns the ID of each of `entries`, or `None` for an event with an invalid signature.

@@ -144,7 +144,7 @@ impl RangeRepair {
         let decode = |range, bytes| decode_entries(&context.federation.id, range, &Payload(bytes));
         let entries = if is_intact {
             let entries = decode(range, bytes)?;
-            self.filter.record_nested_events(&entries);
+            self.filter.record_nested_entries(&entries);
             entries
         } else {
             let last = range.last + byte_count as u64;
@@ -176,6 +176,31 @@ impl RangeRepair {
             self.progress = (self.entries.len(), now);
         }
         Ok(())
+    }
+
+    /// Selects the copies that the next attempt uses, after one with `comparisons` has failed.
+    fn plan_attempt(
+        &mut self,
+        comparisons: &[FrameComparison],
+        sources: &Sources,
+        random: &mut ChaCha8Rng,
+    ) {
+        self.ignores_unproven_frames =
+            comparisons.iter().any(|it| !it.is_proven) && random.random_ratio(1, 3);
+        let has_unlocated_error = comparisons
+            .iter()
+            .all(|it| it.is_equal || (!it.is_proven && self.ignores_unproven_frames));
+        self.prefers_intact_copies = has_unlocated_error && random.random();
+        // The fewer the sources, the likelier all are honest, but they may lack an entry.
+        let (peer_count, max_faulty) = (sources.get_reachable().len(), sources.get_max_faulty());
+        let max_source_count = peer_count.saturating_sub(max_faulty).max(1);
+        let source_count = max_source_count >> random.random_range(0..=max_source_count.ilog2());
+        let is_liar_assumed = has_unlocated_error && random.random();
+        let suspected_count =
+            if is_liar_assumed { peer_count.saturating_sub(source_count) } else { 0 };
+        let peers = sources.get_reachable().iter().sample(random, suspected_count);
+        self.suspected_peers = peers.into_iter().collect();
+        self.suspected_until = self.paused_until + SUSPICION_DURATION;
     }
 
     /// Ends the attempt, and returns its entries.
@@ -279,8 +304,11 @@ impl Repair {
             return Ok(());
         }
         // The own disk may have the only copy of the next entry, in a damaged frame.
-        let have_peers_refused = !repair.refusing_peers.is_empty()
-            && (sources.get_reachable() - repair.refusing_peers).len() <= sources.get_max_faulty();
+        let is_sole_server = self.context.federation.committee.get_size() == 1;
+        let have_peers_refused = is_sole_server
+            || !repair.refusing_peers.is_empty()
+                && (sources.get_reachable() - repair.refusing_peers).len()
+                    <= sources.get_max_faulty();
         if have_peers_refused {
             (repair.is_own_copy_used, repair.refusing_peers) = (false, ServerSet::EMPTY);
             repair.has_damaged_copies = true;
@@ -294,12 +322,19 @@ impl Repair {
                 repair.has_damaged_copies && (have_peers_refused || !repair.prefers_intact_copies);
             if let Some(entries) = kept_entries
                 .or_else(|| ignore_read_error(log.store.salvage_entries(positions)).flatten())
-                && (entries.is_intact || is_damage_accepted && self.random.random())
+                && (entries.is_intact
+                    || is_sole_server
+                    || is_damage_accepted && self.random.random())
                 && repair.add_entries(&self.context, entries, &mut self.random, effects.now).is_ok()
             {
                 effects.schedule_poll(effects.now);
                 return Ok(());
             }
+        }
+        if is_sole_server {
+            repair.paused_until = effects.now + USELESS_COPY_DELAY;
+            effects.schedule_poll(repair.paused_until);
+            return Ok(());
         }
         if !repair.suspected_peers.is_empty() && effects.check_deadline(repair.suspected_until) {
             repair.suspected_peers = ServerSet::EMPTY;
@@ -327,38 +362,30 @@ impl Repair {
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
         let Some(repair) = &mut self.current else { return Ok(()) };
-        let (PositionRange { first, last }, entries) =
+        let (PositionRange { first, last }, mut entries) =
             (repair.range, repair.take_entries(effects.now));
         repair.filter.start_attempt(&mut self.random);
         if let Some(state) = self.block_end.clone().filter(|_| first > log.get_head().log_size) {
-            let (leaf_hashes, mut frontier) =
-                (Entry::compute_leaf_hashes(&entries), log.read_stored_frontier()?);
-            frontier.extend(&leaf_hashes);
-            if frontier.compute_root() != state.certificate.checkpoint.log_root {
+            let mut is_recomputed = false;
+            let leaf_hashes = loop {
+                let (leaf_hashes, mut frontier) =
+                    (Entry::compute_leaf_hashes(&entries), log.read_stored_frontier()?);
+                frontier.extend(&leaf_hashes);
+                if frontier.compute_root() == state.certificate.checkpoint.log_root {
+                    break leaf_hashes;
+                }
                 let comparisons =
                     ignore_read_error(log.store.compare_detached_frames(&leaf_hashes))
                         .unwrap_or_default();
                 repair.keep_frames(&entries, &comparisons, effects.now);
-                repair.ignores_unproven_frames =
-                    comparisons.iter().any(|it| !it.is_proven) && self.random.random_ratio(1, 3);
-                let has_unlocated_error = (comparisons.iter())
-                    .all(|it| it.is_equal || (!it.is_proven && repair.ignores_unproven_frames));
-                repair.prefers_intact_copies = has_unlocated_error && self.random.random();
-                // The fewer the sources, the likelier all are honest, but they may lack an entry.
-                let (peer_count, max_faulty) =
-                    (sources.get_reachable().len(), sources.get_max_faulty());
-                let max_source_count = peer_count.saturating_sub(max_faulty).max(1);
-                let source_count =
-                    max_source_count >> self.random.random_range(0..=max_source_count.ilog2());
-                let is_liar_assumed = has_unlocated_error && self.random.random();
-                let suspected_count =
-                    if is_liar_assumed { peer_count.saturating_sub(source_count) } else { 0 };
-                let peers =
-                    sources.get_reachable().iter().sample(&mut self.random, suspected_count);
-                repair.suspected_peers = peers.into_iter().collect();
-                repair.suspected_until = repair.paused_until + SUSPICION_DURATION;
-                return Ok(());
-            }
+                // No signature covers the days and the verdicts, so every copy may have wrong ones.
+                if std::mem::replace(&mut is_recomputed, true)
+                    || ignore_read_error(log.recompute_entries(&mut entries)) != Some(true)
+                {
+                    repair.plan_attempt(&comparisons, sources, &mut self.random);
+                    return Ok(());
+                }
+            };
             log.append_downloaded(CertifiedBlock { entries, leaf_hashes, state })?;
         } else if !log.store.repair_entries(&entries)? {
             effects.counters.invalid_reply_count += u64::from(!repair.has_damaged_copies);
