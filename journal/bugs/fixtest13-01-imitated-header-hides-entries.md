@@ -17,3 +17,6 @@ They now require the exact entry in each of 20 requests, with the events in the 
 
 **Cost.** Up to 128 KiB of such frames behind each lost header count as damaged, so the requester verifies their signatures.
 The mean repair of 30 random logs of version 3 takes 4.5 s of simulated time instead of 4.4 s.
+
+**Rerun.** In a new case on 4 processes, an event body imitates frames, and each server loses the real header and a different entry. Three also lose the start of that event.
+With a log of 0.2.0, no repair completes in 60 s without the fix. With it, logs of 0.1.0, 0.2.0 and this release are complete after 5.9, 5.2 and 4.5 s (one run each).
