@@ -102,7 +102,7 @@ pub fn open_storage(
 
     let payloads = Arc::new(PayloadStore::open(disk.clone(), &files, config));
     payloads.sync_tail()?;
-    let (mut wal, mut wal_contents) =
+    let (mut wal, mut wal_contents, restored_batches) =
         Wal::open(wal_disk, payloads.clone(), &files, wal_salt, is_new)?;
     if wal_contents.get_epoch().unwrap_or_default() < federation.epoch {
         // The directory is empty or an old copy, so the server may have signed in its epoch.
@@ -115,12 +115,17 @@ pub fn open_storage(
         hash_key,
         is_new,
         salt: Some(log_salt),
-        payloads: Some(payloads),
+        payloads: Some(payloads.clone()),
     };
+    let mut is_log_complete = true;
     let log_store = recover_log(disk.clone(), options, &mut |cause| {
+        is_log_complete = false;
         tracing::warn!("stored log is incomplete and will be fetched from peers: {cause}");
         Ok(())
     })?;
+    if is_log_complete {
+        payloads.release_restored_batches(log_store.list_unreferenced_ranges(&restored_batches));
+    }
     if is_new {
         disk.remove_file(NEW_SERVER_FILE_NAME)?;
         disk.sync_directory()?;

@@ -58,6 +58,18 @@ struct RecentBatch {
     unreferenced_bytes: Cell<usize>,
 }
 
+/// A batch that the write-ahead log has restored from the store at the start.
+pub(crate) struct RestoredBatch {
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+impl RestoredBatch {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + self.bytes.len() as u64
+    }
+}
+
 impl PayloadStore {
     /// Opens the store without modifying it. `files` lists the directory.
     pub fn open(disk: Arc<dyn Disk>, files: &BTreeMap<String, u64>, config: StorageConfig) -> Self {
@@ -139,6 +151,12 @@ impl PayloadStore {
             }
         }
         recent.offsets_by_address.retain(|_, offset| recent.by_offset.contains_key(offset));
+    }
+
+    /// Schedules the deallocation of restored batches, to whose `ranges` no frame refers. The log
+    /// stores the events of such a batch inline if a later commit orders it.
+    pub fn release_restored_batches(&self, ranges: Vec<Range<u64>>) {
+        self.recent_batches.lock().unordered_ranges.extend(ranges);
     }
 
     /// Frees the whole pages of the unordered batches before `end_offset`, to which the durable

@@ -40,6 +40,10 @@ impl DetachedFiles {
         Self(files.keys().filter_map(|name| DetachedFile::parse_name(name)).collect())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Durably shortens the log to `tip`. Only a tail without a state or an entry is deleted.
     pub fn detach_tail(&mut self, log: &Log, tip: &LogTip) -> io::Result<()> {
         let (end_offset, log_size) = (tip.end_offset, tip.get_log_size());

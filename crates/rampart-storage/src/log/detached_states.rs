@@ -6,6 +6,8 @@ use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_types::{CertifiedState, CommitIndex, Day, Epoch};
 use std::io;
 
+pub(super) const ARCHIVE_PREFIX: &str = "archived-";
+
 fn get_commit_index(state: &CertifiedState) -> CommitIndex {
     state.certificate.checkpoint.commit_index
 }
@@ -65,7 +67,7 @@ impl LogStore {
             };
             names.extend(log.disk.list_files()?.into_keys().filter(is_later_proof));
             for name in &names {
-                log.disk.rename_file(name, &format!("archived-{epoch}-{name}"))?;
+                log.disk.rename_file(name, &format!("{ARCHIVE_PREFIX}{epoch}-{name}"))?;
             }
             log.disk.sync_directory()?;
             Ok(names.len())

@@ -14,6 +14,7 @@ mod frame_index;
 mod frame_scanner;
 mod key_index;
 mod maintenance;
+mod payload_references;
 mod proofs;
 mod reader;
 mod record_file;

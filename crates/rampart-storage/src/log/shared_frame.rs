@@ -13,7 +13,7 @@ use crate::payload_store::PayloadStore;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_types::{Day, Entry, EntryContent, Event};
-use std::io;
+use std::{io, ops::Range};
 
 /// Stands where an ordinary frame has the tag of its first entry, which never has this value.
 const SHARED_TAG: u8 = 0xfe;
@@ -259,6 +259,17 @@ impl Log {
         // After a truncation, another frame can have the same offset.
         Ok(patch.filter(|patch| patch.0 == header).map(|(_, payload)| payload.into()))
     }
+}
+
+/// Returns the ranges of the payload store to which the stored `frame` refers, or `None` if it is a
+/// malformed shared frame.
+pub(super) fn list_payload_ranges(frame: &Frame) -> Option<Vec<Range<u64>>> {
+    if !is_shared(frame) {
+        return Some(Vec::new());
+    }
+    let shared = borsh::from_slice::<SharedFrame>(&frame.payload).ok()?;
+    let ranges = shared.runs.iter().map(|run| run.offset..run.get_end_offset());
+    shared.has_plausible_ranges().then(|| ranges.collect())
 }
 
 fn is_shared(frame: &Frame) -> bool {

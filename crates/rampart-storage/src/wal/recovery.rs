@@ -3,10 +3,14 @@
 use super::{
     FILE_PREFIX, Segment, Wal, format_file_name,
     group::{GroupHeader, HEADER_BYTES, StoredGroup, scan_groups},
+    shared_batches::SharedBatches,
 };
 use crate::{
-    Disk, data_directory::check_disk_readable, payload_store::PayloadStore,
-    read_retries::RETRY_DELAYS, unreadable_pages::PAGE_BYTES,
+    Disk,
+    data_directory::check_disk_readable,
+    payload_store::{PayloadStore, RestoredBatch},
+    read_retries::RETRY_DELAYS,
+    unreadable_pages::PAGE_BYTES,
 };
 use rampart_core::protocol::{WalContents, WalRecord};
 use std::{
@@ -26,14 +30,15 @@ struct StoredPool {
 }
 
 impl Wal {
-    /// Returns the writer and all retained records. `files` lists the directory.
+    /// Returns the writer, all retained records, and those of their batches that are in `payloads`.
+    /// `files` lists the directory.
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         payloads: Arc<PayloadStore>,
         files: &BTreeMap<String, u64>,
         salt: u64,
         is_new: bool,
-    ) -> io::Result<(Self, WalContents)> {
+    ) -> io::Result<(Self, WalContents, Vec<RestoredBatch>)> {
         let file_lengths: BTreeMap<u32, u64> = files
             .iter()
             .filter_map(|(name, length)| Some((parse_file_name(name)?, *length)))
@@ -46,7 +51,9 @@ impl Wal {
         let conflicting_sequence = remove_duplicates(&mut intact_groups);
         let last = intact_groups.last().map_or(GroupHeader::default(), |group| group.header);
         intact_groups.retain(|group| group.header.sequence >= last.first_retained_sequence);
-        let has_lost_batches = !restore_shared_batches(&mut intact_groups, &payloads)?;
+        let mut restored_batches = Vec::new();
+        let has_lost_batches =
+            !restore_shared_batches(&mut intact_groups, &payloads, &mut restored_batches)?;
         // A marker has no payload that a later write could complete, so it stays.
         damaged_groups.retain(|group| {
             group.header.sequence > last.sequence && group.header.payload_length > 0
@@ -61,6 +68,7 @@ impl Wal {
             || can_hide_group(&unreadable_offsets, &intact_groups)
             || (0..last.file_count).any(|file_index| !file_lengths.contains_key(&file_index));
 
+        let segments = collect_segments(&intact_groups, payloads.get_length());
         let mut wal = Self {
             disk,
             payloads,
@@ -69,7 +77,7 @@ impl Wal {
                 .iter()
                 .find_map(|group| WalRecord::find_epoch(group.records.as_ref()?)),
             next_sequence: 1 + if is_incomplete { max_sequence } else { last.sequence },
-            segments: collect_segments(&intact_groups),
+            segments,
             active_file: None,
             file_count,
             recycled_files: Vec::new(),
@@ -97,7 +105,8 @@ impl Wal {
         }
         wal.rewrite_damaged_pages(&unreadable_offsets, &intact_groups)?;
         wal.collect_free_files(file_count, &file_lengths)?;
-        Ok((wal, WalContents { records: collect_records(intact_groups), is_incomplete }))
+        let contents = WalContents { records: collect_records(intact_groups), is_incomplete };
+        Ok((wal, contents, restored_batches))
     }
 
     /// Keeps the damage that this start has tolerated from adding to later damage.
@@ -245,12 +254,16 @@ fn remove_duplicates(groups: &mut Vec<StoredGroup>) -> Option<u64> {
     conflicting_sequence
 }
 
-/// Returns whether `payloads` has all batches of `groups`.
-fn restore_shared_batches(groups: &mut [StoredGroup], payloads: &PayloadStore) -> io::Result<bool> {
+/// Returns whether `payloads` has all batches of `groups`. Appends the intact ones to `restored_batches`.
+fn restore_shared_batches(
+    groups: &mut [StoredGroup],
+    payloads: &PayloadStore,
+    restored_batches: &mut Vec<RestoredBatch>,
+) -> io::Result<bool> {
     let mut is_intact = true;
     for group in groups {
         if let (Some(shared_batches), Some(records)) = (&group.shared_batches, &mut group.records) {
-            is_intact &= shared_batches.restore(payloads, records)?;
+            is_intact &= shared_batches.restore(payloads, records, restored_batches)?;
         }
     }
     Ok(is_intact)
@@ -272,17 +285,24 @@ fn parse_file_name(name: &str) -> Option<u32> {
     (format_file_name(file_index) == name).then_some(file_index)
 }
 
-fn collect_segments(groups: &[StoredGroup]) -> VecDeque<Segment> {
+/// Later groups refer to the payload store from `payload_length` on.
+fn collect_segments(groups: &[StoredGroup], payload_length: u64) -> VecDeque<Segment> {
+    let mut min_payload_offset = payload_length;
     let collect_segment = |groups: &[StoredGroup]| {
-        let mut segment = Segment::new(groups[0].file_index, groups[0].header.sequence);
+        min_payload_offset = (groups.iter().flat_map(|group| &group.shared_batches))
+            .map(SharedBatches::get_offset)
+            .fold(min_payload_offset, u64::min);
+        let mut segment = Segment {
+            min_payload_offset,
+            ..Segment::new(groups[0].file_index, groups[0].header.sequence)
+        };
         groups
             .iter()
             .flat_map(|group| &group.records)
             .for_each(|records| segment.add_group(records));
         segment
     };
-    groups
-        .chunk_by(|left, right| left.file_index == right.file_index)
-        .map(collect_segment)
-        .collect()
+    let newest_first = groups.chunk_by(|left, right| left.file_index == right.file_index).rev();
+    let segments: Vec<_> = newest_first.map(collect_segment).collect();
+    segments.into_iter().rev().collect()
 }

@@ -1,7 +1,7 @@
 //! Moves the batches of a group commit to the payload store, and restores them from it.
 
 use crate::checksum::{compute_checksum, compute_checksum_of_parts};
-use crate::payload_store::PayloadStore;
+use crate::payload_store::{PayloadStore, RestoredBatch};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rampart_core::protocol::{Payload, WalRecord};
@@ -43,12 +43,19 @@ impl SharedBatches {
         Ok(Some((records.collect(), Self { offset, lengths, checksum })))
     }
 
+    /// Returns the offset of the first batch.
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
     /// Fills the empty batches of `records`, or removes them if they are missing or corrupt. A batch
-    /// is not signing state, and peers supply it again. Returns whether the batches are intact.
+    /// is not signing state, and peers supply it again. Returns whether the batches are intact,
+    /// and then appends them to `restored_batches`.
     pub fn restore(
         &self,
         payloads: &PayloadStore,
         records: &mut Vec<WalRecord>,
+        restored_batches: &mut Vec<RestoredBatch>,
     ) -> io::Result<bool> {
         let byte_count: u64 = self.lengths.iter().copied().map(u64::from).sum();
         let bytes = payloads.read_range(self.offset..self.offset + byte_count)?;
@@ -57,13 +64,15 @@ impl SharedBatches {
             records.retain(|record| !matches!(record, WalRecord::Batch { .. }));
             return Ok(false);
         };
-        let mut bytes = Bytes::from(bytes);
+        let (mut bytes, mut offset) = (Bytes::from(bytes), self.offset);
         let batches = records.iter_mut().filter_map(|record| match record {
             WalRecord::Batch { payload, .. } => Some(payload),
             _ => None,
         });
         for (payload, length) in batches.zip(&self.lengths) {
             *payload = Payload(bytes.split_to(*length as usize));
+            restored_batches.push(RestoredBatch { offset, bytes: payload.0.clone() });
+            offset += u64::from(*length);
         }
         Ok(true)
     }

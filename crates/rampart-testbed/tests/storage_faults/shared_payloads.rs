@@ -368,7 +368,6 @@ fn ordered_batches_always_enter_the_payload_store() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K22")]
 fn unordered_batches_of_the_last_rounds_before_a_restart_leave_the_disk() {
     let disk = create_disk();
     for round in (0..200).step_by(20) {
@@ -377,6 +376,134 @@ fn unordered_batches_of_the_last_rounds_before_a_restart_leave_the_disk() {
     let batch_count = count_allocated_pages(&disk) / 4;
     assert!(
         batch_count <= 4 * RETAINED_ROUND_COUNT,
-        "known issue K22: the payload store keeps {batch_count} of 200 batches that no entry refers to"
+        "the payload store keeps {batch_count} of 200 batches that no entry refers to"
     );
+}
+
+#[test]
+fn unordered_batches_leave_the_disk_if_a_restart_follows_every_round() {
+    let disk = create_disk();
+    for round in 1..=100 {
+        write_unordered_batches(&mut open_disk(&disk).unwrap(), 16 << 10, round..=round);
+    }
+    assert!(count_allocated_pages(&disk) / 4 <= 2 * RETAINED_ROUND_COUNT);
+    let storage = open_disk(&disk).unwrap();
+    assert!(!storage.wal.has_lost_batches());
+    assert!(list_batch_rounds(&storage.wal_contents).into_iter().eq((92..=100).map(Round)));
+}
+
+/// Returns a log of three blocks, each with one batch of several pages in round 1. Snapshots cover
+/// the blocks. The log refers only to the last event of the first batch.
+fn create_disk_with_ordered_batches() -> (LogModel, MemoryDisk) {
+    let (disk, mut model) = (create_disk(), LogModel::new(0));
+    let mut generator = BlockGenerator::new(&build_federation(REPLAY_WINDOW), 1000);
+    for index in 0..3 {
+        let mut block = generator.generate_block(80);
+        let original_entries = block.entries.clone();
+        model.wal_writes.push(build_write(1, [move_into_batch(&mut block.entries)]));
+        if index == 0 {
+            block.entries[..79].clone_from_slice(&original_entries[..79]);
+        }
+        model.entries.extend(original_entries);
+        model.blocks.push(block);
+    }
+    assert_eq!(model.append_blocks(&mut open_disk(&disk).unwrap()), 3);
+    (model, disk)
+}
+
+/// Prunes the write-ahead log's first rounds, without another write to the payload store.
+fn prune_first_rounds(storage: &mut Storage) {
+    storage.wal.write(&build_write(20, [])).unwrap();
+}
+
+#[test]
+fn a_restart_frees_copies_of_saved_events_and_keeps_referenced_batches() {
+    let (model, disk) = create_disk_with_ordered_batches();
+    let page_count = count_allocated_pages(&disk);
+    let copies = model.blocks.iter().map(|block| move_into_batch(&mut block.entries.clone()));
+    open_disk(&disk).unwrap().wal.write(&build_write(2, copies)).unwrap();
+    assert!(count_allocated_pages(&disk) > page_count + 10);
+    prune_first_rounds(&mut open_disk(&disk).unwrap());
+    // The copies end in a partial page.
+    assert_eq!(count_allocated_pages(&disk), page_count + 1);
+    model.check_intact(&open_disk(&disk).unwrap().log_reader, 1);
+}
+
+#[test]
+fn a_restart_frees_no_referenced_batch_after_damage_to_the_log_or_its_indexes() {
+    let (_, original) = create_disk_with_ordered_batches();
+    let page_count = count_allocated_pages(&original);
+    for prefix in ["log-", "index-", "frames", "snapshot"] {
+        for (name, length) in list_files(&original, prefix) {
+            for offset in (0..length).step_by(61) {
+                for is_truncated in [false, true] {
+                    let disk = original.copy();
+                    match is_truncated {
+                        true => disk.open_file(&name).unwrap().set_length(offset).unwrap(),
+                        false => disk.flip_bit(&name, 8 * offset),
+                    }
+                    // The second start follows any repair of derived files by the first.
+                    drop(open_disk(&disk).unwrap());
+                    prune_first_rounds(&mut open_disk(&disk).unwrap());
+                    let actual = count_allocated_pages(&disk);
+                    assert_eq!(actual, page_count, "{name} at {offset}, truncated: {is_truncated}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_restart_keeps_the_batches_of_detached_blocks() {
+    let (model, disk) = create_disk_with_ordered_batches();
+    let page_count = count_allocated_pages(&disk);
+    ["snapshot", "synced-end"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
+    let mut storage = open_disk(&disk).unwrap();
+    storage.log_store.append(&model.blocks[0]).and(storage.log_store.sync()).unwrap();
+    drop(storage);
+    let mut storage = open_disk(&disk).unwrap();
+    prune_first_rounds(&mut storage);
+    assert_eq!(count_allocated_pages(&disk), page_count);
+    assert_eq!(count_fetched_blocks(&model, &mut storage).unwrap(), 0);
+    model.check_intact(&storage.log_reader, 1);
+}
+
+/// Truncates the last state of the log. Its block is in no index, and the next append detaches it.
+fn tear_last_block(disk: &MemoryDisk) {
+    ["snapshot", "synced-end"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+    let (name, length) = list_files(disk, "log-").pop().unwrap();
+    disk.open_file(&name).unwrap().set_length(length - 1).unwrap();
+}
+
+#[test]
+fn a_restart_keeps_the_batches_of_an_incomplete_last_block() {
+    let (_, disk) = create_disk_with_ordered_batches();
+    let page_count = count_allocated_pages(&disk);
+    tear_last_block(&disk);
+    prune_first_rounds(&mut open_disk(&disk).unwrap());
+    assert_eq!(count_allocated_pages(&disk), page_count);
+}
+
+#[test]
+fn a_restart_keeps_the_batches_of_archived_blocks() {
+    let (_, disk) = create_disk_with_ordered_batches();
+    let page_count = count_allocated_pages(&disk);
+    tear_last_block(&disk);
+    let epoch = rampart_types::Epoch(1);
+    assert_eq!(open_disk(&disk).unwrap().log_store.archive_detached_files(epoch).unwrap(), 1);
+    prune_first_rounds(&mut open_disk(&disk).unwrap());
+    assert_eq!(count_allocated_pages(&disk), page_count);
+}
+
+#[test]
+#[should_panic(expected = "known issue K22")]
+fn unordered_batches_leave_the_disk_after_a_restart_with_a_torn_log() {
+    let (_, disk) = create_disk_with_ordered_batches();
+    let page_count = count_allocated_pages(&disk);
+    write_unordered_batches(&mut open_disk(&disk).unwrap(), 16 << 10, 2..=3);
+    tear_last_block(&disk);
+    prune_first_rounds(&mut open_disk(&disk).unwrap());
+    let kept_count = count_allocated_pages(&disk) - page_count;
+    assert!(kept_count == 0, "known issue K22: {kept_count} unreferenced pages stay allocated");
 }
