@@ -14,12 +14,13 @@ burst of local admissions, and its excess is no longer capped at 256 MiB. A proc
 **Fix.** `data/account-debts` holds the debts from 64 KiB on, with a position and the time since boot. A start loads them and counts the later entries of its
 own log, [up to one burst](client3-07-debts-after-reboot.md). That costs one thread, and an unsynced write every 5 s.
 
-Entries that were saved while the server was down count from the time in that file. They leave room for one event.
+Entries that were saved while the server was down count from the time in that file: in full if the boot ID proves the length of the downtime, and otherwise up to one burst.
 
-**Open.** Those entries count for one burst at most, which a downtime of 262 s refills. They have no time, so a late burst looks like an early one.
+**Open.** Those entries have no time, so a late burst looks like an early one, which a downtime of 262 s refills. To bound its memory, a download also forgets each second the accounts that are without a debt so far.
 A reboot [renews the burst](fixtest1-02-downtime-after-reboot.md) of each account that is not beyond it.
 
 **Rejected.** Reading the log's tail: entries have no time, and 262 s are 1.8 GB at the peak.
 
 **Tests.** `entries_of_a_catch_up_count_with_the_refill_of_the_absence`; `a_crash_renews_no_burst`.
-`a_burst_during_the_downtime_of_a_server_is_not_renewed`. Expected to fail: `an_excess_during_a_long_downtime_is_kept`.
+`a_burst_during_the_downtime_of_a_server_is_not_renewed`; `an_excess_during_a_long_downtime_is_kept`;
+`an_excess_during_the_downtime_of_a_server_closes_the_quota_there`. Expected to fail: `a_reboot_renews_no_burst`.

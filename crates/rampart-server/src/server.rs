@@ -122,7 +122,7 @@ async fn serve_until_signal(
     let (drivers, threads) =
         start_threads(&handle, &secrets, storage, disk_copy, peer_listener, extensions)?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listeners, handle.clone(), signer, home.get_data_directory(), api_descriptor_count, stream_runtime) => {
+        result = crate::api::serve(api_listeners, handle.clone(), signer, home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
         }
         _ = join4(

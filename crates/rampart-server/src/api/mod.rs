@@ -73,7 +73,7 @@ pub async fn serve(
     listeners: ApiListeners,
     handle: ServerHandle,
     signer: ServerSigner,
-    data_directory: std::path::PathBuf,
+    home: crate::Home,
     descriptor_count: usize,
     stream_runtime: tokio::runtime::Handle,
 ) -> std::io::Result<()> {
@@ -108,12 +108,7 @@ pub async fn serve(
     tokio::join!(
         transport::accept_connections(listeners, &api, stream_runtime),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()),
-        quotas::measure_log(
-            &api,
-            api.handle.subscribe_blocks(),
-            debt_file_pool,
-            data_directory.into()
-        ),
+        quotas::measure_log(&api, api.handle.subscribe_blocks(), debt_file_pool, Arc::new(home)),
     );
     Ok(())
 }

@@ -95,6 +95,8 @@ pub(super) struct Quotas {
     cleaned_at: Timestamp,
     /// When the previous process stored the debts that this one has loaded, if since the last boot.
     debts_captured_at: Option<Timestamp>,
+    /// Whether a boot ID proves that the clock has not restarted since `debts_captured_at`.
+    is_boot_confirmed: bool,
 }
 
 impl AccountAge {
@@ -175,6 +177,7 @@ impl Quotas {
             max_exempt_body_bytes: config.api_quota_exempt_body_bytes,
             cleaned_at: Timestamp::ZERO,
             debts_captured_at: None,
+            is_boot_confirmed: false,
         }
     }
 
@@ -318,6 +321,15 @@ impl Quotas {
             captured_at,
             now,
         );
+    }
+
+    /// Counts `byte_count` bytes of the first catch-up against the account of `event`. If the length
+    /// of the downtime is known, all its refill is credited, so whatever remains is a real debt.
+    fn count_downloaded_event(&mut self, event: &Event, byte_count: usize, now: Timestamp) {
+        match self.debts_captured_at.filter(|_| self.is_boot_confirmed) {
+            Some(time) => self.count_for_account((event, AccountAge::Young), byte_count, time, now),
+            None => self.count_for_downtime(event, byte_count, now),
+        }
     }
 
     /// Counts `byte_count` bytes, ordered at or after `ordered_at`, against all young accounts.

@@ -139,6 +139,78 @@ fn a_crash_renews_no_burst() {
     assert!(count_saved(&cluster, 0, 1) > 35);
 }
 
+/// Saves a vote of account 2, and waits until the debts of server 0 include it.
+fn wait_until_debts_are_stored(cluster: &TestCluster) {
+    // The first 8 bytes of the file are the position up to which the debts are counted.
+    let path = cluster.get_home(0).join("data/account-debts");
+    let read_position = || Some(u64::from_le_bytes(*std::fs::read(&path).ok()?.first_chunk()?));
+    let vote = sign_event(cluster, 2, EventKind::Vote, 0);
+    let position =
+        cluster.post_event(0, &vote, 60_000).body["receipt"]["entry"]["position"].as_u64();
+    wait_until("the debts are stored", || read_position() >= position);
+}
+
+#[test]
+fn the_loss_of_the_data_directory_renews_no_burst_and_charges_no_entry_twice() {
+    let mut cluster = start_cluster();
+    assert!(count_saved(&cluster, 0, 0) > 35);
+    for _ in 0..25 {
+        let post = sign_event(&cluster, 1, EventKind::Post, MAX_BODY_BYTES);
+        assert_eq!(cluster.post_event(0, &post, 60_000).status, 200);
+    }
+    wait_until_debts_are_stored(&cluster);
+
+    cluster.wipe(0);
+    cluster.start_server(0);
+    cluster.wait_until_current(&[0]);
+    assert!(count_saved(&cluster, 0, 0) < 35);
+    assert!(count_saved(&cluster, 0, 1) > 35);
+    assert!(count_saved(&cluster, 0, 2) > 60);
+}
+
+/// Directories in place of the files fail every read and write, also for root.
+#[test]
+fn a_home_that_cannot_hold_the_debts_fails_no_start_and_renews_no_burst() {
+    let mut cluster = start_cluster();
+    cluster.kill(0);
+    for path in ["account-debts", "account-debts.new"].map(|name| cluster.get_home(0).join(name)) {
+        let _ = std::fs::remove_file(&path);
+        std::fs::create_dir(path).unwrap();
+    }
+    cluster.start_server(0);
+    cluster.wait_until_current(&[0]);
+    assert!(count_saved(&cluster, 0, 0) > 35);
+    wait_until_debts_are_stored(&cluster);
+
+    cluster.kill(0);
+    cluster.start_server(0);
+    cluster.wait_until_current(&[0]);
+    assert!(count_saved(&cluster, 0, 0) < 35);
+}
+
+/// The higher rate of the other servers stands for a flood of many servers.
+#[test]
+fn an_excess_during_the_downtime_of_a_server_closes_the_quota_there() {
+    let mut cluster = TestCluster::start_with(SERVER_COUNT, |spec| {
+        spec.test_account_count = 2;
+        spec.set_config("api_account_bytes_per_second", 100_000_000);
+    });
+    let vote = sign_event(&cluster, 0, EventKind::Vote, 0);
+    assert_eq!(cluster.post_event(0, &vote, 60_000).status, 200);
+    wait_until("the debts are stored", || cluster.get_home(0).join("data/account-debts").exists());
+    cluster.kill(0);
+    assert_eq!(count_saved(&cluster, 1, 0), 200);
+
+    let home = Home::new(cluster.get_home(0));
+    let mut config = home.read_config().unwrap();
+    config.api_account_bytes_per_second = None;
+    home.write_config(&config).unwrap();
+    cluster.start_server(0);
+    cluster.wait_until_current(&[0]);
+    assert!(count_saved(&cluster, 0, 1) > 60);
+    assert_eq!(count_saved(&cluster, 0, 0), 0);
+}
+
 /// A higher rate before the restart stands for a downtime that a reboot hides.
 #[test]
 fn entries_of_an_unknown_time_do_not_close_the_quota_of_an_account() {
@@ -155,7 +227,8 @@ fn entries_of_an_unknown_time_do_not_close_the_quota_of_an_account() {
     assert_eq!(count_saved(&cluster, 0, 0), 200);
 
     cluster.kill(0);
-    std::fs::write(&path, old_debts).unwrap();
+    std::fs::write(&path, &old_debts).unwrap();
+    std::fs::write(cluster.get_home(0).join("account-debts"), old_debts).unwrap();
     let mut config = home.read_config().unwrap();
     config.api_account_bytes_per_second = None;
     home.write_config(&config).unwrap();

@@ -1,4 +1,4 @@
-//! Keeps the debts of single accounts across a restart, in `data/account-debts`.
+//! Keeps the debts of single accounts across a restart, in `account-debts` of `data/` and of the home.
 
 use super::{MIN_BURST_BYTES, Quotas, get_burst_bytes, get_debt};
 use rampart_core::Timestamp;
@@ -17,7 +17,7 @@ const MIN_DEBT_BYTES: usize = 64 << 10;
 pub(super) struct AccountDebts {
     pub position: Position,
     /// `None` after a reboot, which restarts the clock and so hides the length of the downtime.
-    captured_at: Option<Timestamp>,
+    pub captured_at: Option<Timestamp>,
     pub boot_id: String,
     /// Each account's debts in `admitted`, `logged` and `sustained`.
     accounts: Vec<(AccountKey, [usize; 3])>,
@@ -44,6 +44,7 @@ impl AccountDebts {
     /// After a reboot, only the part of a debt beyond the burst is kept, and it refills from the boot.
     pub fn add_to_quotas(&self, quotas: &mut Quotas) {
         quotas.debts_captured_at = self.captured_at;
+        quotas.is_boot_confirmed = !self.boot_id.is_empty();
         let burst_bytes =
             get_burst_bytes(&quotas.unused_account_quota.quota.logged, MIN_BURST_BYTES);
         let captured_at = self.captured_at.unwrap_or_default();

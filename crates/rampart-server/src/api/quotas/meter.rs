@@ -8,7 +8,7 @@
 use super::{AccountAge, Quotas, debt_file::AccountDebts};
 use crate::api::Api;
 use crate::handle::OrderedBatches;
-use crate::{ServerHandle, pool::WorkerPool, read_clock};
+use crate::{Home, ServerHandle, pool::WorkerPool, read_clock};
 use foldhash::fast::RandomState;
 use parking_lot::Mutex;
 use rampart_core::Timestamp;
@@ -18,7 +18,7 @@ use rampart_types::{
     CommitIndex, Day, Entry, EntryContent, Event, EventId, MAX_EVENT_BYTES, Position,
 };
 use std::collections::HashSet;
-use std::{hash::BuildHasher, io::ErrorKind, path::Path, sync::Arc, time::Duration};
+use std::{hash::BuildHasher, io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::broadcast::{self, error::RecvError, error::TryRecvError};
 
 /// The mean distance between the sampled bytes of the log. A sample costs an account lookup.
@@ -164,7 +164,7 @@ pub(in crate::api) async fn measure_log(
     api: &Api,
     mut blocks: broadcast::Receiver<Arc<CertifiedBlock>>,
     file_pool: Arc<WorkerPool>,
-    data_directory: Arc<Path>,
+    home: Arc<Home>,
 ) {
     let (handle, mut sampler) = (&api.handle, LogSampler::default());
     let (receiver, served_index) = (handle.subscribe_commits(), CommitIndex::default());
@@ -172,8 +172,10 @@ pub(in crate::api) async fn measure_log(
     let (mut current_at, mut has_missed_block) = (None, false);
     let mut counted_position = handle.get_label().committed_position;
     // The entries of the downtime count from the time in the file, so no block may precede this read.
-    let (quotas, directory) = (api.quotas.clone(), data_directory.clone());
-    if let Some(debts) = file_pool.run_job(move || restore_debts(&quotas, &directory)).await {
+    let (quotas, job_home) = (api.quotas.clone(), home.clone());
+    let mut restored_position = counted_position;
+    if let Some(debts) = file_pool.run_job(move || restore_debts(&quotas, &job_home)).await {
+        restored_position = debts.position.max(counted_position);
         let (handle, quotas) = (handle.clone(), api.quotas.clone());
         file_pool.spawn_job(move || recount_entries(&handle, &quotas, &debts, counted_position));
     }
@@ -208,18 +210,24 @@ pub(in crate::api) async fn measure_log(
                 && file_pool.get_queue_length() == 0
             {
                 (next_write_at, written_position) = (now + DEBT_WRITE_INTERVAL, counted_position);
-                let (quotas, directory) = (api.quotas.clone(), data_directory.clone());
-                write_job = Some(move || store_debts(&quotas, &directory, counted_position));
+                let (quotas, home) = (api.quotas.clone(), home.clone());
+                write_job = Some(move || store_debts(&quotas, &home, counted_position));
             }
         }
         // A server that catches up serves entries faster than they were admitted. They count from
         // the last time at which it was current, so all the refill since then is credited.
         let saved = block.entries.iter().filter_map(get_event);
+        // After a loss of data, the download repeats entries that the restored debts include.
+        let is_downloaded = current_at.is_none() || commits.is_empty();
+        let is_counted = |entry: &Entry| is_downloaded && entry.position <= restored_position;
+        let new_entries = &block.entries[block.entries.partition_point(is_counted)..];
         let Some(ordered_at) = current_at else {
-            count_untimed_entries(&api.quotas, &block.entries);
+            count_entries(&api.quotas, new_entries, |quotas, event, now| {
+                quotas.count_downloaded_event(event, event.as_bytes().len(), now);
+            });
             continue;
         };
-        count_entries(&api.quotas, &block.entries, |quotas, event, now| {
+        count_entries(&api.quotas, new_entries, |quotas, event, now| {
             quotas.count_saved_event(event, ordered_at, now);
         });
         let batches = commits.iter().flat_map(|commit| commit.batches.iter());
@@ -241,29 +249,37 @@ pub(in crate::api) async fn measure_log(
     }
 }
 
-fn store_debts(quotas: &Mutex<Quotas>, directory: &Path, position: Position) {
+/// Returns the directories of `account-debts`. The home's file outlasts a loss or restore of `data/`.
+fn list_debt_directories(home: &Home) -> [PathBuf; 2] {
+    [home.get_directory().to_owned(), home.get_data_directory()]
+}
+
+/// A failed write is no error, because the home may be read-only.
+pub(super) fn store_debts(quotas: &Mutex<Quotas>, home: &Home, position: Position) {
     let debts = AccountDebts::from_quotas(&quotas.lock(), position, read_clock());
-    if let Err(error) = debts.write_file(directory) {
-        tracing::debug!(%error, "cannot write account-debts");
-    }
-}
-
-/// Adds the stored debts to `quotas`, and returns them.
-fn restore_debts(quotas: &Mutex<Quotas>, directory: &Path) -> Option<AccountDebts> {
-    match AccountDebts::read_file(directory, read_clock()) {
-        Ok(debts) => {
-            debts.add_to_quotas(&mut quotas.lock());
-            Some(debts)
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        Err(error) => {
-            tracing::warn!(%error, "cannot read account-debts; all bursts are renewed");
-            None
+    for directory in list_debt_directories(home) {
+        if let Err(error) = debts.write_file(&directory) {
+            tracing::debug!(%error, ?directory, "cannot write account-debts");
         }
     }
 }
 
-/// Counts the entries after `debts`, up to `log_size`.
+/// Adds the debts of the newer file to `quotas`, and returns them. After a reboot, `data/` has priority.
+pub(super) fn restore_debts(quotas: &Mutex<Quotas>, home: &Home) -> Option<AccountDebts> {
+    let read_debts = |directory: PathBuf| {
+        let result = AccountDebts::read_file(&directory, read_clock());
+        if let Some(error) = result.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
+            tracing::warn!(%error, ?directory, "cannot read account-debts; bursts may be renewed");
+        }
+        result.ok()
+    };
+    let files = list_debt_directories(home).into_iter().filter_map(read_debts);
+    let debts = files.max_by_key(|debts| debts.captured_at.map(|time| (time, debts.position)))?;
+    debts.add_to_quotas(&mut quotas.lock());
+    Some(debts)
+}
+
+/// Counts the entries after `debts`, up to `log_size`. [`Quotas::assume_used`] covers the young accounts.
 fn recount_entries(
     handle: &ServerHandle,
     quotas: &Mutex<Quotas>,
@@ -280,16 +296,10 @@ fn recount_entries(
             return;
         };
         position = entries.last().map_or(log_size, |entry| entry.position);
-        count_untimed_entries(quotas, &entries);
+        count_entries(quotas, &entries, |quotas, event, now| {
+            quotas.count_for_downtime(event, event.as_bytes().len(), now);
+        });
     }
-}
-
-/// Counts `entries` that were saved at an unknown time after the stored debts against their accounts.
-/// [`Quotas::assume_used`] covers the young accounts.
-fn count_untimed_entries(quotas: &Mutex<Quotas>, entries: &[Entry]) {
-    count_entries(quotas, entries, |quotas, event, now| {
-        quotas.count_for_downtime(event, event.as_bytes().len(), now);
-    });
 }
 
 /// Calls `count_event` with each event of `entries` that is not exempt, and the current time.

@@ -1,10 +1,11 @@
 //! The quotas of 400 servers with a common log, in simulated time.
 
 use super::debt_file::AccountDebts;
-use super::meter::{LogSampler, list_dropped_events};
+use super::meter::{LogSampler, list_dropped_events, restore_debts, store_debts};
 use super::{AccountAge::*, *};
+use parking_lot::Mutex;
 use rampart_types::{EventHeader, EventKind, FederationId, Nonce, Position, Signature};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, fs, path::Path};
 
 const SERVER_COUNT: usize = 400;
 const TICKS_PER_SECOND: usize = 10;
@@ -349,22 +350,75 @@ fn a_burst_during_the_downtime_of_a_server_is_not_renewed() {
     assert_eq!(count_admitted_after_downtime(MAX_EVENT_BYTES, 0), 62);
 }
 
+/// Like [`count_admitted_after_downtime`], for downloaded entries on a system with `boot_id`.
+fn count_admitted_after_download(boot_id: &str, byte_count: usize, seconds: u64) -> usize {
+    let (mut quotas, now) = (Quotas::new(&Config::default(), 4), Duration::from_secs(seconds));
+    let mut debts = AccountDebts::from_quotas(&quotas, Position(0), Timestamp::ZERO);
+    debts.boot_id = boot_id.into();
+    debts.add_to_quotas(&mut quotas);
+    let event = build_event_of_new_key(16 << 10);
+    (0..64).for_each(|_| quotas.count_downloaded_event(&event, byte_count / 64, now));
+    count_admitted(&mut quotas, &event, now)
+}
+
+#[test]
+fn an_excess_during_a_long_downtime_is_kept() {
+    assert_eq!(count_admitted_after_download("boot", 32 << 20, 300), 0);
+    // The rate allows 32 MiB in 8,389 s.
+    assert_eq!(count_admitted_after_download("boot", 32 << 20, 8389), 63);
+    // Without a boot ID, a reboot may hide most of the downtime.
+    assert_eq!(count_admitted_after_download("", 32 << 20, 300), 63);
+}
+
 #[test]
 #[should_panic(expected = "known issue history/02")]
-fn an_excess_during_a_long_downtime_is_kept() {
-    let admitted_count = count_admitted_after_downtime(32 << 20, 300);
-    assert!(admitted_count == 0, "known issue history/02: {admitted_count} events were admitted");
+fn a_reboot_renews_no_burst() {
+    let (event, directory) = (build_event_of_new_key(16 << 10), tempfile::tempdir().unwrap());
+    let [mut running, mut restarted] = [4; 2].map(|it| Quotas::new(&Config::default(), it));
+    let (stopped_at, now) = (Duration::from_secs(1000), Duration::from_secs(5));
+    running.count_for_account((&event, Aged), MIN_BURST_BYTES, stopped_at, stopped_at);
+    let debts = AccountDebts::from_quotas(&running, Position(1), stopped_at);
+    debts.write_file(directory.path()).unwrap();
+    AccountDebts::read_file(directory.path(), now).unwrap().add_to_quotas(&mut restarted);
+    let admitted_count = count_admitted(&mut restarted, &event, now);
+    assert!(admitted_count <= 1, "known issue history/02: {admitted_count} events were admitted");
+}
+
+/// Stores the debts before and after an account has used its burst, and calls `damage_home` with the
+/// home and the earlier file. Returns the events of that account that the next process admits.
+fn count_admitted_after_damage(damage_home: impl Fn(&Path, Vec<u8>)) -> usize {
+    let (event, directory) = (build_event_of_new_key(16 << 10), tempfile::tempdir().unwrap());
+    let home = crate::Home::new(directory.path());
+    fs::create_dir(home.get_data_directory()).unwrap();
+    // At this rate, the duration of the test refills no event.
+    let config = Config { api_account_bytes_per_second: Some(1), ..Config::default() };
+    let [running, restarted] = [4; 2].map(|it| Mutex::new(Quotas::new(&config, it)));
+    store_debts(&running, &home, Position(0));
+    let earlier_file = fs::read(directory.path().join("data/account-debts")).unwrap();
+    let now = crate::read_clock();
+    running.lock().count_for_account((&event, Aged), MIN_BURST_BYTES, now, now);
+    store_debts(&running, &home, Position(1));
+    damage_home(directory.path(), earlier_file);
+    restore_debts(&restarted, &home);
+    count_admitted(&mut restarted.into_inner(), &event, crate::read_clock())
+}
+
+#[test]
+fn a_lost_old_or_corrupt_debt_file_renews_no_burst_beside_the_other_one() {
+    for name in ["data/account-debts", "account-debts"] {
+        let admitted_counts = [
+            count_admitted_after_damage(|home, _| fs::remove_file(home.join(name)).unwrap()),
+            count_admitted_after_damage(|home, old| fs::write(home.join(name), old).unwrap()),
+            count_admitted_after_damage(|home, _| fs::write(home.join(name), [0; 52]).unwrap()),
+        ];
+        assert_eq!(admitted_counts, [0; 3], "{name}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue core4-02")]
-fn a_burst_before_the_loss_of_the_data_directory_is_not_renewed() {
-    assert_eq!(count_admitted_after_downtime(MIN_BURST_BYTES, 0), 1, "with account-debts");
-    // Without `account-debts`, a server loads no debts before it counts the downloaded entries.
-    let (mut quotas, now) = (Quotas::new(&Config::default(), 4), Timestamp::ZERO);
-    let event = build_event_of_new_key(16 << 10);
-    (0..64).for_each(|_| quotas.count_for_downtime(&event, MIN_BURST_BYTES / 64, now));
-    let admitted_count = count_admitted(&mut quotas, &event, now);
+fn the_loss_of_both_debt_files_renews_no_burst() {
+    let admitted_count = count_admitted_after_damage(|home, _| fs::remove_dir_all(home).unwrap());
     assert!(admitted_count <= 1, "known issue core4-02: {admitted_count} events were admitted");
 }
 
