@@ -1,7 +1,7 @@
 //! A server's CPU time in the wide-area model.
 //!
 //! The unit costs add up to what a server of 400 used on contended virtual machines: 43 ms a round
-//! and 10 µs an event (`journal/wide-area-model.md`).
+//! (`journal/round-cost.md`) and 10 µs an event.
 
 use rampart_core::protocol::{ConsensusMessage, Message};
 use std::time::Duration;
