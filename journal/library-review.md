@@ -153,7 +153,7 @@ produces such an error.
 
 | Found correct | What was checked |
 |---|---|
-| The AVX-512 batch verifier, at `c245af9` | By hand: the bounds of limbs and of signed digits, the square root, the addition formulas, the widths of scalar products, `s < l`, the cofactor, and ZIP-215's encodings |
+| The AVX-512 batch verifier, at `c245af9` | By reading: the bounds of limbs and of signed digits, the square root, the addition formulas, the widths of scalar products, `s < l`, the cofactor, and ZIP-215's encodings |
 | Epochs | A message of epoch 0 has the bytes of release 0.1.0 |
 | TypeScript | The sum of keys refuses infinity and is checked for its subgroup. Odd or invalid hex throws |
 | Files that people edit | Variants of `config.toml`, `genesis.json` and the account table, with other encodings, line ends, delimiters and number formats: none is misread, and each refusal names its cause |

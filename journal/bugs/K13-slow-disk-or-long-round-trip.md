@@ -18,4 +18,4 @@ Only the simulation of the slow disk failed before. That of the round trip passe
 **Cost.** A new peer message, `WriteDuration`. One slow or lying peer can lengthen rounds to 200 ms instead of 60. In those single runs the median rose from 0.82 to 1.43 s, and from 0.72 to 1.08 s. From 400 servers on nothing changes.
 
 **What remains.** With a delay well above 1 s, a server follows the log by downloads and is not `current`.
-The fix is also incomplete after a restart: see [fix-consensus-02](fix-consensus-02-slow-disk-after-restart.md).
+A restart needed a further fix: see [fix-consensus-02](fix-consensus-02-slow-disk-after-restart.md).

@@ -12,7 +12,7 @@
 - "a submission asks no further server until its queued receipt proves invalid"
 - "a receipt is checked before the event of a later submission"
 
-**Rerun.** The finder's script at 100 events/s, one run each. The process had about 60% of a core.
+**Rerun.** The original script at 100 events/s, one run each. The process had about 60% of a core.
 
 | Events | Duration | `unknown` | Median latency in the last 10 s |
 |---|---|---|---|

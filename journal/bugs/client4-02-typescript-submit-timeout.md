@@ -4,7 +4,7 @@
 
 **Cause.** The check of the event waited in the queue of computations without a deadline.
 
-**Fix.** The timeout cancels the check. The call returns `unknown` and sends no request. In the finder's script, the last call returns after 1.3 s.
+**Fix.** The timeout cancels the check. The call returns `unknown` and sends no request. In the original script, the last call returns after 1.3 s.
 
 **Test.** "a submission times out behind queued computations, and sends no request" in `backlog.test.ts` fails without the fix.
 

@@ -3,7 +3,7 @@
 **Found by** an independent test of the core, by a model, on ten processes with link delays of 60 ms. Three lied, and an honest one was absent for 1 to 2 s.
 A rerun with a kill of 1.5 s had a p99 of 16.5 s under `fork-bomb`, and of 6.3 s under `slow-vertices,wide-vertices`. The third reported case, `no-acks,reveal-selectively`, did not repeat: 2.8 s on processes, and at most 3 s in over 100 simulated runs.
 
-**Causes.** The finder suspected the waits for excluded authors. They are the cause only of what remains, and a frozen server, for which they apply, delayed nothing.
+**Causes.** The original report suspected the waits for excluded authors. They are the cause only of what remains, and a frozen server, for which they apply, delayed nothing.
 
 1. Those waits were only for connected peers. So when a link closed, every server at once referenced the excluded authors, and with them its own chain of their versions, back to the floor.
 2. Each peer fetched those chains at two round trips a round: 10 s for 43 rounds.

@@ -3,7 +3,7 @@
 **Found by** an independent test of the core, by a model, on processes with links of 5 Mbit/s. A rerun on four processes with that `upload_bytes_per_second` had a p99 of 7.2 s, and 1.9 s without the setting.
 
 **Cause.** A reply is charged at least 2 KiB, except for a burst of `n` vertices. A returning server needs `gc_depth` rounds at any `n`, so in a small committee each peer supplied 100 vertices a second.
-The requests of short rounds timed out meanwhile, and their repetitions filled the same queues. The finder suspected their back-off, which only added to that.
+The requests of short rounds timed out meanwhile, and their repetitions filled the same queues. The original report suspected their back-off, which only added to that.
 
 **Fix.** The burst is at least 400 vertices, which is its size at 400 servers.
 

@@ -5,5 +5,5 @@
 - **Cause:** the rebuild stopped at the first corrupt frame, so the ledger learned of one frame at a time. The next try followed the idle timeout of 2 s.
 - **Fix:** the rebuild's scan continues, up to the limit on remembered corrupt frames. A repair wakes the maintenance thread.
 - **Test:** `index_rebuild_lists_all_corrupt_frames_of_a_step_at_once`.
-- **Rerun:** the tester's script was lost, so the case was written again: four processes, 256,000 entries, and a zeroed ID index and 4 MiB of log on a running server. Before the fix, a lookup still failed after 43 s, with 22 frames repaired. With it, the lookup succeeded after 1.3 s and 369 frames.
+- **Rerun:** the original script was lost, so the case was written again: four processes, 256,000 entries, and a zeroed ID index and 4 MiB of log on a running server. Before the fix, a lookup still failed after 43 s, with 22 frames repaired. With it, the lookup succeeded after 1.3 s and 369 frames.
 - **Cost:** none without damage.

@@ -1,6 +1,6 @@
 # fix-api-03: an idle server refused a burst that it could commit in 2 s (partly open)
 
-- **Found by:** an independent test of an earlier round's fixes, by a model.
+- **Found by:** an independent test of earlier fixes, by a model.
 - **How it showed:** of 16 simultaneous bulk requests of 1 MB, 69% of the events got 429. Release 0.2.0 saved all in 2.3 s.
 - **Cause:** the fix of history/01 bounded a burst by three admission limits, and an idle server's limit is only half a second of its initial rate.
 - **Fix:** consensus publishes the total bytes that it takes: what the server and its relays commit in 4.5 s. The API compares each event with that

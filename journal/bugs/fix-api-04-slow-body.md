@@ -1,6 +1,6 @@
 # fix-api-04: a slow body no longer got 408 after 10 s
 
-- **Found by:** an independent test of this round's fixes, by a model.
+- **Found by:** an independent test of the fixes, by a model.
 - **How it showed:** a body that grew by 1 KiB every 8 s had no reply after 104 s.
 - **Cause:** the fix of api/10 restarted the timeout after each KiB, against A18.
 - **Fix:** that change is undone.

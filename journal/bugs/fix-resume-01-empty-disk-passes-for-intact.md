@@ -1,6 +1,6 @@
 # fix-resume-01: `resume finish` took an empty `data/` for intact
 
-- **Found by:** an independent test of this round's fixes, by a model.
+- **Found by:** an independent test of the fixes, by a model.
 - **How it showed:** two servers were restored without `data/` from backups taken between `sign` and `finish`. After `finish` they forked the log with a third.
 - **Cause:** a regression of the new resume: `finish` trusted files outside `data/` to show that the server had not entered the epoch before.
 - **Fix:** `sign` writes the plan's epoch to `data/signed-epoch`, and `export` publishes a random ID of `data/`, which the plan lists. `finish` clears the mark of a lost disk only with both: a `data/` that is older than the plan is older than its epoch.

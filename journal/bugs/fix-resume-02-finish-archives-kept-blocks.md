@@ -1,6 +1,6 @@
 # fix-resume-02: `resume finish` archived blocks that the plan keeps
 
-- **Found by:** an independent test of this round's fixes, by a model.
+- **Found by:** an independent test of the fixes, by a model.
 - **How it showed:** one bit of a different entry flipped on each server between `sign` and `finish`. Every `finish` archived the blocks behind the damage, so no repair could use them, and no server served 63 of 71 receipts. The manual said that the archived files could be deleted.
 - **Cause:** a regression of the fix of U3: `finish` took all detached blocks of an earlier epoch for possibly void.
 - **Fix:** `finish` keeps them if their last certificate has the plan's root, or if they end within a log of this `data/` that the plan extends. The plan names that log for each exporter, and `signed-plan.bin` for its signer. It also lists the size at which its log leaves each earlier epoch, so any server keeps blocks whose last certificate is within that size for its epoch. Proofs of days after that certificate are still archived. The manual allows deleting archived files only once the server is `current`.

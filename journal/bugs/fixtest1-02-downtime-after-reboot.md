@@ -1,6 +1,6 @@
 # fixtest1-02: after a reboot, a server refused a burst within the account's quota
 
-**Found by** an independent test of this round's fixes, by a model.
+**Found by** an independent test of the fixes, by a model.
 
 **Symptom.** An account sent half of its rate while a server was down. After a reboot, that server admitted 21 of 40 posts that were 61% of the burst.
 

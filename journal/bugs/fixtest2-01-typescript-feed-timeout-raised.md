@@ -8,6 +8,6 @@
 
 **Test.** In `faults.test.ts`: "servers that stall their bodies at the end of the log do not raise the feed's timeouts".
 
-**Rerun.** The finder's scripts on real servers, one run each. The longest delay fell from 30.4 to 0.7 s with one liar (1.6 s with a liar tuned to the constant timeout), and from 44.6 to 0.4 s with 4 of 13.
+**Rerun.** The original scripts on real servers, one run each. The longest delay fell from 30.4 to 0.7 s with one liar (1.6 s with a liar tuned to the constant timeout), and from 44.6 to 0.4 s with 4 of 13.
 
 **Cost.** With 16 KiB entries and 9 listed servers, the feed needs about 100 kbit/s; the adaptive timeouts worked at 32 kbit/s.

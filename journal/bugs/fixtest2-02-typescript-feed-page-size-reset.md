@@ -8,4 +8,4 @@
 
 **Test.** In `faults.test.ts`: "one stalled body leaves the feed a quarter of its page size".
 
-**Rerun.** The finder's script on 7 real servers, one run. The longest delay fell from 9.2 to 3.2 s; it was 4.2 s before the first fix.
+**Rerun.** The original script on 7 real servers, one run. The longest delay fell from 9.2 to 3.2 s; it was 4.2 s before the first fix.

@@ -1,6 +1,6 @@
 # fixtest3-01: homes that are rebuilt for each start stopped commits
 
-- **Found by:** an independent test of this round's fixes, by a model.
+- **Found by:** an independent test of the fixes, by a model.
 - **How it showed:** only `data/` persisted, as in a container with a volume. A restart of all servers gave `too_many_lost_disks`.
 - **Cause:** a regression of [ops2-02](ops2-02-data-snapshot-undetected.md) and [ops3-01](ops3-01-copies-of-a-quorum-continue.md): a missing stamp in the home made `data/` a copy, and copies do not confirm each other.
 - **Fix:** the loss does not count if the previous start found the home rebuilt too ([fixtest7-01](fixtest7-01-first-run-snapshot.md)). Even then the copy is only suspected, and the replies of all servers confirm it.

@@ -1,6 +1,6 @@
 # fixtest3-02: a read-only home hides a snapshot of `data/` (open, part of K1)
 
-- **Found by:** an independent test of this round's fixes, by a model.
+- **Found by:** an independent test of the fixes, by a model.
 - **How it showed:** all four servers returned to snapshots of `data/` from two starts earlier, and 100 positions got a second receipt.
 - **Cause:** the home's generation never rises.
 - **Why no fix exists:** the server can write only `data/`, so the snapshot restores all its inputs, as in [K1](K1-old-copies.md). A refusal of such homes would break installations of 0.2.0. The manual lists the case.

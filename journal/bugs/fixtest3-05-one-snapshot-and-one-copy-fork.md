@@ -1,6 +1,6 @@
 # fixtest3-05: one snapshot and one detected copy forked the log
 
-- **Found by:** an independent test of this round's fixes, by a model.
+- **Found by:** an independent test of the fixes, by a model.
 - **How it showed:** beside a lagging server and an absent one, 100 positions got a second receipt.
 - **Cause:** the two servers that looked intact counted the copy's reply toward their quorum, began to sign, and then confirmed the copy.
 - **Fix:** while a reply is missing, those of detected copies do not count.

@@ -19,7 +19,7 @@ The fix of client3-08 had weakened the last one to a single entry. It again read
 
 **Failed attempt.** In a draft, any offer hid the end of the log. The preferred server's own offer is never verified, so it could shrink the pages repeatedly. The test is "the preferred server's own forged offer does not let it shrink pages at the end of the log".
 
-**Rerun.** The finder's script was lost and was not rerun. These are entries of 1 KiB in 40 s, from mock servers of a federation of 7 on a simulated shared link, with a log of 30,000 entries.
+**Rerun.** The original script was lost and was not rerun. These are entries of 1 KiB in 40 s, from mock servers of a federation of 7 on a simulated shared link, with a log of 30,000 entries.
 The first figure is of an earlier attempt, in which one byte of another page cancelled a transfer. The second includes the growing hedged requests of [clients/07](clients-07-feed-held-back-typescript.md). One run each, on a busy machine.
 
 | Listed servers | About 3 Mbit/s | About 6.5 Mbit/s |

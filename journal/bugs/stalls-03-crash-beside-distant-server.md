@@ -5,7 +5,7 @@ Found by an independent test of stalls, by a model: 4 servers, one with a round 
 **Cause.** `56c5e08` made a proposal wait 16 stall timeouts before it added `4f` rare vertices of avoided authors. A server that is two rounds late is avoided, and its vertices in flight are rare,
 because announcements leave only with a proposal. The crashed server was still expected, so nothing ended the wait.
 
-**Fix.** That wait is removed. It had not cured K23, for which it was written. Expecting only reachable peers, as the tester suggested, would have left the pause for a frozen peer.
+**Fix.** That wait is removed. It had not cured K23, for which it was written. Expecting only reachable peers, as the original report suggested, would have left the pause for a frozen peer.
 
 **Tests.** `distance::a_crash_beside_a_distant_server_pauses_no_commit` and `a_crash_beside_a_briefly_held_uplink_pauses_no_commit`; both failed before. The unit test of the removed wait is deleted.
 
