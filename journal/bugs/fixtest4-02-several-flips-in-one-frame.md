@@ -6,7 +6,7 @@
 
 **Fix.** That of fixtest1-03: a damaged copy ends at its first invalid event signature.
 
-**Limit.** No signature covers an entry's day and verdict, so damage to those 5 bytes is still avoided by chance; see core3-01.
+No signature covers an entry's day and verdict. The fix of core3-01 recomputes those 5 bytes.
 
 **Test.** `frames_with_three_damaged_entries_in_every_copy_are_assembled`: 36 such frames take 7 s of simulated time.
 
