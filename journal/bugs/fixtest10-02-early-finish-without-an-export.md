@@ -6,3 +6,4 @@
 - **Fix:** the exemption is gone. A `finish` with at most `f` intact signers, and without all signatures, writes `finished-INDEX.bin`. Only that file lets a server that has not signed finish too. A forged one can force a new attempt, and voids nothing.
 - **Tests:** `a_server_without_an_export_does_not_finish_while_the_others_need_its_signature`, and `an_exporter_joins_an_epoch_that_has_started_without_its_signature`.
 - **Cost:** one more file to publish, and such a `finish` needs a writable `DIR`. With a `DIR` that lacks the file, an absent server needs `--discard-after`.
+- **Rerun:** the case holds on real processes, in an independent test by a model.

@@ -6,3 +6,4 @@
 - **Fix:** it counts as the stored size plus all events and day certificates of the replayed commits.
 - **Test:** `finish_keeps_uncertified_commits_that_an_unreadable_log_cannot_execute`.
 - **Cost:** duplicates among those events can make such a `finish` refuse until the log is repaired, or `--discard-after` is passed.
+- **Rerun:** the case holds on real processes, in an independent test by a model.

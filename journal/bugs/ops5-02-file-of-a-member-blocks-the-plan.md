@@ -6,3 +6,4 @@
 - **Fix:** `plan` refuses only for a valid signature of the plan in its directory. `finish` also takes the quorum signature from an export. The refusals still count only the signature files.
 - **Tests:** `a_file_that_is_no_signature_blocks_no_plan` and `an_export_completes_a_quorum_whose_last_signature_is_withheld`.
 - **Cost:** none.
+- **Rerun:** the case holds on real processes, in an independent test by a model.

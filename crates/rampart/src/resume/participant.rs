@@ -108,6 +108,13 @@ impl Participant {
         self.signed_plan.as_ref().is_some_and(|plan| plan.checkpoint == checkpoint)
     }
 
+    /// Returns whether release 0.2.0 has signed `checkpoint`. Its `sign` enters the epoch without
+    /// the checks of `finish`, and stores no source.
+    pub fn has_entered_unchecked(&self, checkpoint: Checkpoint) -> bool {
+        self.has_signed(checkpoint)
+            && self.signed_plan.iter().all(|it| it.lineage.sources.is_empty())
+    }
+
     /// Returns whether the server has been unable to sign more since it signed `checkpoint`.
     pub fn is_bound_to(&self, checkpoint: Checkpoint) -> bool {
         self.has_signed(checkpoint) && self.recorded_epoch >= checkpoint.commit_index.get_epoch()
@@ -133,10 +140,12 @@ impl Participant {
             || self.stamp.is_copy
             || self.wal.has_lost_batches()
             || own.detached_round.is_some()
+            // Entering an epoch discards the records of the log's epoch, and the mark of a loss.
+            || self.epochs.epoch > self.get_log_epoch()
     }
 
     /// Returns whether the write-ahead log is known to be empty, stale or damaged.
-    fn is_recovering(&self) -> bool {
+    pub fn is_recovering(&self) -> bool {
         self.wal_contents.get_signing_state().1
     }
 

@@ -69,8 +69,7 @@ pub(super) fn read_signatures(
             intact_signers.insert(server);
         } else if !matches!(disk, SignerDisk::Lost) {
             eprintln!(
-                "warning: {} has no signed state of the disk, which counts as lost; repeat \
-                 `rampart resume sign` on server {server}",
+                "warning: {} has no signed state of the disk, which counts as lost",
                 path.display()
             );
         }

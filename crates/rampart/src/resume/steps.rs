@@ -110,7 +110,8 @@ impl Resume {
             let signers = shares.get_senders();
             ensure!(
                 signers.is_empty(),
-                "servers {signers:?} have signed a plan in {}; use a new --dir",
+                "servers {signers:?} have signed a plan in {}; use a new --dir, and copy only \
+                 exports into it",
                 self.directory.display()
             );
         }
@@ -240,7 +241,7 @@ impl Resume {
         let mut advice = "start the server, and add epoch.json to its backup".to_owned();
         let mut start = None;
         if participant.get_log_epoch() < epoch {
-            if own_epoch < epoch {
+            if own_epoch < epoch || participant.has_entered_unchecked(checkpoint) {
                 self.check_quorum(participant, store, &plan, &quorum)?;
                 (participant, store) = Participant::open(home)?;
                 let detached = participant.detached_certificate.as_ref();
@@ -295,10 +296,17 @@ impl Resume {
             && !self.has_finished_server(&context.federation, checkpoint)
         {
             let path = self.get_finished_path(context.own_index);
-            write_file(&path, &context.federation, &checkpoint)?;
-            report.message +=
-                &format!(" Publish {} for the servers that have not signed.", path.display());
-            report.published_file = Some(path);
+            // The epoch is installed, and one such file from any server suffices.
+            match write_file(&path, &context.federation, &checkpoint) {
+                Ok(()) => {
+                    report.message += &format!(
+                        " Publish {} for the servers that have not signed.",
+                        path.display()
+                    );
+                    report.published_file = Some(path);
+                }
+                Err(error) => eprintln!("warning: {error:#}"),
+            }
         }
         Ok(report)
     }
@@ -352,9 +360,30 @@ impl Resume {
         let start =
             self.execute_commits(participant, store, take(&mut own.replay.commits), epoch)?;
         compare_with_plan(start.get_checkpoint(), plan.checkpoint, exporters)?;
+        let Context { federation, own_index, .. } = &participant.context;
+        let (quorum, source_count) =
+            (federation.committee.get_quorum(), plan.lineage.sources.len());
+        ensure!(
+            !participant.is_recovering() || source_count >= quorum,
+            "the plan identifies {source_count} data directories, expected {quorum}, so lost disks \
+             would stay lost in the new epoch; export and plan again with this release, in a new --dir"
+        );
         let mut objections = Objections::new(plan.checkpoint, Some(&start));
         objections.check_certificates(participant, &exports)?;
         objections.check_own_signatures(participant, &own)?;
+        // With a quorum of signatures, any one server can start the epoch. A plan that fails this
+        // check has more than `f` signers with lost disks, so the others need no exports.
+        let (mut present, has_lost_disk) =
+            (exports.select_servers(|_| true), participant.has_lost_disk(&own));
+        if has_lost_disk || present.len() >= quorum {
+            let mut intact =
+                exports.select_servers(|it| !it.has_lost_disk && it.server != *own_index);
+            present.insert(*own_index);
+            if !has_lost_disk {
+                intact.insert(*own_index);
+            }
+            objections.check_absences(federation, present, intact);
+        }
         objections.resolve(self.discard_after)?;
         Ok(own)
     }

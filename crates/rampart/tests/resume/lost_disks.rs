@@ -66,7 +66,7 @@ fn resume_with_options(
     cluster.run_steps("export", 1..4);
     let options = get_options(cluster);
     cluster.run_steps(&format!("plan{options}"), [3]);
-    cluster.run_steps("sign", 1..4);
+    cluster.run_steps(&format!("sign{options}"), 1..4);
     cluster.run_steps(&format!("finish{options}"), 1..4);
     (1..4).for_each(|index| cluster.restart(index));
     cluster.wait_until_current(&[1, 2, 3]);

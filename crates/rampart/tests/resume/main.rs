@@ -3,6 +3,7 @@
 mod local_federation;
 mod lost_disks;
 mod moved_homes;
+mod previous_release;
 mod random_orders;
 mod refusals;
 mod restored_homes;

@@ -9,7 +9,7 @@ use std::fs;
 
 /// Returns a federation in which servers 0, 2 and 3 have stored `event_count` entries after the
 /// first, and servers 2 and 3 have then lost their disks.
-fn lose_two_disks(event_count: usize) -> LocalFederation {
+pub fn lose_two_disks(event_count: usize) -> LocalFederation {
     let mut federation = LocalFederation::create();
     federation.save_events(&ALL_SERVERS, 1);
     federation.save_events(&[0, 2, 3], event_count);
@@ -90,12 +90,15 @@ fn lost_disks_resume_without_a_possible_last_signer_only_on_demand() {
     federation.expect_refusal(PLAN, 0, 1, objection);
     federation.discard_after = Some(Position(1));
     federation.run_steps(PLAN, 0, &[1]);
-    federation.discard_after = None;
     federation.run_steps(SIGN, 0, &[1, 2]);
+    federation.discard_after = None;
     federation.run_steps(EXPORT, 0, &[0]);
     federation.expect_refusal(SIGN, 0, 3, "server 0 has certified entries up to position 41");
     fs::remove_file(federation.get_attempt_directory(0).join("export-0.bin")).unwrap();
+    federation.expect_refusal(SIGN, 0, 3, objection);
+    federation.discard_after = Some(Position(1));
     federation.run_steps(SIGN, 0, &[3]);
+    federation.discard_after = None;
     federation.expect_refusal(FINISH, 0, 1, objection);
 }
 
@@ -240,7 +243,7 @@ fn a_late_export_with_uncertified_entries_stops_signers_with_a_lost_disk() {
 }
 
 /// Replaces the contents of a file of the resume, which precede its checksum.
-fn rewrite_file(path: &std::path::Path, edit: impl FnOnce(&mut Vec<u8>)) {
+pub fn rewrite_file(path: &std::path::Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     bytes.truncate(bytes.len() - 32);
     edit(&mut bytes);
@@ -254,8 +257,8 @@ fn a_relay_cannot_make_a_lost_disk_count_as_intact() {
     federation.download_log(&[1, 2, 3]);
     federation.discard_after = Some(Position(1));
     federation.create_plan(0, &[1, 2, 3]);
-    federation.discard_after = None;
     federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.discard_after = None;
     let get_path =
         |index| federation.get_attempt_directory(0).join(format!("signature-{index}.bin"));
     let share_end = 8 + 4 + 32 + encode(&SignatureShare::default()).len();
@@ -289,37 +292,29 @@ fn an_invalid_signature_beyond_the_quorum_does_not_count_for_an_absent_server() 
     federation.download_log(&[0, 1, 2]);
     federation.discard_after = Some(Position(1));
     federation.create_plan(0, &[0, 1, 2]);
-    federation.discard_after = None;
     federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    federation.discard_after = None;
     let directory = federation.get_attempt_directory(0);
     fs::copy(directory.join("signature-0.bin"), directory.join("signature-3.bin")).unwrap();
     federation.expect_refusal(FINISH, 0, 0, "make a quorum with the absent servers {3}");
 }
 
 #[test]
-fn files_of_version_1_complete_a_resume() {
-    let mut federation = LocalFederation::create();
-    federation.save_events(&ALL_SERVERS, 1);
-    federation.create_plan(0, &[0, 1, 2]);
-    federation.run_steps(SIGN, 0, &[0, 1, 2]);
-    let appended_lengths = [
-        ("export", encode(&(false, false, Epoch(0), Some([0_u8; 32]))).len()),
-        ("signature", 1 + 96),
-    ];
-    for (name, length) in appended_lengths {
-        for index in 0..3 {
-            let path = federation.get_attempt_directory(0).join(format!("{name}-{index}.bin"));
-            rewrite_file(&path, |bytes| {
-                bytes[8] = 1;
-                bytes.truncate(bytes.len() - length);
-            });
-        }
+fn the_consent_of_one_operator_gives_no_quorum_of_signatures() {
+    let mut federation = lose_two_disks(20);
+    federation.download_log(&[1, 2, 3]);
+    federation.discard_after = Some(Position(1));
+    federation.create_plan(0, &[3, 1, 2]);
+    federation.run_steps(SIGN, 0, &[3]);
+    federation.discard_after = None;
+    for index in [1, 2] {
+        federation.expect_refusal(SIGN, 0, index, "make a quorum with the absent servers {0}");
     }
-    // Version 1 does not state that a disk is intact.
-    federation.expect_refusal(FINISH, 0, 0, "make a quorum with the absent servers {3}");
-    federation.run_steps(SIGN, 0, &[0, 1]);
-    federation.run_steps(FINISH, 0, &ALL_SERVERS);
-    federation.expect_complete_logs();
+    for index in [1, 2, 3] {
+        let directory = federation.get_attempt_directory(0);
+        fs::remove_file(directory.join(format!("export-{index}.bin"))).unwrap();
+    }
+    federation.expect_refusal(SIGN, 0, 2, "absent servers {0, 1, 3}");
 }
 
 #[test]
@@ -399,8 +394,8 @@ fn a_server_without_an_export_does_not_finish_while_the_others_need_its_signatur
     [1, 2].into_iter().for_each(|index| federation.wipe(index));
     federation.download_log(&[0, 1, 2]);
     federation.create_plan(0, &ALL_SERVERS);
-    fs::remove_file(federation.get_attempt_directory(0).join("export-3.bin")).unwrap();
     federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    fs::remove_file(federation.get_attempt_directory(0).join("export-3.bin")).unwrap();
     federation.expect_refusal(FINISH, 0, 3, "needs this server's signature");
     federation.expect_refusal(FINISH, 0, 0, "wait until they have exported and signed");
     federation.download_log(&ALL_SERVERS);

@@ -39,8 +39,8 @@ fn detected_copies_count_as_lost_disks() {
     federation.expect_refusal(PLAN, 0, 1, objection);
     federation.discard_after = Some(Position(1));
     federation.run_steps(PLAN, 0, &[1]);
-    federation.discard_after = None;
     federation.run_steps(SIGN, 0, &[1, 2, 3, 3]);
+    federation.discard_after = None;
     (1..4).for_each(|index| federation.expect_refusal(FINISH, 0, index, objection));
     federation.download_log(&ALL_SERVERS);
     federation.resume(1, &ALL_SERVERS);

@@ -1,8 +1,10 @@
 //! Federations of release 0.1.0, whose last certificates only clients hold.
 //! `fixtures/write_legacy_cluster.py` has written them.
 
+use crate::previous_release::convert_signer;
 use crate::support::{TestCluster, wait_until};
 use rampart::cluster::upgrade_cluster;
+use rampart_server::Home;
 use rampart_storage::FileDisk;
 use serde_json::Value;
 use std::fs;
@@ -77,6 +79,24 @@ fn cluster_up_completes_an_attempt_in_upgrade_and_keeps_its_files() {
     assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
     assert!(directory.join("plan.bin").exists());
     assert!(!upgrade_cluster(cluster.get_cluster()).unwrap());
+}
+
+#[test]
+fn cluster_up_completes_an_attempt_of_the_previous_release_with_a_short_log() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    cluster.run_steps("export", 0..5);
+    cluster.run_steps("plan", [0]);
+    fs::remove_dir_all(cluster.get_home(5).join("data")).unwrap();
+    cluster.run_steps("sign", 0..5);
+    let directory = cluster.get_directory().join("upgrade");
+    fs::rename(cluster.get_directory().join("resume"), &directory).unwrap();
+    for index in 0..5 {
+        convert_signer(&Home::new(cluster.get_home(index)), &directory, index);
+    }
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    assert!(!upgrade_cluster(cluster.get_cluster()).unwrap());
+    let report = cluster.run_command("audit --json --home server-5").expect_json(0);
+    assert!(report["entry_count"].as_u64() >= Some(36), "{report}");
 }
 
 #[test]

@@ -1,0 +1,126 @@
+//! Attempts that release 0.2.0 has begun. Its `sign` enters the epoch, and states no disk state.
+
+use crate::local_federation::*;
+use crate::refusals::{lose_two_disks, rewrite_file};
+use rampart_server::{EpochState, Home};
+use rampart_types::*;
+use std::{fs, path::Path};
+
+/// The magic number, the version and the federation ID precede the contents of a file.
+const HEADER_BYTES: usize = 8 + 4 + 32;
+
+/// Removes the fields that follow the `T` with which a file of version 1 ends.
+fn convert_to_version_1<T: borsh::BorshDeserialize>(path: &Path) {
+    rewrite_file(path, |bytes| {
+        let mut remainder = &bytes[HEADER_BYTES..];
+        T::deserialize(&mut remainder).unwrap();
+        bytes.truncate(bytes.len() - remainder.len());
+        bytes[8] = 1;
+    });
+}
+
+type Excerpts = Vec<rampart_core::consensus::DagExcerpt>;
+
+/// Leaves the signer `index` of epoch 1, and its file in `directory`, as the `sign` of 0.2.0 does.
+pub fn convert_signer(home: &Home, directory: &Path, index: usize) {
+    convert_to_version_1::<SignatureShare>(&directory.join(format!("signature-{index}.bin")));
+    convert_to_version_1::<(Checkpoint, Excerpts)>(&home.get_directory().join("signed-plan.bin"));
+    fs::remove_file(home.get_data_directory().join("signed-epoch")).unwrap();
+    let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
+    let storage = home.open_storage(&federation, &secrets, &home.read_config().unwrap());
+    storage.unwrap().wal.start_epoch(Epoch(1), false).unwrap();
+    let state = EpochState { epoch: Epoch(1), signed_plan: None, followed_epoch: None };
+    home.write_epoch_state(federation.id, state).unwrap();
+}
+
+/// Plans on `exporters`, and signs as 0.2.0 does, which has no refusal for absent servers.
+fn sign_with_previous_release(
+    federation: &mut LocalFederation,
+    exporters: &[usize],
+    signers: &[usize],
+) {
+    federation.discard_after = Some(Position(1));
+    federation.create_plan(0, exporters);
+    federation.run_steps(SIGN, 0, signers);
+    federation.discard_after = None;
+    for &index in signers {
+        convert_signer(&federation.homes[index], &federation.get_attempt_directory(0), index);
+    }
+}
+
+fn convert_exports(federation: &LocalFederation) {
+    for index in ALL_SERVERS {
+        let path = federation.get_attempt_directory(0).join(format!("export-{index}.bin"));
+        convert_to_version_1::<(Option<CommitCertificate>, CommitIndex, Excerpts)>(&path);
+    }
+}
+
+#[test]
+fn files_of_version_1_complete_a_resume() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    sign_with_previous_release(&mut federation, &ALL_SERVERS, &ALL_SERVERS);
+    convert_exports(&federation);
+    let plan_path = federation.get_attempt_directory(0).join("plan.bin");
+    convert_to_version_1::<(Checkpoint, Excerpts)>(&plan_path);
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn finish_checks_the_plan_on_a_signer_of_the_previous_release() {
+    let mut federation = lose_two_disks(20);
+    federation.download_log(&[1, 2, 3]);
+    sign_with_previous_release(&mut federation, &[1, 2, 3], &[1, 2, 3]);
+    federation.expect_refusal(FINISH, 0, 1, "make a quorum with the absent servers {0}");
+    federation.run_steps(EXPORT, 0, &[0]);
+    for index in 1..4 {
+        federation.expect_refusal(FINISH, 0, index, "certified entries up to position 21");
+        federation.follow_epoch(index, Epoch(0)).unwrap();
+    }
+    federation.download_log(&ALL_SERVERS);
+    federation.resume(1, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_signer_of_the_previous_release_counts_as_lost_in_later_attempts() {
+    let mut federation = lose_two_disks(20);
+    federation.download_log(&[1, 2, 3]);
+    sign_with_previous_release(&mut federation, &[1, 2, 3], &[2]);
+    for attempt in [1, 2] {
+        federation.run_steps(EXPORT, attempt, &[1, 2, 3]);
+        federation.expect_refusal(PLAN, attempt, 1, "servers {2, 3} have lost their disks");
+        federation.discard_after = Some(Position(1));
+        federation.run_steps(PLAN, attempt, &[1]);
+        federation.run_steps(SIGN, attempt, &[2]);
+        federation.discard_after = None;
+    }
+}
+
+#[test]
+fn a_lost_disk_signs_no_plan_from_exports_of_the_previous_release() {
+    let mut federation = lose_two_disks(1);
+    federation.download_log(&ALL_SERVERS);
+    federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+    convert_exports(&federation);
+    federation.run_steps(PLAN, 0, &[0]);
+    federation.expect_refusal(SIGN, 0, 2, "export and plan again with this release");
+    federation.resume(1, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_server_that_has_missed_the_resume_needs_no_writable_directory() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    sign_with_previous_release(&mut federation, &[0, 1, 2], &[0, 1, 2]);
+    // Permissions do not restrict root, but no file can replace a directory.
+    for index in ALL_SERVERS {
+        let directory = federation.get_attempt_directory(0);
+        fs::create_dir(directory.join(format!("finished-{index}.bin"))).unwrap();
+    }
+    federation.discard_after = Some(Position(1));
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
