@@ -13,4 +13,4 @@ The shorter wait for avoided authors with an excluded parent grew in the same wa
 
 **Rerun.** 220 rounds in 45 s instead of 5, and a longest pause of 0.8 s.
 
-**What remains.** If excluded and frozen servers together exceed `f`, commits pause once for 80 pacing intervals, at least 4 s.
+**What remains.** If excluded and frozen servers together exceed `f`, commits pause once for 3 s; see [fixtest5-03](fixtest5-03-connected-peer-beside-excluded.md).

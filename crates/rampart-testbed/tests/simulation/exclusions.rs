@@ -72,17 +72,15 @@ fn assert_short_pause(inject_fault: fn(&mut Simulation)) {
     let pause = measure_pause(control);
     assert!(pause < MAX_LATENCY, "control: commits pause for {pause:?}");
     let pause = measure_pause(start_with_exclusion(4, 200).unwrap());
-    assert!(pause < MAX_LATENCY, "known issue fixtest5-03: commits pause for {pause:?}");
+    assert!(pause < MAX_LATENCY, "commits pause for {pause:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest5-03")]
 fn a_frozen_server_pauses_commits_for_under_5_seconds_with_long_rounds() {
     assert_short_pause(|simulation| simulation.pause_server(ServerIndex(0)));
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest5-03")]
 fn a_wiped_server_pauses_commits_for_under_5_seconds_with_long_rounds() {
     assert_short_pause(|simulation| {
         simulation.wipe_disk(ServerIndex(0));

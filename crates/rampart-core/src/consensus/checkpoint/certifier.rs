@@ -89,6 +89,11 @@ impl Certifier {
         self.write_duration
     }
 
+    /// Returns when the latest group commit started.
+    pub fn get_write_start(&self) -> Timestamp {
+        self.write_started_at
+    }
+
     /// Returns when the oldest uncertified checkpoint was executed.
     pub fn get_oldest_execution(&self) -> Option<Timestamp> {
         self.executed.values().next().map(|commit| commit.executed_at)

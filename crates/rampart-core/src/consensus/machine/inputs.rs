@@ -43,6 +43,9 @@ impl Consensus {
     }
 
     fn route_message(&mut self, sender: ServerIndex, message: ConsensusMessage) {
+        if shows_dag_activity(sender, &message) {
+            self.proposer.observe_activity(sender, self.view.now);
+        }
         match message {
             ConsensusMessage::Vertex(vertex) => {
                 if vertex.author == sender {
@@ -229,5 +232,17 @@ impl Consensus {
         self.proposer.raise_floor(checkpoint.gc_round);
         self.batches.prune(&self.view, checkpoint.commit_index, prune_round);
         self.replay_vertices();
+    }
+}
+
+/// Returns whether `message` shows that `sender` works toward its next vertex. A reply does not,
+/// because a server with a blocked disk still sends those.
+fn shows_dag_activity(sender: ServerIndex, message: &ConsensusMessage) -> bool {
+    use ConsensusMessage::*;
+    match message {
+        Vertex(vertex) => vertex.author == sender,
+        Tips(_) | Blocked | VerticesRequest { .. } | VersionsRequest(_) | ParentsRequest(_) => true,
+        ChainRequest { .. } | AttestationRequest { .. } | AncestryRequest { .. } => true,
+        _ => false,
     }
 }

@@ -184,7 +184,10 @@ impl Consensus {
         let write_duration = self.certifier.get_write_duration();
         self.slow_disks.send_report(&self.view, &mut self.effects, write_duration);
         let mut messages = Vec::new();
-        if self.view.timing.is_stalled(now) && !self.catch_up.skips_vertices() {
+        // The announcement makes peers wait for this server, which cannot propose on a blocked disk.
+        let is_disk_blocked =
+            self.effects.is_writing() && now >= self.certifier.get_write_start() + timeout;
+        if self.view.timing.is_stalled(now) && !self.catch_up.skips_vertices() && !is_disk_blocked {
             messages.extend(self.build_own_tip());
         }
         if now >= self.schedule.certified_at + 2 * timeout {

@@ -86,6 +86,7 @@ impl Consensus {
             backlog_deadline,
             signing_floor,
             paused_peers,
+            self.recovery.get_lost_disks(&self.view),
         ) {
             Ok(parents) => parents,
             Err(wait) => return wait,

@@ -91,6 +91,11 @@ impl Proposer {
         }
     }
 
+    /// Notes that `peer` has sent, announced or requested a vertex at `now`.
+    pub fn observe_activity(&mut self, peer: ServerIndex, now: Timestamp) {
+        self.quorum_wait.observe_activity(peer, now);
+    }
+
     /// Notes that `peer` has requested vertices of `authors`.
     pub fn observe_request(&mut self, peer: ServerIndex, authors: ServerSet) {
         if !(authors & self.get_avoided()).is_empty() {
@@ -170,7 +175,7 @@ impl Proposer {
 
     /// Returns the round and the strong parents of the next vertex if it is due, and the caller must
     /// then call [`Self::sign_vertex`]. The quorum round must have reached `signing_floor` (R2).
-    /// No quorum waits for `paused_peers`.
+    /// No quorum waits for `paused_peers`, and the servers with `lost_disks` count as disconnected.
     ///
     /// A server that is behind skips to the highest round with a quorum of eligible vertices. It
     /// skips no round because of held ones, since that round would then lack a quorum without them.
@@ -181,6 +186,7 @@ impl Proposer {
         backlog_deadline: Timestamp,
         signing_floor: Round,
         paused_peers: ServerSet,
+        lost_disks: ServerSet,
     ) -> Result<(Round, ServerSet), ProposalWait> {
         let due_at = self.get_due_time(view);
         let (quorum_round, own_round) = (view.dag.get_quorum_round(), view.get_own_round());
@@ -206,8 +212,13 @@ impl Proposer {
         let round = eligible_round.unwrap_or(lowest_round);
         if eligible_round.is_none() {
             let expected = (round, self.find_expected(view, round));
-            let timeout_at =
-                self.quorum_wait.poll_deadline(view, &self.selector, expected, paused_peers);
+            let timeout_at = self.quorum_wait.poll_deadline(
+                view,
+                &self.selector,
+                expected,
+                paused_peers,
+                lost_disks,
+            );
             if timeout_at.is_some() {
                 if self.quorum_wait.poll_announcement(view) {
                     let messages = Vec::from_iter(self.selector.take_announcement(view));

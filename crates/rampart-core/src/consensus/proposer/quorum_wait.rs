@@ -8,6 +8,7 @@ use crate::consensus::common::{LONG_STALL_TIMEOUT_COUNT, View};
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::link::TokenBucket;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The share of the time for which proposals wait, beyond half an interval, to keep avoided authors
@@ -15,6 +16,8 @@ use std::time::Duration;
 const MAX_WAITING_SHARE: f64 = 0.125;
 /// The limit on the wait for a peer without a link. It covers a restart, and delays commits after a crash.
 const MAX_RECONNECTION_WAIT: Duration = Duration::from_secs(2);
+/// The time after which a connected peer that shows no activity no longer prolongs a wait.
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The rounds of `f` vertices that can be rare only because their announcements are in flight.
 const UNANNOUNCED_ROUND_COUNT: usize = 2;
 /// The paced stall timeouts for which the sole holder of the vertices that complete its quorum waits.
@@ -32,6 +35,8 @@ pub struct QuorumWait {
     /// The latest round in which a wait for lagging peers has timed out. No wait starts again for
     /// a peer that has not reached it.
     timed_out_round: Round,
+    /// When each peer last showed that it proposes or fetches vertices.
+    activity_times: BTreeMap<ServerIndex, Timestamp>,
     /// The microseconds of [`MAX_WAITING_SHARE`].
     budget: TokenBucket,
     /// The peers that have requested vertices of avoided authors since the last proposal, and in the
@@ -49,6 +54,7 @@ impl QuorumWait {
             rare_additions: None,
             arrived_at: Timestamp::ZERO,
             timed_out_round: Round(0),
+            activity_times: BTreeMap::new(),
             budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
             requesters: [ServerSet::EMPTY; 2],
             announce_at: None,
@@ -58,6 +64,11 @@ impl QuorumWait {
     /// Notes that the DAG has accepted a vertex that the next quorum can use.
     pub fn observe_arrival(&mut self, now: Timestamp) {
         self.arrived_at = now;
+    }
+
+    /// Notes that `peer` has sent, announced or requested a vertex.
+    pub fn observe_activity(&mut self, peer: ServerIndex, now: Timestamp) {
+        self.activity_times.insert(peer, now);
     }
 
     /// Notes that `peer` has requested a vertex of an avoided author.
@@ -73,13 +84,14 @@ impl QuorumWait {
     }
 
     /// Returns the end of the wait for the `expected` vertices of `round`, unless it has ended.
-    /// `paused_peers` download the log, and propose nothing.
+    /// `paused_peers` download the log and propose nothing, and the servers with `lost_disks` cannot sign.
     pub fn poll_deadline(
         &mut self,
         view: &View,
         selector: &EdgeSelector,
         (round, expected): (Round, ServerSet),
         paused_peers: ServerSet,
+        lost_disks: ServerSet,
     ) -> Option<Timestamp> {
         let blocked_since = *self.blocked_since.get_or_insert(view.now);
         let (avoided, excluded) = (selector.get_avoided(), view.get_excluded());
@@ -94,15 +106,28 @@ impl QuorumWait {
             |peer: &ServerIndex| view.authors.get_latest_round(*peer) >= lowest_round;
         let peers = view.get_other_servers() - view.peers.get_banned() - paused_peers;
         let peers: ServerSet = peers.iter().filter(is_proposing).collect();
-        let connected_peers = peers & view.peers.get_reachable();
+        let connected_peers = (peers & view.peers.get_reachable()) - lost_disks;
         let timeout = view.timing.get_paced_stall_timeout();
         // The honest vertices end the first two waits, so those need no budget.
         let deadline = if next_count >= view.get_committee().get_weak_quorum() {
             return None;
         } else if can_replace_authors(view, round, excluded, peers) {
-            let deadline = match can_replace_authors(view, round, excluded, connected_peers) {
-                true => blocked_since + timeout * LONG_STALL_TIMEOUT_COUNT,
-                false => blocked_since + MAX_RECONNECTION_WAIT,
+            // A peer whose vertex of `round` is pending waits for this server's own fetch.
+            let is_active = |peer: &ServerIndex| {
+                view.authors.get_latest_round(*peer) >= round
+                    || self
+                        .activity_times
+                        .get(peer)
+                        .is_some_and(|it| view.now < *it + INACTIVITY_TIMEOUT)
+            };
+            let active_peers = connected_peers.iter().filter(is_active).collect();
+            let long_timeout = timeout * LONG_STALL_TIMEOUT_COUNT;
+            let deadline = if can_replace_authors(view, round, excluded, active_peers) {
+                blocked_since + long_timeout
+            } else if can_replace_authors(view, round, excluded, connected_peers) {
+                blocked_since + INACTIVITY_TIMEOUT.min(long_timeout)
+            } else {
+                blocked_since + MAX_RECONNECTION_WAIT
             };
             if view.now >= deadline {
                 self.timed_out_round = round;

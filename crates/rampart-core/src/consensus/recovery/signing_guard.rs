@@ -232,6 +232,12 @@ impl Recovery {
         self.send_requests(view, effects, ServerSet::from_iter([peer]));
     }
 
+    /// Returns the servers that have reported in the present quorum round that they cannot sign.
+    pub fn get_lost_disks(&self, view: &View) -> ServerSet {
+        let (servers, round) = self.lost_disks;
+        if round == view.dag.get_quorum_round() { servers } else { ServerSet::EMPTY }
+    }
+
     /// Records that `server` cannot sign. The report lasts until the quorum round rises.
     pub fn add_lost_disk(&mut self, view: &View, server: ServerIndex) {
         if self.lost_disks.1 != view.dag.get_quorum_round() {

@@ -466,19 +466,48 @@ fn a_sole_source_waits_for_more_vertices_if_its_quorum_needs_the_requested_autho
 }
 
 #[test]
-fn an_equivocator_completes_a_quorum_only_after_16_stall_timeouts_or_2_seconds_without_a_link() {
+fn an_equivocator_completes_a_quorum_only_after_16_stall_timeouts_unless_peers_are_inactive() {
     let interval_count = Duration::from_secs(2).div_duration_f64(ROUND_DURATION).ceil() as usize;
-    for (event, expected_index) in
-        [(LinkEvent::Connected, 80), (LinkEvent::Disconnected, interval_count)]
-    {
+    let tips = || Some(ConsensusMessage::Tips(Vec::new()));
+    for (event, message, expected_index) in [
+        (LinkEvent::Connected, tips(), 80),
+        (LinkEvent::Connected, None, 15),
+        (LinkEvent::Connected, Some(ConsensusMessage::DiskLost), interval_count),
+        (LinkEvent::Disconnected, None, interval_count),
+    ] {
         let mut proposer = TestProposer::new();
         let mut vertices = proposer.fixture.sign_round(&[]);
         send_proof(&mut proposer, &vertices[5]);
         for peer in vertices.drain(3..5).map(|vertex| vertex.author) {
             proposer.server.handle_input(proposer.now, ConsensusInput::Link { peer, event });
         }
-        let proposals = [(); 81].map(|()| proposer.propose_after(&vertices));
-        assert_eq!(proposals.iter().position(Option::is_some), Some(expected_index), "{event:?}");
+        let proposals = [(); 81].map(|()| {
+            for (peer, message) in [4, 5].into_iter().zip(message.iter().cycle()) {
+                receive_message(&mut proposer.server, proposer.now, peer, message.clone());
+            }
+            proposer.propose_after(&vertices)
+        });
+        let index = proposals.iter().position(Option::is_some);
+        assert_eq!(index, Some(expected_index), "{event:?}, {message:?}");
+    }
+}
+
+#[test]
+fn a_stalled_server_announces_no_vertex_while_its_disk_is_blocked() {
+    for is_blocked in [false, true] {
+        let mut proposer = TestProposer::new();
+        let vertices = proposer.fixture.sign_round(&[]);
+        proposer.now += ROUND_DURATION;
+        receive_broadcasts(&mut proposer.server, proposer.now, &vertices);
+        poll_messages(&mut proposer.server, proposer.now);
+        if !is_blocked {
+            proposer.server.handle_input(proposer.now, ConsensusInput::WriteCompleted);
+        }
+        let messages = (1..=20).flat_map(|index| {
+            poll_messages(&mut proposer.server, proposer.now + ROUND_DURATION * index)
+        });
+        let tip_count = messages.filter(|it| matches!(it.1, ConsensusMessage::Tips(_))).count();
+        assert_eq!(tip_count == 0, is_blocked, "{tip_count} announcements");
     }
 }
 
