@@ -293,12 +293,38 @@ fn a_restart_beside_one_liar_that_hides_its_vertices_pauses_commits_for_under_5_
     assert!(pause < MAX_DELAY, "{pause:?}");
 }
 
-/// With five servers the liar is avoided, so the sole holder references its whole chain when its wait ends.
+/// The liar is avoided, so the sole holder references its whole chain when its wait ends.
 #[test]
-#[should_panic(expected = "known issue fixtest11-01")]
 fn a_restart_beside_a_hidden_chain_pauses_commits_for_under_5_seconds() {
     let pause = measure_pause_beside_hidden_chain(5);
-    assert!(pause < MAX_DELAY, "known issue fixtest11-01: {pause:?}");
+    assert!(pause < MAX_DELAY, "{pause:?}");
+}
+
+/// The restarted holder avoids no author yet, so its first vertex references the whole chain.
+#[test]
+fn an_event_takes_under_5_seconds_while_the_sole_holder_of_a_hidden_chain_restarts() -> TestResult {
+    for seed in 15..20 {
+        let mut scenario =
+            Scenario { seed, ..create_nearby_scenario(6, 1, &[Behaviour::RevealToOne]) };
+        let compute_delay =
+            |it: ServerIndex| Duration::from_millis(125 + (u64::from(it.0) * 37 + seed * 53) % 76);
+        scenario.distances = scenario.committee.iter().map(|it| (it, compute_delay(it))).collect();
+        scenario.load.events_per_second = 30.0;
+        // The seed selects the holder among the five honest servers.
+        let holder = ServerIndex(seed as u16 % 5);
+        let mut simulation = Simulation::new(scenario)?;
+        simulation.run_for(Duration::from_secs(25))?;
+        simulation.crash_server(holder, CrashKind::Kill);
+        let submitted_at = simulation.get_time();
+        let id = simulation.submit_event(ServerIndex((holder.0 + 1) % 3)).unwrap().get_id();
+        simulation.run_for(Duration::from_millis(1200))?;
+        simulation.start_server(holder)?;
+        simulation
+            .run_until("the event is saved", |it| it.get_checker().find_position(&id).is_some())?;
+        let latency = simulation.get_time() - submitted_at;
+        assert!(latency < MAX_DELAY, "seed {seed}: {latency:?}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Requests what the pending vertices and the next proposal lack (V6).
 
 use super::allowance::Allowances;
+use super::chains::ChainRequests;
 use super::intake::PENDING_WINDOW_ROUNDS;
 use super::parents::build_request;
 use super::pending::{PendingSet, PendingVertex};
-use super::twin_chains::ChainRequests;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::ServerMatrix;
@@ -86,8 +86,8 @@ pub struct Fetcher {
 impl Fetcher {
     /// Starts without requests. `seed` is random.
     pub fn new(committee: Committee, seed: u64) -> Self {
+        // A download counts as congestion, and ends only if the fetcher outruns the new rounds.
         Self {
-            // A download counts as congestion, and ends only if the fetcher outruns the new rounds.
             dependencies: RequestTracker::new(committee, seed)
                 .with_reported_sources()
                 .with_congestion_factor(PENDING_WINDOW_ROUNDS as usize),
@@ -148,6 +148,7 @@ impl Fetcher {
             let is_in_flight = group.depth == 1 && !pending.was_fetched;
             let due_at = if is_in_flight { pending.received_at + interval / 2 } else { view.now };
             for author in missing.iter() {
+                let due_at = due_at.max(self.chain_requests.get_expected_time(round, author));
                 self.dependencies.insert(Dependency::Slot(round, author), due_at);
             }
         }
@@ -227,6 +228,9 @@ impl Fetcher {
                 }
             }
         }
+        for ((peer, round), authors) in &slots {
+            self.request_gaps(view, effects, pending_set, *peer, (*round, *authors));
+        }
         let policy = build_policy(view, view.get_committee().get_size(), 2);
         let get_sources = |round| view.authors.find_authors_above(round);
         for (peer, round) in self.rounds.poll_requests(&view.peers, &policy, view.now, get_sources)
@@ -255,6 +259,43 @@ impl Fetcher {
         };
         if let Some(request) = self.chain_requests.take_request(view, twins) {
             send_request(effects, supplier, class, request);
+        }
+    }
+
+    /// Asks one source, preferably `peer`, for the chains of `authors` from `round` down, if that round
+    /// has a quorum without them. No source is asked twice, so one that ignores the request is replaced.
+    fn request_gaps(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        pending_set: &PendingSet,
+        peer: ServerIndex,
+        (round, authors): (Round, ServerSet),
+    ) {
+        let Some(claims) = self.claims.get(&round).filter(|_| round < view.get_base_round()) else {
+            return;
+        };
+        let mut sources = view.peers.get_reachable() - self.suspended;
+        for author in authors.iter() {
+            sources = (sources & claims.sources.get_column(author))
+                - self.chain_requests.get_requested_peers(round, author);
+        }
+        // An author can invent its own chain, so it is asked last, and only during a stall.
+        if !view.timing.is_stalled(view.now) {
+            sources -= authors;
+        }
+        let is_referenced =
+            |round, author| self.claims.get(&round).is_some_and(|it| it.authors.contains(author));
+        if let Some(source) = sources.iter().min_by_key(|it| (authors.contains(*it), *it != peer))
+            && let Some(request) = self.chain_requests.take_gap_request(
+                view,
+                pending_set,
+                source,
+                (round, authors),
+                is_referenced,
+            )
+        {
+            send_request(effects, source, TrafficClass::Control, request);
         }
     }
 

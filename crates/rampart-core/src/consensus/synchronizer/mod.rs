@@ -1,13 +1,13 @@
 //! Turns received vertices into vertices whose parents are accepted, and fetches what they lack.
 
 mod allowance;
+mod chains;
 mod fetcher;
 mod intake;
 mod parents;
 mod pending;
 mod proofs;
 mod replies;
-mod twin_chains;
 mod version_check;
 
 pub use fetcher::ROUND_FETCH_LAG;

@@ -1,7 +1,7 @@
 //! Answers requests for vertices and for their parents (V6).
 
+use super::chains::list_chain;
 use super::fetcher::MAX_REQUESTED_VERSION_COUNT;
-use super::twin_chains::list_chain;
 use crate::consensus::common::{Effects, View};
 use crate::protocol::{ConsensusMessage, TrafficClass};
 use rampart_types::{ServerIndex, Vertex};

@@ -96,8 +96,9 @@ fn requests_a_referenced_slot_whose_pending_version_does_not_resolve() {
     assert_eq!(poll_slot_requests(&mut server, STEP * 4), [(1, 2, 3)]);
 }
 
-#[test]
-fn a_stalled_server_asks_the_source_of_a_child_for_the_start_of_a_long_pending_chain() {
+/// Starts one of seven servers with 21 rounds of the authors 1 to 5. Also returns the vertices of author 6
+/// in the rounds 2 to 21, followed by a child of them from author 1.
+fn start_beside_hidden_chain() -> (Consensus, Vec<Arc<Vertex>>) {
     let fixture = Fixture::with_size(7);
     let (mut parents, mut accepted, mut chain) = (fixture.sign_round(&[]), Vec::new(), Vec::new());
     accepted.extend_from_slice(&parents[..5]);
@@ -109,6 +110,31 @@ fn a_stalled_server_asks_the_source_of_a_child_for_the_start_of_a_long_pending_c
     let mut server = fixture.start_server(build_records(&accepted));
     server.poll_outputs(Timestamp::ZERO);
     chain.push(fixture.sign_vertex(1, &parents, |_| {}));
+    (server, chain)
+}
+
+#[test]
+fn each_source_of_a_hidden_chain_is_asked_for_it_once_and_its_author_last() {
+    let (mut server, mut chain) = start_beside_hidden_chain();
+    let (mut now, mut requests) = (Duration::from_secs(10), Vec::new());
+    for _ in 0..8 {
+        // No `ChainRequest` is answered, and the chain arrives one vertex at a time.
+        receive_message(&mut server, now, 1, ConsensusMessage::Vertex(chain.pop().unwrap()));
+        for _ in 0..100 {
+            now += STEP;
+            for (peer, message) in poll_messages(&mut server, now) {
+                if let ConsensusMessage::ChainRequest { ids, round_count } = message {
+                    requests.push((peer, ids[0].round.0 - u64::from(round_count)));
+                }
+            }
+        }
+    }
+    assert_eq!(requests, [(1, 1), (6, 1)], "each request as (peer, lowest round)");
+}
+
+#[test]
+fn a_stalled_server_asks_the_source_of_a_child_for_the_start_of_a_long_pending_chain() {
+    let (mut server, chain) = start_beside_hidden_chain();
     let now = Duration::from_secs(10);
     receive_broadcasts(&mut server, now, &chain);
 

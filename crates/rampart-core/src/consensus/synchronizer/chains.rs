@@ -1,0 +1,123 @@
+//! Fetches many rounds of an author's chain at a time (V6).
+//!
+//! An excluded author can give each server its own chain of versions, back to the floor. A quorum that
+//! needs that author references all of those chains, and each twin names only the next one. Likewise
+//! a vertex has too few edges to name all first versions in the chain that an avoided author has hidden.
+
+use super::fetcher::MAX_REQUESTED_VERSION_COUNT;
+use super::pending::PendingSet;
+use crate::Timestamp;
+use crate::consensus::common::View;
+use crate::consensus::dag::Dag;
+use crate::protocol::ConsensusMessage;
+use rampart_types::{Round, ServerIndex, ServerSet, VertexId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The shortest run of missing slots that is requested as a chain. Shorter ones are usually in flight.
+const MIN_GAP_ROUND_COUNT: usize = 3;
+
+/// The chain requests that have covered one missing slot.
+#[derive(Default)]
+struct SlotRequests {
+    peers: ServerSet,
+    /// When the reply to the latest request is expected.
+    expected_at: Timestamp,
+}
+
+/// The ancestors that have been requested. A lost reply only costs the round trips that it would save.
+#[derive(Default)]
+pub struct ChainRequests {
+    /// The twins whose ancestors have been requested.
+    ids: BTreeSet<VertexId>,
+    slots: BTreeMap<(Round, ServerIndex), SlotRequests>,
+}
+
+impl ChainRequests {
+    /// Returns the request for the ancestors of the new ones among `twins`, which are of one round.
+    ///
+    /// It covers as many rounds as the chain has had below the base round, so at most half of a fetch is
+    /// wasted. Each ancestor also needs a `ParentsRequest`, and those must fit the supplier's queue.
+    pub fn take_request(&mut self, view: &View, twins: &[VertexId]) -> Option<ConsensusMessage> {
+        let round = twins.first()?.round;
+        let author_count = view.get_excluded().len().max(twins.len());
+        let round_count = ((view.get_base_round() - round.0).0)
+            .min((round - view.dag.get_floor().0 - 1).0)
+            .min((MAX_REQUESTED_VERSION_COUNT / author_count) as u64)
+            as u8;
+        let is_new = |id: &VertexId| round_count > 0 && self.ids.insert(*id);
+        let ids: Vec<_> = twins.iter().copied().filter(is_new).collect();
+        (!ids.is_empty()).then_some(ConsensusMessage::ChainRequest { ids, round_count })
+    }
+
+    /// Returns the request to `peer` for the missing slots of `authors` from `round` down, which are the
+    /// ancestors of their pending vertices in the next round. A slot that `is_referenced` by a pending
+    /// vertex has its own request, so at most half of the slots may be.
+    pub fn take_gap_request(
+        &mut self,
+        view: &View,
+        pending_set: &PendingSet,
+        peer: ServerIndex,
+        (round, authors): (Round, ServerSet),
+        is_referenced: impl Fn(Round, ServerIndex) -> bool,
+    ) -> Option<ConsensusMessage> {
+        let measure_gap = |author: ServerIndex| {
+            let is_missing = |it: &Round| {
+                !view.dag.get_authors(*it).contains(author)
+                    && pending_set.find_version(*it, author).is_none()
+                    && view.now >= self.get_expected_time(*it, author)
+            };
+            let id = pending_set.find_version(round + 1, author)?.vertex.get_id();
+            let rounds = (view.dag.get_floor().0 + 1..=round.0).rev().map(Round);
+            let gap = rounds.take(MAX_REQUESTED_VERSION_COUNT).take_while(is_missing);
+            let length = gap.clone().count();
+            let unreferenced_count = gap.filter(|it| !is_referenced(*it, author)).count();
+            (length >= MIN_GAP_ROUND_COUNT && 2 * unreferenced_count >= length)
+                .then_some((id, length))
+        };
+        let (ids, lengths): (Vec<_>, Vec<_>) = authors.iter().filter_map(measure_gap).unzip();
+        let round_count = lengths.into_iter().min()?.min(MAX_REQUESTED_VERSION_COUNT / ids.len());
+        if round_count < MIN_GAP_ROUND_COUNT {
+            return None;
+        }
+        let expected_at =
+            view.now + view.peers.get_round_trip_bound() + view.timing.get_active_round_duration();
+        for (id, depth) in ids.iter().flat_map(|id| (1..=round_count).map(move |it| (id, it))) {
+            let requests = self.slots.entry((id.round - depth as u64, id.author)).or_default();
+            requests.peers.insert(peer);
+            requests.expected_at = expected_at;
+        }
+        Some(ConsensusMessage::ChainRequest { ids, round_count: round_count as u8 })
+    }
+
+    /// Returns when the vertex of (`round`, `author`) is expected, or zero if no request has covered it.
+    pub fn get_expected_time(&self, round: Round, author: ServerIndex) -> Timestamp {
+        self.slots.get(&(round, author)).map_or(Timestamp::ZERO, |it| it.expected_at)
+    }
+
+    /// Returns the peers whose requests have covered (`round`, `author`).
+    pub fn get_requested_peers(&self, round: Round, author: ServerIndex) -> ServerSet {
+        self.slots.get(&(round, author)).map_or(ServerSet::EMPTY, |it| it.peers)
+    }
+
+    /// Forgets the rounds at or below `floor`.
+    pub fn raise_floor(&mut self, floor: Round) {
+        self.ids.retain(|id| id.round > floor);
+        self.slots = self.slots.split_off(&(floor + 1, ServerIndex(0)));
+    }
+}
+
+/// Returns the ancestors that the authors of `ids` have signed, over up to `round_count` strong edges
+/// between those authors. The nearest are first, and at most [`MAX_REQUESTED_VERSION_COUNT`] are returned.
+pub fn list_chain(dag: &Dag, ids: &[VertexId], round_count: u8) -> Vec<VertexId> {
+    let mut level: BTreeSet<_> = ids.iter().copied().take(MAX_REQUESTED_VERSION_COUNT).collect();
+    level.retain(|id| dag.find_node(id).is_some());
+    let authors: ServerSet = level.iter().map(|id| id.author).collect();
+    let mut ancestors = Vec::new();
+    for _ in 0..round_count {
+        let parents = level.iter().filter_map(|id| dag.find_parents(id, 1)).flatten();
+        let parents = parents.filter(|id| authors.contains(id.author)).collect::<BTreeSet<_>>();
+        level = parents.into_iter().take(MAX_REQUESTED_VERSION_COUNT - ancestors.len()).collect();
+        ancestors.extend(&level);
+    }
+    ancestors
+}
