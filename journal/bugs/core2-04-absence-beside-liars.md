@@ -3,33 +3,39 @@
 **Found by** an independent test of the core, by a model, on ten processes with link delays of 60 ms. Three lied, and an honest one was absent for 1 to 2 s.
 A rerun with a kill of 1.5 s had a p99 of 16.5 s under `fork-bomb`, and of 6.3 s under `slow-vertices,wide-vertices`. The third reported case, `no-acks,reveal-selectively`, did not repeat: 2.8 s on processes, and at most 3 s in over 100 simulated runs.
 
-**Causes.** The original report suspected the waits for excluded authors. They are the cause only of what remains, and a frozen server, for which they apply, delayed nothing.
+**Causes.** The original report suspected the waits for excluded authors. They are part of cause 4 only, and a frozen server, for which they apply, delayed nothing.
 
 1. Those waits were only for connected peers. So when a link closed, every server at once referenced the excluded authors, and with them its own chain of their versions, back to the floor.
 2. Each peer fetched those chains at two round trips a round: 10 s for 43 rounds.
 3. Beside liars that do not acknowledge, every batch of the absence needs the returning server. It requested one batch per source and round trip, however small, so many expired first.
+4. The chains could block three servers at the limit on exposure. They needed the next edges of their peers, which waited 4 s for them.
+5. A server that had fallen behind checked the edges of pending twins only above its own round, so it resolved the older part of a chain one round at a time.
 
 **Fix.**
 
 1. A quorum waits up to 2 s for a disconnected peer. At first it waited as long as for a frozen one, which caused [fixtest4-01](fixtest4-01-crash-beside-excluded.md).
 2. The new `ChainRequest` asks for the ancestors of a twin, over as many rounds as the chain has had so far, and for at most 48 vertices.
 3. A source gets up to three such requests for batches, if the author rate covers them in a round.
+4. The reports of V9 start once a quorum without excluded authors has lacked only blocked servers for a stall timeout.
+5. That check also covers the older vertices of excluded authors that other peers reference. A download allows about 128 outstanding requests for parents; with 32, one of seven servers fetched rounds only as fast as its floor rose.
 
 | Simulated, from the return until the events of the absence are saved | Before | After |
 |---|---|---|
 | `fork-bomb`, absent for 2 s | 11 to 12 s | Under 1.5 s |
-| `fork-bomb` or `equivocate-per-server`, absent for 6 s | 12 to 13 s | Mostly 3 to 5 s, and once 7.6 s |
+| `fork-bomb` or `equivocate-per-server`, absent for 6 s | 12 to 13 s | 2.7 to 4.6 s in 59 of 60 runs, and once 5.3 s |
+| `equivocate-randomly`, absent for 6 s, before and after fixes 4 and 5 | Over 5 s in 14 of 30 runs, and up to 8.6 s | At most 3.1 s |
 | `slow-vertices,wide-vertices`, absent for 3.5 s, with delays of 100 ms | 5.3 to 5.9 s | 3.3 to 3.6 s |
 
 **Rerun.** With the kill of 1.5 s, the processes had a p99 of 2.7 s under `fork-bomb`, and of 2.5 s under `slow-vertices,wide-vertices`.
+With an absence of 6 s under `fork-bomb` or `equivocate-per-server`, their slowest events took 9.0 and 9.4 s, the absence included, and 9.8 and 10.1 s without fixes 4 and 5.
 
-**Tests.** `returns_beside_liars` has one for each cause, and an expected failure for what remains. `parent_selection::an_equivocator_completes_a_quorum_only_after_16_…` expected no wait for a disconnected peer, and now expects 2 s.
+**Tests.** `returns_beside_liars` has one for each cause, and an expected failure for what remains. `distance::a_distant_server_fetches_twins_faster_…` covers the limit on requests. `parent_selection::an_equivocator_completes_a_quorum_only_after_16_…` expected no wait for a disconnected peer, and now expects 2 s.
 
 **Failed attempts.** Requesting the supplier's first versions of the lower rounds needs no new message, but misses whenever that supplier holds the chain as twins.
 Three requests for batches of any size were not kept, because large ones would queue on a saturated link.
 Not waiting for blocked peers added edges to twins in every round, and stopped commits in four of eight seeds of [X7](X7-referenced-wide-twins.md).
 
-**What remains.** After an absence that outlasts the wait, commits can take up to 7 s from the return. In one traced run, of 7.6 s with the first version of the wait, the chains blocked three servers at the limit on exposure. They needed the next edges of their peers, which waited 4 s for them.
+**What remains.** After an absence that outlasts the wait, the recovery takes about 25 round trips. With round trips of 250 ms, 13 of 18 simulated runs exceed 5 s: one takes 16 s, and the others up to 7.1 s.
 A `ChainRequest` covers `48 / e` rounds with `e` excluded authors, so it gains nothing above 48 of them.
 
 **Cost.** A new peer message. If excluded and stopped servers together exceed `f`, each stop pauses commits for up to 2 s.

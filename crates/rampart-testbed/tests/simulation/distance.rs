@@ -185,6 +185,15 @@ fn a_distant_server_returns_while_every_quorum_contains_twins() -> TestResult {
     Ok(())
 }
 
+/// With 32 outstanding requests, this server fetched rounds only as fast as its floor rose.
+#[test]
+fn a_distant_server_fetches_twins_faster_than_a_small_committee_adds_rounds() -> TestResult {
+    let scenario = Scenario { seed: 21, ..create_nearby_scenario(7, 2, &[Behaviour::Equivocate]) };
+    let mut simulation = return_after_absence(scenario, 400)?;
+    simulation.run_for(Duration::from_secs(8))?;
+    assert_participation(&mut simulation, "400 ms")
+}
+
 #[test]
 fn a_distant_server_returns_with_f_cut_links() -> TestResult {
     let mut simulation = return_after_absence(create_nearby_scenario(7, 0, &[]), 400)?;

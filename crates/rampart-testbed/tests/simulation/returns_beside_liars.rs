@@ -60,17 +60,37 @@ fn chains_of_twins_are_fetched_many_rounds_at_a_time() -> TestResult {
     Ok(())
 }
 
-/// With three such chains for each server, some exceed the limit on exposure, and their peers wait for them.
+/// Returns the recovery times of ten servers with a one-way delay of `delay_ms`, after an absence of 6 s.
+fn measure_long_absences(delay_ms: u64) -> impl Iterator<Item = Duration> {
+    let behaviours = [Behaviour::ForkBomb, Behaviour::EquivocateRandomly];
+    let create_scenarios =
+        move |seed| behaviours.map(|it| Scenario { seed, ..create_ten_servers(&[it]) });
+    (1..9).flat_map(create_scenarios).map(move |it| measure_recovery(it, delay_ms, 6000).unwrap())
+}
+
+/// With three such chains for each server, a server can lag behind a long pending chain.
+#[test]
+fn commits_resume_within_5_seconds_of_a_long_absence_beside_f_excluded_authors() {
+    for (index, duration) in measure_long_absences(60).enumerate() {
+        assert!(duration < MAX_LATENCY, "run {index}: {duration:?}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue core2-04")]
-fn commits_resume_within_5_seconds_of_a_long_absence_beside_f_excluded_authors() {
-    for seed in 1..9 {
-        for behaviour in [Behaviour::ForkBomb, Behaviour::EquivocateRandomly] {
-            let scenario = Scenario { seed, ..create_ten_servers(&[behaviour]) };
-            let duration = measure_recovery(scenario, 60, 6000).unwrap();
-            assert!(duration < MAX_LATENCY, "known issue core2-04: {behaviour:?}, {duration:?}");
-        }
+fn commits_resume_within_5_seconds_of_a_long_absence_with_round_trips_of_250_ms() {
+    for (index, duration) in measure_long_absences(125).enumerate() {
+        assert!(duration < MAX_LATENCY, "known issue core2-04: run {index}, {duration:?}");
     }
+}
+
+/// Three servers reach the limit on exposure, and the other four wait for their vertices.
+#[test]
+fn blocked_servers_get_votes_while_their_peers_wait_for_them() -> TestResult {
+    let scenario = Scenario { seed: 5, ..create_ten_servers(&[Behaviour::EquivocatePerServer]) };
+    let duration = measure_recovery(scenario, 60, 6000)?;
+    assert!(duration < MAX_LATENCY, "{duration:?}");
+    Ok(())
 }
 
 /// These liars acknowledge nothing in time, so every batch of the absence needs the returning server.

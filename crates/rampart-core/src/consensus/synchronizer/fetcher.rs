@@ -22,6 +22,9 @@ pub const ROUND_FETCH_LAG: u64 = 3;
 const RECENT_ROUND_COUNT: u64 = 2;
 /// The limit on the peers that are asked for one parent at a time.
 const MAX_FAN_OUT: usize = 16;
+/// The lowest limit on the requests for parents that are outstanding during congestion. A round with
+/// twins needs about one for each server, and a small committee has the shortest rounds.
+const MIN_CONGESTED_REQUEST_COUNT: usize = 128;
 /// The time that a peer is expected to need for sending one vertex.
 const VERTEX_REPLY_DURATION: Duration = Duration::from_micros(100);
 /// The limit on the edge groups of one vertex whose parents are requested at a time.
@@ -87,10 +90,12 @@ impl Fetcher {
     /// Starts without requests. `seed` is random.
     pub fn new(committee: Committee, seed: u64) -> Self {
         // A download counts as congestion, and ends only if the fetcher outruns the new rounds.
+        let congestion_factor = (MIN_CONGESTED_REQUEST_COUNT / (committee.get_size() / 4 + 1))
+            .max(PENDING_WINDOW_ROUNDS as usize);
         Self {
             dependencies: RequestTracker::new(committee, seed)
                 .with_reported_sources()
-                .with_congestion_factor(PENDING_WINDOW_ROUNDS as usize),
+                .with_congestion_factor(congestion_factor),
             claims: BTreeMap::new(),
             rounds: RequestTracker::new(committee, !seed),
             overdue_due_at: Timestamp::ZERO,

@@ -219,9 +219,16 @@ impl Synchronizer {
     /// found the twins of one round after the other would need several round trips for each round.
     fn prefetch_twins(&mut self, view: &View) {
         let excluded = view.get_excluded();
-        let ids: Vec<_> = (self.pending.iter_from(view.get_base_round() + 2))
+        // Below that round only the chains of excluded authors stay pending, and most are never needed.
+        let is_needed = |id: &VertexId| {
+            id.round >= view.get_base_round() + 2
+                || excluded.contains(id.author)
+                    && !self.fetcher.get_claimants(id).is_subset(&excluded)
+        };
+        let ids: Vec<_> = (self.pending.iter_from(view.dag.get_floor() + 2))
             .filter(|it| !(it.vertex.get_strong_parents() & excluded).is_empty())
             .map(|it| it.vertex.get_id())
+            .filter(is_needed)
             .collect();
         for id in ids {
             self.pending.add_probable_sources(&id, self.fetcher.get_claimants(&id));
