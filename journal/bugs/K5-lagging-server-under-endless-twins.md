@@ -20,3 +20,6 @@ The three that remain have 7 servers and 1,000 ms. They had joined the DAG, and 
 It stalls at `3138a72`, but it already passed after the earlier changes to timing, so the scripts are the evidence.
 
 **Cost.** One more edge hash for each such pending vertex. For a chain of twins that only its own author references, see [core2-04](core2-04-absence-beside-liars.md).
+
+**Without allowances.** In seed 111017480, one of 31 servers lags and gets no vertex committed for 200 s, while the log continues. The seed draws a `gc_depth` of 12 and a `twin_limit_percent` of 0, which only the simulator sets.
+It passes with the real limit, or with a `gc_depth` of 40.

@@ -34,8 +34,10 @@ With an absence of 6 s under `fork-bomb` or `equivocate-per-server`, their slowe
 **Failed attempts.** Requesting the supplier's first versions of the lower rounds needs no new message, but misses whenever that supplier holds the chain as twins.
 Three requests for batches of any size were not kept, because large ones would queue on a saturated link.
 Not waiting for blocked peers added edges to twins in every round, and stopped commits in four of eight seeds of [X7](X7-referenced-wide-twins.md).
+A paced stall timeout in fix 4 shortened only one of 54 runs, from 16 to 13 s.
 
-**What remains.** After an absence that outlasts the wait, the recovery takes about 25 round trips. With round trips of 250 ms, 13 of 18 simulated runs exceed 5 s: one takes 16 s, and the others up to 7.1 s.
+**What remains.** After an absence that outlasts the wait, the recovery takes about 25 round trips. With round trips of 250 ms, 39 of 54 simulated runs exceed 5 s: five take 8 to 16 s, and the others up to 7.1 s.
+In the slowest, the servers fetched further chains in two successive rounds.
 A `ChainRequest` covers `48 / e` rounds with `e` excluded authors, so it gains nothing above 48 of them.
 
 **Cost.** A new peer message. If excluded and stopped servers together exceed `f`, each stop pauses commits for up to 2 s.
