@@ -90,5 +90,28 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
 }
 
 fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    // Dropping the runtime would wait for DNS lookups, which cannot be cancelled.
+    runtime.shutdown_background();
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{sync::mpsc, time::Duration};
+
+    #[test]
+    fn a_command_returns_while_a_blocking_task_runs() {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        let receive_twice =
+            move || [(); 2].map(|()| receiver.recv_timeout(Duration::from_secs(60)));
+        let command = async {
+            tokio::task::spawn_blocking(receive_twice);
+            Ok(sender.send(())?)
+        };
+        block_on(command).unwrap();
+        sender.send(()).expect("the task is still running");
+    }
 }
