@@ -378,18 +378,11 @@ async fn build_frames(
     outcomes: Vec<(u16, Outcome)>,
     fields: &[SubmittedFields],
 ) -> Vec<BulkFrame> {
-    let snapshot = Snapshot::capture(&api.handle);
-    let label = snapshot.get_label();
-    let replay_window = api.handle.get_federation().get_parameters().replay_window;
-    let mut refusals = BTreeMap::<_, Vec<_>>::new();
+    let mut refused_events = Vec::new();
     let mut placements = Vec::new();
     for (event_index, outcome) in outcomes {
         match outcome.into_result() {
-            Err(code) => {
-                let expiry_position = fields[usize::from(event_index)].expiry_position;
-                let code = reconcile_code(code, label, expiry_position, replay_window);
-                refusals.entry(code).or_default().push(event_index);
-            }
+            Err(code) => refused_events.push((event_index, code)),
             Ok(SavedFields { position, day, verdict, signature }) => {
                 let is_different = signature != fields[usize::from(event_index)].signature;
                 let logged_signature = is_different.then(|| Box::new(signature));
@@ -403,6 +396,7 @@ async fn build_frames(
             }
         }
     }
+    let snapshot = Snapshot::capture(&api.handle);
     let mut contents = Vec::new();
     if !placements.is_empty() {
         placements.sort_by_key(|placement| placement.position);
@@ -410,6 +404,15 @@ async fn build_frames(
             let group = SavedGroup { certificate: get_certificate(&snapshot), placements, proof };
             contents.push(BulkOutcomes::Saved(Box::new(group)));
         }
+    }
+    // The proof may have outlasted the freshness bound, so the label follows it.
+    let label = snapshot.get_label();
+    let replay_window = api.handle.get_federation().get_parameters().replay_window;
+    let mut refusals = BTreeMap::<_, Vec<_>>::new();
+    for (event_index, code) in refused_events {
+        let expiry_position = fields[usize::from(event_index)].expiry_position;
+        let code = reconcile_code(code, label, expiry_position, replay_window);
+        refusals.entry(code).or_default().push(event_index);
     }
     for (code, event_indexes) in refusals {
         api.metrics.count_refusals(code, event_indexes.len());

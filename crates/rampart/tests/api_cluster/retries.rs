@@ -1,11 +1,12 @@
 //! Exactly-once submission: duplicates, timeouts and expiry (L2).
 
 use crate::support::wait_until;
-use crate::{MAX_WAIT, TestCluster};
+use crate::{MAX_WAIT, TIMEOUT, TestCluster};
+use rampart_client::{ServerClient, TransportConfig};
 use rampart_types::Position;
-use rampart_types::api::ErrorCode;
+use rampart_types::api::{BulkOutcomes, ErrorCode};
 use serde_json::json;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[tokio::test]
 async fn timed_out_submission_is_unknown_and_takes_one_position_after_a_restart_and_a_day_change() {
@@ -91,4 +92,50 @@ async fn pending_event_does_not_delay_the_other_outcomes_of_its_request() {
         (vec![0], Position(2))
     );
     assert_eq!(reply.read_frame().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn an_expiry_is_too_far_at_the_position_of_its_refusal() {
+    let cluster = TestCluster::start(1, 1);
+    let replay_window = cluster.federation.get_parameters().replay_window;
+    let config = TransportConfig { reply_timeout: TIMEOUT, ..Default::default() };
+    let server = ServerClient::with_config(&cluster.get_url(0), &config).unwrap();
+    let (mut position, mut refusal_count) = (Position(0), 0);
+    let start_time = Instant::now();
+    for nonce in 0.. {
+        if start_time.elapsed() > Duration::from_secs(5)
+            && refusal_count > 0
+            && position > Position(0)
+        {
+            break;
+        }
+        assert!(start_time.elapsed() < TIMEOUT, "{refusal_count} refusals at position {position}");
+        if nonce % 5 == 0 {
+            // The commits of these events race with the checks of the others.
+            let _ = server.submit(&cluster.sign_vote(nonce), Duration::ZERO).await;
+        }
+        // One more entry makes this expiry valid.
+        let event = cluster.sign_event(nonce, position.0 + replay_window + 2, b"");
+        let (label, code) = if nonce % 2 == 0 {
+            match server.submit(&event, Duration::ZERO).await {
+                Ok(reply) => (reply.label, None),
+                Err(error) => (error.get_refused_reply().unwrap().label, error.get_code()),
+            }
+        } else {
+            let Ok(mut reply) = server.submit_bulk(&[event], Duration::ZERO).await else {
+                continue;
+            };
+            let frame = reply.read_frame().await.unwrap().unwrap();
+            assert_eq!(reply.read_frame().await.unwrap(), None);
+            match frame.outcomes {
+                BulkOutcomes::Refused { code, .. } => (frame.label, Some(code)),
+                _ => (frame.label, None),
+            }
+        };
+        if code == Some(ErrorCode::ExpiryTooFar) {
+            assert_eq!(label.committed_position, position, "nonce {nonce}");
+            refusal_count += 1;
+        }
+        position = label.committed_position;
+    }
 }
