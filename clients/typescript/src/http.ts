@@ -43,11 +43,16 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
     clearTimeout(timer);
     timer = setTimeout(() => controller.abort(new TimeoutError(`no reply within ${timeoutMs} ms`)), timeoutMs);
   };
+  // The resolver has its own timeout, and may need 5 s to pass a silent name server.
+  const onLookup = (lookup: Promise<unknown>) => {
+    clearTimeout(timer);
+    void lookup.then(() => controller.signal.aborted || restartTimer(waitMs + replyTimeoutMs));
+  };
   const forwardAbort = () => controller.abort(signal.reason);
   signal.addEventListener("abort", forwardAbort);
   try {
     restartTimer(waitMs + replyTimeoutMs);
-    const response = await openResponse(url, request, controller.signal);
+    const response = await openResponse(url, { ...request, onLookup }, controller.signal);
     onHeaders?.();
     const isSuccess = response.status >= 200 && response.status < 300;
     const contentLength = Number(response.getHeader("Content-Length")) || undefined;

@@ -32,6 +32,11 @@ export class PositionTracker {
 
   /** Asks all servers: `f + 1` replies of `current` servers include a recent one. Concurrent calls share one query. */
   fetchPosition(): Promise<number> {
+    // An open query may fail before this caller has had its own time, so the caller then joins the next one too.
+    return this.query?.catch(() => this.joinQuery()) ?? this.joinQuery();
+  }
+
+  private joinQuery(): Promise<number> {
     return (this.query ??= this.queryServers().finally(() => (this.query = undefined)));
   }
 

@@ -2,12 +2,16 @@
 // The `fetch` of Node.js decompresses any reply, and continues to do so after an abort.
 
 import type { ClientRequest, IncomingMessage } from "node:http";
+import type { LookupFunction } from "node:net";
 import { nodeProcess } from "./bytes.js";
+import { lookUpHost } from "./lookup.js";
 
 export interface HttpRequest {
   method?: string;
   headers?: Record<string, string>;
   body?: string;
+  /** On Node.js, receives the DNS lookup of a new connection. */
+  onLookup?: (lookup: Promise<unknown>) => void;
 }
 
 export interface HttpResponse {
@@ -32,7 +36,12 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
   const nodeModule = url.startsWith("https:") ? nodeHttps : nodeHttp;
   if (!nodeModule) return openFetchResponse(url, request, signal);
   const headers = { ...request.headers, "Accept-Encoding": "identity" };
-  const outgoing = nodeModule.request(url, { method: request.method, headers });
+  const lookup: LookupFunction = (hostname, options, callback) => {
+    const result = lookUpHost(hostname, options);
+    request.onLookup?.(result);
+    void result.then((values) => callback(...values));
+  };
+  const outgoing = nodeModule.request(url, { method: request.method, headers, lookup });
   // The `signal` option would emit an error on a socket that may have returned to the pool.
   signal.addEventListener("abort", () => outgoing.destroy());
   return readNodeResponse(outgoing.end(request.body));

@@ -616,6 +616,14 @@ test("concurrent calls share one checkpoint request and one check of a certifica
   assert.deepEqual([checkpointRequestCount, signatureCheck.mock.callCount()], [1, 1]);
 });
 
+test("a call that has joined an open query outlasts its failure", TEST_OPTIONS, async (context) => {
+  let isAvailable = false;
+  const url = await startHttpServer(context, (_, response) => (isAvailable ? sendJson(response, 200, { certificate: receipt.certificate }) : response.destroy()));
+  const client = new Client(federation, [url]);
+  const [firstCall, secondCall] = [signVote(client), signVote(client)];
+  await Promise.all([assert.rejects(firstCall).then(() => (isAvailable = true)), assert.doesNotReject(secondCall)]);
+});
+
 test("concurrent computations share one time slice in each turn of the event loop", TEST_OPTIONS, async (context) => {
   let [stepCount, maxStepCount] = [0, 0];
   let task = setImmediate(function resetStepCount() {
