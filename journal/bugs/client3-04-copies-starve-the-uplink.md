@@ -6,7 +6,7 @@ Found by an independent test of the clients, by a model, with 9 of 25 honest ser
 
 **Fix.** A large request has the uplink to itself for twice the delay, which is its own timeout. In Rust, each completed request of a series restarts that time, up to one delay before the deadline.
 After `f + 1` copies of a large request have failed, the next call starts with one.
-A new Rust client limits its requests to 64 KiB until it has timed one, unless `submit_timeout` is at most 10 s. The table predates that limit.
+A new Rust client limits its requests to 64 KiB until it has timed one, unless `submit_timeout` is at most 10 s. The table predates that limit. With it, the last case saved 493, 500, 476 and 500 events, with 9 of 10 servers listed, so with fewer copies than in the table.
 
 | Case, one run each | Before | One copy after 5 s, `f` after 10 s | Fix |
 |---|---|---|---|
