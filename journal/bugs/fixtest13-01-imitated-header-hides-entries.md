@@ -12,6 +12,9 @@ A frame that matches an unproven header of the requester is fetched again in one
 **Tests.** `forged_frame_in_a_detached_file_hides_no_entry_of_another_file`, `forged_length_hides_no_later_frame`, and
 `logs_of_version_3_whose_event_bodies_imitate_frames_are_repaired`, in which 13 of 30 seeds fail without the fix.
 
+**Limit, by reading.** In a log of version 2 or 3, 128 KiB of consecutive intact frames prove a header, which bounds the search in a log without any salt.
+Event bodies can imitate such a chain only if it covers lost headers, and their author predicts every byte of it, the damaged ones included.
+
 **Changed tests.** Two tests required real frames of version 3 behind a lost header to be intact copies, which is the guess itself.
 They now require the exact entry in each of 20 requests, with the events in the payload store, where only the header leads to them.
 

@@ -8,6 +8,6 @@ The search for entries in a detached file then started behind the copy. Behind a
 **Fix.** That of fixtest13-01: a certificate proves no frame boundary, and the search of a detached file starts at a proven one.
 Frames that claim new entries before a state that the log has reached no longer keep later blocks from being reattached.
 
-**Tests.** `copy_of_an_earlier_state_in_an_event_body_hides_no_detached_entry` and `copy_of_a_state_admits_no_forged_frame_behind_a_marker` fail without the fix.
+**Tests.** `copy_of_an_earlier_state_in_an_event_body_hides_no_detached_entry`, `forged_frames_behind_a_copy_of_a_state_hide_no_later_block` and `copy_of_a_state_admits_no_forged_frame_behind_a_marker` fail without the fix.
 
 **Changed test.** In `copy_of_an_earlier_state_in_an_event_body_deletes_no_detached_block`, the copied state follows the log, and is now reattached as an empty block. The test requires exactly that block.

@@ -27,9 +27,19 @@ pub fn forge_header(offset: u64, last_position: u64, entry_count: u32, length: u
 
 /// Returns a frame that holds the encoded `entry` at `position`, and is valid at log offset `offset`.
 pub fn forge_entry_frame(offset: u64, position: u64, entry: &[u8]) -> Vec<u8> {
+    forge_entry_frame_with_digest(offset, position, entry, [0; 16])
+}
+
+/// Like [`forge_entry_frame`], with `digest` as the header's `leaves_digest`.
+pub fn forge_entry_frame_with_digest(
+    offset: u64,
+    position: u64,
+    entry: &[u8],
+    digest: [u8; 16],
+) -> Vec<u8> {
     let payload = [entry, &[0; 2]].concat();
     let (length, checksum) = (payload.len() as u32, xxh3_64_with_seed(&payload, 0) as u32);
-    let header = encode(&(SEAL_VERSION, offset, 0u64, position, 1u32, length, checksum, [0u8; 16]));
+    let header = encode(&(SEAL_VERSION, offset, 0u64, position, 1u32, length, checksum, digest));
     [append_checksum(header, offset), payload].concat()
 }
 

@@ -42,23 +42,35 @@ pub(super) struct Candidate {
     pub distance: u64,
 }
 
+/// What a search assumes about the event bodies behind damaged bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SearchMode {
+    /// They hold no entry.
+    Flat,
+    /// They may hold entries, which widens the bounds of the positions.
+    Nested,
+    /// The length of such an entry may also cover real ones, so the search continues inside each entry.
+    Exhaustive,
+}
+
 /// The entries that one search looks for.
 pub(super) struct EntryQuery {
     pub positions: RangeInclusive<Position>,
-    /// Whether the bounds of the positions allow for entries inside event bodies.
-    pub allows_nesting: bool,
+    pub mode: SearchMode,
 }
 
 impl FoundEntries {
-    pub fn new(bytes: Bytes, bounds: PositionBounds) -> Self {
-        let ranges = find_records(&bytes, get_entry_length);
+    pub fn new(bytes: Bytes, bounds: PositionBounds, mode: SearchMode) -> Self {
+        let ranges = find_records(&bytes, mode, get_entry_length);
         let count_fitting = |length: usize| (length / EVENT_OVERHEAD_BYTES) as u64;
         // The maximum number of lost entries before each found one, and then in all of `bytes`.
         let (mut lost_counts, mut lost_count, mut previous) = (Vec::new(), 0, 0..0);
         for range in ranges.iter().cloned().chain(std::iter::once(bytes.len()..bytes.len())) {
             lost_count += match range.start.checked_sub(previous.end) {
-                Some(length) => count_fitting(length),
-                None => count_fitting(range.start - previous.start).saturating_sub(1),
+                Some(length) if mode != SearchMode::Exhaustive || previous.is_empty() => {
+                    count_fitting(length)
+                }
+                _ => count_fitting(range.start - previous.start).saturating_sub(1),
             };
             lost_counts.push(lost_count);
             previous = range;
@@ -71,6 +83,14 @@ impl FoundEntries {
             None => (found_count, count_fitting(found_length)),
         };
         let scale_count = |count: u64| count.saturating_mul(numerator) / denominator.max(1);
+        // The count of an exhaustive search includes every nested entry, so it estimates nothing.
+        let interpolate_position = |offset: usize| {
+            let last = bounds
+                .last_position
+                .filter(|_| mode == SearchMode::Exhaustive && min_size == max_size)?;
+            let scaled_count = last.0.saturating_sub(min_size).saturating_mul(offset as u64);
+            Some(min_size + 1 + scaled_count / bytes.len() as u64)
+        };
         // The successors of a real entry in its sequence are real.
         let sequences = ranges.chunk_by(|left, right| left.end == right.start);
         let successor_counts = sequences.flat_map(|sequence| (0..sequence.len() as u64).rev());
@@ -99,7 +119,11 @@ impl FoundEntries {
                 }
                 // The bounds cross if other bytes pass for an entry.
                 let (min, max) = (min.min(max), min.max(max));
-                let estimated_position = estimate.map(|position| position.clamp(min, max));
+                let estimated_position = (interpolate_position(range.start))
+                    .map(|it| {
+                        it.max(*positions_with_nesting.start()).min(*positions_with_nesting.end())
+                    })
+                    .or(estimate.map(|position| position.clamp(min, max)));
                 FoundEntry {
                     range,
                     positions: min..=max,
@@ -119,7 +143,7 @@ impl FoundEntries {
     /// the entries that are certainly outside its positions.
     pub fn list_candidates(&self, query: &EntryQuery) -> Vec<Candidate> {
         let (first, last) = (query.positions.start().0, query.positions.end().0);
-        let get_positions = |entry: &FoundEntry| match query.allows_nesting {
+        let get_positions = |entry: &FoundEntry| match query.mode != SearchMode::Flat {
             true => entry.positions_with_nesting.clone(),
             false => entry.positions.clone(),
         };
@@ -149,6 +173,7 @@ impl FoundEntries {
 /// follows directly may have a damaged length, so the search continues inside it.
 pub(super) fn find_records(
     bytes: &[u8],
+    mode: SearchMode,
     get_length: impl Fn(&[u8]) -> Option<usize>,
 ) -> Vec<Range<usize>> {
     let (mut ranges, mut offset) = (Vec::new(), 0);
@@ -160,7 +185,8 @@ pub(super) fn find_records(
         let end = offset + length;
         ranges.push(offset..end);
         let is_followed = end == bytes.len() || get_length(&bytes[end..]).is_some();
-        offset = if is_followed { end } else { offset + EVENT_OVERHEAD_BYTES.min(length) };
+        let is_skipped = is_followed && mode != SearchMode::Exhaustive;
+        offset = if is_skipped { end } else { offset + EVENT_OVERHEAD_BYTES.min(length) };
     }
     ranges
 }

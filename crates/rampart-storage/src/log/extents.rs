@@ -4,7 +4,7 @@
 //! directly follows a proven frame, or ends a chain of intact frames that is longer than a real one.
 //! Any other header only adds possible contents to its gap, and hides no byte.
 
-use super::entry_search::{FoundEntries, PositionBounds};
+use super::entry_search::{FoundEntries, PositionBounds, SearchMode};
 use super::frame::{FrameHeader, HEADER_BYTES, MAX_FRAME_BYTES};
 use super::frame_scanner::{FrameScanner, decode_with_correction};
 use rampart_types::{EVENT_OVERHEAD_BYTES, Position};
@@ -59,18 +59,21 @@ impl Gap {
                 && header.get_length() < MAX_FRAME_BYTES
                 && preceding_size.is_none_or(|size| header.last_position <= size + max_count)
         };
-        let (mut unproven_headers, mut chain) = (BTreeMap::new(), 0..0);
+        let (mut unproven_headers, mut chain_start) = (BTreeMap::<u64, FrameHeader>::new(), 0);
         let next_header = scanner.search_header(start_offset + 1, |header| {
             let has_secret = scanner.salt.is_none_or(|salt| header.has_secret(&salt));
             if !is_plausible(&header) || !(has_secret || is_possible(&header)) {
                 return Ok(false);
             }
-            let chain_start = if header.offset == chain.end { chain.start } else { header.offset };
+            match unproven_headers.values().next_back() {
+                Some(previous)
+                    if previous.get_end_offset() == header.offset
+                        && scanner.read_frame(*previous)?.is_some() => {}
+                _ => chain_start = header.offset,
+            }
             if has_secret || header.offset - chain_start >= MAX_FRAME_BYTES as u64 {
                 return Ok(true);
             }
-            chain =
-                scanner.read_frame(header)?.map_or(0..0, |_| chain_start..header.get_end_offset());
             unproven_headers.insert(header.offset, header);
             Ok(false)
         })?;
@@ -129,14 +132,18 @@ impl Gap {
     }
 
     /// Searches the [`MAX_SEARCHED_BYTES`] at each end. Zeros stand for the rest, up to that length.
-    pub fn search_entries(&self, scanner: &FrameScanner) -> io::Result<FoundEntries> {
+    pub fn search_entries(
+        &self,
+        scanner: &FrameScanner,
+        mode: SearchMode,
+    ) -> io::Result<FoundEntries> {
         let Range { start, end } = self.offsets;
         let length = (end - start) as usize;
         let mut bytes = scanner.read_at(start, length.min(MAX_SEARCHED_BYTES))?;
         let suffix_length = (length - bytes.len()).min(MAX_SEARCHED_BYTES);
         bytes.resize((length - suffix_length).min(2 * MAX_SEARCHED_BYTES), 0);
         bytes.extend(scanner.read_at(end - suffix_length as u64, suffix_length)?);
-        Ok(FoundEntries::new(bytes.into(), self.bounds))
+        Ok(FoundEntries::new(bytes.into(), self.bounds, mode))
     }
 }
 
@@ -186,8 +193,9 @@ pub(super) fn find_max_position(
                 let last_suffix =
                     gap.iter_suffixes().skip(1).max_by_key(|it| it.bounds.preceding_sizes);
                 for suffix in whole_gap.iter().chain(&last_suffix) {
-                    max_position =
-                        max_position.max(suffix.search_entries(scanner)?.get_max_position());
+                    max_position = max_position.max(
+                        suffix.search_entries(scanner, SearchMode::Exhaustive)?.get_max_position(),
+                    );
                 }
             }
         }

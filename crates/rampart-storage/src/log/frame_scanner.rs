@@ -88,6 +88,10 @@ impl FrameScanner {
 /// Decodes a header of which at most one bit is flipped.
 pub(super) fn decode_with_correction(bytes: Vec<u8>, offset: u64) -> Option<FrameHeader> {
     FrameHeader::decode(&bytes, offset).or_else(|| {
+        // The offset follows the seal's version, and rules out most other bytes without a checksum.
+        if (u64::from_le_bytes(*bytes.get(1..)?.first_chunk()?) ^ offset).count_ones() > 1 {
+            return None;
+        }
         (0..8 * bytes.len()).find_map(|bit_index| {
             let mut bytes = bytes.clone();
             bytes[bit_index / 8] ^= 1 << (bit_index % 8);

@@ -2,7 +2,9 @@
 //!
 //! Nothing here is trusted, not even a frame boundary. The reader verifies the result against a digest.
 
-use super::entry_search::{Candidate, EntryQuery, FoundEntries, PositionBounds, get_entry_length};
+use super::entry_search::{
+    Candidate, EntryQuery, FoundEntries, PositionBounds, SearchMode, get_entry_length,
+};
 use super::extents::{Extent, Gap, iter_extents};
 use super::frame::{Frame, FrameHeader, HEADER_BYTES, hash_leaves};
 use super::frame_scanner::FrameScanner;
@@ -32,7 +34,12 @@ impl LogStore {
         positions: RangeInclusive<Position>,
     ) -> LogResult<Option<SalvagedEntries>> {
         let (log, position) = (&*self.log, *positions.start());
-        let query = EntryQuery { positions, allows_nesting: self.draw_below(3) == 0 };
+        let mode = match self.draw_below(6) {
+            0 => SearchMode::Nested,
+            3 => SearchMode::Exhaustive,
+            _ => SearchMode::Flat,
+        };
+        let query = EntryQuery { positions, mode };
         let copy = if position <= self.tip.get_log_size() {
             let header = log.read_frame_header(log.find_frame(&self.tip, 0, position)?)?;
             let bytes = log.segments.read_at(header.offset, header.get_length())?;
@@ -112,7 +119,7 @@ impl LogStore {
         }
         for part in parts {
             let mut candidates = match part {
-                Extent::Gap(gap) => gap.search_entries(scanner)?.list_candidates(query),
+                Extent::Gap(gap) => gap.search_entries(scanner, query.mode)?.list_candidates(query),
                 Extent::Frame(header) => {
                     match self.salvage_scanned_frame(scanner, header, query)? {
                         FrameCopy::Intact(bytes) => {
@@ -204,7 +211,7 @@ impl Log {
             let size = frame_positions.start().0 - 1;
             let last_position = Some(header.last_position);
             let bounds = PositionBounds { preceding_sizes: (size, size), last_position };
-            FoundEntries::new(payload, bounds).list_candidates(query)
+            FoundEntries::new(payload, bounds, query.mode).list_candidates(query)
         };
         // A file can end inside the frame.
         bytes.resize(header.get_length(), 0);
@@ -217,7 +224,9 @@ impl Log {
             )));
         }
         if let Some(frame) = verify_frame() {
-            return Ok(FrameCopy::Damaged(search_payload(self.expand_damaged_events(&frame)?)));
+            return Ok(FrameCopy::Damaged(search_payload(
+                self.expand_damaged_events(&frame, query.mode)?,
+            )));
         }
         let mut payload = Bytes::from(bytes).slice(HEADER_BYTES..);
         let table =

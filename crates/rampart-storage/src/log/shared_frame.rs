@@ -5,7 +5,7 @@
 
 use super::{
     Log,
-    entry_search::{ENTRY_PREFIX_BYTES, find_records},
+    entry_search::{ENTRY_PREFIX_BYTES, SearchMode, find_records},
     frame::{Frame, FrameHeader, MAX_FRAME_BYTES, encode_entries},
 };
 use crate::checksum::{compute_checksum, read_sealed_file, write_sealed_file};
@@ -146,11 +146,11 @@ impl SharedFrame {
     }
 
     /// Returns the entries of the well-formed events. Filler stands for damaged and missing bytes.
-    fn read_damaged_entries(&self, payloads: &PayloadStore) -> io::Result<Bytes> {
+    fn read_damaged_entries(&self, payloads: &PayloadStore, mode: SearchMode) -> io::Result<Bytes> {
         let mut payload = Vec::new();
         for run in self.runs.iter().filter(|_| self.has_plausible_ranges()) {
             let (bytes, mut end) = (payloads.read_prefix(run.offset..run.get_end_offset())?, 0);
-            for range in find_records(&bytes, |bytes| Event::get_encoded_length(bytes).ok()) {
+            for range in find_records(&bytes, mode, |bytes| Event::get_encoded_length(bytes).ok()) {
                 // No entry starts with the filler.
                 payload.resize(payload.len() + range.start.saturating_sub(end), SHARED_TAG);
                 end = range.end;
@@ -237,11 +237,15 @@ impl Log {
     }
 
     /// Returns what is left of the entries of an intact shared `frame` whose events are damaged.
-    pub(super) fn expand_damaged_events(&self, frame: &Frame) -> io::Result<Bytes> {
+    pub(super) fn expand_damaged_events(
+        &self,
+        frame: &Frame,
+        mode: SearchMode,
+    ) -> io::Result<Bytes> {
         let Ok(shared) = borsh::from_slice::<SharedFrame>(&frame.payload) else {
             return Ok(Bytes::new());
         };
-        shared.read_damaged_entries(&self.payloads)
+        shared.read_damaged_entries(&self.payloads, mode)
     }
 
     /// Durably replaces the frame of `header` by `payload`, that of an ordinary frame.

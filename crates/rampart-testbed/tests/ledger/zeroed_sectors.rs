@@ -5,9 +5,11 @@ use crate::federation::{IMPORTED_ACCOUNT, TestFederation};
 use crate::network::Network;
 use rampart_core::{ledger::LedgerInput, protocol::LedgerRequest};
 use rampart_storage::{Disk, StorageConfig};
-use rampart_testbed::forged_frames::{convert_to_version_3, forge_entry_frame};
+use rampart_testbed::forged_frames::{
+    convert_to_version_3, forge_entry_frame, forge_entry_frame_with_digest,
+};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, Event, EventKind, Position};
+use rampart_types::{Digest, EVENT_OVERHEAD_BYTES, Entry, Event, EventKind, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, time::Duration};
@@ -54,6 +56,10 @@ enum BodyKind {
     Entries,
     /// Entries of which half are copies of short earlier ones in the same block.
     Copies,
+    /// Copies of earlier entries with empty bodies, in reverse order.
+    ReversedCopies,
+    /// Entry headers whose lengths cover real entries, and end at another header.
+    Lengths,
     /// Frames that are valid at their log offsets, and claim positions near their own.
     Frames,
 }
@@ -68,6 +74,23 @@ fn create_body(
 ) -> Vec<u8> {
     if kind == BodyKind::Random {
         return random_bytes;
+    }
+    if kind == BodyKind::Lengths {
+        let create_header = |event: &Event| {
+            let mut header = [&[0; 5][..], event.as_bytes()].concat();
+            let body_length = header.len() as u16 * u16::from(header[70] % 32);
+            header[55..57].copy_from_slice(&body_length.to_le_bytes());
+            header
+        };
+        return federation
+            .create_votes(random_bytes.len() % 4 + 1)
+            .iter()
+            .flat_map(create_header)
+            .collect();
+    }
+    if kind == BodyKind::ReversedCopies {
+        let events = short_events.iter().rev().take(if position % 3 == 0 { 8 } else { 0 });
+        return events.flat_map(|it| [&[0; 5][..], it.as_bytes()].concat()).collect();
     }
     if kind == BodyKind::Copies && position % 3 != 0 {
         return Vec::new();
@@ -259,6 +282,26 @@ fn logs_whose_event_bodies_copy_real_entries_are_repaired() {
 }
 
 #[test]
+fn logs_whose_event_bodies_imitate_long_entries_are_repaired() {
+    check_random_repairs(BodyKind::Lengths, false, 30);
+    // In these seeds, an imitated length covers the last copy of an entry.
+    for seed in [146, 149] {
+        assert!(time_random_repair(seed, BodyKind::Lengths, false).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest5-04")]
+fn logs_whose_event_bodies_reorder_real_entries_are_repaired() {
+    for seed in 0..300 {
+        assert!(
+            time_random_repair(seed, BodyKind::ReversedCopies, false).is_some(),
+            "known issue fixtest5-04: only the root tells real entries from their copies (seed {seed})"
+        );
+    }
+}
+
+#[test]
 fn sole_server_recomputes_the_days_and_verdicts_of_a_frame_without_a_header() {
     let mut federation = TestFederation::start(1, 1);
     federation.finish_day();
@@ -305,7 +348,11 @@ fn is_block_with_forged_frame_assembled(forged_position: u64, old_blocks: OldBlo
     let nested_entry = [&[0; 5][..], events.pop().unwrap().as_bytes()].concat();
     let body_offset =
         frame_offset + FRAME_HEADER_BYTES + nested_entry.len() + 5 + EVENT_OVERHEAD_BYTES;
-    let body = forge_entry_frame(body_offset as u64, forged_position, &nested_entry);
+    let (id, position) = (&federation.federation.id, Position(forged_position));
+    let entry = Entry::decode_next(id, position, &mut nested_entry.clone().into()).unwrap();
+    let digest = *Digest::compute_blake3(&entry.compute_leaf_hash().0).0.first_chunk().unwrap();
+    let body =
+        forge_entry_frame_with_digest(body_offset as u64, forged_position, &nested_entry, digest);
     let expiry = federation.get_log_size() + 500;
     events.insert(1, federation.sign_event(IMPORTED_ACCOUNT, EventKind::Vote, expiry, &body));
     federation.commit(&events);

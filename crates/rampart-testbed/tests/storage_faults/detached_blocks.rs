@@ -17,7 +17,7 @@ use rampart_testbed::forged_frames::{
     forge_header, forge_state_header,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Entry, Position, Round};
+use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, Position, Round};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -317,6 +317,37 @@ fn forged_frame_in_a_detached_file_hides_no_entry_of_another_file() {
             assert!(count >= expected_count, "frame {index}, {is_real_frame_detached}: {count}");
         }
     }
+}
+
+#[test]
+fn header_without_a_marker_is_proven_by_128_kib_of_consecutive_frames() {
+    let (disk, entry) = (create_disk(), encode_entry(&LogModel::new(3).entries[0]));
+    let (mut bytes, mut offsets) = (vec![0; SECTOR_BYTES], Vec::new());
+    while bytes.len() < 160 << 10 {
+        offsets.push(bytes.len());
+        bytes.extend(forge_entry_frame(bytes.len() as u64, offsets.len() as u64, &entry));
+    }
+    drop(open_disk(&disk).unwrap());
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &bytes).unwrap();
+    let store = open_disk(&disk).unwrap().log_store;
+    let unproven_count = offsets.partition_point(|offset| *offset < SECTOR_BYTES + (128 << 10));
+    let last_unproven = Position(unproven_count as u64);
+    for (position, is_intact) in [(last_unproven, false), (last_unproven + 1, true)] {
+        let copy = store.salvage_entries(position..=position).unwrap();
+        assert_eq!(copy.is_some_and(|it| it.is_intact), is_intact);
+    }
+}
+
+#[test]
+fn forged_event_header_hides_no_entry_that_its_length_covers() {
+    let (disk, entries) = (create_disk(), LogModel::new(3).entries);
+    let covered_bytes = encode_entry(&entries[1]);
+    let mut header = covered_bytes[..5 + EVENT_OVERHEAD_BYTES].to_vec();
+    header[55..57].copy_from_slice(&(covered_bytes.len() as u16).to_le_bytes());
+    let bytes = [vec![0; 200], header, covered_bytes, encode_entry(&entries[2])].concat();
+    drop(open_disk(&disk).unwrap());
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &bytes).unwrap();
+    assert!(count_correct_copies(&open_disk(&disk).unwrap().log_store, &entries[1]) > 0);
 }
 
 #[test]

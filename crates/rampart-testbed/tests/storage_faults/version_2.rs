@@ -140,6 +140,30 @@ fn copy_of_an_earlier_state_in_an_event_body_hides_no_detached_entry() {
 }
 
 #[test]
+fn forged_frames_behind_a_copy_of_a_state_hide_no_later_block() {
+    let (disk, peer) = (load_disk(), open_home_disk(&load_disk()).log_reader);
+    let state = peer.iter_states().nth(5).unwrap().unwrap();
+    let entry = peer.read_entries(Position(1)..=Position(1), usize::MAX).unwrap().remove(0);
+    // Frame 7 holds entry 2, and frame 8 its state. The detached file starts inside a longer frame.
+    let (frames, mut bytes) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
+    let mut body = [vec![0; 200], forge_unsalted_state_frame(200, &state)].concat();
+    for position in [2, 3] {
+        body.extend(forge_entry_frame(body.len() as u64, position, &encode_entry(&entry)));
+    }
+    let prefix = &mut bytes[..frames[8].offsets.start as usize];
+    prefix.fill(0);
+    prefix[..body.len()].copy_from_slice(&body);
+    disk.create_file(&format!("detached-{:020}-0", 0)).unwrap().write_at(0, &bytes).unwrap();
+    disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(frames[8].offsets.end).unwrap();
+    let Storage { mut log_store, log_reader, .. } = open_home_disk(&disk);
+    assert_eq!(log_reader.get_log_size(), Position(2));
+    while let Some(block) = log_store.read_detached_block().unwrap() {
+        log_store.append(&block).and(log_store.sync()).unwrap();
+    }
+    assert_eq!(log_reader.get_log_size().0 as usize, ENTRY_COUNT);
+}
+
+#[test]
 fn copy_of_a_state_admits_no_forged_frame_behind_a_marker() {
     let (disk, peer) = (load_disk(), open_home_disk(&load_disk()).log_reader);
     let states: Vec<_> = peer.iter_states().map(Result::unwrap).collect();
