@@ -18,7 +18,7 @@ A new batch with the header of an unordered one is merged into that entry.
 `queues::batches_far_above_the_author_rate_of_the_quorum_are_ordered_by_their_pins`.
 
 **Cost.** One more peer message, which default settings never send. Liars that announce a low rate can hold all authors to the lowest honest setting.
-A low honest setting also causes needless refusals: [fixtest5-02](fixtest5-02-link-rate-throttles.md).
+A low honest setting also caused needless refusals: [fixtest5-02](fixtest5-02-link-rate-throttles.md).
 
 **The same mistake elsewhere.** A window kept the second entry of a header for good, so an idle relay of two equal forwards stayed overloaded (simulator seed 7308900).
 One completion now removes both: `window::tests::one_completion_removes_every_entry_of_a_header`.

@@ -171,12 +171,50 @@ fn run_beside_lowest_link_rate(is_rate_announced: bool) -> TestResult<(usize, us
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest5-02")]
 fn one_low_link_rate_causes_no_refusal_of_a_load_that_pins_can_order() {
     let counts = run_beside_lowest_link_rate(false).unwrap();
     assert_eq!(counts, (0, 0), "control: refused and unsaved events");
     let counts = run_beside_lowest_link_rate(true).unwrap();
-    assert_eq!(counts, (0, 0), "known issue fixtest5-02: refused and unsaved events");
+    assert_eq!(counts, (0, 0), "refused and unsaved events");
+}
+
+/// Offers 330 KB/s to server 0 for 20 s while server 3 is down, which exceeds the receivers' bursts.
+/// Servers 1 to `low_count` have the lowest link rate, and server 1 has `upload_rate`. Returns the
+/// number of refused events, and asserts that no batch of server 0 has needed a pin.
+fn count_refused_beside_low_link_rates(low_count: u16, upload_rate: u64) -> TestResult<usize> {
+    let mut scenario = create_nearby_scenario(4, 0, &[]);
+    scenario.load.events_per_second = 0.0;
+    for server in (1..=low_count).map(ServerIndex) {
+        let mut config = scenario.consensus_config.clone();
+        config.federation_link_bytes_per_second = Some(MIN_LINK_BYTES_PER_SECOND);
+        if server == ServerIndex(1) {
+            config.set_upload_rate(scenario.committee, upload_rate);
+        }
+        scenario.server_configs.insert(server, config);
+    }
+    let mut simulation = Simulation::new(scenario)?;
+    save_event(&mut simulation, 0)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.crash_server(ServerIndex(3), CrashKind::Kill);
+    simulation.run_for(Duration::from_secs(10))?;
+    let mut refused_count = 0;
+    for _ in 0..400 {
+        let event = simulation.submit_sized_event(ServerIndex(0), Some(MAX_BODY_BYTES));
+        refused_count += usize::from(event.is_none());
+        simulation.run_for(Duration::from_millis(50))?;
+    }
+    assert_eq!(get_view(&simulation, 0).consensus.counters.reproposed_batch_count, 0);
+    Ok(refused_count)
+}
+
+#[test]
+fn a_low_link_rate_is_raised_only_within_the_uplink_and_while_f_plus_1_peers_exceed_the_floor()
+-> TestResult {
+    assert_eq!(count_refused_beside_low_link_rates(1, 25_000_000)?, 0);
+    assert!(count_refused_beside_low_link_rates(1, 200_000)? > 200);
+    // After the crash of server 3, only server 0 exceeds the floor.
+    assert!(count_refused_beside_low_link_rates(2, 25_000_000)? > 200);
+    Ok(())
 }
 
 fn is_link_rate(message: &Message) -> bool {

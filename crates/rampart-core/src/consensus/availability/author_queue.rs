@@ -54,6 +54,12 @@ impl AuthorQueue {
         }
     }
 
+    /// Replaces the rate, and keeps the bytes that the bucket lacks.
+    pub fn set_rate(&mut self, view: &View, rate: AuthorRate) {
+        self.bucket.set_bytes_per_second(rate.bytes_per_second, view.now);
+        self.burst_bytes = rate.burst_bytes;
+    }
+
     /// Returns whether no proposal is pending.
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()

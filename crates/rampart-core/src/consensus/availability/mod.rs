@@ -101,6 +101,12 @@ impl Availability {
         }
     }
 
+    /// Sets the link rate from which the admitted author rate follows.
+    pub fn set_link_rate(&mut self, view: &View, bytes_per_second: u64) {
+        let rate = AuthorRate::for_receiver(&view.context.federation, Some(bytes_per_second));
+        self.queues.iter_mut().for_each(|queue| queue.set_rate(view, rate));
+    }
+
     /// Returns the stored batch with `header`.
     pub fn get_batch(&self, header: &BatchHeader) -> Option<&Arc<Batch>> {
         self.store.get_batch(header)

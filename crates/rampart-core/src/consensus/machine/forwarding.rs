@@ -32,6 +32,9 @@ impl Consensus {
 
     pub(super) fn forward_excess(&mut self) {
         let Self { view, effects, .. } = self;
+        if let Some(rate) = self.link_rates.update_receiver_rate(view, effects) {
+            self.batches.set_link_rate(view, rate);
+        }
         self.mempool.set_link_rate(view, self.link_rates.find_quorum_rate(view));
         self.mempool.adjust_limits(view, effects, self.batches.get_unverified_bytes());
         let avoided = self.proposer.get_avoided();
