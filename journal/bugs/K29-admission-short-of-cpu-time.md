@@ -39,6 +39,7 @@ Cause 3, in the model of 13 servers with the default genesis, for 20 s after a s
 | Attempt, in the model | Step to 15 times the capacity (8.4 s) | Cost |
 |---|---|---|
 | First windows of a tenth of the genesis rate | 6.7 s | Healthy servers refuse 22% of a load that they carry |
+| The same, without bursts, and with a quarter or a twentieth of the idle limit | 5.7 s | Healthy servers refuse 17 or 19% of a step to 1,500 a second |
 | A verification backlog from 16 kB on, while a job runs | 7.1 s | Contended machines refuse 1,142 events instead of 368, with a p99 under 5 s either way |
 | Smallest windows of a sixteenth the size | Not run. The row of 3% above: 5.4 s | That row admits 58% fewer events |
 

@@ -12,3 +12,6 @@ and none of the 12 seeds of the test above had a refusal. That shift was not kep
 **Failed attempt.** A share of 0.54 of the link for replies, in place of 0.42, passes that test. But faulty authors get the same rate, and four tests of attacks then fail:
 `flood-within-rules` has 7.5% refused where 1% is allowed, a slow downlink has a p99 of 5.6 s, and two tests of partial batches miss their limits.
 The author rate is the bound on that attack, so a fix needs a rate that depends on the author's behaviour.
+
+**Rejected.** Authors could use the sixteenth of the rate that they leave as a margin. With a `round_payload_bytes` that is higher by that much, the test's 12 seeds have no refusal, but only because queues hold 3 s of the excess.
+Over 40 s, seed 0 still refuses 3.3%, against 7.4%.

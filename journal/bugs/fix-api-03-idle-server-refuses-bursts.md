@@ -34,4 +34,8 @@ attempt to count on no relay:
 
 That attempt was not kept. The last three rows have the author rate of 400 servers, so one idle server would refuse nine tenths of one bulk request,
 which release 0.2.0 admits. A burst on one server and bursts on all look the same until the peers' batches arrive, and the reply is due at once.
+
+A second attempt counted on relays for only a third of the own batches, without the minimum of 1 MiB. The p99 fell to 4.4 s at 10 servers and 4.7 s at 31, but those admitted 23% and 61% less,
+also of a burst on one server. With half, 10 servers had 4.8 s and admitted 7.4 MB each, which brings back refusals of the 8 MB above. Neither was kept.
+
 Not tried: holding the relays' part of a request for two rounds, which needs a `wait_ms` of that length.
