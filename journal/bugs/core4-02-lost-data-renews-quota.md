@@ -7,4 +7,5 @@
 - **Open:** a server that loses both files renews the bursts. Entries have no times, so counting the whole log would refuse accounts that are within their quota.
 - **Tests:** `the_loss_of_the_data_directory_renews_no_burst_and_charges_no_entry_twice` and `a_home_that_cannot_hold_the_debts_fails_no_start_and_renews_no_burst`, on processes;
   `a_lost_old_or_corrupt_debt_file_renews_no_burst_beside_the_other_one`. Expected to fail: `the_loss_of_both_debt_files_renews_no_burst`.
+- **Rerun:** on four processes, one run each, the account added 3.14 MB before and 1.11 MB now, against a limit of 1.13 MB.
 - **Cost:** a second unsynced write every 5 s.

@@ -13,6 +13,8 @@ Authors still propose only what a quorum admits, so core3-04 stays fixed. Liars 
 **Failed attempt.** The finder proposes to apply the quorum's rate only after an own batch has expired. Applying it from the first re-proposal on ends the refusals at 200 KB/s.
 But at 1.3 MB/s admitted events are then unsaved after 5 s, which fails two tests of core3-04.
 
+**Rerun.** On four processes with one low server and one killed, one run each: 1,290 of 1,500 events were refused before, and now all are saved within 0.5 s.
+
 **Cost.** A raised server takes more from faulty authors than its setting implies. A low setting still limits a quorum that needs it: to the floor, or to the setting itself while at most `f` connected peers exceed the floor.
 
 **Tests.** `queues::one_low_link_rate_causes_no_refusal_of_a_load_that_pins_can_order` had 1,310 refusals, and has none.
