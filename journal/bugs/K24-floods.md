@@ -5,3 +5,9 @@ Open. Seen in the benchmarks of 400 servers, with a p99 of 8 to 14 s.
 **Cause.** Not isolated on real servers. In the model, liars with faster links fill the honest downlinks.
 
 **Test.** `latency_limits::commits_take_under_5_seconds_while_liars_with_faster_links_flood` is expected to fail: a p99 of 11 s on 13 modelled servers. The model has no limit on reads, which a server has, so it shows one mechanism and not the measured run. Figures of the wide-area model are predictions, from one seed unless stated.
+
+**Failed attempts.** Three seeds have a p99 of 10.7 to 12.7 s. A tenth of the uplink for replies, in place of a third, gave 11.1 to 11.6 s. Suppressing downloads and requests for overdue batches gave 10.7 to 12.7 s.
+So the honest servers' own traffic is not the cause in this test. The p99 is 2.1 to 2.4 s if the liars have ordinary links, or flood within the rules: unrequested bytes fill the downlinks, which only a limit on reads can prevent.
+
+A second mechanism may be closer to the measured runs. With the options of [K25](K25-wide-vertices-without-acknowledgements.md) and 2,000 packets a second, `flood-within-rules` has a p99 of 10.5 s, and 4.1 s with writes of 35 KB in place of 4 KiB.
+At 200 Mbit/s a write already has that size, so that is no fix for 400 servers.

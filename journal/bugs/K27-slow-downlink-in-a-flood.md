@@ -5,3 +5,12 @@ Open. `920c0be` passed this test, and `cc72472` loosened it (X1).
 **Cause.** Faulty authors may use their whole rate, so every server receives 65% of a link.
 
 **Test.** `bandwidth::…while_liars_flood_a_server_with_half_a_downlink` has the original options and limits, and is expected to fail: a p99 of 6.0 s. The looser tests remain. Figures of the wide-area model are predictions, from one seed unless stated.
+
+**Failed attempts.** Each reduces what the slow server requests. None helps, so its queue consists of what authors send unasked, and a fix needs a lower author rate.
+
+| Change | p99 of five seeds |
+|---|---|
+| None | 5.6 to 8.1 s |
+| Duplicate batches count as congestion, in which no overdue batch is requested | 5.8 to 8.1 s |
+| The downlink always counts as congested | 6.3 to 7.9 s |
+| No batch is requested, and no timeout starts a download | 6.5 to 8.0 s |

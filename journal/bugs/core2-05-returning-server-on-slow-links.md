@@ -11,22 +11,29 @@ The requests of short rounds timed out meanwhile, and their repetitions filled t
 
 **Rerun.** The four processes had a p99 of 3.6, 4.2, 4.3 and 5.1 s on a loaded machine. So the margin is small: in a committee of four, a reply to one request is too short for the burst.
 
-**What remains.** The pause grows with the events that the server has missed. With four simulated servers on 5 Mbit/s:
-
-| Absence | Events a second | Pause, over 3 or 4 seeds |
-|---|---|---|
-| 60 s | 20 | 0.5 to 1.3 s |
-| 20 s | 400 | 5.0 to 9.5 s |
-| 60 s | 200 | 7.2 to 14.2 s |
-
-That suggests the download of the log, but the cause is not isolated, and it may differ from that of the 5.1 s on processes.
-`slow_uplinks::commits_resume_within_5_seconds_when_the_quorum_needs_a_server_after_a_long_absence` runs the second row, and is expected to fail.
-
-Sustained seed 8250024 pauses commits for over 60 s, also before this fix. It has ten servers on 3.2 Mbit/s and a `gc_depth` of 200, and its quorum needs two that were absent for 17 s.
-They have the whole log, and still fetch rounds when the run ends, at under two a second; peers refuse many of their requests.
-`seeds::returning_servers_fetch_a_large_gc_depth_within_60_seconds_on_slow_uplinks` is expected to fail.
-
 **Attempts.** Exempting such replies there gave 2.8 to 3.1 s on processes, but a returning server then fetched 16 vertices beside its download, which a test forbids.
-A longer back-off for whole rounds still left pauses of 6 s, and merging repeated requests in the queue 4.5 s. Exempting single replies at any `n` gave a simulated 1.3 s, but failed other tests; see [K26](K26-equivocation-in-turn.md).
+A longer back-off for whole rounds still left pauses of 6 s, and merging repeated requests in the queue 4.5 s. Exempting single replies at any `n` gave a simulated 1.3 s, but failed other tests.
 
 **Cost.** Below 400 servers, a flooder gets more vertices at their true size: 400 in 32 s. Its share of the uplink is unchanged.
+
+## After a longer absence
+
+Four simulated servers on 5 Mbit/s paused for 5.0 to 9.5 s after an absence of 20 s at 400 events a second. Sustained seed 8250024 paused for over 60 s:
+it has ten servers on 3.2 Mbit/s and a `gc_depth` of 200, and its quorum needs two that were absent for 17 s.
+
+**Cause.** The charge of 2 KiB bounds CPU time at 200 Mbit/s, but left a slow uplink nearly idle. Requests for overdue vertices and certificates follow the round duration,
+so with short rounds their replies, which mostly repeat each other, used up the returning server's share.
+
+**Fix.** The charge falls with the uplink, unless own batches take a sixteenth of it. The replies to requests for overdue vertices are limited to a sixteenth of the link,
+and so are those for certificates once commits have paused.
+
+**Tests.** `seeds::returning_servers_fetch_a_large_gc_depth_within_60_seconds_on_slow_uplinks` and `slow_uplinks::…_needs_a_server_after_a_long_absence` were expected failures, and pass.
+`uplink::tests::a_slow_uplink_charges_small_replies_…` and `checkpoint_shares::replies_without_a_newer_certificate_…` check the limits.
+
+**Failed attempts.** A back-off of certificate requests at any link rate failed a test of a distant server, on a seed; 5 of 40 seeds failed with it and 6 without.
+Limiting them also while commits continue made a returning server fetch 14 vertices beside its download.
+
+**Cost.** On an idle slow uplink, flooders cause as many replies as fit their share, up to the 4,100 a second of a fast one.
+
+**What remains.** A returning server signs no checkpoint before it has downloaded the entries that it has missed, and each of two peers supplies a third of its uplink. So the pause
+grows with those entries. `slow_uplinks::…_needs_a_server_that_has_missed_many_entries` has an absence of 40 s, pauses for 5 to 10 s, and is expected to fail.

@@ -4,8 +4,8 @@ use super::TokenBucket;
 use crate::Timestamp;
 use rampart_types::{Committee, ServerIndex};
 
-/// The share of the downlink above which it is congested. Packet headers and other messages take
-/// most of the rest.
+/// The share of the downlink above which it is congested. The packet headers of batches and
+/// other messages take most of the rest.
 const MAX_SHARE_OF_DOWNLINK: f64 = 0.8;
 
 /// What one peer can still add to the meter.

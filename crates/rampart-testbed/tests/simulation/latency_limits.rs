@@ -21,6 +21,15 @@ fn assert_latency(issue_id: &str, arguments: &str, control_arguments: &str, issu
     assert!(report.quantiles[1] < MAX_LATENCY, "known issue {issue_id}: {report:?}");
 }
 
+/// Asserts a p99 under 5 s for each of `seeds`.
+fn assert_latency_of_seeds(arguments: &str, seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        let report = run_model(&format!("{arguments} --seed {seed}"));
+        assert!(report.admitted_count > 0, "seed {seed}: {report:?}");
+        assert!(report.quantiles[1] < MAX_LATENCY, "seed {seed}: {report:?}");
+    }
+}
+
 /// Compares `behaviours` with the crash of the same number of servers, at the peak load.
 fn assert_attack_latency(issue_id: &str, machine_packet_rate: u32, behaviours: &str) {
     let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate {machine_packet_rate}");
@@ -74,18 +83,28 @@ fn commits_take_under_5_seconds_while_liars_equivocate_in_turn_and_acknowledge_n
 
 /// The uplink falls with the square of the committee size, from 200 Mbit/s at 400 servers.
 #[test]
-#[should_panic(expected = "known issue K26")]
 fn commits_take_under_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
     let arguments = "--servers 31 --uplink-mbit 1.2 --rate 5 --warm-up-seconds 6 --seconds 10";
-    assert_latency("K26", arguments, "--crashed-percent 33", "--behaviour equivocate-in-turn");
+    assert_latency_of_seeds(&format!("{arguments} --behaviour equivocate-in-turn"), 0..4);
 }
 
+const WITHHOLDING_ARGUMENTS: &str = "--servers 28 --uplink-mbit 0.9 --rate 5 --seconds 15 \
+    --behaviour withhold-from-some --onset-round 25";
+
+/// With these seeds, duplicate replies fill a downlink unless its meter detects them.
+#[test]
+fn commits_take_under_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
+    assert_latency_of_seeds(WITHHOLDING_ARGUMENTS, [3, 25, 33, 39]);
+}
+
+/// About a tenth of all seeds exceed the limit, so the test runs until the first of them.
 #[test]
 #[should_panic(expected = "known issue model-01")]
-fn commits_take_under_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
-    let arguments = "--servers 28 --uplink-mbit 0.9 --rate 5 --seconds 15 --seed 3";
-    let attack = "--behaviour withhold-from-some --onset-round 25";
-    assert_latency("model-01", arguments, "--crashed-percent 33", attack);
+fn no_seed_takes_over_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
+    for seed in 4..100 {
+        let report = run_model(&format!("{WITHHOLDING_ARGUMENTS} --seed {seed}"));
+        assert!(report.quantiles[1] < MAX_LATENCY, "known issue model-01: {report:?}");
+    }
 }
 
 #[test]

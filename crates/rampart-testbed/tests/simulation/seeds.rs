@@ -34,13 +34,9 @@ fn sustained_seeds_make_progress_while_load_and_faults_continue() {
 
 /// Ten servers on 3.2 Mbit/s with a `gc_depth` of 200. The quorum needs two that have just returned.
 #[test]
-#[should_panic(expected = "known issue core2-05")]
-fn returning_servers_fetch_a_large_gc_depth_within_60_seconds_on_slow_uplinks() {
-    if let Err(violation) = run_scenario(Scenario::draw_sustained(8_250_024, None)) {
-        let message = violation.to_string();
-        assert!(message.contains("a commit follows within 60s"), "{message}");
-        panic!("known issue core2-05: {message}");
-    }
+fn returning_servers_fetch_a_large_gc_depth_within_60_seconds_on_slow_uplinks() -> TestResult {
+    run_scenario(Scenario::draw_sustained(8_250_024, None))?;
+    Ok(())
 }
 
 #[test]

@@ -40,15 +40,23 @@ fn commits_resume_within_5_seconds_when_the_quorum_needs_a_returning_server() ->
     Ok(())
 }
 
-/// The pause grows with the absence and with the load.
 #[test]
-#[should_panic(expected = "known issue core2-05")]
 fn commits_resume_within_5_seconds_when_the_quorum_needs_a_server_after_a_long_absence() {
     for seed in 1..5 {
         let mut scenario = Scenario { seed, ..create_nearby_scenario(4, 0, &[]) };
         scenario.load.events_per_second = 400.0;
         let pause = measure_pause_after_absence(scenario, 20, 20).unwrap();
-        assert!(pause < 3 * MAX_LATENCY, "commits did not resume: seed {seed}, {pause:?}");
-        assert!(pause < MAX_LATENCY, "known issue core2-05: seed {seed}, {pause:?}");
+        assert!(pause < MAX_LATENCY, "seed {seed}, {pause:?}");
     }
+}
+
+/// The returning server signs no checkpoint before it has downloaded the entries that it has missed.
+#[test]
+#[should_panic(expected = "known issue core2-05")]
+fn commits_resume_within_5_seconds_when_the_quorum_needs_a_server_that_has_missed_many_entries() {
+    let mut scenario = Scenario { seed: 1, ..create_nearby_scenario(4, 0, &[]) };
+    scenario.load.events_per_second = 400.0;
+    let pause = measure_pause_after_absence(scenario, 40, 15).unwrap();
+    assert!(pause < 2 * MAX_LATENCY, "commits did not resume: {pause:?}");
+    assert!(pause < MAX_LATENCY, "known issue core2-05: {pause:?}");
 }

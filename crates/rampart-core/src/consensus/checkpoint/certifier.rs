@@ -5,6 +5,7 @@
 
 use crate::consensus::committer::permute_authors;
 use crate::consensus::common::{ConsensusOutput, Effects, View};
+use crate::link::MIN_REPLY_BYTES;
 use crate::protocol::{ConsensusMessage, LedgerRequest};
 use crate::{Context, ShareCollector, Timestamp};
 use rampart_types::{
@@ -60,6 +61,8 @@ pub struct Certifier {
     next_signer_reset_at: Timestamp,
     /// The highest verified certificate.
     highest: Option<CommitCertificate>,
+    /// When a peer's certificate last raised `highest`.
+    received_at: Timestamp,
     /// When the ledger last executed a commit.
     executed_at: Timestamp,
     next_request_at: Timestamp,
@@ -191,7 +194,7 @@ impl Certifier {
                 .verifier
                 .verify_quorum(&certificate.to_statement(), &certificate.quorum)
             {
-                Ok(()) => self.highest = Some(certificate),
+                Ok(()) => (self.highest, self.received_at) = (Some(certificate), view.now),
                 Err(error) => effects.report_misbehaviour(sender, error),
             }
         }
@@ -298,7 +301,12 @@ impl Certifier {
     /// `is_lagging` behind the other servers' rounds or needs a later target for its download.
     pub fn request_overdue(&mut self, view: &View, effects: &mut Effects, is_lagging: bool) {
         if (self.is_overdue(view) || is_lagging) && view.now >= self.next_request_at {
-            self.next_request_at = view.now + view.timing.get_round_duration() / 2;
+            // While commits pause, every reply repeats one certificate and delays the download.
+            let min_delay = match view.now >= self.received_at + view.timing.get_stall_timeout() {
+                true => view.timing.compute_min_request_interval(MIN_REPLY_BYTES),
+                false => Duration::ZERO,
+            };
+            self.next_request_at = view.now + min_delay.max(view.timing.get_round_duration() / 2);
             if let Some(peer) =
                 view.peers.draw_nearby(view.get_other_servers(), &mut effects.random)
             {

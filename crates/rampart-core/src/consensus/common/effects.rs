@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// The size assumed for a vertex until this server has proposed one.
+const DEFAULT_VERTEX_BYTES: usize = 256;
+
 /// The size of buffered records at which a group commit starts without a proposal.
 const WRITE_THRESHOLD_BYTES: usize = 8 << 20;
 /// The size of buffered records at which the server stops accepting vertices.
@@ -108,6 +111,13 @@ impl Effects {
         let durable = vertices.filter(|vertex| !self.is_volatile(&vertex.get_id()));
         let replies = durable.cloned().map(ConsensusMessage::Vertex).collect();
         self.send_replies(peer, TrafficClass::Repair, replies);
+    }
+
+    /// Returns the mean size of this server's own vertices, which no peer controls.
+    pub fn estimate_vertex_bytes(&self) -> usize {
+        let ConsensusCounters { proposed_vertex_bytes, proposed_vertex_count, .. } = self.counters;
+        let mean_bytes = proposed_vertex_bytes.checked_div(proposed_vertex_count);
+        mean_bytes.map_or(DEFAULT_VERTEX_BYTES, |it| it as usize)
     }
 
     /// Returns whether `id` is this server's vertex and not durable yet, so that it must not be sent (V5).

@@ -6,6 +6,9 @@ use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use rampart_types::Round;
 use std::time::Duration;
 
+/// The share of the link for the replies to each kind of request for overdue data. Most of them
+/// repeat a broadcast or another reply.
+const OVERDUE_SHARE_OF_LINK: f64 = 1.0 / 16.0;
 /// The rounds in a stall timeout.
 const STALL_ROUND_COUNT: u32 = 5;
 /// The smallest stall timeout, which keeps scheduling noise from causing broadcasts.
@@ -187,6 +190,12 @@ impl Timing {
     /// server the next read of the links usually comes first, and saves that wake-up.
     pub fn get_timer_slack(&self) -> Duration {
         self.get_pooling_delay() / 2
+    }
+
+    /// Returns the minimum time between two requests for overdue data whose replies have `reply_bytes`.
+    pub fn compute_min_request_interval(&self, reply_bytes: usize) -> Duration {
+        let rate = self.get_config().upload_bytes_per_second.max(1) as f64;
+        Duration::from_secs_f64(reply_bytes as f64 / rate / OVERDUE_SHARE_OF_LINK)
     }
 
     /// Returns the time without progress after which this server repeats its requests to all peers.

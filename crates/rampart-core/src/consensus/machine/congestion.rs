@@ -2,6 +2,7 @@
 
 use super::Consensus;
 use crate::consensus::common::ConsensusOutput;
+use crate::link::PACKET_OVERHEAD_BYTES;
 use crate::protocol::{ConsensusMessage, Message};
 use rampart_types::ServerIndex;
 
@@ -15,7 +16,7 @@ impl Consensus {
 
     pub(super) fn meter_message(&mut self, sender: ServerIndex, message: &ConsensusMessage) {
         let byte_count = match message {
-            ConsensusMessage::Vertex(_) => self.estimate_vertex_bytes(),
+            ConsensusMessage::Vertex(_) => self.estimate_vertex_wire_bytes(),
             ConsensusMessage::Batch(payload) => payload.0.len(),
             _ => return,
         };
@@ -28,7 +29,7 @@ impl Consensus {
             for message in &envelope.messages {
                 let byte_count = match message {
                     Message::Consensus(ConsensusMessage::VerticesRequest { authors, .. }) => {
-                        authors.len() * self.estimate_vertex_bytes()
+                        authors.len() * self.estimate_vertex_wire_bytes()
                     }
                     Message::Consensus(ConsensusMessage::BatchRequest { header, .. }) => {
                         header.size as usize
@@ -42,9 +43,10 @@ impl Consensus {
         }
     }
 
-    /// Returns the mean size of this server's own vertices, which no peer controls.
-    fn estimate_vertex_bytes(&self) -> usize {
-        let counters = &self.effects.counters;
-        (counters.proposed_vertex_bytes / counters.proposed_vertex_count.max(1)) as usize
+    /// Returns the size of a vertex with the headers of two packets: its own, and one for the small
+    /// messages that are not metered. Vertices of a small committee otherwise fill a downlink
+    /// while the meter stays below its limit.
+    fn estimate_vertex_wire_bytes(&self) -> usize {
+        self.effects.estimate_vertex_bytes() + 2 * PACKET_OVERHEAD_BYTES
     }
 }

@@ -397,7 +397,10 @@ impl Fetcher {
             let round_end =
                 view.timing.get_round_advanced_at() + view.timing.get_active_round_duration();
             let lateness = view.now.saturating_sub(round_end);
-            self.overdue_due_at = view.now + lateness.clamp(interval / 2, interval * 16);
+            let reply_bytes = authors.len() * effects.estimate_vertex_bytes();
+            let min_delay = view.timing.compute_min_request_interval(reply_bytes);
+            self.overdue_due_at =
+                view.now + lateness.clamp(interval / 2, interval * 16).max(min_delay);
             request_slots(effects, peer, round, authors);
         }
     }

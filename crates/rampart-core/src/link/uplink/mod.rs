@@ -7,13 +7,17 @@
 
 mod lane;
 mod pacer;
+mod reply_charge;
 mod reply_limiter;
 mod request_queue;
 #[cfg(test)]
 mod tests;
 
 pub use lane::{Lane, MAX_CONTROL_MESSAGE_BYTES, OutgoingMessage, Segment};
-pub use pacer::{compute_min_round_interval, compute_wire_bytes, count_packets};
+pub use pacer::{
+    PACKET_OVERHEAD_BYTES, compute_min_round_interval, compute_wire_bytes, count_packets,
+};
+pub use reply_charge::MIN_REPLY_BYTES;
 pub use request_queue::{MAX_BATCH_REQUEST_COUNT, MAX_QUEUED_REQUEST_COUNT};
 
 use super::TokenBucket;
@@ -22,6 +26,7 @@ use crate::{LinkEvent, Timestamp};
 use lane::LaneQueue;
 use pacer::{MIN_BURST_DURATION, Pacer};
 use rampart_types::{Committee, ServerIndex, ServerSet};
+use reply_charge::ReplyCharge;
 use reply_limiter::ReplyLimiter;
 use request_queue::RequestQueue;
 use std::collections::{BTreeSet, VecDeque};
@@ -41,13 +46,11 @@ const MAX_ANSWERED_REQUEST_COUNT: usize = 4;
 const MIN_HISTORY_REPLY_BYTES: usize = 16 << 10;
 /// A slower uplink charges only what it carries in this time, which allows as many reads a second.
 const MIN_HISTORY_REPLY_DURATION: Duration = Duration::from_micros(750);
-/// The least that another reply is charged, which bounds the CPU time of small ones.
-const MIN_REPLY_BYTES: usize = 2 << 10;
 /// The time in which a peer regains `n` vertices that are charged only their size. Repair needs them
 /// in rare bursts, and a flood has used them up after a second.
 const VERTEX_CREDIT_DURATION: Duration = Duration::from_secs(32);
 /// The number of those vertices in a smaller committee. A returning server needs `gc_depth` rounds from
-/// its peers at any `n`, and a slow uplink takes seconds for them at [`MIN_REPLY_BYTES`].
+/// its peers at any `n`, and a slow uplink takes seconds for them at the [`ReplyCharge`].
 const MIN_VERTEX_CREDIT_COUNT: usize = 400;
 
 /// What the driver does next.
@@ -69,7 +72,7 @@ struct Peer<P> {
     reply_usage: u64,
     /// Whether a request has been refused since the last answer.
     has_refusal: bool,
-    /// The messages that are exempt from [`MIN_REPLY_BYTES`].
+    /// The messages that are exempt from the [`ReplyCharge`].
     vertex_credit: TokenBucket,
 }
 
@@ -101,6 +104,7 @@ pub struct UplinkScheduler<P> {
     write_bytes: usize,
     lane_bytes: usize,
     min_history_reply_bytes: usize,
+    reply_charge: ReplyCharge,
     reply_limiter: ReplyLimiter,
 
     peers: Vec<Peer<P>>,
@@ -152,6 +156,7 @@ impl<P: Clone> UplinkScheduler<P> {
             lane_bytes: clamp_bytes(to_bytes(MAX_BACKLOG_DURATION) / server_count, LANE_BYTES),
             min_history_reply_bytes: to_bytes(MIN_HISTORY_REPLY_DURATION)
                 .min(MIN_HISTORY_REPLY_BYTES),
+            reply_charge: ReplyCharge::new(&pacer, upload_bytes_per_second),
             reply_limiter: ReplyLimiter::new(committee, upload_bytes_per_second),
             peers: committee.iter().map(|_| Peer::new(0, TokenBucket::new(credit_rate))).collect(),
             connected_peers: ServerSet::EMPTY,
@@ -456,7 +461,7 @@ impl<P: Clone> UplinkScheduler<P> {
             state.vertex_credit.spend(if has_credit { reply_count } else { 0 }, now);
             let cost = compute_reply_cost(
                 paced_segments,
-                if has_credit { 0 } else { MIN_REPLY_BYTES },
+                if has_credit { 0 } else { self.reply_charge.get_min_bytes(now) },
                 self.min_history_reply_bytes,
             );
             state.reply_usage += cost as u64;
@@ -465,6 +470,7 @@ impl<P: Clone> UplinkScheduler<P> {
             self.schedule_reply(peer);
             self.batch_deficit += (cost * self.batch_weight / self.compute_reply_weight()) as i64;
         } else {
+            self.reply_charge.observe_batch(count_bytes(paced_segments), now);
             self.batch_deficit -= compute_wire_bytes(count_bytes(paced_segments)) as i64;
         }
         let byte_count = count_bytes(&self.segments);

@@ -8,7 +8,7 @@ use std::time::Duration;
 const PACED_SHARE_OF_UPLINK: f64 = 0.9;
 const PACKET_PAYLOAD_BYTES: usize = 1448;
 /// Ethernet, IP and TCP headers, and a share of the TLS record's.
-const PACKET_OVERHEAD_BYTES: usize = 90;
+pub const PACKET_OVERHEAD_BYTES: usize = 90;
 /// The uplink time of the largest burst, which bounds the wait of a vertex in a router's queue.
 pub(super) const MIN_BURST_DURATION: Duration = Duration::from_millis(25);
 /// The control messages of one round for one peer, with their packet headers: a vertex, a share, an

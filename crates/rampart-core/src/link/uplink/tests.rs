@@ -297,6 +297,32 @@ fn small_replies_have_a_bounded_rate() {
 }
 
 #[test]
+fn a_slow_uplink_charges_small_replies_their_size_unless_it_carries_own_batches() {
+    for (batch_bytes, expected_counts) in [(0, 3000..4000), (40_000, 800..1200)] {
+        let mut driver = Driver::with_rate(1_000_000);
+        for _ in 0..25 {
+            let batch = [build_message(TrafficClass::OwnBatch, batch_bytes)];
+            driver.scheduler.push_messages(driver.now, build_set([399]), &batch);
+            driver.start_flood(1..=4, TrafficClass::Repair, VERTEX_BYTES);
+            driver.run_for(ROUND_INTERVAL);
+        }
+        let answer_count = driver.answer_count;
+        assert!(expected_counts.contains(&answer_count), "{batch_bytes}: {answer_count}");
+    }
+}
+
+#[test]
+fn flooders_cause_no_more_replies_on_a_slow_uplink_than_on_a_fast_one() {
+    let [slow_count, fast_count] = [2_500_000, 25_000_000].map(|rate| {
+        let mut driver = Driver::with_rate(rate);
+        driver.start_flood(1..=133, TrafficClass::Repair, 10);
+        driver.run_for(Duration::from_secs(1));
+        driver.answer_count
+    });
+    assert!(slow_count <= fast_count, "{slow_count} and {fast_count} replies");
+}
+
+#[test]
 fn a_burst_of_vertices_is_charged_only_its_size() {
     let mut driver = Driver::new();
     let vertices = vec![build_message(TrafficClass::Repair, VERTEX_BYTES); 399];

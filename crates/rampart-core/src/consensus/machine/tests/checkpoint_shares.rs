@@ -27,3 +27,23 @@ fn an_overdue_certificate_uses_the_share_of_a_repaired_server_after_the_reset_in
         assert_eq!(certifier.get_highest().is_some(), expected, "after {seconds} s");
     }
 }
+
+#[test]
+fn replies_without_a_newer_certificate_are_charged_a_sixteenth_of_a_slow_link() {
+    let context = Fixture::new().contexts[0].clone();
+    let mut config = ConsensusConfig::for_committee(context.federation.committee);
+    config.upload_bytes_per_second = 16 * 10 * crate::link::MIN_REPLY_BYTES as u64;
+    let wal = WalContents { records: Vec::new(), is_incomplete: false };
+    let Consensus { view, effects, certifier, .. } =
+        &mut Consensus::new(context, config, wal, None, [0; 32], Timestamp::ZERO);
+    view.peers.handle_link_event(ServerIndex(1), crate::LinkEvent::Connected);
+    effects.take_outputs();
+    view.now += view.timing.get_stall_timeout();
+    let mut request_count = 0;
+    for _ in 0..1000 {
+        view.now += Duration::from_millis(1);
+        certifier.request_overdue(view, effects, true);
+        request_count += effects.take_outputs().len();
+    }
+    assert_eq!(request_count, 10);
+}
