@@ -11,7 +11,7 @@
 //! | `data/` | the write-ahead log and the ledger |
 
 use crate::data_stamp::DataStamp;
-use crate::{Config, EpochState, files};
+use crate::{Config, EpochState, data_owner, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_storage::atomic_file::{create_directory, replace_file};
 use rampart_storage::{
@@ -19,6 +19,7 @@ use rampart_storage::{
 };
 use rampart_types::{Digest, Federation, FederationId, Genesis, crypto::ServerSecrets};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// The paths of one server's files.
 #[derive(Clone, Debug)]
@@ -129,13 +130,23 @@ impl Home {
     ) -> Result<Storage> {
         let (path, accounts) = (self.get_data_directory(), self.open_accounts(federation)?);
         let context = || format!("cannot open the data directory {}", path.display());
-        let disk = std::sync::Arc::new(FileDisk::open(&path).with_context(context)?);
+        let disk = Arc::new(FileDisk::open(&path).with_context(context)?);
+        let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
+        data_owner::check_owner(&*disk, federation, own_index).with_context(context)?;
         let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
         // The write-ahead log stays in the epoch of signing while the server follows another one.
         let epoch = self.read_epoch_state(federation.id)?.epoch;
         let federation = Federation { epoch, genesis: federation.genesis.clone(), ..*federation };
-        open_storage(disk, &federation, accounts, &secret.0, config.build_storage_config())
-            .with_context(context)
+        let storage = open_storage(
+            disk.clone(),
+            &federation,
+            accounts,
+            &secret.0,
+            config.build_storage_config(),
+        )
+        .with_context(context)?;
+        data_owner::write_owner(&*disk, &federation, own_index);
+        Ok(storage)
     }
 
     /// Like [`Self::open_storage`], for a server that runs in the epoch of `federation`.

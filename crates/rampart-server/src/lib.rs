@@ -6,6 +6,7 @@
 pub mod api;
 mod clock;
 mod config;
+mod data_owner;
 mod data_stamp;
 mod drivers;
 mod epoch_state;

@@ -30,6 +30,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 const RESERVED_DESCRIPTOR_COUNT: usize = 640;
 /// For a peer's link or a slow attempt to dial it, and for a new attempt.
 const DESCRIPTORS_PER_PEER: usize = 2;
+/// The lookup of a new attempt holds a socket for each of up to three nameservers.
+const DESCRIPTORS_PER_NAMED_PEER: usize = 4;
 /// Beside many busy workers, one thread gets too little CPU time to answer requests at once.
 const WORKERS_PER_API_THREAD: usize = 4;
 const MAX_API_THREAD_COUNT: usize = 4;
@@ -54,6 +56,8 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
     }
     let runtime = builder
         .thread_name("api")
+        // `spawn_blocking` panics if its pool is empty and the system refuses a new thread.
+        .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
         .enable_all()
         .build()
         .context("cannot start the asynchronous runtime")?;
@@ -155,7 +159,7 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     config
         .validate_peer_count(federation.committee)
         .with_context(|| format!("{} is invalid", home.get_config_path().display()))?;
-    let api_descriptor_count = raise_descriptor_limit(&federation)?;
+    let api_descriptor_count = raise_descriptor_limit(config)?;
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
     let storage = home.open_server_storage(&federation, &secrets, config)?;
@@ -163,10 +167,17 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     Ok(OpenedHome { context, secrets, storage, stamp, api_descriptor_count })
 }
 
+pub(crate) fn create_signer(
+    federation: &Federation,
+    secrets: &ServerSecrets,
+) -> Result<ServerSigner> {
+    ServerSigner::new(federation, secrets)
+        .context("keys/server.json does not belong to genesis.json")
+}
+
 /// Returns the index, signer and verifier of the member that has `secrets`.
 pub fn build_context(federation: Arc<Federation>, secrets: &ServerSecrets) -> Result<Context> {
-    let signer = ServerSigner::new(&federation, secrets)
-        .context("keys/server.json does not belong to genesis.json")?;
+    let signer = create_signer(&federation, secrets)?;
     let verifier =
         FederationVerifier::new(federation.clone()).context("genesis.json is invalid")?;
     let own_index = signer.get_server_index();
@@ -174,13 +185,16 @@ pub fn build_context(federation: Arc<Federation>, secrets: &ServerSecrets) -> Re
 }
 
 /// Returns the number of descriptors that files and peers leave for clients.
-fn raise_descriptor_limit(federation: &Federation) -> Result<usize> {
+fn raise_descriptor_limit(config: &Config) -> Result<usize> {
     let limit = getrlimit(Resource::Nofile);
     // A failure matters only if the limit stays too low, which is checked next.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let reserved_count =
-        RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_PEER * federation.committee.get_size();
+    let peer_counts = config.peers.iter().map(|peer| match peer.as_str().parse::<SocketAddr>() {
+        Ok(_) => DESCRIPTORS_PER_PEER,
+        Err(_) => DESCRIPTORS_PER_NAMED_PEER,
+    });
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + peer_counts.sum::<usize>();
     let required_count = reserved_count + crate::api::MIN_DESCRIPTOR_COUNT;
     anyhow::ensure!(
         limit >= required_count,

@@ -7,7 +7,9 @@ use crate::resume;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rampart_server::{Extensions, Home, run_server};
-use std::{path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+const ERROR_OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Asynchronous, leaderless, Byzantine fault-tolerant ordering of signed events.
 #[derive(Parser)]
@@ -70,6 +72,14 @@ pub fn run_command_line() -> ExitCode {
     run_command(arguments.command, output).unwrap_or_else(|error| output.report_error(&error))
 }
 
+/// Ends a failed server even if its error cannot be written. Its signal handlers no longer do.
+fn schedule_exit() {
+    let _ = std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(ERROR_OUTPUT_TIMEOUT);
+        std::process::exit(1)
+    });
+}
+
 fn run_command(command: Command, output: Output) -> Result<ExitCode> {
     match command {
         Command::Demo => block_on(demo::run_demo(output))?,
@@ -77,7 +87,9 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Init(arguments) => ceremony::run_init(arguments, output)?,
         Command::Genesis(command) => ceremony::run_genesis(command, output)?,
         Command::Resume(command) => resume::run_resume(command, output)?,
-        Command::Run { home } => run_server(&Home::new(home), Extensions::default())?,
+        Command::Run { home } => {
+            run_server(&Home::new(home), Extensions::default()).inspect_err(|_| schedule_exit())?
+        }
         Command::Keygen(arguments) => keygen::run_keygen(&arguments, output)?,
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,
         Command::Submit(arguments) => return block_on(submit::run_submit(arguments, output)),

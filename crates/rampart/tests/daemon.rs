@@ -72,6 +72,65 @@ fn a_blocked_log_pipe_is_reported_and_stops_neither_commits_nor_a_shutdown() {
 }
 
 #[test]
+fn a_failed_start_exits_beside_a_blocked_log_pipe() {
+    let mut cluster = TestCluster::start(1, 0);
+    fs::remove_file(Home::new(cluster.get_home(0)).get_genesis_path()).unwrap();
+    let (_reader, writer) = create_full_pipe();
+    let mut server = CustomServer::replace(&mut cluster, 0, |command| _ = command.stderr(writer));
+    wait_until("the server exits", || server.0.try_wait().unwrap().is_some());
+    assert_eq!(server.0.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_server_needs_no_new_thread_after_a_long_pause() {
+    let mut cluster = TestCluster::start(1, 0);
+    let server = CustomServer::replace(&mut cluster, 0, |_| {});
+    let probe = Probe::new(&cluster, 0);
+    probe.wait_for_state(ServerState::Current);
+    let tasks = fs::read_dir(format!("/proc/{}/task", server.0.id())).unwrap();
+    let mut paths: Vec<_> = tasks.map(|task| task.unwrap().path().join("comm")).collect();
+    paths.retain(|path| fs::read(path).is_ok_and(|name| name == b"api\n"));
+    for (signal, seconds) in [(Signal::STOP, 11), (Signal::CONT, 1)] {
+        kill_process(Pid::from_child(&server.0), signal).unwrap();
+        thread::sleep(Duration::from_secs(seconds));
+    }
+    assert!(!paths.is_empty() && paths.iter().all(|path| path.exists()), "{paths:?}");
+}
+
+#[test]
+fn a_peer_with_a_name_reserves_descriptors_for_its_lookup() {
+    let mut cluster = TestCluster::start(1, 0);
+    cluster.kill(0);
+    let home = Home::new(cluster.get_home(0));
+    for (address, expected) in [("127.0.0.1:1", "at least 834"), ("localhost:1", "at least 836")] {
+        let mut config = home.read_config().unwrap();
+        config.peers = vec![address.parse().unwrap()];
+        fs::write(home.get_config_path(), config.to_toml()).unwrap();
+        let script = r#"ulimit -n 500; exec "$0" run --home "$1""#;
+        let output =
+            Command::new("sh").args(["-c", script, PROGRAM]).arg(home.get_directory()).output();
+        let message = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn a_server_refuses_the_data_directory_of_another_member() {
+    let mut cluster = TestCluster::start(2, 0);
+    (0..2).for_each(|index| cluster.kill(index));
+    let [own_path, other_path] = [0, 1].map(|index| cluster.get_home(index).join("data"));
+    fs::remove_dir_all(&own_path).unwrap();
+    std::os::unix::fs::symlink(&other_path, &own_path).unwrap();
+    let home = Home::new(cluster.get_home(0));
+    let (secrets, config) = (home.read_secrets().unwrap(), home.read_config().unwrap());
+    let open_storage = || home.open_storage(&cluster.federation, &secrets, &config).map(drop);
+    let message = format!("{:#}", open_storage().unwrap_err());
+    assert!(message.contains("belongs to server 1"), "{message}");
+    fs::write(own_path.join("owner"), "corrupt").unwrap();
+    open_storage().unwrap();
+}
+
+#[test]
 fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
     let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("log_level", "debug"));
     let (reader, writer) = create_full_pipe();

@@ -27,6 +27,7 @@ use tokio::time::{Instant, timeout_at};
 const OUTCOME_BYTES: usize = 160;
 /// A submission may wait this long for its checks, also with a shorter `wait_ms`.
 const MIN_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+const STORAGE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The hashes of a proof that one job reads from disk, and the entries that it reads for them.
 const HASHES_PER_JOB: usize = 32;
 const ENTRIES_PER_JOB: usize = 512;
@@ -186,10 +187,15 @@ async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Re
             let entry = Entry { position, day, content: EntryContent::Event { event, verdict } };
             let mut entry = JsonEntry::from(&entry);
             entry.event.iter_mut().for_each(|event| event.signature = signature);
-            match prove_inclusion(api, &outcomes.lease, position, snapshot.position).await {
-                Ok(proof) => build_receipt_reply(&snapshot, entry, proof),
+            let lease = &outcomes.lease;
+            let prove = || async move {
+                let snapshot = Snapshot::capture(&api.handle);
+                Ok((prove_inclusion(api, lease, position, snapshot.position).await?, snapshot))
+            };
+            match retry_storage_errors(outcomes.deadline, prove).await {
+                Ok((proof, snapshot)) => build_receipt_reply(&snapshot, entry, proof),
                 // An error status would claim a refusal of an event that is saved.
-                Err(_) => build_pending_reply(&snapshot, id),
+                Err(_) => build_pending_reply(&Snapshot::capture(&api.handle), id),
             }
         }
         Some((_, Outcome::Refused(code))) => {
@@ -202,6 +208,22 @@ async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Re
             build_refusal(ErrorCode::Overloaded, error.to_string())
         }
         None => build_pending_reply(&snapshot, id),
+    }
+}
+
+/// Repeats `read` until `deadline` while it fails on damage, which peers usually repair at once.
+async fn retry_storage_errors<T, F: Future<Output = Result<T, ErrorReply>>>(
+    deadline: Instant,
+    read: impl Fn() -> F,
+) -> Result<T, ErrorReply> {
+    loop {
+        match read().await {
+            Err(error) if error.code == ErrorCode::StorageError && Instant::now() < deadline => {
+                tokio::time::sleep_until(deadline.min(Instant::now() + STORAGE_RETRY_INTERVAL))
+                    .await
+            }
+            result => return result,
+        }
     }
 }
 
@@ -460,6 +482,20 @@ mod tests {
         let label =
             Label { committed_position: Position(position), day: Default::default(), state };
         reconcile_code(ErrorCode::ExpiryTooFar, label, Position(102), 100)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_proof_waits_for_a_repair_until_the_deadline() {
+        for (repair_seconds, expected_seconds) in [(2, 2), (60, 8)] {
+            let started_at = Instant::now();
+            let read = || async move {
+                let is_repaired = started_at.elapsed().as_secs() >= repair_seconds;
+                is_repaired.then_some(()).ok_or(ErrorCode::StorageError.into())
+            };
+            let result = retry_storage_errors(started_at + Duration::from_secs(8), read).await;
+            assert_eq!(result.is_ok(), repair_seconds == expected_seconds);
+            assert_eq!(started_at.elapsed().as_secs(), expected_seconds);
+        }
     }
 
     #[tokio::test(start_paused = true)]

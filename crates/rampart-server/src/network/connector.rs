@@ -207,13 +207,11 @@ impl DialTarget for Dialler {
     type Link = oneshot::Receiver<()>;
 
     async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        let mut addresses = resolve_address(&self.connector.resolver, &self.address).await?;
+        let addresses = resolve_address(&self.connector.resolver, &self.address).await?;
         let sources = addresses.iter().map(|address| address.ip().into());
         self.connector.listed_sources.lock()[self.peer.as_usize()] =
             sources.take(MAX_LISTED_SOURCE_COUNT).collect();
-        let offset = self.address_offset.fetch_add(1, Relaxed) % addresses.len().max(1);
-        addresses.rotate_left(offset);
-        Ok(addresses)
+        Ok(rotate_addresses(addresses, self.address_offset.fetch_add(1, Relaxed)))
     }
 
     async fn attempt_link(
@@ -243,5 +241,27 @@ impl DialTarget for Dialler {
     fn record_timeout(&self) {
         self.connector.counters.failed_handshakes.inc();
         self.connector.peers.double_timeouts(self.peer);
+    }
+}
+
+/// Returns `addresses` from index `offset` of an order that keeps only the resolver's preferred
+/// family. A resolver may rotate its records too, which would cancel this rotation.
+fn rotate_addresses(mut addresses: Vec<SocketAddr>, offset: usize) -> Vec<SocketAddr> {
+    let (prefers_ipv4, count) =
+        (addresses.first().is_some_and(SocketAddr::is_ipv4), addresses.len());
+    addresses.sort_by_key(|address| (address.is_ipv4() != prefers_ipv4, *address));
+    addresses.rotate_left(offset % count.max(1));
+    addresses
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn attempts_use_each_address_of_a_resolver_that_rotates_them() {
+        let [first, second] = ["127.0.0.1:1", "127.0.0.2:1"].map(|text| text.parse().unwrap());
+        assert_eq!(rotate_addresses(vec![first, second], 0)[0], first);
+        assert_eq!(rotate_addresses(vec![second, first], 1)[0], second);
     }
 }

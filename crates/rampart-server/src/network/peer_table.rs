@@ -65,7 +65,8 @@ impl PeerTable {
                 0 => None,
                 microseconds => Some(Duration::from_micros(microseconds.into())),
             },
-            mismatch: *peer.mismatch.lock(),
+            // A dial can fail after the peer's own dial has made the link.
+            mismatch: peer.mismatch.lock().filter(|_| !peer.has_live_link.load(Relaxed)),
         })
     }
 
@@ -147,5 +148,19 @@ impl PeerTable {
     pub(super) fn set_round_trip(&self, peer: ServerIndex, round_trip: Duration) {
         let microseconds = round_trip.as_micros().clamp(1, u32::MAX.into()) as u32;
         self.peers[peer.as_usize()].round_trip_us.store(microseconds, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_with_a_live_link_has_no_mismatch() {
+        let peers = PeerTable::new(Committee::new(2).unwrap());
+        peers.set_linked(ServerIndex(1), true);
+        (0..2).for_each(|index| peers.set_mismatch(ServerIndex(index), Some(PeerMismatch::Key)));
+        let mismatches: Vec<_> = peers.list_statuses().map(|it| it.mismatch.is_some()).collect();
+        assert_eq!(mismatches, [true, false]);
     }
 }

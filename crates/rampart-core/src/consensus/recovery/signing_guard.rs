@@ -56,6 +56,9 @@ pub struct Recovery {
     copy_reporters: ServerSet,
     /// The servers that cannot sign after a disk loss, and the quorum round at their reports.
     lost_disks: (ServerSet, Round),
+    /// Those of them that have reported since the log last grew. The quorum round of a server that
+    /// downloads the log does not rise.
+    recent_lost_disks: ServerSet,
 }
 
 impl Recovery {
@@ -84,12 +87,14 @@ impl Recovery {
             unconfirmed_reporters: ServerSet::EMPTY,
             copy_reporters: ServerSet::EMPTY,
             lost_disks: Default::default(),
+            recent_lost_disks: ServerSet::EMPTY,
         }
     }
 
     /// Takes the state at which the stored log ends.
     pub fn observe_head(&mut self, head: &CertifiedState) {
         self.is_suspended = !head.is_live_in(&self.federation);
+        self.recent_lost_disks = ServerSet::EMPTY;
     }
 
     /// Returns whether this server has no DAG to extend, and only exchanges certificates.
@@ -147,13 +152,12 @@ impl Recovery {
 
     /// Returns why commits cannot continue without a resume, if that is so.
     pub fn find_resume_cause(&self, view: &View) -> Option<ResumeCause> {
-        let (servers, round) = self.lost_disks;
+        let servers = self.get_lost_disks(view) & self.recent_lost_disks;
         if self.is_suspended && self.federation.suspended_until.is_some() {
             Some(ResumeCause::ResumeUnfinished)
         } else if self.is_suspended && self.federation.epoch == Epoch(0) {
             Some(ResumeCause::LegacyData)
         } else if servers.len() > view.get_committee().get_max_faulty()
-            && round == view.dag.get_quorum_round()
             && view.timing.is_stalled(view.now)
         {
             Some(ResumeCause::LostDisks(servers))
@@ -244,6 +248,7 @@ impl Recovery {
             self.lost_disks = (ServerSet::EMPTY, view.dag.get_quorum_round());
         }
         self.lost_disks.0.insert(server);
+        self.recent_lost_disks.insert(server);
         if self.reported_rounds.contains_key(&server) {
             self.unconfirmed_reporters.insert(server);
         }

@@ -105,6 +105,24 @@ fn a_stale_disk_discards_the_reply_of_a_peer_that_then_reports_a_lost_disk() {
 }
 
 #[test]
+fn reports_of_lost_disks_do_not_add_up_while_the_log_grows() {
+    let (fixture, now) = (Fixture::new(), Duration::from_secs(3600));
+    let mut server = fixture.start_server(Vec::new());
+    let mut find_cause_after = |index: u64, reporters: &[u16]| {
+        server.advance_to_stored(&fixture.certify_commit(index, Round(0)));
+        let now = now * index as u32;
+        for &peer in reporters {
+            receive_message(&mut server, now, peer, ConsensusMessage::DiskLost);
+        }
+        server.poll_outputs(now);
+        server.recovery.find_resume_cause(&server.view)
+    };
+    assert_eq!(find_cause_after(1, &[1]), None);
+    assert_eq!(find_cause_after(2, &[2]), None);
+    assert!(find_cause_after(3, &[1, 2]).is_some());
+}
+
+#[test]
 fn an_old_disk_stops_signing_if_a_lost_vertex_arrives_before_the_last_reply() {
     let (fixture, now) = (Fixture::new(), Duration::from_secs(3600));
     let mut server = start_beside_waiting_peers(false);
