@@ -19,6 +19,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The limit on a socket's unsent bytes in the kernel, whose TCP memory the peer links need too.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 << 10;
+/// Closes a connection whose client has vanished while its writes are too small to block.
+#[cfg(target_os = "linux")]
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// The sockets on which clients connect.
 pub struct ApiListeners {
@@ -69,6 +72,8 @@ fn configure_tcp(socket: TcpStream) -> TcpStream {
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES);
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT));
     socket
 }
 
@@ -132,5 +137,19 @@ impl HttpServer {
             return Box::pin(self.http2.serve_connection(&self.api, id, socket, prefix)).await;
         }
         Ok(http1::serve_connection(&self.api, id, reader, header_deadline, has_stream).await?)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_kernel_closes_a_socket_whose_bytes_stay_unacknowledged() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket =
+            configure_tcp(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let timeout = socket2::SockRef::from(&socket).tcp_user_timeout().unwrap();
+        assert!(timeout.is_some_and(|it| (90..=180).contains(&it.as_secs())), "{timeout:?}");
     }
 }
