@@ -5,6 +5,7 @@ use crate::resume::Resume;
 use anyhow::{Context, Result};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
 use rampart_server::Home;
+use rampart_storage::atomic_file::create_directory;
 use rampart_storage::{AccountFile, FileDisk, LogStore, Storage, open_log_read_only};
 use rampart_types::{CertifiedState, CommitRules, Entry, Epoch, FederationId, Position};
 use rayon::prelude::*;
@@ -24,25 +25,25 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     if !resume.get_plan_path().exists() {
         let is_legacy = |head: Arc<CertifiedState>| head.resume_state.rules == CommitRules::Legacy;
         let federation = homes[0].read_federation()?;
-        let get_index =
-            |home: &&Home| read_head(home).map(|it| it.certificate.checkpoint.commit_index);
-        let find_longest_log =
-            || homes.par_iter().max_by_key(get_index).expect("a cluster has a server");
         let previous = Resume::new(cluster.genesis.with_file_name(PREVIOUS_DIRECTORY_NAME));
-        if previous.has_valid_plan(&federation) && homes.iter().filter_map(read_head).any(is_legacy)
-        {
-            // Signers of 0.2.0 count as lost disks, so every server must be able to sign.
-            copy_longest_log(find_longest_log(), &homes)?;
-            return complete_resume(&previous, &homes).map(|()| true);
-        }
-        if federation.epoch > Epoch(0) || !homes.iter().find_map(read_head).is_some_and(is_legacy) {
+        let mut heads = homes.iter().filter_map(read_head);
+        // An attempt of 0.2.0 starts over, because its signers count as lost disks.
+        let is_due = match previous.has_valid_plan(&federation) {
+            true => heads.any(is_legacy),
+            false => federation.epoch == Epoch(0) && heads.next().is_some_and(is_legacy),
+        };
+        if !is_due && !directory.exists() {
             return Ok(false);
         }
         // Release 0.1.0 cannot open a directory after this one, so none may be in use.
         for path in homes.iter().map(Home::get_data_directory) {
             FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;
         }
-        let planner = find_longest_log();
+        let get_index =
+            |home: &&Home| read_head(home).map(|it| it.certificate.checkpoint.commit_index);
+        let planner = homes.par_iter().max_by_key(get_index).expect("a cluster has a server");
+        create_directory(&directory, 0o777)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
         copy_longest_log(planner, &homes)?;
         homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
         resume.create_plan(planner)?;

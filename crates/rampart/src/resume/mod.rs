@@ -47,6 +47,9 @@ pub enum ResumeCommand {
         /// The epoch in which the longest stored log ends
         #[arg(long)]
         epoch: u64,
+        /// Accept a signed plan of that epoch without the checks of `finish`. POSITION is the end of its log
+        #[arg(long, value_name = "POSITION")]
+        discard_after: Option<u64>,
     },
 }
 
@@ -97,7 +100,9 @@ pub fn run_resume(command: ResumeCommand, output: Output) -> Result<()> {
             arguments.run_step(epoch.map(Epoch), Resume::sign_plan)
         }
         ResumeCommand::Finish(arguments) => arguments.run_step(None, Resume::install_epoch),
-        ResumeCommand::Follow { home, epoch } => follow_epoch(&Home::new(home), Epoch(epoch)),
+        ResumeCommand::Follow { home, epoch, discard_after } => {
+            follow_epoch(&Home::new(home), Epoch(epoch), discard_after.map(Position))
+        }
     }?;
     output.print_result(&report, &report.message)
 }

@@ -119,7 +119,7 @@ impl<'a> Objections<'a> {
             self.add(format!(
                 "servers {lost:?} have lost their disks and make a quorum with the absent servers \
                  {absent:?}, so only those may have later certified entries; wait until they have \
-                 exported and signed"
+                 exported and signed, and collect those files"
             ));
         }
     }

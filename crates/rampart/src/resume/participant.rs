@@ -108,9 +108,9 @@ impl Participant {
         self.signed_plan.as_ref().is_some_and(|plan| plan.checkpoint == checkpoint)
     }
 
-    /// Returns whether release 0.2.0 has signed `checkpoint`. Its `sign` enters the epoch without
-    /// the checks of `finish`, and stores no source.
-    pub fn has_entered_unchecked(&self, checkpoint: Checkpoint) -> bool {
+    /// Returns whether release 0.2.0 has signed `checkpoint`. Its `sign` enters the epoch, archives
+    /// no file, and stores no source.
+    pub fn has_entered_by_signing(&self, checkpoint: Checkpoint) -> bool {
         self.has_signed(checkpoint)
             && self.signed_plan.iter().all(|it| it.lineage.sources.is_empty())
     }

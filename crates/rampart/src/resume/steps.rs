@@ -188,8 +188,10 @@ impl Resume {
             let was_intact = previous.is_ok_and(|it| {
                 it.disk.is_intact(&context.federation, context.own_index, checkpoint)
             });
-            (has_entered && !was_intact)
-                || participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?)
+            match has_entered {
+                true => !was_intact,
+                false => participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?),
+            }
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
                 match PlanQuorum::read(&self.directory, &context, checkpoint) {
@@ -241,9 +243,9 @@ impl Resume {
         let mut advice = "start the server, and add epoch.json to its backup".to_owned();
         let mut start = None;
         if participant.get_log_epoch() < epoch {
-            if own_epoch < epoch || participant.has_entered_unchecked(checkpoint) {
-                self.check_quorum(participant, store, &plan, &quorum)?;
-                (participant, store) = Participant::open(home)?;
+            self.check_quorum(participant, store, &plan, &quorum)?;
+            (participant, store) = Participant::open(home)?;
+            if own_epoch < epoch || participant.has_entered_by_signing(checkpoint) {
                 let detached = participant.detached_certificate.as_ref();
                 if let Some(kept) = participant.find_kept_detached_checkpoint(&plan) {
                     store.archive_day_proofs(epoch, kept.day)?;
@@ -418,8 +420,8 @@ impl Resume {
                 objections.add(format!(
                     "only servers {:?} have signed with intact disks, so the others' `finish` needs \
                      this server's signature, which it cannot give after its own `finish`; collect \
-                     the latest signature-* and finished-* files, or run it until it has downloaded \
-                     the log, and sign",
+                     the latest signature-* and finished-* files, or unless the epoch has started, \
+                     run it until it has downloaded the log, and sign",
                     quorum.intact_signers
                 ));
             }
@@ -459,7 +461,11 @@ impl Resume {
 
 /// Lets the server of `home` link in `epoch`, and only serve and download the log, until the next
 /// `finish`. The epoch in which the server signs ends that state.
-pub fn follow_epoch(home: &Home, epoch: Epoch) -> Result<StepReport> {
+pub fn follow_epoch(
+    home: &Home,
+    epoch: Epoch,
+    discard_after: Option<Position>,
+) -> Result<StepReport> {
     let (mut participant, _store) = Participant::open(home)?;
     let log_epoch = participant.get_log_epoch();
     ensure!(
@@ -467,6 +473,17 @@ pub fn follow_epoch(home: &Home, epoch: Epoch) -> Result<StepReport> {
         "--epoch is {epoch}; expected {log_epoch}, in which this server's log ends, to {}",
         Epoch::MAX
     );
+    if let Some(plan) =
+        participant.epochs.signed_plan.filter(|it| it.epoch == epoch && epoch > log_epoch)
+    {
+        ensure!(
+            discard_after == Some(plan.log_size),
+            "this server has signed the plan of epoch {epoch}, so run `rampart resume finish`, which \
+             checks that it voids no receipt; to accept it unchecked, repeat this command with \
+             --discard-after {}",
+            plan.log_size
+        );
+    }
     participant.epochs.followed_epoch = Some(epoch).filter(|it| *it != participant.epochs.epoch);
     participant.write_epochs()?;
     let message = match participant.epochs.followed_epoch {

@@ -122,8 +122,16 @@ impl LocalFederation {
         self.run_steps(FINISH, attempt, indexes);
     }
 
+    /// Follows `epoch`, and confirms a plan of it that the server has signed.
     pub fn follow_epoch(&self, index: usize, epoch: Epoch) -> Result<StepReport> {
-        follow_epoch(&self.homes[index], epoch)
+        self.try_follow_epoch(index, epoch).or_else(|error| {
+            let size = error.to_string().rsplit(' ').next().and_then(|it| it.parse().ok());
+            follow_epoch(&self.homes[index], epoch, size.map(Position))
+        })
+    }
+
+    pub fn try_follow_epoch(&self, index: usize, epoch: Epoch) -> Result<StepReport> {
+        follow_epoch(&self.homes[index], epoch, self.discard_after)
     }
 
     pub fn wipe(&self, index: usize) {

@@ -21,10 +21,14 @@ fn convert_to_version_1<T: borsh::BorshDeserialize>(path: &Path) {
 
 type Excerpts = Vec<rampart_core::consensus::DagExcerpt>;
 
+pub fn convert_plan(path: &Path) {
+    convert_to_version_1::<(Checkpoint, Excerpts)>(path);
+}
+
 /// Leaves the signer `index` of epoch 1, and its file in `directory`, as the `sign` of 0.2.0 does.
 pub fn convert_signer(home: &Home, directory: &Path, index: usize) {
     convert_to_version_1::<SignatureShare>(&directory.join(format!("signature-{index}.bin")));
-    convert_to_version_1::<(Checkpoint, Excerpts)>(&home.get_directory().join("signed-plan.bin"));
+    convert_plan(&home.get_directory().join("signed-plan.bin"));
     fs::remove_file(home.get_data_directory().join("signed-epoch")).unwrap();
     let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
     let storage = home.open_storage(&federation, &secrets, &home.read_config().unwrap());
@@ -61,8 +65,7 @@ fn files_of_version_1_complete_a_resume() {
     federation.save_events(&ALL_SERVERS, 1);
     sign_with_previous_release(&mut federation, &ALL_SERVERS, &ALL_SERVERS);
     convert_exports(&federation);
-    let plan_path = federation.get_attempt_directory(0).join("plan.bin");
-    convert_to_version_1::<(Checkpoint, Excerpts)>(&plan_path);
+    convert_plan(&federation.get_attempt_directory(0).join("plan.bin"));
     federation.run_steps(FINISH, 0, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
@@ -72,6 +75,8 @@ fn finish_checks_the_plan_on_a_signer_of_the_previous_release() {
     let mut federation = lose_two_disks(20);
     federation.download_log(&[1, 2, 3]);
     sign_with_previous_release(&mut federation, &[1, 2, 3], &[1, 2, 3]);
+    federation.expect_refusal(FINISH, 0, 1, "make a quorum with the absent servers {0}");
+    fs::remove_file(federation.homes[1].get_directory().join("signed-plan.bin")).unwrap();
     federation.expect_refusal(FINISH, 0, 1, "make a quorum with the absent servers {0}");
     federation.run_steps(EXPORT, 0, &[0]);
     for index in 1..4 {
@@ -114,7 +119,8 @@ fn a_lost_disk_signs_no_plan_from_exports_of_the_previous_release() {
 fn a_server_that_has_missed_the_resume_needs_no_writable_directory() {
     let mut federation = LocalFederation::create();
     federation.save_events(&ALL_SERVERS, 1);
-    sign_with_previous_release(&mut federation, &[0, 1, 2], &[0, 1, 2]);
+    sign_with_previous_release(&mut federation, &ALL_SERVERS, &[0, 1, 2]);
+    convert_exports(&federation);
     // Permissions do not restrict root, but no file can replace a directory.
     for index in ALL_SERVERS {
         let directory = federation.get_attempt_directory(0);
@@ -123,4 +129,20 @@ fn a_server_that_has_missed_the_resume_needs_no_writable_directory() {
     federation.discard_after = Some(Position(1));
     federation.run_steps(FINISH, 0, &ALL_SERVERS);
     federation.expect_complete_logs();
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest16-02")]
+fn signers_of_the_previous_release_join_no_epoch_whose_finish_has_refused() {
+    let mut federation = lose_two_disks(20);
+    federation.download_log(&[1, 2, 3]);
+    sign_with_previous_release(&mut federation, &[1, 2, 3], &[1, 2, 3]);
+    (1..3).for_each(|index| federation.expect_refusal(FINISH, 0, index, "may void receipts"));
+    federation.discard_after = Some(Position(1));
+    federation.run_steps(FINISH, 0, &[3]);
+    federation.receipts.retain(|position, _| *position == Position(1));
+    assert!(
+        !federation.try_save_events(&[1, 2, 3], 1),
+        "known issue fixtest16-02: the `sign` of 0.2.0 has entered the epoch"
+    );
 }

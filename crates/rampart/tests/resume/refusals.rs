@@ -432,3 +432,36 @@ fn finish_keeps_uncertified_commits_that_an_unreadable_log_cannot_execute() {
     assert!(federation.corrupt_entry(0, Position(1)));
     federation.expect_refusal(FINISH, 0, 0, "this server cannot read its log");
 }
+
+#[test]
+fn a_signer_stays_intact_after_a_crash_in_finish() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.wipe(2);
+    federation.download_log(&[0, 1, 2]);
+    federation.create_plan(0, &[0, 1, 2]);
+    federation.run_steps(SIGN, 0, &[0, 1, 2]);
+    let segment = fs::read(federation.get_segment_path(0)).unwrap();
+    federation.run_steps(FINISH, 0, &[0]);
+    fs::write(federation.get_segment_path(0), segment).unwrap();
+    federation.run_steps(SIGN, 0, &[0]);
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.expect_complete_logs();
+}
+
+#[test]
+fn a_signer_follows_the_epoch_whose_finish_has_refused_only_on_demand() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.run_steps(EXPORT, 0, &[0]);
+    federation.save_events(&[0, 2, 3], 20);
+    (2..4).for_each(|index| federation.wipe(index));
+    federation.download_log(&[1, 2, 3]);
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.expect_refusal(FINISH, 0, 1, "signed, and collect those files");
+    let message = federation.try_follow_epoch(1, Epoch(1)).map(drop).unwrap_err().to_string();
+    assert!(message.contains("--discard-after 1"), "{message}");
+    federation.discard_after = Some(Position(1));
+    federation.try_follow_epoch(1, Epoch(1)).unwrap();
+}

@@ -1,7 +1,7 @@
 //! Federations of release 0.1.0, whose last certificates only clients hold.
 //! `fixtures/write_legacy_cluster.py` has written them.
 
-use crate::previous_release::convert_signer;
+use crate::previous_release::{convert_plan, convert_signer};
 use crate::support::{TestCluster, wait_until};
 use rampart::cluster::upgrade_cluster;
 use rampart_server::Home;
@@ -90,6 +90,7 @@ fn cluster_up_completes_an_attempt_of_the_previous_release_with_a_short_log() {
     cluster.run_steps("sign", 0..5);
     let directory = cluster.get_directory().join("upgrade");
     fs::rename(cluster.get_directory().join("resume"), &directory).unwrap();
+    convert_plan(&directory.join("plan.bin"));
     for index in 0..5 {
         convert_signer(&Home::new(cluster.get_home(index)), &directory, index);
     }
@@ -97,6 +98,24 @@ fn cluster_up_completes_an_attempt_of_the_previous_release_with_a_short_log() {
     assert!(!upgrade_cluster(cluster.get_cluster()).unwrap());
     let report = cluster.run_command("audit --json --home server-5").expect_json(0);
     assert!(report["entry_count"].as_u64() >= Some(36), "{report}");
+}
+
+#[test]
+fn cluster_up_continues_after_it_has_copied_the_first_block_of_an_earlier_attempt() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    cluster.run_steps("export", 0..6);
+    cluster.run_steps("plan", [0]);
+    cluster.run_steps("sign", 0..5);
+    cluster.run_steps("finish", [0]);
+    let directory = cluster.get_directory();
+    fs::rename(directory.join("resume"), directory.join("upgrade")).unwrap();
+    // The copy succeeds, and every step fails on this home.
+    let plan_path = cluster.get_home(5).join("signed-plan.bin");
+    std::os::unix::fs::symlink(&plan_path, &plan_path).unwrap();
+    upgrade_cluster(cluster.get_cluster()).unwrap_err();
+    fs::remove_file(plan_path).unwrap();
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    assert!(cluster.get_home(5).join("epoch.json").exists());
 }
 
 #[test]
