@@ -337,7 +337,20 @@ fn an_event_takes_under_5_seconds_while_the_sole_holder_of_a_hidden_chain_restar
 
 #[test]
 fn a_server_with_a_round_trip_of_a_second_returns_with_f_cut_links() -> TestResult {
-    for (server_count, seed) in [(7, 1), (7, 2), (4, 1), (4, 2), (4, 3)] {
+    return_with_cut_links([(7, 1), (7, 2), (4, 1), (4, 2), (4, 3)])
+}
+
+#[test]
+#[should_panic(expected = "known issue seed-03")]
+fn a_distant_server_returns_with_a_cut_link_in_every_seed() {
+    for seed in 4..=40 {
+        let result = std::panic::catch_unwind(|| return_with_cut_links([(4, seed)]).is_ok());
+        assert!(result.expect("known issue seed-03: the server does not participate"));
+    }
+}
+
+fn return_with_cut_links<const N: usize>(cases: [(usize, u64); N]) -> TestResult {
+    for (server_count, seed) in cases {
         let scenario = Scenario { seed, ..create_nearby_scenario(server_count, 0, &[]) };
         let peers = build_set(1..=scenario.committee.get_max_faulty() as u16);
         let mut simulation = return_after_absence(scenario, 1000)?;
