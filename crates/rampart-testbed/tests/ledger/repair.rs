@@ -3,10 +3,12 @@
 use crate::federation::TestFederation;
 use crate::network::Network;
 use crate::serving::{corrupt_event, locate_signature};
-use rampart_core::protocol::{DataRequest, LedgerMessage};
+use rampart_core::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Entry, Event, EventKind, MAX_BODY_BYTES, Position};
+use rampart_types::{
+    Day, DayCertificate, Entry, Event, EventKind, MAX_BODY_BYTES, Position, Statement,
+};
 use std::time::Duration;
 
 /// Returns four stopped servers and their events, which snapshots cover.
@@ -356,4 +358,136 @@ fn an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_request
     assert_eq!(network.get_process(1).log.get_log_size(), Position(12));
     let served_bytes = network.get_process(0).status.counters.served_bytes;
     assert!(served_bytes < 200_000, "{served_bytes} B");
+}
+
+/// Returns the time until the honest servers have assembled a block without frame headers, or the
+/// timeout. Each frame is on `copy_count` of them. The last `f` servers have every frame, and
+/// swap the first two entries of each reply if `has_liars` is set.
+fn time_assembly_of_scattered_frames(
+    server_count: usize,
+    copy_count: usize,
+    has_liars: bool,
+) -> Duration {
+    let mut federation = TestFederation::start(server_count, server_count);
+    let (honest_count, id) =
+        (federation.federation.committee.get_quorum(), federation.federation.id);
+    let votes = federation.create_votes(VOTES_PER_FRAME * 2 * honest_count);
+    federation.commit(&votes);
+    federation.commit_votes(1, 5);
+    let (expected, network) = (federation.read_log(0), &mut federation.network);
+    for server in 0..server_count {
+        network.stop(server);
+        let disk = &network.servers[server].disk;
+        for (frame_index, votes) in votes.chunks(VOTES_PER_FRAME).enumerate() {
+            if server >= honest_count || (frame_index + server) % honest_count < copy_count {
+                destroy_header(disk, votes);
+            } else {
+                destroy_frame(disk, votes);
+            }
+        }
+        disk.remove_file("snapshot").unwrap();
+    }
+    network.link_model = Box::new(move |sender, _, message| match message {
+        _ if sender < honest_count || !has_liars => Some(Duration::from_millis(10)),
+        LedgerMessage::UnverifiedEntries { range, entries, .. } => {
+            let mut decoded = Entry::decode_all(&id, range.first, entries.0.clone()).unwrap();
+            let (second_index, mut bytes) = (1.min(decoded.len() - 1), Vec::new());
+            decoded.swap(0, second_index);
+            decoded.iter().for_each(|entry| entry.encode_into(&mut bytes));
+            entries.0 = bytes.into();
+            Some(Duration::from_millis(10))
+        }
+        LedgerMessage::Entries { .. } => None,
+        _ => Some(Duration::from_millis(10)),
+    });
+    (0..server_count).for_each(|server| network.start(server));
+    time_log_completion(network, honest_count, &expected)
+}
+
+/// Returns the time until the first `server_count` servers have stored `expected`, or the timeout.
+fn time_log_completion(network: &mut Network, server_count: usize, expected: &[Entry]) -> Duration {
+    let deadline = network.now + BLOCK_REPAIR_TIMEOUT;
+    let duration = network.run_until(|network| {
+        let get_size = |server| network.get_process(server).log.get_log_size().0;
+        network.now >= deadline || (0..server_count).all(|it| get_size(it) == expected.len() as u64)
+    });
+    for log in (0..server_count).map(|server| &network.get_process(server).log) {
+        let entries = log.read_entries(Position(1)..=log.get_log_size(), usize::MAX).unwrap();
+        assert!(expected.starts_with(&entries), "a server has stored a wrong entry");
+    }
+    duration
+}
+
+/// Returns the time until a block with `day_count` days and no frame header is assembled. Each coin
+/// is intact on one server.
+fn time_assembly_with_damaged_coins(server_count: usize, day_count: u32) -> Duration {
+    let mut federation = TestFederation::start(server_count, server_count);
+    let votes = federation.create_votes(day_count as usize + 1);
+    for day in 0..=day_count {
+        let statement = Statement::DayEnd { day: Day(day), proof_digest: Default::default() };
+        let certificate = DayCertificate {
+            day: Day(day),
+            proof_digest: Default::default(),
+            quorum: federation.sign_statement(&statement),
+        };
+        let certificates = Vec::from_iter((day < day_count).then_some(certificate));
+        let (index, events) = (u64::from(day) + 1, &votes[day as usize..][..1]);
+        (0..server_count).for_each(|it| federation.send_commit(it, index, events, &certificates));
+    }
+    federation.network.run_for(Duration::from_millis(100));
+    let checkpoint = *federation.network.get_process(0).checkpoints.last().unwrap();
+    assert_eq!(checkpoint.day, Day(day_count));
+    let certificate = Box::new(federation.sign_checkpoint(checkpoint));
+    for server in 0..server_count {
+        federation.send_request(server, LedgerRequest::Certify(certificate.clone()));
+    }
+    federation.certificates.resize(day_count as usize + 1, *certificate);
+    federation.commit_votes(2, 40);
+    let (expected, network) = (federation.read_log(0), &mut federation.network);
+    for server in 0..server_count {
+        network.stop(server);
+        let disk = &network.servers[server].disk;
+        let (name, _) = locate_signature(disk, &votes[0]);
+        let segment = disk.open_file(&name).unwrap().read_at(0, usize::MAX).unwrap();
+        for index in (1..=day_count as u8).filter(|it| usize::from(*it) % server_count != server) {
+            let offset = segment.windows(32).position(|it| it == [index; 32]).unwrap();
+            disk.flip_bit(&name, 8 * (offset + 8 + server) as u64);
+        }
+        destroy_header(disk, &votes);
+        disk.remove_file("snapshot").unwrap();
+    }
+    (0..server_count).for_each(|server| network.start(server));
+    time_log_completion(network, server_count, &expected)
+}
+
+#[test]
+fn scattered_frames_without_a_header_are_assembled_beside_liars_that_reorder_entries() {
+    for (server_count, copy_count) in [(4, 1), (7, 1), (10, 7)] {
+        let duration = time_assembly_of_scattered_frames(server_count, copy_count, true);
+        assert!(duration < BLOCK_REPAIR_TIMEOUT, "{server_count} servers: {duration:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue core3-02")]
+fn frames_that_need_every_honest_server_are_assembled_beside_three_liars() {
+    let duration = time_assembly_of_scattered_frames(10, 1, false);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "control: {duration:?}");
+    let duration = time_assembly_of_scattered_frames(10, 1, true);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue core3-02: {duration:?}");
+}
+
+#[test]
+fn frame_without_a_header_is_assembled_from_the_only_intact_copy_of_its_coin() {
+    for server_count in [4, 7, 16] {
+        let duration = time_assembly_with_damaged_coins(server_count, 1);
+        assert!(duration < BLOCK_REPAIR_TIMEOUT, "{server_count} servers: {duration:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue core3-02")]
+fn frame_without_a_header_is_assembled_from_the_only_intact_copies_of_four_coins() {
+    let duration = time_assembly_with_damaged_coins(4, 4);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue core3-02: {duration:?}");
 }

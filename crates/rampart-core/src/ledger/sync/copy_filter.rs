@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use rampart_types::crypto::Verifier;
 use rampart_types::{
     DAY_END_TAG, DayEnd, EVENT_OVERHEAD_BYTES, Entry, EntryContent, Event, EventError, EventId,
-    encode,
+    ServerIndex, ServerSet, encode,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -26,38 +26,47 @@ const UNORDERED_PROBABILITY: f64 = 1.0 / 8.0;
 /// The last bytes of an event's signature, or of a `day_end`.
 type ContentKey = [u8; 16];
 
+/// The sender of a copy, or `None` for this server.
+pub(super) type Supplier = Option<ServerIndex>;
+
 #[derive(Default)]
 pub(super) struct CopyFilter {
     /// The IDs of the entries directly before the repaired range, as far as they are readable.
     preceding_ids: Vec<EventId>,
-    /// The entry that directly preceded each one in a damaged copy of any attempt.
-    predecessors: BTreeMap<EventId, EventId>,
+    /// The entry that directly preceded each one in a damaged copy of any attempt, and its supplier.
+    predecessors: BTreeMap<EventId, (EventId, Supplier)>,
     /// The inverse of `predecessors`.
-    successors: BTreeMap<EventId, EventId>,
+    successors: BTreeMap<EventId, (EventId, Supplier)>,
     ignores_predecessors: bool,
     /// The entries inside the bodies of received events. A search behind damaged bytes finds them too.
-    nested_entries: BTreeSet<ContentKey>,
+    nested_entries: BTreeMap<ContentKey, Supplier>,
     /// A body can also hold a copy of a real entry.
     ignores_nesting: bool,
     conflict_count: u32,
+    /// The suppliers whose records of order and nesting this attempt ignores.
+    suspected_peers: ServerSet,
 }
 
 impl CopyFilter {
     pub fn new(preceding_entries: &[Entry]) -> Self {
         let preceding_ids = preceding_entries.iter().map(Entry::get_id).collect();
         let mut filter = Self { preceding_ids, ..Self::default() };
-        filter.record_nested_entries(preceding_entries);
+        filter.record_nested_entries(None, preceding_entries);
         filter
     }
 
     /// Notes each well-formed event header and `day_end` in the bodies of `entries`.
-    pub fn record_nested_entries<'a>(&mut self, entries: impl IntoIterator<Item = &'a Entry>) {
+    pub fn record_nested_entries<'a>(
+        &mut self,
+        supplier: Supplier,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) {
         if self.nested_entries.len() > MAX_NESTED_ENTRY_COUNT {
             self.nested_entries.clear();
         }
         for body in entries.into_iter().filter_map(Entry::get_event).map(Event::get_body) {
-            self.nested_entries
-                .extend((0..body.len()).filter_map(|at| read_content_key(&body[at..])));
+            let keys = (0..body.len()).filter_map(|at| read_content_key(&body[at..]));
+            self.nested_entries.extend(keys.map(|key| (key, supplier)));
         }
     }
 
@@ -66,7 +75,12 @@ impl CopyFilter {
             EntryContent::Event { event, .. } => read_content_key(event.as_bytes()),
             EntryContent::DayEnd(day_end) => encode(day_end).last_chunk().copied(),
         };
-        !self.ignores_nesting && key.is_some_and(|key| self.nested_entries.contains(&key))
+        let supplier = key.and_then(|key| self.nested_entries.get(&key));
+        !self.ignores_nesting && supplier.is_some_and(|it| self.is_trusted(*it))
+    }
+
+    fn is_trusted(&self, supplier: Supplier) -> bool {
+        supplier.is_none_or(|peer| !self.suspected_peers.contains(peer))
     }
 
     pub fn start_attempt(&mut self, random: &mut ChaCha8Rng) {
@@ -75,11 +89,16 @@ impl CopyFilter {
         self.conflict_count = 0;
     }
 
+    pub fn set_suspected_peers(&mut self, peers: ServerSet) {
+        self.suspected_peers = peers;
+    }
+
     /// Reduces `copy` to the validly signed entries that follow the last one of `attempt`.
     pub fn filter_entries(
         &mut self,
         verifier: &dyn Verifier,
         attempt: &[Entry],
+        supplier: Supplier,
         copy: &mut Vec<Entry>,
     ) {
         copy.truncate(MAX_COMPARED_ENTRY_COUNT);
@@ -91,7 +110,8 @@ impl CopyFilter {
         }
         // An invalid first entry says nothing about the attempt.
         let is_conflict = ids.first().is_some_and(Option::is_some);
-        self.record_nested_entries(copy.iter().zip(&ids).filter_map(|(it, id)| id.and(Some(it))));
+        let valid_entries = copy.iter().zip(&ids).filter_map(|(it, id)| id.and(Some(it)));
+        self.record_nested_entries(supplier, valid_entries);
         let nested_count = copy.iter().take_while(|entry| self.is_nested(entry)).count();
         copy.drain(..nested_count);
         ids.drain(..nested_count);
@@ -100,8 +120,8 @@ impl CopyFilter {
             self.successors.clear();
         }
         for (previous_id, id) in ids.windows(2).filter_map(|ids| ids[0].zip(ids[1])) {
-            self.predecessors.insert(id, previous_id);
-            self.successors.insert(previous_id, id);
+            self.predecessors.insert(id, (previous_id, supplier));
+            self.successors.insert(previous_id, (id, supplier));
         }
         let recent_ids = attempt.iter().rev().take(MAX_COMPARED_ENTRY_COUNT).map(Entry::get_id);
         let known_ids: BTreeSet<_> = recent_ids.chain(self.preceding_ids.iter().copied()).collect();
@@ -125,9 +145,10 @@ impl CopyFilter {
 
     /// Returns whether a copy had `id` directly after `previous_id`, or none had another order.
     fn may_follow(&self, previous_id: EventId, id: EventId) -> bool {
-        match (self.predecessors.get(&id), self.successors.get(&previous_id)) {
-            (None, None) => true,
-            (predecessor, successor) => predecessor == Some(&previous_id) || successor == Some(&id),
+        let records = [self.predecessors.get(&id), self.successors.get(&previous_id)];
+        match records.map(|it| it.filter(|it| self.is_trusted(it.1)).map(|it| it.0)) {
+            [None, None] => true,
+            [predecessor, successor] => predecessor == Some(previous_id) || successor == Some(id),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Sources;
 use super::chunk::{ReplyError, decode_entries};
-use super::copy_filter::CopyFilter;
+use super::copy_filter::{CopyFilter, Supplier};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
 use crate::ledger::{CertifiedBlock, FrameComparison, HaltReason, LedgerConfig, SalvagedEntries};
@@ -136,6 +136,7 @@ impl RangeRepair {
     fn add_entries(
         &mut self,
         context: &Context,
+        supplier: Supplier,
         SalvagedEntries { bytes, is_intact }: SalvagedEntries,
         random: &mut ChaCha8Rng,
         now: Timestamp,
@@ -144,12 +145,12 @@ impl RangeRepair {
         let decode = |range, bytes| decode_entries(&context.federation.id, range, &Payload(bytes));
         let entries = if is_intact {
             let entries = decode(range, bytes)?;
-            self.filter.record_nested_entries(&entries);
+            self.filter.record_nested_entries(supplier, &entries);
             entries
         } else {
             let last = range.last + byte_count as u64;
             let mut entries = decode(PositionRange { last, ..range }, bytes)?;
-            self.filter.filter_entries(&*context.verifier, &self.entries, &mut entries);
+            self.filter.filter_entries(&*context.verifier, &self.entries, supplier, &mut entries);
             entries.truncate(range.get_entry_count() as usize);
             if entries.is_empty() {
                 self.useless_copy_count = self.useless_copy_count.saturating_add(1);
@@ -200,6 +201,7 @@ impl RangeRepair {
             if is_liar_assumed { peer_count.saturating_sub(source_count) } else { 0 };
         let peers = sources.get_reachable().iter().sample(random, suspected_count);
         self.suspected_peers = peers.into_iter().collect();
+        self.filter.set_suspected_peers(self.suspected_peers);
         self.suspected_until = self.paused_until + SUSPICION_DURATION;
     }
 
@@ -269,7 +271,7 @@ impl Repair {
             return;
         }
         if let Err(error) =
-            repair.add_entries(&self.context, entries, &mut self.random, effects.now)
+            repair.add_entries(&self.context, Some(sender), entries, &mut self.random, effects.now)
         {
             sources.exclude_peer(sender, &error, effects);
         }
@@ -325,7 +327,9 @@ impl Repair {
                 && (entries.is_intact
                     || is_sole_server
                     || is_damage_accepted && self.random.random())
-                && repair.add_entries(&self.context, entries, &mut self.random, effects.now).is_ok()
+                && repair
+                    .add_entries(&self.context, None, entries, &mut self.random, effects.now)
+                    .is_ok()
             {
                 effects.schedule_poll(effects.now);
                 return Ok(());
