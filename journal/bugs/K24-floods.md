@@ -1,6 +1,6 @@
 # K24: floods delay commits beyond 5 s
 
-Open. Seen in the benchmarks of 400 servers, with a p99 of 8 to 14 s.
+Open. Found by the project's own benchmarks of 400 servers, which a model ran, with a p99 of 8 to 14 s. An independent test of stalls, by a model, showed it on 16 processes.
 
 **Cause.** Not isolated on real servers. In the model, liars with faster links fill the honest downlinks.
 

@@ -1,6 +1,6 @@
 # K25: `wide-vertices,no-acks` delays commits beyond 5 s
 
-Open. Seen in the benchmarks of 400 servers, with a p99 of 8.3 s. It did not show on up to 40 processes.
+Open. Found by the project's own benchmarks of 400 servers, which a model ran, with a p99 of 8.3 s. It did not show on up to 40 processes.
 
 **Cause.** Not isolated on real servers. The model shows it once machines are short of packets.
 

@@ -1,6 +1,6 @@
 # K27: one downlink at half its rate in a flood delays commits beyond 5 s
 
-Open. `920c0be` passed this test, and `cc72472` loosened it (X1).
+Open. Found by the project's own simulation test, which a model ran. `920c0be` passed this test, and `cc72472` loosened it (X1).
 
 **Cause.** Faulty authors may use their whole rate, so every server receives 65% of a link.
 

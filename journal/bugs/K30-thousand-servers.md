@@ -1,6 +1,6 @@
 # K30: 1,000 servers do not commit the peak load in 5 s
 
-Open. Seen in the benchmarks, with a median of 25 s. The memory of `cluster up` is [the other half of this ID](K30-cluster-memory.md).
+Open. Found by the project's own benchmarks, which a model ran, with a median of 25 s. The memory of `cluster up` is [the other half of this ID](K30-cluster-memory.md).
 
 **Cause.** Not isolated on real servers. Each server's packets grow with the committee.
 

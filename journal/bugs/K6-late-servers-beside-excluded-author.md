@@ -1,6 +1,6 @@
 # K6: Two late servers beside an excluded author deadlocked for 16 stall timeouts
 
-Seen in the benchmarks, and traced by an independent test of stalls, by a model: 7 servers, one excluded, and two that restart together.
+Found by the project's own benchmarks, which a model ran, and traced by an independent test of stalls, by a model: 7 servers, one excluded, and two that restart together.
 
 **Cause.** The first proposal of a process never filled a round below the quorum round. The running servers waited for the two to fill it, and each of the two waited for the other.
 

@@ -1,6 +1,6 @@
 # K7: Beside an excluded author, every round waited for a server that downloaded the log
 
-Known by reading, and shown on processes by an independent test of stalls, by a model: rounds of 5.3, 6.6, 8.3 and 10.2 s.
+Found by a model's reading of the code during development, and shown on processes by an independent test of stalls, by a model: rounds of 5.3, 6.6, 8.3 and 10.2 s.
 
 **Cause.** A quorum that needed an excluded author waited for every connected peer, however far behind. The wait was 80 measured rounds, so each one lengthened the next.
 The shorter wait for avoided authors with an excluded parent grew in the same way.
