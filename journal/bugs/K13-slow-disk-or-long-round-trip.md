@@ -1,4 +1,4 @@
-# K13: A server with a round trip of 1 s, or fsyncs of 300 ms, never joined the DAG
+# K13: A server with a round trip of 1 s, or fsyncs of 300 ms, never joined the DAG (partly open)
 
 Known from the documents' caveats, and shown on processes by independent tests of history and of stalls, by models.
 
@@ -17,5 +17,17 @@ Only the simulation of the slow disk failed before. That of the round trip passe
 
 **Cost.** A new peer message, `WriteDuration`. One slow or lying peer can lengthen rounds to 200 ms instead of 60. In those single runs the median rose from 0.82 to 1.43 s, and from 0.72 to 1.08 s. From 400 servers on nothing changes.
 
-**What remains.** With a delay well above 1 s, a server follows the log by downloads and is not `current`.
+**Still open.** A much slower server follows the log by downloads, is not `current`, and refuses submissions. Its label is true and the log continues, but P6 names no bound on delays.
+One of four simulated servers was paused for 20 s, and sampled from 60 to 80 s after its return:
+
+| Its delay | Time `current` | Time admitting events |
+|---|---|---|
+| Fsyncs of 1 s, or a round trip of 2 s | 100% | 100% |
+| A round trip of 3 s | 18% | 69% |
+| A round trip of 4 s | 0% | 0%, and none in the next 200 s |
+| A round trip of 4 s, without the pause | 100% | 100% |
+
+`distance::a_server_with_a_round_trip_of_3_seconds_participates_after_an_absence` is expected to fail.
+With a pacing limit of 600 ms, all of these admitted events, but none with 3 or 4 s was ever `current`. One liar could then also triple every round, so that attempt was not kept.
+
 A restart needed a further fix: see [fix-consensus-02](fix-consensus-02-slow-disk-after-restart.md).

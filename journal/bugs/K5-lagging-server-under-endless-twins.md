@@ -21,5 +21,4 @@ It stalls at `3138a72`, but it already passed after the earlier changes to timin
 
 **Cost.** One more edge hash for each such pending vertex. For a chain of twins that only its own author references, see [core2-04](core2-04-absence-beside-liars.md).
 
-**Without allowances.** In seed 111017480, one of 31 servers lags and gets no vertex committed for 200 s, while the log continues. The seed draws a `gc_depth` of 12 and a `twin_limit_percent` of 0, which only the simulator sets.
-It passes with the real limit, or with a `gc_depth` of 40.
+**Without allowances,** a server can still lag: see [seed-01](seed-01-late-server-without-twin-limits.md).

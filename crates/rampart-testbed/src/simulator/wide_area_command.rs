@@ -185,7 +185,7 @@ impl WideAreaArguments {
     }
 
     /// Returns the scenario, whose `stopped_servers` crash when the measurement starts.
-    fn build_scenario(&self) -> anyhow::Result<Scenario> {
+    pub fn build_scenario(&self) -> anyhow::Result<Scenario> {
         ensure!(
             self.uplink_mbit >= 0.01,
             "uplink-mbit is {}; expected at least 0.01",

@@ -1,6 +1,6 @@
 //! Latency in the wide-area model while links, relays or verifiers are saturated.
 
-use rampart_testbed::simulator::{LatencyReport, WideAreaArguments};
+use rampart_testbed::simulator::{LatencyReport, Simulation, WideAreaArguments};
 use std::time::Duration;
 
 /// With these, batches have the sizes that they have at 400 servers and 200 Mbit/s, where the peak
@@ -224,4 +224,30 @@ fn a_stall_of_2_seconds_causes_almost_no_refusal() {
     assert!(report.quantiles[1] > Duration::from_secs(3), "{report:?}");
     assert!(1000 * report.refused_count < report.admitted_count as u64, "{report:?}");
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+}
+
+/// Returns whether a server comes within 5 s of the log in 120 s, after an absence of 20 s. The load
+/// exceeds the capacity, and a liar with a faster link has `flood_behaviour`.
+fn is_overloaded_log_reached(flood_behaviour: &str) -> bool {
+    let options = format!(
+        "{COMMON_ARGUMENTS} --servers 7 --uplink-mbit 2 --rate 1500 --warm-up-seconds 4 \
+         --absent-percent 15 --absent-seconds 20 --byzantine-link-factor 10 \
+         --behaviour {flood_behaviour},request-large-batches,stall-history"
+    );
+    let scenario = WideAreaArguments::parse_options(&options).unwrap().build_scenario().unwrap();
+    let server = scenario.absent_servers.iter().next().unwrap();
+    let mut simulation = Simulation::new(scenario).unwrap();
+    simulation.run_for(Duration::from_secs(24)).unwrap();
+    (0..120 / MAX_LATENCY.as_secs()).any(|_| {
+        let log_size = simulation.get_checker().get_latest_checkpoint().unwrap().log_size;
+        simulation.run_for(MAX_LATENCY).unwrap();
+        simulation.get_view(server).unwrap().get_served_size() >= log_size
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue K12")]
+fn a_returning_server_reaches_an_overloaded_log_while_a_liar_floods() {
+    assert!(is_overloaded_log_reached("flood-within-rules"), "control: the lag exceeds 5 s");
+    assert!(is_overloaded_log_reached("flood"), "known issue K12: the lag exceeds 5 s");
 }

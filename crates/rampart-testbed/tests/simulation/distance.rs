@@ -209,6 +209,17 @@ fn a_server_with_a_round_trip_of_a_second_participates() -> TestResult {
 }
 
 #[test]
+#[should_panic(expected = "known issue K13")]
+fn a_server_with_a_round_trip_of_3_seconds_participates_after_an_absence() {
+    for (round_trip_ms, case) in [(2000, "control"), (3000, "known issue K13")] {
+        let scenario = create_slow_fsync_scenario(0);
+        let mut simulation = return_after_absence(scenario, round_trip_ms).unwrap();
+        simulation.run_for(Duration::from_secs(50)).unwrap();
+        assert_participation(&mut simulation, case).unwrap();
+    }
+}
+
+#[test]
 fn a_server_with_a_slow_disk_participates() -> TestResult {
     let mut scenario = create_nearby_scenario(4, 0, &[]);
     // A simulated group commit takes two operations.

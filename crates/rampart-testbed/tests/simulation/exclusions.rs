@@ -104,3 +104,22 @@ fn a_lagging_server_proposes_again_under_endless_twins() -> TestResult {
     run_scenario(Scenario::draw(50_719_667, None))?;
     Ok(())
 }
+
+/// One cause of the stall of seed 111017480, whose run takes minutes.
+#[test]
+#[should_panic(expected = "known issue seed-01")]
+fn late_vertices_are_committed_with_a_twin_limit_of_zero() {
+    for (twin_limit_percent, case) in [(100, "control"), (3, "control"), (0, "known issue seed-01")]
+    {
+        let mut scenario = create_scenario(4);
+        scenario.parameters.gc_depth = 40;
+        scenario.consensus_config.twin_limit_percent = twin_limit_percent;
+        let mut simulation = Simulation::new(scenario).unwrap();
+        simulation.run_for(Duration::from_secs(2)).unwrap();
+        let effect = LinkEffect::Delay(Duration::from_millis(800));
+        simulation.add_rule(LinkRule::new(build_set([0]), build_set(1..4), effect));
+        simulation.run_for(Duration::from_secs(30)).unwrap();
+        let age = simulation.get_time() - get_view(&simulation, 0).fresh_at.unwrap();
+        assert!(age < MAX_LATENCY, "{case}: the latest committed vertex is {age:?} old");
+    }
+}

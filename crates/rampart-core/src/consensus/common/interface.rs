@@ -38,8 +38,8 @@ pub struct ConsensusConfig {
     /// The size of buffered batches at which records go to the disk ahead of their group commit.
     pub write_ahead_bytes: usize,
     /// The share of the peers' allowances (V8) and of the limit on exposure (V9) that the server
-    /// uses, at most 100. A lower value is only slower; the simulator draws it to reach the rules
-    /// behind those limits. See `journal/twins.md`.
+    /// uses, at most 100. The simulator lowers it to reach the rules behind those limits. At 0, a
+    /// late server's vertices may get no edge. See `journal/twins.md`.
     pub twin_limit_percent: usize,
 }
 
