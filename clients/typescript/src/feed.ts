@@ -81,6 +81,8 @@ export class FeedReader {
   private readonly slowUrls = new Set<string>();
   /** The reply timeouts that exceed the default. */
   private readonly replyTimeouts = new Map<string, number>();
+  /** The servers whose page request a probe has restarted, with no fast page or failed probe since. Their pages are slow, not lost. */
+  private readonly restartedUrls = new Set<string>();
   private nextHedgeTime = 0;
   /** The highest unverified log size of any probe, or -1 before the first reply. */
   private probedLogSize = -1;
@@ -269,7 +271,10 @@ export class FeedReader {
     try {
       if ("error" in result) throw result.error;
       const { body, isCurrent } = result.reply;
-      if (this.readClock() < startTime + REPLY_TIMEOUT_MS) this.replyTimeouts.delete(url);
+      if (this.readClock() < startTime + REPLY_TIMEOUT_MS) {
+        this.replyTimeouts.delete(url);
+        this.restartedUrls.delete(url);
+      }
       const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, firstPosition), signal);
       // A change of server during this request has reduced `this.limit`, but the link has carried the page.
       if (!isHedge) this.limit = Math.max(this.limit, Math.min(limit, 2 * entries.length));
@@ -281,13 +286,15 @@ export class FeedReader {
       return entries.slice(this.position - firstPosition);
     } catch (error) {
       if (signal.aborted) return [];
-      if (error instanceof TimeoutError) {
-        this.replyTimeouts.set(url, Math.min(2 * (this.replyTimeouts.get(url) ?? REPLY_TIMEOUT_MS), MAX_REPLY_TIMEOUT_MS));
-      }
+      if (error instanceof TimeoutError) this.raiseReplyTimeout(url);
       this.replaceServer(url);
       this.onError?.(error as Error, url);
       return [];
     }
+  }
+
+  private raiseReplyTimeout(url: string): void {
+    this.replyTimeouts.set(url, Math.min(2 * (this.replyTimeouts.get(url) ?? REPLY_TIMEOUT_MS), MAX_REPLY_TIMEOUT_MS));
   }
 
   /** Demotes `url`. Its successor is the least recently used server that offers the next entry, if any does. */
@@ -343,8 +350,9 @@ export class FeedReader {
     this.excludedProbeUrls.add(url);
     try {
       const { certificate } = await fetchCheckpoint(url, this.controller.signal);
-      if (this.hasLateHeaders(url)) {
-        this.replyTimeouts.delete(url);
+      if (this.hasLateHeaders(url) && !this.restartedUrls.has(url)) {
+        this.restartedUrls.add(url);
+        this.raiseReplyTimeout(url);
         this.cancelRequests((request) => request === this.requests.get(url));
       }
       this.probedLogSize = Math.max(this.probedLogSize, certificate.checkpoint.log_size);
@@ -353,6 +361,7 @@ export class FeedReader {
       if (isNewOffer) this.offers.set(url, { certificate, time: this.readClock() });
     } catch {
       this.offers.delete(url);
+      this.restartedUrls.delete(url);
     }
     this.excludedProbeUrls.delete(url);
   }

@@ -236,6 +236,18 @@ test("a raised timeout does not delay a feed after an outage", TEST_OPTIONS, asy
   assert.equal(errorCount, 1);
 });
 
+test("a probe restarts only one slow page request of a server whose checkpoints are fast", TEST_OPTIONS, async (context) => {
+  const controller = new AbortController();
+  let pageRequestCount = 0;
+  // The first request times out, a probe restarts the second, and the third must complete.
+  const url = await startHttpServer(context, (request, response) => {
+    if (request.url === "/v1/checkpoint") return serveLog(request, response);
+    if (++pageRequestCount === 3) setTimeout(() => log.servePage(request, response), 13_000);
+    if (pageRequestCount > 3) controller.abort();
+  });
+  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: controller.signal });
+});
+
 test("servers that stall their bodies at the end of the log do not raise the feed's timeouts", TEST_OPTIONS, async (context) => {
   const [oldLog, newLog] = [new SyntheticLog(13, 1), new SyntheticLog(13, 2)];
   const limits: number[] = [];
