@@ -11,6 +11,12 @@ reply timeout. The defaults suit round trips of up to 2 s. If the first requests
 
 `sign`, `status` and `tail` must fail when no server answers, so their documented limits are 8 s for a connection and 20 s for a reply.
 
+Any failure of a request after the connect timeout extends them, except `unavailable`, because a liar's late error hid the timeouts of
+the other servers: `a_late_error_of_a_liar_does_not_prevent_longer_timeouts`.
+
+**Open.** A liar that sends a checkpoint in time, or a late `unavailable`, still prevents the extension for the honest servers.
+A fix needs a timeout for each server in the library, and was not tried. `a_fast_reply_of_a_liar_does_not_prevent_longer_timeouts` is expected to fail.
+
 **Tests.** In `api_cluster/client_faults.rs`: `tls_handshake_gets_the_connect_timeout_for_each_round_trip`,
 `a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows` and `sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seconds`.
 

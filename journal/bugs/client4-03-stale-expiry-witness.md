@@ -4,10 +4,10 @@ Found by an independent test of the clients, by a model: with two of four server
 
 **Cause.** An attempt fetched the server's certificate once, at its first `expired` frame. That certificate was older than the expiry position of an event in a later frame, so the server did not count as a witness, and was not asked again.
 
-**Fix.** Each `expired` frame gets its own [statements of absence](client-03-one-server-proves-expiry.md). The rerun is of an earlier fix, which fetched the certificate again.
+**Fix.** After its last frame, an attempt requests [statements of absence](client-03-one-server-proves-expiry.md). The rerun is of an earlier fix, which fetched the certificate again.
 
 **Test.** `client_faults::each_expired_frame_needs_a_statement_that_reaches_its_expiry_position`.
 
 **Rerun.** 527 `Expired` and no `Refused`. None of those events is in the log.
 
-**Cost.** At least one request for each such frame, which delays the later frames of that reply.
+**Cost.** An expiry is proven only at the end of the reply, which waits for the pending events.

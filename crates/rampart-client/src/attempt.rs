@@ -19,6 +19,8 @@ pub(crate) struct Attempt {
     pub events: Vec<Event>,
     /// The events for the next requests to this server, which did not fit this one.
     pub deferred_indexes: Vec<usize>,
+    /// The indexes in `events` from all `expired` frames so far.
+    expired_indexes: Vec<u16>,
     /// For each expired event, the server that has signed its absence at its expiry position.
     pub expiry_witnesses: HashMap<EventId, ServerIndex>,
     wait: Duration,
@@ -38,6 +40,7 @@ impl Attempt {
             event_indexes,
             events,
             deferred_indexes,
+            expired_indexes: Vec::new(),
             expiry_witnesses: HashMap::new(),
             wait,
             reply: None,
@@ -69,16 +72,24 @@ impl Attempt {
             }
         };
         let frame = reply.read_frame().await?;
-        if let Some(BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes }) =
-            frame.as_ref().map(|frame| &frame.outcomes)
-        {
-            self.fetch_witnesses(client, event_indexes).await;
+        match frame.as_ref().map(|frame| &frame.outcomes) {
+            Some(BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes }) => {
+                self.expired_indexes.extend(event_indexes);
+            }
+            Some(_) => {}
+            // At the end of the reply, the number of requests does not depend on the server's frames.
+            None => self.fetch_witnesses(client).await,
         }
         Ok(frame)
     }
 
-    /// Adds to `expiry_witnesses` those events at `event_indexes` that get a valid statement.
-    async fn fetch_witnesses(&mut self, client: &FederationClient, event_indexes: &[u16]) {
+    /// Returns whether the expired events exceed one statement of absence.
+    pub fn needs_several_statements(&self) -> bool {
+        self.expired_indexes.len() > MAX_ABSENCE_ID_COUNT
+    }
+
+    /// Adds to `expiry_witnesses` those events at `expired_indexes` that get a valid statement.
+    async fn fetch_witnesses(&mut self, client: &FederationClient) {
         let server = &client.servers[self.server_index];
         let fetch_statement = async |indexes: &[u16]| {
             let events: Vec<_> =
@@ -87,17 +98,16 @@ impl Attempt {
             let statement = server.get_absence_statement(&ids).await.ok()?.body;
             let has_expired =
                 |event: &&Event| event.get_header().expiry_position <= statement.log_size;
-            (events.iter().all(has_expired) && statement.is_valid(client.get_federation(), &ids))
-                .then_some((ids, statement.server_index))
+            let witnesses = (events.into_iter().filter(has_expired))
+                .map(|event| (event.get_id(), statement.server_index));
+            statement.is_valid(client.get_federation(), &ids).then(|| witnesses.collect::<Vec<_>>())
         };
         let requests: Vec<_> =
-            event_indexes.chunks(MAX_ABSENCE_ID_COUNT).map(&fetch_statement).collect();
+            self.expired_indexes.chunks(MAX_ABSENCE_ID_COUNT).map(&fetch_statement).collect();
         let mut replies =
             futures::stream::iter(requests).buffer_unordered(MAX_CONCURRENT_STATEMENT_COUNT);
         while let Some(reply) = replies.next().await {
-            if let Some((ids, signer_index)) = reply {
-                self.expiry_witnesses.extend(ids.into_iter().map(|id| (id, signer_index)));
-            }
+            self.expiry_witnesses.extend(reply.into_iter().flatten());
         }
     }
 }

@@ -148,10 +148,8 @@ impl Feed {
         let wait = self.cursors[server_index].wait;
         self.requests.spawn(async move {
             let (server, start_time) = (&client.servers[server_index], Instant::now());
-            // A request for one entry cannot shrink, so it continues while bytes arrive.
-            let has_total_timeout = requested_count > 1;
-            let page =
-                server.fetch_page(first_position, requested_count, wait, has_total_timeout).await;
+            // Each request needs a total timeout, or a trickling server would keep its slot for ever.
+            let page = server.get_page(first_position, requested_count, wait).await;
             let result = page.and_then(|Labelled { label, body }| {
                 let entries = server.attribute_error(client.get_verifier().verify_page(&body))?;
                 let certificate = body.certificate.as_ref();
@@ -239,8 +237,7 @@ impl Feed {
 mod tests {
     use super::*;
 
-    /// Tests the mechanism. TLS yields no byte before a whole record of up to 16 KiB has arrived,
-    /// which takes 131 s at 1 kbit/s.
+    /// Tests the mechanism. An entry of 16 KiB takes 131 s at 1 kbit/s.
     #[test]
     #[should_panic(expected = "known issue clients/06")]
     fn the_timeout_of_one_entry_grows_to_fit_any_link() {

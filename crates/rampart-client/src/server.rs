@@ -2,10 +2,9 @@
 
 use crate::transport::{
     MAX_PAGE_BYTES, MAX_REPLY_BYTES, MAX_SMALL_REPLY_BYTES, MAX_TIMEOUT, build_http_client,
-    check_response, parse_base_url, parse_json, read_body, read_chunk,
+    check_response, parse_base_url, parse_json, read_body,
 };
 use crate::{BulkReply, ClientError, ErrorCause, MessageStream, TransportConfig};
-use bytes::{Bytes, BytesMut};
 use rampart_types::api::{
     Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, CheckpointReply,
     ConsistencyReply, DayReply, Diagnostics, EntriesReply, EntryPage, ErrorCode, InclusionReply,
@@ -17,7 +16,7 @@ use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 type Reply<T> = Result<Labelled<T>, ClientError>;
 
@@ -155,26 +154,13 @@ impl ServerClient {
     /// Returns at most `limit` entries from position `from`, in binary and with their proof.
     /// If the log ends before `from`, the server waits up to `wait` for it to grow.
     pub async fn get_page(&self, from: Position, limit: u64, wait: Duration) -> Reply<EntryPage> {
-        self.fetch_page(from, limit, wait, true).await
-    }
-
-    /// Implements [`Self::get_page`]. Without `has_total_timeout`, only silence times out.
-    pub(crate) async fn fetch_page(
-        &self,
-        from: Position,
-        limit: u64,
-        wait: Duration,
-        has_total_timeout: bool,
-    ) -> Reply<EntryPage> {
         let path = format!("/v1/entries?from={from}&limit={limit}&wait_ms={}", wait.as_millis());
         let request = self.build_get(&path).header(ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
         let fetch_page = async {
-            let page_timeout = wait.saturating_add(self.request_timeout);
-            let request = if has_total_timeout { request.timeout(page_timeout) } else { request };
-            let (label, bytes) =
-                fetch_with_idle_timeout(request, page_timeout, MAX_PAGE_BYTES).await?;
-            let page: EntryPage =
-                borsh::from_slice(&bytes).map_err(ErrorCause::from_invalid_reply)?;
+            let (label, response) =
+                send(request.timeout(wait.saturating_add(self.request_timeout))).await?;
+            let page: EntryPage = borsh::from_slice(&read_body(response, MAX_PAGE_BYTES).await?)
+                .map_err(ErrorCause::from_invalid_reply)?;
             if page.first_position != from {
                 let reason = format!("page starts at {}; expected {from}", page.first_position);
                 return Err(ErrorCause::InvalidReply(reason));
@@ -287,23 +273,6 @@ impl ServerClient {
 
 async fn send(request: RequestBuilder) -> Result<(Label, Response), ErrorCause> {
     check_response(request.send().await?).await
-}
-
-/// Returns a body of at most `max_bytes`. The headers and each chunk get `idle_timeout`.
-async fn fetch_with_idle_timeout(
-    request: RequestBuilder,
-    idle_timeout: Duration,
-    max_bytes: usize,
-) -> Result<(Label, Bytes), ErrorCause> {
-    let (label, mut response) =
-        timeout(idle_timeout, send(request)).await.map_err(|_| ErrorCause::Timeout)??;
-    let mut body = BytesMut::new();
-    loop {
-        let chunk = timeout(idle_timeout, read_chunk(&mut response, &mut body, max_bytes));
-        if !chunk.await.map_err(|_| ErrorCause::Timeout)?? {
-            return Ok((label, body.freeze()));
-        }
-    }
 }
 
 async fn fetch_event_status(request: RequestBuilder) -> Result<Labelled<EventStatus>, ErrorCause> {

@@ -206,7 +206,10 @@ impl<'a> Submission<'a> {
             {
                 let is_open = result.and_then(|frame| match frame {
                     Some(frame) => self.record_frame(&attempt, frame).map(|()| true),
-                    None => Ok(false),
+                    None => {
+                        self.handle_refusal(&attempt, &attempt.event_indexes, ErrorCode::Expired);
+                        Ok(false)
+                    }
                 });
                 if let Err(error) = &is_open {
                     self.record_error(&attempt, error);
@@ -364,6 +367,11 @@ impl<'a> Submission<'a> {
                 let refusal = Refusal { code: Some(code), message: message.into() };
                 self.record_refusal(&indexes, &refusal, true);
                 self.handle_refusal(attempt, &indexes, code);
+                // Each of the `f + 1` witnesses can take many round trips, so they are asked concurrently.
+                if attempt.needs_several_statements() {
+                    self.max_attempt_count =
+                        self.max_attempt_count.max(self.client.get_weak_quorum());
+                }
             }
             BulkOutcomes::Unknown { .. } => {
                 let message = format!("{url} ({state}): still pending when the wait timed out");
@@ -406,7 +414,7 @@ impl<'a> Submission<'a> {
                 continue;
             }
             if code == ErrorCode::Expired {
-                // The request for the statement may have failed, so the next pass asks again.
+                // Witnesses exist only at the end of a reply. Without one, the next pass asks again.
                 let Some(witness) = attempt.expiry_witnesses.get(&event.get_id()) else { continue };
                 progress.expiry_witnesses.insert(*witness);
             }

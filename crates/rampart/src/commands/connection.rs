@@ -4,10 +4,11 @@ use crate::cluster::read_federation;
 use anyhow::Result;
 use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
-use rampart_client::{
-    ClientError, ErrorCause, FederationClient, RetryConfig, ServerClient, TransportConfig,
+use rampart_client::{ClientError, FederationClient, RetryConfig, ServerClient, TransportConfig};
+use rampart_types::{
+    Federation,
+    api::{ErrorCode, ReceiptVerifier},
 };
-use rampart_types::{Federation, api::ReceiptVerifier};
 use std::{
     path::PathBuf,
     sync::Arc,
@@ -31,14 +32,13 @@ pub(super) async fn retry_with_longer_timeouts<T>(
     for _ in 0..max_extension_count {
         let start_time = Instant::now();
         let result = start(&config).await;
-        let has_timed_out = match result.as_ref().err().and_then(|error| error.downcast_ref()) {
-            Some(ClientError::Server { cause: ErrorCause::Timeout, .. }) => true,
-            Some(ClientError::Server { cause: ErrorCause::Connect(_), .. }) => {
-                start_time.elapsed() >= config.connect_timeout
-            }
-            _ => false,
-        };
-        if !has_timed_out {
+        // The error is that of the last server, so a liar's late one can hide the others' timeouts.
+        // `unavailable` is the result of the wait for a `current` server.
+        let error = result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>());
+        let has_request_failed = error.is_some_and(|error| {
+            error.get_cause().is_some() && error.get_code() != Some(ErrorCode::Unavailable)
+        });
+        if !has_request_failed || start_time.elapsed() < config.connect_timeout {
             return result;
         }
         config.connect_timeout *= TIMEOUT_GROWTH_FACTOR;

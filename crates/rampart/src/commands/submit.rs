@@ -26,6 +26,7 @@ const UNKNOWN_EXIT_CODE: u8 = 4;
 /// The reply timeout then exceeds the largest `--timeout-seconds`, which ends the retries first.
 const MAX_EXTENSION_COUNT: u32 = 8;
 const MAX_INITIAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_INITIAL_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The arguments of `rampart submit`.
 #[derive(Args)]
@@ -119,16 +120,18 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
     let signed_event: Option<JsonEvent> =
         arguments.event_path.map(|path| read_json(&path, "signed event")).transpose()?;
     let account = arguments.key_path.map(|path| read_key_file(&path)).transpose()?;
-    let deadline = Instant::now() + Duration::from_secs(arguments.timeout_seconds);
+    let total_timeout = Duration::from_secs(arguments.timeout_seconds);
+    let deadline = Instant::now() + total_timeout;
     let create_retry_config =
         || RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
     // With `--event` and `--genesis`, no request precedes the submission to show a long round trip.
-    let min_connect_timeout =
-        (Duration::from_secs(arguments.timeout_seconds) / 8).min(MAX_INITIAL_CONNECT_TIMEOUT);
+    let min_connect_timeout = (total_timeout / 8).min(MAX_INITIAL_CONNECT_TIMEOUT);
+    let min_reply_timeout = (total_timeout / 3).min(MAX_INITIAL_REPLY_TIMEOUT);
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
     let preparation = retry_with_longer_timeouts(MAX_EXTENSION_COUNT, async |config| {
         let connect_timeout = config.connect_timeout.max(min_connect_timeout);
-        let config = TransportConfig { connect_timeout, ..*config };
+        let reply_timeout = config.reply_timeout.max(min_reply_timeout);
+        let config = TransportConfig { connect_timeout, reply_timeout, ..*config };
         let client = arguments.connection.connect(&config, create_retry_config()).await?;
         let event = match (&signed_event, &account, arguments.kind) {
             (Some(event), ..) => {

@@ -458,6 +458,63 @@ fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
 }
 
 #[tokio::test]
+async fn a_resubmitted_event_gets_a_reply_timeout_that_follows_the_command_timeout() {
+    let (cluster, event) = start_cluster_with_event(1).await;
+    let event_json = json!(JsonEvent::from(&event)).to_string();
+    fs::write(cluster.get_directory().join("event.json"), event_json).unwrap();
+    let address = cluster.get_url(0).replace("http://", "");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut client in listener.incoming().map_while(Result::ok) {
+            let address = address.clone();
+            thread::spawn(move || {
+                thread::sleep(Duration::from_secs(11));
+                let mut server = TcpStream::connect(address)?;
+                let (mut source, mut target) = (client.try_clone()?, server.try_clone()?);
+                thread::spawn(move || std::io::copy(&mut source, &mut target));
+                std::io::copy(&mut server, &mut client)
+            });
+        }
+    });
+    let options = "--genesis genesis.json --event event.json --timeout-seconds 60";
+    run_rampart(cluster.get_directory(), &format!("submit --server {url} {options}"))
+        .expect_success();
+}
+
+/// Returns the diagnostics of `sign` with a server that needs 12 s, and a liar that is `catching_up`.
+async fn sign_beside_liar(liar_delay: Duration, liar_http_status: u16) -> String {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
+    let mut reply = fetch_status_with_certificate(&cluster).await;
+    reply["is_accepting_events"] = false.into();
+    let options =
+        [(Duration::from_secs(12), 200, "current"), (liar_delay, liar_http_status, "catching_up")]
+            .map(|(delay, http_status, state)| {
+                let reply = build_reply(http_status, state, reply.to_string().as_bytes());
+                let url = start_mock_server(move |_| {
+                    thread::sleep(delay);
+                    Some(reply.clone())
+                });
+                format!("--server {url}")
+            });
+    let arguments =
+        format!("sign --genesis genesis.json --key a.key --kind vote {}", options.join(" "));
+    run_rampart(cluster.get_directory(), &arguments).stderr
+}
+
+#[tokio::test]
+async fn a_late_error_of_a_liar_does_not_prevent_longer_timeouts() {
+    assert_eq!(sign_beside_liar(Duration::from_secs(3), 500).await, "");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue client-04")]
+async fn a_fast_reply_of_a_liar_does_not_prevent_longer_timeouts() {
+    assert_eq!(sign_beside_liar(Duration::ZERO, 200).await, "", "known issue client-04");
+}
+
+#[tokio::test]
 async fn sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seconds() {
     let (cluster, _) = start_cluster_with_event(1).await;
     run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
@@ -480,44 +537,33 @@ async fn sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seco
 }
 
 #[tokio::test]
-async fn a_single_entry_of_a_feed_does_not_time_out_while_bytes_arrive() {
-    let cluster = TestCluster::start(1, 1);
-    cluster.save_events(&[cluster.sign_event(0, 1, &[0; 16_000])]).await;
-    let server = connect_server(&cluster.get_url(0), TIMEOUT);
-    let page = server.get_page(Position(1), 1, Duration::ZERO).await.unwrap().body;
-    let reply = build_reply(200, "current", &encode(&page));
+async fn a_trickled_body_times_out_at_every_page_size_of_a_feed() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    // Each reply takes 15 s. The `wait` and the reply timeout together are 7 s.
     thread::spawn(move || {
         for mut stream in listener.incoming().map_while(Result::ok) {
-            let reply = reply.clone();
             thread::spawn(move || {
                 BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-                reply.chunks(reply.len() / 150).try_for_each(|chunk| {
+                build_reply(200, "current", &vec![0; 4 << 20]).chunks(200).try_for_each(|chunk| {
                     thread::sleep(Duration::from_millis(100));
                     stream.write_all(chunk)
                 })
             });
         }
     });
-    let page = ServerClient::new(&url).unwrap().get_page(Position(1), 1, Duration::ZERO).await;
-    assert!(matches!(page.err().unwrap().get_cause(), Some(ErrorCause::Timeout)));
-    let mut feed = cluster.connect_federation(&[url]).follow_feed(Position(1));
-    drop(cluster);
-    // Requests for 64 and for 8 entries time out first.
-    for _ in 0..2 {
-        timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap_err();
-    }
-    assert_eq!(timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap().len(), 1);
+    assert_feed_times_out(&url).await;
 }
 
 #[tokio::test]
 async fn a_stalled_body_times_out_at_every_page_size_of_a_feed() {
-    let verifier = Arc::new(TestCluster::start(1, 1).create_verifier());
     let mut reply = build_reply(200, "current", b"{}");
     reply.pop();
-    let server = connect_server(&start_mock_server(move |_| Some(reply.clone())), SHORT_TIMEOUT);
+    assert_feed_times_out(&start_mock_server(move |_| Some(reply.clone()))).await;
+}
+
+async fn assert_feed_times_out(url: &str) {
+    let verifier = Arc::new(TestCluster::start(1, 1).create_verifier());
+    let server = connect_server(url, SHORT_TIMEOUT);
     let client = FederationClient::with_config(verifier, vec![server], RetryConfig::default());
     let mut feed = client.unwrap().follow_feed(Position(1));
     for entry_count in [64, 8, 1] {
@@ -529,33 +575,53 @@ async fn a_stalled_body_times_out_at_every_page_size_of_a_feed() {
 #[tokio::test]
 async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position() {
     let cluster = TestCluster::start(4, 1);
-    let events = [(1, 1), (2, 2), (3, 1), (4, 100), (5, 101)]
-        .map(|(nonce, expiry_position)| cluster.sign_event(nonce, expiry_position, b""));
-    // The server's first statement has log size 1, and the later ones have `later_log_size`.
-    let start_server = |signer_index: usize, later_log_size: u64| {
-        let statement_count = AtomicUsize::new(0);
-        start_expiry_signer(&cluster, signer_index, 5, move |signer, ids| {
-            let is_later = statement_count.fetch_add(1, Ordering::SeqCst) > 0;
-            let log_size = Position(if is_later { later_log_size } else { 1 });
-            Some(AbsenceStatement::sign(signer, log_size, ids))
-        })
-    };
-    for (later_log_size, expected_expiries) in
-        [(2, [true, true, true, false, false]), (1, [true, false, true, false, false])]
-    {
-        let urls = [start_server(0, 2), start_server(1, later_log_size)];
-        // The mock's reply fits only the first request, which has all five events.
+    // Each event has its own frame, and one statement covers 64 events.
+    for (event_count, log_size, expected_statement_count) in [(5, 2, 1), (5, 1, 1), (130, 2, 3)] {
+        let events: Vec<_> = (0..event_count)
+            .zip([1, 2, 1, 100, 101].into_iter().cycle())
+            .map(|(nonce, position)| cluster.sign_event(u64::from(nonce), position, b""))
+            .collect();
+        let statement_counts = [0, 1].map(|_| Arc::new(AtomicUsize::new(0)));
+        let urls = [(0, 2), (1, log_size)].map(|(signer_index, log_size)| {
+            let statement_count = Arc::clone(&statement_counts[signer_index]);
+            start_expiry_signer(&cluster, signer_index, event_count, move |signer, ids| {
+                statement_count.fetch_add(1, Ordering::SeqCst);
+                Some(AbsenceStatement::sign(signer, Position(log_size), ids))
+            })
+        });
+        // The mock's reply fits only the first request, which has all events.
         let config = RetryConfig {
             submit_timeout: TIMEOUT,
             attempt_timeout: TIMEOUT,
+            retry_delay: TIMEOUT,
             max_refused_pass_count: 1,
-            ..Default::default()
         };
         let outcomes = cluster.connect_with_retries(&urls, config).submit_bulk(&events).await;
-        let expiries: Vec<_> =
-            outcomes.iter().map(|outcome| matches!(outcome, SubmitOutcome::Expired)).collect();
-        assert_eq!(expiries, expected_expiries, "{outcomes:?}");
+        let statement_counts = statement_counts.map(|count| count.load(Ordering::SeqCst));
+        assert_eq!(statement_counts, [expected_statement_count; 2]);
+        assert_eq!(outcomes.len(), events.len());
+        for (event, outcome) in events.iter().zip(outcomes) {
+            let has_expired = event.get_header().expiry_position <= Position(log_size);
+            assert_eq!(matches!(outcome, SubmitOutcome::Expired), has_expired, "{outcome:?}");
+        }
     }
+}
+
+#[tokio::test]
+async fn witnesses_of_many_expired_events_are_asked_concurrently() {
+    let cluster = TestCluster::start(4, 1);
+    let events: Vec<_> = (0..65).map(|nonce| cluster.sign_event(nonce, 1, b"")).collect();
+    let barrier = Arc::new(std::sync::Barrier::new(2));
+    let urls = [0, 1].map(|signer_index| {
+        let (barrier, first_request) = (Arc::clone(&barrier), std::sync::Once::new());
+        start_expiry_signer(&cluster, signer_index, 65, move |signer, ids| {
+            first_request.call_once(|| _ = barrier.wait());
+            sign_absence(signer, ids)
+        })
+    });
+    let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
+    let outcomes = timeout(TIMEOUT, client.submit_bulk(&events)).await.unwrap();
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, SubmitOutcome::Expired)));
 }
 
 #[tokio::test]
