@@ -120,6 +120,27 @@ impl ZeroFillFile {
         }
         Ok(true)
     }
+
+    /// Runs `write` of `length` bytes at `offset`, and repeats it if it has failed because its first
+    /// or last page was unreadable.
+    fn retry_write(
+        &self,
+        offset: u64,
+        length: usize,
+        write: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let last_offset = offset + length.saturating_sub(1) as u64;
+        match write() {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData
+                    && (self.clear_unreadable_page(offset)?
+                        | self.clear_unreadable_page(last_offset)?) =>
+            {
+                write()
+            }
+            result => result,
+        }
+    }
 }
 
 impl DiskFile for ZeroFillFile {
@@ -137,27 +158,18 @@ impl DiskFile for ZeroFillFile {
         Ok(bytes)
     }
 
-    /// Repeats a write that has failed because its first or last page was unreadable.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let last_offset = offset + bytes.len().saturating_sub(1) as u64;
-        match self.file.write_at(offset, bytes) {
-            Err(error)
-                if error.kind() == io::ErrorKind::InvalidData
-                    && (self.clear_unreadable_page(offset)?
-                        | self.clear_unreadable_page(last_offset)?) =>
-            {
-                self.file.write_at(offset, bytes)
-            }
-            result => result,
-        }
+        self.retry_write(offset, bytes.len(), || self.file.write_at(offset, bytes))
     }
 
     fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        self.file.write_uncached(offset, parts)
+        let length = parts.iter().map(|part| part.len()).sum();
+        self.retry_write(offset, length, || self.file.write_uncached(offset, parts))
     }
 
+    /// A file system zeroes the rest of the page in which the shorter of the two lengths ends.
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_length(length)
+        self.retry_write(length.min(self.file.get_length()?), 1, || self.file.set_length(length))
     }
 
     fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
@@ -170,5 +182,55 @@ impl DiskFile for ZeroFillFile {
 
     fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {
         self.file.evict_cache(range)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FileDisk;
+    use parking_lot::Mutex;
+
+    /// A file of one page. Its length, and whether it is readable, which each resize requires.
+    struct UnreadableFile(Mutex<(u64, bool)>);
+
+    impl DiskFile for UnreadableFile {
+        fn get_length(&self) -> io::Result<u64> {
+            Ok(self.0.lock().0)
+        }
+
+        fn read_at(&self, _: u64, _: usize) -> io::Result<Vec<u8>> {
+            let (length, is_readable) = *self.0.lock();
+            is_readable.then(|| vec![0; length as usize]).ok_or(io::ErrorKind::InvalidData.into())
+        }
+
+        fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            assert_eq!((offset, bytes.len()), (0, PAGE_BYTES));
+            *self.0.lock() = (PAGE_BYTES as u64, true);
+            Ok(())
+        }
+
+        fn set_length(&self, length: u64) -> io::Result<()> {
+            self.read_at(0, PAGE_BYTES).map(|_| self.0.lock().0 = length)
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn evict_cache(&self, _: Range<u64>) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_resize_inside_an_unreadable_page_succeeds() {
+        let disk =
+            ZeroFillDisk::new(Arc::new(FileDisk::open_read_only(&std::env::temp_dir()).unwrap()));
+        for length in [100, 3000, 9000] {
+            let file = disk.wrap_file("file", Arc::new(UnreadableFile((2000, false).into())));
+            file.set_length(length).unwrap();
+            assert_eq!(file.get_length().unwrap(), length);
+        }
     }
 }

@@ -176,3 +176,10 @@ fn a_server_on_an_old_copy_excludes_itself_before_it_sends_its_twin() -> TestRes
     run_scenario(Scenario::draw(50_411_372, None))?;
     Ok(())
 }
+
+/// A full disk ends the payload store inside a page, which is unreadable at the next append.
+#[test]
+fn an_unreadable_page_at_a_torn_end_of_the_payload_store_halts_no_server() -> TestResult {
+    run_scenario(Scenario::draw(112_007_121, None))?;
+    Ok(())
+}

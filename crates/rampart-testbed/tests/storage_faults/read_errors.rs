@@ -51,6 +51,20 @@ fn page_that_fails_while_the_log_is_open_is_no_storage_failure() {
 }
 
 #[test]
+fn payload_store_appends_to_a_torn_and_unreadable_page() {
+    let (model, longer_model) = (create_model(12), create_model(20));
+    let disk = create_written_disk(&model);
+    let (name, length) = list_files(&disk, "payload-").pop().unwrap();
+    // The newest file must be below the segment size, or the append would start another.
+    let start_offset = name["payload-".len()..].parse::<u64>().unwrap() + length;
+    let name = format!("payload-{start_offset:020}");
+    disk.create_file(&name).unwrap().write_at(0, &[1; 100]).unwrap();
+    disk.make_unreadable(&name, 0);
+    heal_log(&longer_model, &mut open_disk(&disk).unwrap());
+    assert!(longer_model.check_reads(&recover_with_crashes(&disk, 1).log_reader, 1).is_empty());
+}
+
+#[test]
 fn unreadable_tail_of_a_failed_fsync_is_a_torn_tail() {
     let (model, longer_model) = (LogModel::new(40), LogModel::new(50));
     let disk = create_written_disk(&model);
