@@ -5,7 +5,7 @@ use super::{
     frame::{Frame, FrameHeader, HEADER_BYTES},
     frame_scanner::decode_with_correction,
 };
-use crate::data_directory::check_disk_readable;
+use crate::{checksum::compute_checksum, data_directory::check_disk_readable};
 use rampart_core::ledger::StoreError;
 use rampart_types::Position;
 use std::io;
@@ -106,19 +106,30 @@ impl Log {
                 return Ok(frame);
             }
             if self.is_frame_of_log(index, header)? {
-                let error = StoreError::Corrupt(positions.clone());
-                let mut corrupt_frames = self.corrupt_frames.lock();
-                if corrupt_frames.len() < MAX_CORRUPT_FRAME_COUNT
-                    && corrupt_frames.insert(*positions.start(), header).is_none()
-                {
-                    tracing::warn!("{error}");
-                }
-                return Err(error.into());
+                self.record_corrupt_frame(header);
+                return Err(StoreError::Corrupt(positions).into());
             }
         }
         Err(self.reject_frame_index(format!(
             "file frames does not match the log at position {position}"
         )))
+    }
+
+    /// Queues a frame for repair. In a full queue it replaces another, since no peer may have those.
+    /// That one is pseudorandom, so a scan of many corrupt frames rarely cancels the current repair.
+    fn record_corrupt_frame(&self, header: FrameHeader) {
+        let (mut frames, positions) = (self.corrupt_frames.lock(), header.get_positions());
+        if frames.insert(*positions.start(), header).is_some() {
+            return;
+        }
+        if frames.len() <= MAX_CORRUPT_FRAME_COUNT {
+            return tracing::warn!("{}", StoreError::Corrupt(positions));
+        }
+        let sum = frames.keys().fold(0u64, |sum, position| sum.wrapping_add(position.0));
+        let index =
+            compute_checksum(&sum.to_le_bytes(), header.offset) as usize % MAX_CORRUPT_FRAME_COUNT;
+        let evicted = frames.keys().copied().filter(|it| it != positions.start()).nth(index);
+        frames.remove(&evicted.expect("the queue has MAX_CORRUPT_FRAME_COUNT other frames"));
     }
 
     /// Returns whether the records lead without a gap from a header that the log confirms to

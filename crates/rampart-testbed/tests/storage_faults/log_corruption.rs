@@ -2,8 +2,8 @@
 
 use crate::{
     fixtures::{
-        FRAME_HEADER_BYTES, create_disk, is_damage_reported, list_files, list_frames, open_disk,
-        recover_with_crashes,
+        FRAME_HEADER_BYTES, REPLAY_WINDOW, create_disk, is_damage_reported, list_files,
+        list_frames, open_disk, recover_with_crashes,
     },
     log_model::{LogModel, count_blocks, get_expected_registration},
 };
@@ -115,6 +115,30 @@ fn index_rebuild_lists_all_corrupt_frames_of_a_step_at_once() {
 }
 
 #[test]
+fn frames_that_are_never_repaired_keep_no_other_out_of_the_repair_queue() {
+    const QUEUE_LENGTH: usize = 1024;
+    let model = LogModel::new(700);
+    let disk = create_written_disk(&model);
+    let mut storage = open_disk(&disk).unwrap();
+    for frame in list_frames(&disk).iter().filter(|frame| !frame.is_state) {
+        disk.flip_bit(&frame.name, 8 * (frame.offsets.end - 1));
+    }
+    let mut position = Position(1);
+    for frame_count in 1..=QUEUE_LENGTH + 20 {
+        let Err(StoreError::Corrupt(positions)) = storage.log_reader.read_entry(position) else {
+            panic!("position {position} should be corrupt");
+        };
+        let ranges = storage.log_store.get_corrupt_ranges();
+        assert!(ranges.contains(&positions), "{positions:?}");
+        assert_eq!(ranges.len(), frame_count.min(QUEUE_LENGTH));
+        position = *positions.end() + 1;
+    }
+    let positions = storage.log_store.get_corrupt_ranges().pop().unwrap();
+    assert!(storage.log_store.repair_entries(get_entries(&model, &positions)).unwrap());
+    assert!(storage.log_reader.read_entry(position - 1).is_ok());
+}
+
+#[test]
 fn repair_accepts_only_the_certified_entries() {
     let model = LogModel::new(40);
     let disk = create_written_disk(&model);
@@ -165,6 +189,30 @@ fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
     let mut storage = open_disk(&disk).unwrap();
     assert!(is_damage_reported(&disk) && !storage.wal_contents.is_incomplete);
     heal_log(&model, &mut storage);
+}
+
+/// The ledger reads the replay window after each start, and halts at any error but `Corrupt`.
+#[test]
+#[should_panic(expected = "known issue storage-lead-01")]
+fn corrupt_header_and_index_record_in_the_replay_window_need_no_second_start() {
+    let model = LogModel::new(40);
+    let original = create_written_disk(&model);
+    let record_count = list_files(&original, "frames")[0].1 / FRAME_HEADER_BYTES;
+    let log_size = Position(model.entries.len() as u64);
+    for (frame, index) in list_frames(&original).iter().zip(0..record_count) {
+        let disk = original.copy();
+        (80..82).for_each(|bit| disk.flip_bit(&frame.name, 8 * frame.offsets.start + bit));
+        disk.flip_bit("frames", 8 * index * FRAME_HEADER_BYTES + 80);
+        let mut storage = open_disk(&disk).unwrap();
+        assert_eq!(model.append_blocks(&mut storage), model.blocks.len());
+        let positions = log_size + 1 - REPLAY_WINDOW..=log_size;
+        let result = storage.log_store.read_encoded_entries(positions, usize::MAX);
+        assert!(
+            matches!(result, Ok((_, REPLAY_WINDOW))),
+            "known issue storage-lead-01: frame {index}: {:?}",
+            result.err()
+        );
+    }
 }
 
 #[test]
