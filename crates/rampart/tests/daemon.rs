@@ -131,6 +131,16 @@ fn a_server_refuses_the_data_directory_of_another_member() {
 }
 
 #[test]
+fn a_server_is_found_although_its_starter_has_not_written_the_pid() {
+    let cluster = TestCluster::start(1, 0);
+    let find_pid =
+        || ServerProcess::find(&cluster.get_home(0)).ok().flatten().map(|it| it.get_pid());
+    let pid = find_pid().unwrap();
+    fs::write(cluster.get_home(0).join("server.pid"), "").unwrap();
+    assert_eq!(find_pid(), Some(pid));
+}
+
+#[test]
 fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
     let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("log_level", "debug"));
     let (reader, writer) = create_full_pipe();

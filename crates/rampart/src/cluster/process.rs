@@ -56,20 +56,20 @@ impl ServerProcess {
         let mut start = || {
             ensure!(Self::find(home)?.is_none(), "it is running already");
             // A new file, because a forked process may still hold a lock on the old one.
-            let mut pid_file = tempfile::NamedTempFile::new_in(home)?;
+            let pid_file = tempfile::NamedTempFile::new_in(home)?;
             pid_file.as_file().lock()?;
+            let mut pid_file = (pid_file.persist(home.join(PID_FILE_NAME)))
+                .with_context(|| format!("cannot write {PID_FILE_NAME}"))?;
             let log = create_no_follow_options()
                 .create(true)
                 .append(true)
                 .open(home.join(LOG_FILE_NAME))
                 .with_context(|| format!("cannot open {LOG_FILE_NAME}"))?;
-            command.stdin(pid_file.as_file().try_clone()?).stdout(log.try_clone()?).stderr(log);
+            command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
             let mut child = command
                 .spawn()
                 .with_context(|| format!("cannot run {}", command.get_program().display()))?;
-            let recorded = writeln!(pid_file, "{}", child.id())
-                .and_then(|()| Ok(pid_file.persist(home.join(PID_FILE_NAME))?));
-            if let Err(error) = recorded {
+            if let Err(error) = writeln!(pid_file, "{}", child.id()) {
                 // Without its PID file, nothing could stop the process later.
                 child.kill()?;
                 child.wait()?;
@@ -178,11 +178,24 @@ fn read_locked_pid(path: &Path) -> Result<Option<Pid>> {
         Ok(()) => Ok(None),
         Err(TryLockError::Error(error)) => Err(error.into()),
         Err(TryLockError::WouldBlock) => {
-            let pid: i32 = std::io::read_to_string(file)?.trim().parse()?;
+            let text = std::io::read_to_string(file)?;
+            if text.is_empty() {
+                return find_reader_pid(&path.canonicalize()?);
+            }
+            let pid: i32 = text.trim().parse()?;
             ensure!(pid > 0, "PID {pid} is not positive");
             Ok(Pid::from_raw(pid))
         }
     }
+}
+
+/// Returns the process whose standard input is `path`, for a starter that was killed before it
+/// wrote the PID.
+fn find_reader_pid(path: &Path) -> Result<Option<Pid>> {
+    Ok(fs::read_dir("/proc")?
+        .flatten()
+        .filter(|entry| fs::read_link(entry.path().join("fd/0")).is_ok_and(|it| it == path))
+        .find_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)))
 }
 
 fn read_last_line(path: &Path) -> Result<String> {

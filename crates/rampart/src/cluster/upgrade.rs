@@ -17,40 +17,38 @@ const DIRECTORY_NAME: &str = ".rampart-upgrade";
 const PREVIOUS_DIRECTORY_NAME: &str = "upgrade";
 
 /// Runs every operator's steps if the stopped `cluster` needs them, and returns whether it did.
-/// A second call completes an interrupted one.
+/// An interrupted upgrade starts over.
 pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
-    let directory = cluster.genesis.with_file_name(DIRECTORY_NAME);
-    let resume = Resume::new(directory.clone());
     let homes: Vec<_> = cluster.servers.iter().map(|server| Home::new(&server.home)).collect();
-    if !resume.get_plan_path().exists() {
-        let is_legacy = |head: Arc<CertifiedState>| head.resume_state.rules == CommitRules::Legacy;
-        let federation = homes[0].read_federation()?;
-        let previous = Resume::new(cluster.genesis.with_file_name(PREVIOUS_DIRECTORY_NAME));
-        let mut heads = homes.iter().filter_map(read_head);
-        // An attempt of 0.2.0 starts over, because its signers count as lost disks.
-        let is_due = match previous.has_valid_plan(&federation) {
-            true => heads.any(is_legacy),
-            false => federation.epoch == Epoch(0) && heads.next().is_some_and(is_legacy),
-        };
-        if !is_due && !directory.exists() {
-            return Ok(false);
-        }
-        // Release 0.1.0 cannot open a directory after this one, so none may be in use.
-        for path in homes.iter().map(Home::get_data_directory) {
-            FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;
-        }
-        let get_index =
-            |home: &&Home| read_head(home).map(|it| it.certificate.checkpoint.commit_index);
-        let planner = homes.par_iter().max_by_key(get_index).expect("a cluster has a server");
-        create_directory(&directory, 0o777)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        copy_longest_log(planner, &homes)?;
-        homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
-        resume.create_plan(planner)?;
+    let federation = homes[0].read_federation()?;
+    let directory = cluster.genesis.with_file_name(DIRECTORY_NAME);
+    // It marks an open upgrade of this federation, which the logs may no longer show.
+    let marker_directory = directory.join(federation.id.to_string());
+    let is_legacy = |head: Arc<CertifiedState>| head.resume_state.rules == CommitRules::Legacy;
+    let previous = Resume::new(cluster.genesis.with_file_name(PREVIOUS_DIRECTORY_NAME));
+    let mut heads = homes.iter().filter_map(read_head);
+    let is_due = match previous.has_valid_plan(&federation) {
+        true => heads.any(is_legacy),
+        false => federation.epoch == Epoch(0) && heads.next().is_some_and(is_legacy),
+    };
+    if !is_due && !marker_directory.exists() {
+        return Ok(false);
     }
+    // Release 0.1.0 cannot open a directory after this one, so none may be in use.
+    for path in homes.iter().map(Home::get_data_directory) {
+        FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;
+    }
+    let get_index = |home: &&Home| read_head(home).map(|it| it.certificate.checkpoint.commit_index);
+    let planner = homes.par_iter().max_by_key(get_index).expect("a cluster has a server");
+    let attempt_directory = create_directory(&marker_directory, 0o777)
+        .and_then(|()| tempfile::tempdir_in(&marker_directory))
+        .with_context(|| format!("cannot create {}", marker_directory.display()))?;
+    let resume = Resume::new(attempt_directory.path().to_owned());
+    copy_longest_log(planner, &homes)?;
+    homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
+    resume.create_plan(planner)?;
     complete_resume(&resume, &homes)?;
-    std::fs::remove_file(resume.get_plan_path())
-        .and_then(|()| std::fs::remove_dir_all(&directory))
+    std::fs::remove_dir_all(&directory)
         .with_context(|| format!("cannot remove {}", directory.display()))?;
     Ok(true)
 }

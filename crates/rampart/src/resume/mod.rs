@@ -47,7 +47,7 @@ pub enum ResumeCommand {
         /// The epoch in which the longest stored log ends
         #[arg(long)]
         epoch: u64,
-        /// Accept a signed plan of that epoch without the checks of `finish`. POSITION is the end of its log
+        /// Accept a later epoch without the checks of `finish`. POSITION is the end of this server's log
         #[arg(long, value_name = "POSITION")]
         discard_after: Option<u64>,
     },

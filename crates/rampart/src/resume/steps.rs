@@ -473,17 +473,13 @@ pub fn follow_epoch(
         "--epoch is {epoch}; expected {log_epoch}, in which this server's log ends, to {}",
         Epoch::MAX
     );
-    if let Some(plan) =
-        participant.epochs.signed_plan.filter(|it| it.epoch == epoch && epoch > log_epoch)
-    {
-        ensure!(
-            discard_after == Some(plan.log_size),
-            "this server has signed the plan of epoch {epoch}, so run `rampart resume finish`, which \
-             checks that it voids no receipt; to accept it unchecked, repeat this command with \
-             --discard-after {}",
-            plan.log_size
-        );
-    }
+    let linked_epoch = participant.epochs.followed_epoch.unwrap_or(participant.epochs.epoch);
+    let log_size = participant.get_log_size();
+    ensure!(
+        [log_epoch, linked_epoch].contains(&epoch) || discard_after == Some(log_size),
+        "epoch {epoch} may void receipts after position {log_size}, and only `rampart resume finish` \
+         checks its plan; to accept it unchecked, repeat this command with --discard-after {log_size}"
+    );
     participant.epochs.followed_epoch = Some(epoch).filter(|it| *it != participant.epochs.epoch);
     participant.write_epochs()?;
     let message = match participant.epochs.followed_epoch {

@@ -122,7 +122,7 @@ impl LocalFederation {
         self.run_steps(FINISH, attempt, indexes);
     }
 
-    /// Follows `epoch`, and confirms a plan of it that the server has signed.
+    /// Follows `epoch`, with the `--discard-after` that a refusal prints.
     pub fn follow_epoch(&self, index: usize, epoch: Epoch) -> Result<StepReport> {
         self.try_follow_epoch(index, epoch).or_else(|error| {
             let size = error.to_string().rsplit(' ').next().and_then(|it| it.parse().ok());

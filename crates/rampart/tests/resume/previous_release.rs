@@ -81,7 +81,8 @@ fn finish_checks_the_plan_on_a_signer_of_the_previous_release() {
     federation.run_steps(EXPORT, 0, &[0]);
     for index in 1..4 {
         federation.expect_refusal(FINISH, 0, index, "certified entries up to position 21");
-        federation.follow_epoch(index, Epoch(0)).unwrap();
+        federation.try_follow_epoch(index, Epoch(0)).unwrap();
+        federation.try_follow_epoch(index, Epoch(1)).map(drop).unwrap_err();
     }
     federation.download_log(&ALL_SERVERS);
     federation.resume(1, &ALL_SERVERS);

@@ -460,8 +460,16 @@ fn a_signer_follows_the_epoch_whose_finish_has_refused_only_on_demand() {
     federation.create_plan(0, &[1, 2, 3]);
     federation.run_steps(SIGN, 0, &[1, 2, 3]);
     federation.expect_refusal(FINISH, 0, 1, "signed, and collect those files");
-    let message = federation.try_follow_epoch(1, Epoch(1)).map(drop).unwrap_err().to_string();
-    assert!(message.contains("--discard-after 1"), "{message}");
+    federation.discard_after = Some(Position(1));
+    federation.create_plan(1, &[1, 2, 3]);
+    federation.run_steps(SIGN, 1, &[2]);
+    federation.discard_after = None;
+    for index in [1, 2] {
+        federation.try_follow_epoch(index, Epoch(0)).unwrap();
+        let message =
+            federation.try_follow_epoch(index, Epoch(1)).map(drop).unwrap_err().to_string();
+        assert!(message.contains("--discard-after 1"), "{message}");
+    }
     federation.discard_after = Some(Position(1));
     federation.try_follow_epoch(1, Epoch(1)).unwrap();
 }

@@ -102,7 +102,7 @@ fn cluster_up_completes_an_attempt_of_the_previous_release_with_a_short_log() {
 
 #[test]
 fn cluster_up_continues_after_it_has_copied_the_first_block_of_an_earlier_attempt() {
-    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    let mut cluster = TestCluster::extract("legacy-wave-4.tar.xz");
     cluster.run_steps("export", 0..6);
     cluster.run_steps("plan", [0]);
     cluster.run_steps("sign", 0..5);
@@ -115,7 +115,29 @@ fn cluster_up_continues_after_it_has_copied_the_first_block_of_an_earlier_attemp
     upgrade_cluster(cluster.get_cluster()).unwrap_err();
     fs::remove_file(plan_path).unwrap();
     assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
-    assert!(cluster.get_home(5).join("epoch.json").exists());
+    (0..6).for_each(|index| cluster.start_server(index));
+    expect_upgraded(&cluster);
+}
+
+#[test]
+fn cluster_up_starts_its_upgrade_over_after_disks_are_lost() {
+    let mut cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    // `sign` is the first step that writes this file.
+    let paths = [4, 5].map(|index| cluster.get_home(index).join("data"));
+    paths.iter().for_each(|path| fs::create_dir(path.join("signed-epoch")).unwrap());
+    let message = upgrade_cluster(cluster.get_cluster()).unwrap_err().to_string();
+    assert!(message.contains("have signed the plan"), "{message}");
+    paths.iter().for_each(|path| fs::remove_dir_all(path).unwrap());
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    (0..6).for_each(|index| cluster.start_server(index));
+    expect_upgraded(&cluster);
+}
+
+#[test]
+fn cluster_up_ignores_the_upgrade_directory_of_an_earlier_cluster() {
+    let cluster = TestCluster::start(1, 0);
+    fs::create_dir(cluster.get_directory().join(".rampart-upgrade")).unwrap();
+    assert!(!upgrade_cluster(cluster.get_cluster()).unwrap());
 }
 
 #[test]
