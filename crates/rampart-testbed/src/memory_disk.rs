@@ -25,6 +25,7 @@ struct DiskState {
     unsynced_changes: Vec<DirectoryChange>,
     operation_count: u64,
     sync_count: u64,
+    read_bytes: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
@@ -104,6 +105,11 @@ impl MemoryDisk {
     /// Returns the number of syncs of files and of the directory.
     pub fn get_sync_count(&self) -> u64 {
         self.0.lock().sync_count
+    }
+
+    /// Returns the total length of all successful reads.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.0.lock().read_bytes
     }
 
     /// Limits the total length of all files. A write that exceeds it is partial and fails.
@@ -380,7 +386,10 @@ impl DiskFile for MemoryFile {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "injected read outage"));
         }
         contents.check_readable(offset..offset.saturating_add(length as u64))?;
-        Ok(read_clamped(&contents.bytes, offset as usize, length))
+        let bytes = read_clamped(&contents.bytes, offset as usize, length);
+        drop(contents);
+        self.disk.0.lock().read_bytes += bytes.len() as u64;
+        Ok(bytes)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -2,7 +2,8 @@
 
 use crate::event::{EVENT_OVERHEAD_BYTES, prefetch_bytes};
 use crate::{
-    Coin, Day, DayCertificate, Digest, Event, EventError, EventId, FederationId, Position, encode,
+    BlsSignature, Coin, Day, DayCertificate, Digest, Event, EventError, EventId, FederationId,
+    MAX_SERVER_COUNT, Position, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
@@ -41,6 +42,21 @@ pub struct DayEnd {
     pub certificate: DayCertificate,
     /// The coin of the commit that ended the day. It seeds the next day's chain.
     pub coin: Coin,
+}
+
+impl DayEnd {
+    /// Returns the length of the well-formed `day_end` at the start of `bytes`. Unlike decoding, it
+    /// allocates nothing, so a search may call it at every offset.
+    pub fn get_encoded_length(bytes: &[u8]) -> Option<usize> {
+        let quorum_offset = size_of::<Day>() + size_of::<Digest>();
+        let bitmap_length =
+            u32::from_le_bytes(*bytes.get(quorum_offset..)?.first_chunk()?) as usize;
+        if !(1..=MAX_SERVER_COUNT / 8).contains(&bitmap_length) {
+            return None;
+        }
+        let quorum_length = size_of::<u32>() + bitmap_length + size_of::<BlsSignature>();
+        Some(quorum_offset + quorum_length + size_of::<Coin>()).filter(|it| *it <= bytes.len())
+    }
 }
 
 /// What an entry records.

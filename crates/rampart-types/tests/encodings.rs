@@ -234,3 +234,16 @@ fn vertex_with_more_edge_groups_than_any_gc_depth_does_not_decode() {
     let error = decode_vertex(1001).unwrap_err();
     assert!(error.to_string().contains("1001 edge groups"), "{error}");
 }
+
+#[test]
+fn day_end_length_matches_the_encoding_for_each_possible_bitmap() {
+    for bitmap_length in 0..=MAX_SERVER_COUNT / 8 + 1 {
+        let mut day_end = build_day_end();
+        day_end.certificate.quorum.signers = vec![1; bitmap_length];
+        let bytes = encode(&day_end);
+        let expected = (1..=128).contains(&bitmap_length).then_some(bytes.len());
+        assert_eq!(DayEnd::get_encoded_length(&bytes), expected);
+        assert_eq!(DayEnd::get_encoded_length(&bytes.repeat(2)), expected);
+        assert!((0..bytes.len()).all(|end| DayEnd::get_encoded_length(&bytes[..end]).is_none()));
+    }
+}

@@ -172,7 +172,7 @@ impl Ledger {
             }
             LedgerMessage::UnverifiedEntries { range, entries, is_intact } => {
                 let entries = SalvagedEntries { bytes: entries.0, is_intact };
-                self.repair.handle_entries(sender, range, entries, sources, effects);
+                self.repair.handle_entries(&self.log, sender, range, entries, sources, effects);
             }
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);

@@ -193,13 +193,27 @@ pub(super) fn find_records(
 
 /// Returns the length of the well-formed entry at the start of `bytes`.
 pub(super) fn get_entry_length(bytes: &[u8]) -> Option<usize> {
-    let (&[day @ .., tag], mut content) = bytes.split_first_chunk::<ENTRY_PREFIX_BYTES>()?;
+    let (&[day @ .., tag], content) = bytes.split_first_chunk::<ENTRY_PREFIX_BYTES>()?;
     if usize::from(tag) < Verdict::ALL.len() {
         return Some(ENTRY_PREFIX_BYTES + Event::get_encoded_length(content).ok()?);
     }
     if tag != rampart_types::DAY_END_TAG || !content.starts_with(&day) {
         return None;
     }
-    let day_end: DayEnd = borsh::BorshDeserialize::deserialize(&mut content).ok()?;
-    (!day_end.certificate.quorum.signers.is_empty()).then_some(bytes.len() - content.len())
+    Some(ENTRY_PREFIX_BYTES + DayEnd::get_encoded_length(content)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A decoder would first allocate the bitmap, whose length an event body chooses.
+    #[test]
+    fn a_day_end_with_an_oversized_bitmap_is_not_decoded() {
+        for (bitmap_length, expected) in [(128u32, Some(253)), (129, None)] {
+            let mut bytes = [rampart_types::DAY_END_TAG; 1000];
+            bytes[41..45].copy_from_slice(&bitmap_length.to_le_bytes());
+            assert_eq!(get_entry_length(&bytes), expected);
+        }
+    }
 }

@@ -57,6 +57,22 @@ fn frames_that_no_peer_has_do_not_block_the_repair_of_another() {
 }
 
 #[test]
+fn a_repair_from_an_intact_copy_reads_no_preceding_entries() {
+    let (mut federation, events) = create_stopped_federation();
+    let network = &mut federation.network;
+    (0..4).for_each(|server| network.start(server));
+    network.run_for(Duration::from_secs(5));
+    let disk = network.servers[0].disk.clone();
+    corrupt_event(&disk, &events[300]);
+    assert!(!is_readable(network, 0, 301));
+    let initial_read_bytes = disk.get_read_bytes();
+    network.run_for(Duration::from_secs(5));
+    let read_bytes = disk.get_read_bytes() - initial_read_bytes;
+    assert!(is_readable(network, 0, 301));
+    assert!(read_bytes < 8000, "the repair has read {read_bytes} B");
+}
+
+#[test]
 fn a_repair_leaves_a_source_that_sends_one_entry_at_a_time() {
     for trickling_source in 1..4 {
         let (mut federation, events) = create_stopped_federation();

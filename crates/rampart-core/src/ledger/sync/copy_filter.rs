@@ -3,7 +3,6 @@
 //! The sender of such a copy may know only bounds of its positions. The filter only makes a correct
 //! attempt more likely; a digest decides what is stored.
 
-use borsh::BorshDeserialize;
 use rampart_types::crypto::Verifier;
 use rampart_types::{
     DAY_END_TAG, DayEnd, EVENT_OVERHEAD_BYTES, Entry, EntryContent, Event, EventError, EventId,
@@ -48,11 +47,9 @@ pub(super) struct CopyFilter {
 }
 
 impl CopyFilter {
-    pub fn new(preceding_entries: &[Entry]) -> Self {
-        let preceding_ids = preceding_entries.iter().map(Entry::get_id).collect();
-        let mut filter = Self { preceding_ids, ..Self::default() };
-        filter.record_nested_entries(None, preceding_entries);
-        filter
+    pub fn set_preceding_entries(&mut self, preceding_entries: &[Entry]) {
+        self.preceding_ids = preceding_entries.iter().map(Entry::get_id).collect();
+        self.record_nested_entries(None, preceding_entries);
     }
 
     /// Notes each well-formed event header and `day_end` in the bodies of `entries`.
@@ -155,9 +152,8 @@ impl CopyFilter {
 
 /// Returns the key of the event header, or of the tag and `day_end`, at the start of `bytes`.
 fn read_content_key(bytes: &[u8]) -> Option<ContentKey> {
-    let length = if let Some((&DAY_END_TAG, mut rest)) = bytes.split_first() {
-        DayEnd::deserialize(&mut rest).ok()?;
-        bytes.len() - rest.len()
+    let length = if let Some((&DAY_END_TAG, rest)) = bytes.split_first() {
+        1 + DayEnd::get_encoded_length(rest)?
     } else if let Ok(_) | Err(EventError::Truncated { .. }) = Event::get_encoded_length(bytes) {
         EVENT_OVERHEAD_BYTES
     } else {
@@ -173,4 +169,19 @@ fn list_valid_ids(verifier: &dyn Verifier, entries: &[Entry]) -> Vec<Option<Even
     let mut ids: Vec<_> = entries.iter().map(|entry| Some(entry.get_id())).collect();
     verifier.find_invalid_events(&events).into_iter().for_each(|it| ids[indexes[it]] = None);
     ids
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A decoder would first allocate the bitmap, whose length an event body chooses.
+    #[test]
+    fn a_day_end_with_an_oversized_bitmap_is_not_decoded() {
+        for (bitmap_length, expected) in [(128u32, true), (129, false)] {
+            let mut bytes = [DAY_END_TAG; 1000];
+            bytes[37..41].copy_from_slice(&bitmap_length.to_le_bytes());
+            assert_eq!(read_content_key(&bytes).is_some(), expected);
+        }
+    }
 }

@@ -98,6 +98,14 @@ impl RangeRepair {
         PositionRange { first, last: next_frame.map_or(self.range.last, |(start, _)| *start - 1) }
     }
 
+    /// Prepares the filter at the first call. A repair from intact copies avoids that read.
+    fn expect_damaged_copies(&mut self, context: &Context, log: &Log) {
+        if !std::mem::replace(&mut self.has_damaged_copies, true) {
+            let entries = read_preceding_entries(context, log, self.range.first);
+            self.filter.set_preceding_entries(&entries);
+        }
+    }
+
     /// Ends the turn of `sender`, which counts as refusing until an entry is added.
     fn record_answer(&mut self, sender: ServerIndex, now: Timestamp) {
         self.avoided_peers.insert(sender);
@@ -253,6 +261,7 @@ impl Repair {
     /// Takes a solicited reply to a request for `range`.
     pub fn handle_entries(
         &mut self,
+        log: &Log,
         sender: ServerIndex,
         range: PositionRange,
         entries: SalvagedEntries,
@@ -261,7 +270,9 @@ impl Repair {
     ) {
         let repair = self.current.as_mut().filter(|it| it.get_missing_range() == range);
         let Some(repair) = repair else { return };
-        repair.has_damaged_copies |= !entries.is_intact;
+        if !entries.is_intact {
+            repair.expect_damaged_copies(&self.context, log);
+        }
         repair.record_answer(sender, effects.now);
         if repair.prefers_intact_copies
             && !entries.is_intact
@@ -313,7 +324,7 @@ impl Repair {
                     <= sources.get_max_faulty();
         if have_peers_refused {
             (repair.is_own_copy_used, repair.refusing_peers) = (false, ServerSet::EMPTY);
-            repair.has_damaged_copies = true;
+            repair.expect_damaged_copies(&self.context, log);
         }
         if !std::mem::replace(&mut repair.is_own_copy_used, true) {
             let positions = missing_range.first..=missing_range.last;
@@ -433,26 +444,25 @@ impl Repair {
         if current.is_none_or(|repair| effects.check_deadline(repair.progress.1 + timeout)) {
             self.turns.insert(range, (MAX_TURN_COUNT.min(turn_count + 1), effects.now));
             let progress = (0, effects.now);
-            let filter = CopyFilter::new(&self.read_preceding_entries(log, range.first));
-            self.current = Some(RangeRepair { range, filter, progress, ..RangeRepair::default() });
+            self.current = Some(RangeRepair { range, progress, ..RangeRepair::default() });
         }
     }
+}
 
-    /// Returns the last intact entries before `position`, or none if the last one is damaged.
-    fn read_preceding_entries(&self, log: &Log, position: Position) -> Vec<Entry> {
-        let mut next = Position(position.0.saturating_sub(PRECEDING_ENTRY_COUNT).max(1));
-        let mut preceding_entries = Vec::new();
-        while next < position {
-            let copy = ignore_read_error(log.store.salvage_entries(next..=position - 1)).flatten();
-            let entries = (copy.filter(|copy| copy.is_intact))
-                .and_then(|it| Entry::decode_all(&self.context.federation.id, next, it.bytes).ok())
-                .unwrap_or_default();
-            if entries.is_empty() {
-                preceding_entries.clear();
-            }
-            next = next + entries.len().max(1) as u64;
-            preceding_entries.extend(entries);
+/// Returns the last intact entries before `position`, or none if the last one is damaged.
+fn read_preceding_entries(context: &Context, log: &Log, position: Position) -> Vec<Entry> {
+    let mut next = Position(position.0.saturating_sub(PRECEDING_ENTRY_COUNT).max(1));
+    let mut preceding_entries = Vec::new();
+    while next < position {
+        let copy = ignore_read_error(log.store.salvage_entries(next..=position - 1)).flatten();
+        let entries = (copy.filter(|copy| copy.is_intact))
+            .and_then(|it| Entry::decode_all(&context.federation.id, next, it.bytes).ok())
+            .unwrap_or_default();
+        if entries.is_empty() {
+            preceding_entries.clear();
         }
-        preceding_entries
+        next = next + entries.len().max(1) as u64;
+        preceding_entries.extend(entries);
     }
+    preceding_entries
 }
