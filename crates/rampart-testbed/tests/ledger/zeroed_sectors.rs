@@ -325,6 +325,60 @@ fn sole_server_recomputes_the_days_and_verdicts_of_a_frame_without_a_header() {
     assert!(time_repair(&mut federation, &expected, 0).is_some());
 }
 
+/// Of 20 entries in one frame, 18 keep exactly one copy, and three servers lose the header.
+#[test]
+#[should_panic(expected = "known issue fixtest14-02")]
+fn block_whose_intact_entries_are_isolated_is_assembled_within_a_minute() {
+    const BODY_LENGTHS: [usize; 20] = [
+        38, 104, 59, 7, 159, 286, 271, 76, 176, 135, 286, 140, 76, 143, 149, 290, 236, 199, 132, 85,
+    ];
+    const DAMAGE_OFFSETS: [&[isize]; SERVER_COUNT] = [
+        &[20, 1556, 2580, 3092, 4628, 5140],
+        &[-102, 410, 922, 1434, 2458, 3994, 4506, 5018],
+        &[-24, 488, 1512, 2024, 3048, 3560],
+        &[689, 2225, 2737, 3249, 4273, 4785, 5297],
+    ];
+    let time_assembly = |variant: usize| {
+        let mut federation = TestFederation::start(SERVER_COUNT, 0);
+        for server in 0..SERVER_COUNT {
+            federation.network.servers[server].storage_config = StorageConfig::default();
+            federation.network.start(server);
+        }
+        federation.commit_votes(1, 1);
+        let frame_offset = read_segments(&federation.network.servers[0].disk)[0].2.len();
+        let sign_event = |length| {
+            federation.sign_event(
+                IMPORTED_ACCOUNT,
+                EventKind::Post,
+                Position(500),
+                &vec![b'a'; length],
+            )
+        };
+        federation.commit(&BODY_LENGTHS.map(sign_event));
+        federation.commit_votes(8, 1);
+        let expected = federation.read_log(0);
+        (0..SERVER_COUNT).for_each(|server| federation.network.stop(server));
+        for server in 0..SERVER_COUNT {
+            let disk = &federation.network.servers[server].disk;
+            let file = disk.open_file(&read_segments(disk)[0].0).unwrap();
+            for offset in DAMAGE_OFFSETS[(server + variant) % SERVER_COUNT] {
+                file.write_at(frame_offset.strict_add_signed(*offset) as u64, &[0; 512]).unwrap();
+            }
+            federation.network.start(server);
+        }
+        let link_delay = Duration::from_millis(10 - (variant / SERVER_COUNT) as u64);
+        federation.network.link_model = Box::new(move |_, _, _| Some(link_delay));
+        time_repair(&mut federation, &expected, variant as u64)
+    };
+    for variant in 0..10 * SERVER_COUNT {
+        let duration = time_assembly(variant);
+        assert!(
+            duration.is_some_and(|it| it < Duration::from_secs(60)),
+            "known issue fixtest14-02: variant {variant} took {duration:?}"
+        );
+    }
+}
+
 /// The blocks that have format version 3, relative to the damaged one.
 #[derive(Clone, Copy)]
 enum OldBlocks {

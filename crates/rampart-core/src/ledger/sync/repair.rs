@@ -20,6 +20,8 @@ use std::time::Duration;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first pause after an attempt whose entries were wrong.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// That pause grows to at most twice `RETRY_DELAY`, plus once for this many bytes of the attempt.
+const BYTES_PER_RETRY_DELAY: usize = 8 << 10;
 /// The number of consecutive copies without a usable entry, beyond which each causes a pause.
 const MAX_UNPAUSED_COPY_COUNT: u32 = 40;
 const USELESS_COPY_DELAY: Duration = Duration::from_secs(1);
@@ -58,6 +60,8 @@ struct RangeRepair {
     kept_frames: BTreeMap<Position, KeptFrame>,
     /// Whether this attempt fetches the kept frames with an unproven header again.
     ignores_unproven_frames: bool,
+    /// Whether the failed attempt has added a kept frame, so that the next one ignores none.
+    has_new_frame: bool,
     /// Whether this attempt waits for intact copies, since the last one was wrong only in frames
     /// without a stored header. All of those must be right in one attempt.
     prefers_intact_copies: bool,
@@ -132,12 +136,12 @@ impl RangeRepair {
         }
         let kept_count: u64 =
             self.kept_frames.iter().map(|(first, it)| it.last_position.0 + 1 - first.0).sum();
-        if kept_count == self.range.get_entry_count() {
+        if kept_count == self.range.get_entry_count() && !self.ignores_unproven_frames {
             // The root is wrong nevertheless, so a header belongs to another log.
             self.kept_frames.clear();
         } else if has_new_frame {
             (self.backoff, self.paused_until) = (Backoff::default(), now + RETRY_DELAY);
-            self.progress.1 = now;
+            (self.progress.1, self.has_new_frame) = (now, true);
         }
     }
 
@@ -194,8 +198,9 @@ impl RangeRepair {
         sources: &Sources,
         random: &mut ChaCha8Rng,
     ) {
-        self.ignores_unproven_frames =
-            comparisons.iter().any(|it| !it.is_proven) && random.random_ratio(1, 3);
+        self.ignores_unproven_frames = !std::mem::take(&mut self.has_new_frame)
+            && comparisons.iter().any(|it| !it.is_proven)
+            && random.random_ratio(1, 3);
         let has_unlocated_error = comparisons
             .iter()
             .all(|it| it.is_equal || (!it.is_proven && self.ignores_unproven_frames));
@@ -215,8 +220,9 @@ impl RangeRepair {
 
     /// Ends the attempt, and returns its entries.
     fn take_entries(&mut self, now: Timestamp) -> Vec<Entry> {
-        self.byte_count = 0;
-        self.paused_until = now + self.backoff.take_delay(RETRY_DELAY);
+        let max_factor = 2 + (std::mem::take(&mut self.byte_count) / BYTES_PER_RETRY_DELAY) as u32;
+        self.paused_until =
+            now + self.backoff.take_delay(RETRY_DELAY).min(RETRY_DELAY * max_factor);
         std::mem::take(&mut self.entries)
     }
 }
@@ -465,4 +471,39 @@ fn read_preceding_entries(context: &Context, log: &Log, position: Position) -> V
         preceding_entries.extend(entries);
     }
     preceding_entries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn complete_kept_frames_are_discarded_only_after_an_attempt_has_used_them() {
+        for ignores_unproven_frames in [false, true] {
+            let range = PositionRange { first: Position(1), last: Position(5) };
+            let frame =
+                KeptFrame { last_position: range.last, bytes: Bytes::new(), is_proven: false };
+            let kept_frames = [(range.first, frame)].into();
+            let mut repair = RangeRepair {
+                range,
+                kept_frames,
+                ignores_unproven_frames,
+                ..RangeRepair::default()
+            };
+            repair.keep_frames(&[], &[], Timestamp::default());
+            assert_eq!(repair.kept_frames.len(), usize::from(ignores_unproven_frames));
+        }
+    }
+
+    #[test]
+    fn the_pause_after_many_failed_attempts_depends_on_their_size() {
+        for (byte_count, expected_ms) in [(5_000, 100), (32 << 10, 300), (1 << 20, 1600)] {
+            let (mut repair, now) = (RangeRepair::default(), Timestamp::default());
+            for _ in 0..10 {
+                repair.byte_count = byte_count;
+                repair.take_entries(now);
+            }
+            assert_eq!(repair.paused_until, now + Duration::from_millis(expected_ms));
+        }
+    }
 }
