@@ -7,3 +7,5 @@
 - **Test:** `a_server_refuses_the_data_directory_of_another_member`.
 - **Rerun:** the wrong starts fail, and the servers recover on their own volumes.
 - **Cost:** a server that is seeded with a copy of a peer needs that file deleted.
+
+The fix was corrected in fixtest18-01.

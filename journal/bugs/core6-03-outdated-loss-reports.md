@@ -7,3 +7,5 @@
 - **Test:** `reports_of_lost_disks_do_not_add_up_while_the_log_grows`.
 - **Rerun:** the cause does not appear.
 - **Cost:** a downloading server shows a true cause only after its download.
+
+The fix was corrected in fixtest18-02.

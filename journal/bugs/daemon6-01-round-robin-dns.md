@@ -7,3 +7,5 @@
 - **Test:** `attempts_use_each_address_of_a_resolver_that_rotates_them`.
 - **Rerun:** `current` after 5.0 s.
 - **Cost:** the resolver's order within one family is ignored.
+
+The fix was corrected in fixtest18-07.

@@ -7,3 +7,5 @@
 - **Test:** `a_peer_with_a_live_link_has_no_mismatch`.
 - **Rerun:** no cause remains.
 - **Cost:** none.
+
+The fix was corrected in fixtest18-04.

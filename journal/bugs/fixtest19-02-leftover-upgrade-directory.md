@@ -6,4 +6,4 @@
 - **Fix:** the marker names the federation, and every call starts a new attempt.
 - **Tests:** `cluster_up_ignores_the_upgrade_directory_of_an_earlier_cluster` and `cluster_up_starts_its_upgrade_over_after_disks_are_lost`.
 - **Cost:** each interruption after a signature uses up one epoch.
-- **Rerun:** both scripts hold. That of fixtest19-03 was adapted to the plan's new path.
+- **Rerun:** both scripts hold. They were adapted to the files' new paths.

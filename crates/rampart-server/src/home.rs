@@ -133,6 +133,7 @@ impl Home {
         let disk = Arc::new(FileDisk::open(&path).with_context(context)?);
         let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
         data_owner::check_owner(&*disk, federation, own_index).with_context(context)?;
+        let is_used = path.join("format").exists();
         let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
         // The write-ahead log stays in the epoch of signing while the server follows another one.
         let epoch = self.read_epoch_state(federation.id)?.epoch;
@@ -145,7 +146,10 @@ impl Home {
             config.build_storage_config(),
         )
         .with_context(context)?;
-        data_owner::write_owner(&*disk, &federation, own_index);
+        // The write-ahead log of another member looks like a lost one.
+        if !is_used || !storage.wal_contents.get_signing_state().1 {
+            data_owner::write_owner(&*disk, &federation, own_index);
+        }
         Ok(storage)
     }
 

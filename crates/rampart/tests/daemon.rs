@@ -128,6 +128,8 @@ fn a_server_refuses_the_data_directory_of_another_member() {
     assert!(message.contains("belongs to server 1"), "{message}");
     fs::write(own_path.join("owner"), "corrupt").unwrap();
     open_storage().unwrap();
+    let owner = Home::new(cluster.get_home(1));
+    owner.open_storage(&cluster.federation, &owner.read_secrets().unwrap(), &config).unwrap();
 }
 
 #[test]
@@ -162,15 +164,33 @@ fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
     server.assert_clean_termination();
 }
 
+fn compile_library(cluster: &TestCluster, name: &str) -> PathBuf {
+    let library = cluster.get_directory().join(format!("{name}.so"));
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", &format!("tests/support/{name}.c"), "-o"]).arg(&library);
+    assert!(compiler.status().unwrap().success());
+    library
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest18-05")]
+fn a_start_without_threads_exits_with_1() {
+    let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("worker_thread_count", 8));
+    let library = compile_library(&cluster, "thread_limit");
+    let mut server = CustomServer::replace(&mut cluster, 0, |command| {
+        command.env("LD_PRELOAD", &library).env("MAX_THREAD_COUNT", "1");
+    });
+    wait_until("the server exits", || server.0.try_wait().unwrap().is_some());
+    let status = server.0.wait().unwrap();
+    assert!(status.code() == Some(1), "known issue fixtest18-05: {status}");
+}
+
 /// Starts one server whose fsyncs block while the returned path exists.
 fn start_with_blockable_disk() -> (TestCluster, CustomServer, PathBuf) {
     let mut cluster =
         TestCluster::start_with(1, |spec| spec.set_config("freshness_bound_ms", 1000));
-    let [library, marker] =
-        ["blocked_disk.so", "marker"].map(|name| cluster.get_directory().join(name));
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "tests/support/blocked_disk.c", "-o"]).arg(&library);
-    assert!(compiler.status().unwrap().success());
+    let library = compile_library(&cluster, "blocked_disk");
+    let marker = cluster.get_directory().join("marker");
     let server = CustomServer::replace(&mut cluster, 0, |command| {
         command.env("LD_PRELOAD", &library).env("BLOCK_MARKER_PATH", &marker);
     });

@@ -9,7 +9,7 @@ use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
 use rampart_types::ServerIndex;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
@@ -47,8 +47,8 @@ struct Dialler {
     connector: Arc<Connector>,
     peer: ServerIndex,
     address: PeerAddress,
-    /// Selects the first address of an attempt. It advances unless an attempt yields a link.
-    address_offset: AtomicUsize,
+    /// The addresses at which attempts have started without yielding a link, the oldest first.
+    tried_addresses: Mutex<Vec<SocketAddr>>,
 }
 
 /// Spawns one task that accepts, and one that dials each peer.
@@ -81,7 +81,7 @@ pub(super) fn spawn_tasks(
             connector: connector.clone(),
             peer: ServerIndex(index as u16),
             address: setup.addresses[index].clone(),
-            address_offset: AtomicUsize::new(0),
+            tried_addresses: Mutex::default(),
         };
         tasks.spawn(dialler.maintain_link());
     }
@@ -211,7 +211,7 @@ impl DialTarget for Dialler {
         let sources = addresses.iter().map(|address| address.ip().into());
         self.connector.listed_sources.lock()[self.peer.as_usize()] =
             sources.take(MAX_LISTED_SOURCE_COUNT).collect();
-        Ok(rotate_addresses(addresses, self.address_offset.fetch_add(1, Relaxed)))
+        Ok(order_addresses(addresses, &mut self.tried_addresses.lock()))
     }
 
     async fn attempt_link(
@@ -222,7 +222,7 @@ impl DialTarget for Dialler {
         let socket = TcpStream::connect(&addresses[..]).await?;
         is_connected.store(true, Relaxed);
         let link = self.connector.establish_link(socket, Some(self.peer)).await?;
-        self.address_offset.fetch_sub(1, Relaxed);
+        self.tried_addresses.lock().retain(|it| Some(it) != addresses.first());
         Ok(link)
     }
 
@@ -244,13 +244,15 @@ impl DialTarget for Dialler {
     }
 }
 
-/// Returns `addresses` from index `offset` of an order that keeps only the resolver's preferred
-/// family. A resolver may rotate its records too, which would cancel this rotation.
-fn rotate_addresses(mut addresses: Vec<SocketAddr>, offset: usize) -> Vec<SocketAddr> {
-    let (prefers_ipv4, count) =
-        (addresses.first().is_some_and(SocketAddr::is_ipv4), addresses.len());
-    addresses.sort_by_key(|address| (address.is_ipv4() != prefers_ipv4, *address));
-    addresses.rotate_left(offset % count.max(1));
+/// Returns the untried `addresses` in the resolver's order, and then the least recently tried.
+/// Records the attempt at the first one.
+fn order_addresses(
+    mut addresses: Vec<SocketAddr>,
+    tried_addresses: &mut Vec<SocketAddr>,
+) -> Vec<SocketAddr> {
+    addresses.sort_by_key(|address| tried_addresses.iter().position(|it| it == address));
+    tried_addresses.retain(|it| addresses.contains(it) && Some(it) != addresses.first());
+    tried_addresses.extend(addresses.first());
     addresses
 }
 
@@ -258,10 +260,21 @@ fn rotate_addresses(mut addresses: Vec<SocketAddr>, offset: usize) -> Vec<Socket
 mod tests {
     use super::*;
 
+    fn list_first_ports<const N: usize>(answers: [[u16; 2]; N]) -> [u16; N] {
+        let mut tried_addresses = Vec::new();
+        answers.map(|ports| {
+            let addresses = ports.map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+            order_addresses(addresses.into(), &mut tried_addresses)[0].port()
+        })
+    }
+
     #[test]
     fn attempts_use_each_address_of_a_resolver_that_rotates_them() {
-        let [first, second] = ["127.0.0.1:1", "127.0.0.2:1"].map(|text| text.parse().unwrap());
-        assert_eq!(rotate_addresses(vec![first, second], 0)[0], first);
-        assert_eq!(rotate_addresses(vec![second, first], 1)[0], second);
+        assert_eq!(list_first_ports([[1, 2], [2, 1], [1, 2], [2, 1]]), [1, 2, 1, 2]);
+    }
+
+    #[test]
+    fn attempts_start_at_the_first_address_of_the_resolver() {
+        assert_eq!(list_first_ports([[2, 1]; 3]), [2, 1, 2]);
     }
 }

@@ -65,8 +65,7 @@ impl PeerTable {
                 0 => None,
                 microseconds => Some(Duration::from_micros(microseconds.into())),
             },
-            // A dial can fail after the peer's own dial has made the link.
-            mismatch: peer.mismatch.lock().filter(|_| !peer.has_live_link.load(Relaxed)),
+            mismatch: *peer.mismatch.lock(),
         })
     }
 
@@ -132,7 +131,9 @@ impl PeerTable {
     }
 
     pub(super) fn set_mismatch(&self, peer: ServerIndex, mismatch: Option<PeerMismatch>) {
-        *self.peers[peer.as_usize()].mismatch.lock() = mismatch;
+        let mut stored = self.peers[peer.as_usize()].mismatch.lock();
+        // A dial can fail after the peer's own dial has made the link.
+        *stored = mismatch.filter(|_| !self.has_live_link(peer));
     }
 
     pub(super) fn set_responsive(&self, peer: ServerIndex, is_responsive: bool) {
@@ -160,6 +161,7 @@ mod tests {
         let peers = PeerTable::new(Committee::new(2).unwrap());
         peers.set_linked(ServerIndex(1), true);
         (0..2).for_each(|index| peers.set_mismatch(ServerIndex(index), Some(PeerMismatch::Key)));
+        peers.mark_link_as_lost(ServerIndex(1));
         let mismatches: Vec<_> = peers.list_statuses().map(|it| it.mismatch.is_some()).collect();
         assert_eq!(mismatches, [true, false]);
     }

@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 /// How long servers that start together wait for further replies after the first `q - 1`. A link
 /// and a reply take five round trips, so this covers a round trip of 400 ms.
 pub const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// A lost disk is reported in every stall timeout. After this many, a report is no cause of a resume.
+const LOSS_REPORT_TIMEOUT_COUNT: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -56,9 +58,9 @@ pub struct Recovery {
     copy_reporters: ServerSet,
     /// The servers that cannot sign after a disk loss, and the quorum round at their reports.
     lost_disks: (ServerSet, Round),
-    /// Those of them that have reported since the log last grew. The quorum round of a server that
-    /// downloads the log does not rise.
-    recent_lost_disks: ServerSet,
+    /// When each server last reported that. The quorum round does not rise during a download, or
+    /// beside a stalled disk.
+    loss_report_times: BTreeMap<ServerIndex, Timestamp>,
 }
 
 impl Recovery {
@@ -87,14 +89,13 @@ impl Recovery {
             unconfirmed_reporters: ServerSet::EMPTY,
             copy_reporters: ServerSet::EMPTY,
             lost_disks: Default::default(),
-            recent_lost_disks: ServerSet::EMPTY,
+            loss_report_times: BTreeMap::new(),
         }
     }
 
     /// Takes the state at which the stored log ends.
     pub fn observe_head(&mut self, head: &CertifiedState) {
         self.is_suspended = !head.is_live_in(&self.federation);
-        self.recent_lost_disks = ServerSet::EMPTY;
     }
 
     /// Returns whether this server has no DAG to extend, and only exchanges certificates.
@@ -152,7 +153,11 @@ impl Recovery {
 
     /// Returns why commits cannot continue without a resume, if that is so.
     pub fn find_resume_cause(&self, view: &View) -> Option<ResumeCause> {
-        let servers = self.get_lost_disks(view) & self.recent_lost_disks;
+        let max_age = view.timing.get_stall_timeout() * LOSS_REPORT_TIMEOUT_COUNT;
+        let recent_reports =
+            self.loss_report_times.iter().filter(|(_, time)| view.now <= **time + max_age);
+        let servers =
+            self.get_lost_disks(view) & recent_reports.map(|(server, _)| *server).collect();
         if self.is_suspended && self.federation.suspended_until.is_some() {
             Some(ResumeCause::ResumeUnfinished)
         } else if self.is_suspended && self.federation.epoch == Epoch(0) {
@@ -248,7 +253,7 @@ impl Recovery {
             self.lost_disks = (ServerSet::EMPTY, view.dag.get_quorum_round());
         }
         self.lost_disks.0.insert(server);
-        self.recent_lost_disks.insert(server);
+        self.loss_report_times.insert(server, view.now);
         if self.reported_rounds.contains_key(&server) {
             self.unconfirmed_reporters.insert(server);
         }

@@ -123,6 +123,18 @@ fn reports_of_lost_disks_do_not_add_up_while_the_log_grows() {
 }
 
 #[test]
+fn reports_of_lost_disks_expire_by_time_alone() {
+    let (fixture, now) = (Fixture::new(), Duration::from_secs(3600));
+    let mut server = fixture.start_server(Vec::new());
+    (1..3).for_each(|peer| receive_message(&mut server, now, peer, ConsensusMessage::DiskLost));
+    server.advance_to_stored(&fixture.certify_commit(1, Round(0)));
+    for (now, has_cause) in [(now, true), (2 * now, false)] {
+        server.poll_outputs(now);
+        assert_eq!(server.recovery.find_resume_cause(&server.view).is_some(), has_cause);
+    }
+}
+
+#[test]
 fn an_old_disk_stops_signing_if_a_lost_vertex_arrives_before_the_last_reply() {
     let (fixture, now) = (Fixture::new(), Duration::from_secs(3600));
     let mut server = start_beside_waiting_peers(false);
