@@ -177,12 +177,14 @@ fn compile_library(cluster: &TestCluster, name: &str) -> PathBuf {
 fn a_start_without_threads_exits_with_1() {
     let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("worker_thread_count", 8));
     let library = compile_library(&cluster, "thread_limit");
-    let mut server = CustomServer::replace(&mut cluster, 0, |command| {
-        command.env("LD_PRELOAD", &library).env("MAX_THREAD_COUNT", "1");
-    });
-    wait_until("the server exits", || server.0.try_wait().unwrap().is_some());
-    let status = server.0.wait().unwrap();
-    assert!(status.code() == Some(1), "known issue fixtest18-05: {status}");
+    for thread_count in 0..100 {
+        let mut server = CustomServer::replace(&mut cluster, 0, |command| {
+            command.env("LD_PRELOAD", &library).env("MAX_THREAD_COUNT", thread_count.to_string());
+        });
+        wait_until("the server exits", || server.0.try_wait().unwrap().is_some());
+        let status = server.0.wait().unwrap();
+        assert!(status.code() == Some(1), "known issue fixtest18-05: {thread_count}, {status}");
+    }
 }
 
 /// Starts one server whose fsyncs block while the returned path exists.
