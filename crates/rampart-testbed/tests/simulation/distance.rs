@@ -319,6 +319,35 @@ fn a_restart_beside_a_hidden_chain_pauses_commits_for_under_5_seconds() {
     assert!(pause < MAX_DELAY, "{pause:?}");
 }
 
+/// Each pause of the liar leaves rounds without a vertex in its chain.
+#[test]
+fn a_restart_beside_a_hidden_chain_with_skipped_rounds_pauses_commits_for_under_5_seconds()
+-> TestResult {
+    for (server_count, pause_ms, period_ms) in [(4, 900, 3000), (5, 900, 3000), (4, 400, 600)] {
+        // The seed makes server 0 the holder.
+        let liars = [Behaviour::RevealToOne];
+        let mut scenario = Scenario { seed: 0, ..create_nearby_scenario(server_count, 1, &liars) };
+        let delay = Duration::from_millis(125);
+        scenario.distances = scenario.committee.iter().map(|server| (server, delay)).collect();
+        scenario.parameters.gc_depth = 200;
+        let mut simulation = Simulation::new(scenario)?;
+        let liar = ServerIndex(server_count as u16 - 1);
+        simulation.run_for(Duration::from_secs(5))?;
+        for _ in 0..30_000 / period_ms {
+            simulation.pause_server(liar);
+            simulation.run_for(Duration::from_millis(pause_ms))?;
+            simulation.resume_server(liar);
+            simulation.run_for(Duration::from_millis(period_ms - pause_ms))?;
+        }
+        simulation.crash_server(ServerIndex(1), CrashKind::Kill);
+        simulation.run_for(Duration::from_millis(1200))?;
+        simulation.start_server(ServerIndex(1))?;
+        let pause = measure_longest_pause(&mut simulation, 2, 30)?;
+        assert!(pause < MAX_DELAY, "{server_count} servers, period_ms {period_ms}: {pause:?}");
+    }
+    Ok(())
+}
+
 /// The restarted holder avoids no author yet, so its first vertex references the whole chain.
 #[test]
 fn an_event_takes_under_5_seconds_while_the_sole_holder_of_a_hidden_chain_restarts() -> TestResult {

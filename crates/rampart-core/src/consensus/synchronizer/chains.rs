@@ -8,13 +8,14 @@ use super::fetcher::MAX_REQUESTED_VERSION_COUNT;
 use super::pending::PendingSet;
 use crate::Timestamp;
 use crate::consensus::common::View;
-use crate::consensus::dag::Dag;
 use crate::protocol::ConsensusMessage;
 use rampart_types::{Round, ServerIndex, ServerSet, VertexId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The shortest run of missing slots that is requested as a chain. Shorter ones are usually in flight.
 const MIN_GAP_ROUND_COUNT: usize = 3;
+/// The most rounds between a gap and its author's next pending vertex. A request also spans those.
+const MAX_SKIPPED_ROUND_COUNT: usize = MAX_REQUESTED_VERSION_COUNT / 2;
 
 /// The chain requests that have covered one missing slot.
 #[derive(Default)]
@@ -49,8 +50,8 @@ impl ChainRequests {
         (!ids.is_empty()).then_some(ConsensusMessage::ChainRequest { ids, round_count })
     }
 
-    /// Returns the request to `peer` for the missing slots of `authors` from `round` down, which are the
-    /// ancestors of their pending vertices in the next round. A slot that `is_referenced` by a pending
+    /// Returns the request to `peer` for the missing slots of `authors` from `round` down, which it names
+    /// by the nearest pending vertices of those authors above them. A slot that `is_referenced` by a pending
     /// vertex has its own request, so at most half of the slots may be.
     pub fn take_gap_request(
         &mut self,
@@ -66,13 +67,17 @@ impl ChainRequests {
                     && pending_set.find_version(*it, author).is_none()
                     && view.now >= self.get_expected_time(*it, author)
             };
-            let id = pending_set.find_version(round + 1, author)?.vertex.get_id();
+            let (skipped_count, id) =
+                (0..=MAX_SKIPPED_ROUND_COUNT / authors.len()).find_map(|count| {
+                    let pending = pending_set.find_version(round + 1 + count as u64, author)?;
+                    Some((count, pending.vertex.get_id()))
+                })?;
             let rounds = (view.dag.get_floor().0 + 1..=round.0).rev().map(Round);
             let gap = rounds.take(MAX_REQUESTED_VERSION_COUNT).take_while(is_missing);
             let length = gap.clone().count();
             let unreferenced_count = gap.filter(|it| !is_referenced(*it, author)).count();
             (length >= MIN_GAP_ROUND_COUNT && 2 * unreferenced_count >= length)
-                .then_some((id, length))
+                .then_some((id, skipped_count + length))
         };
         let (ids, lengths): (Vec<_>, Vec<_>) = authors.iter().filter_map(measure_gap).unzip();
         let round_count = lengths.into_iter().min()?.min(MAX_REQUESTED_VERSION_COUNT / ids.len());
@@ -108,14 +113,25 @@ impl ChainRequests {
 
 /// Returns the ancestors that the authors of `ids` have signed, over up to `round_count` strong edges
 /// between those authors. The nearest are first, and at most [`MAX_REQUESTED_VERSION_COUNT`] are returned.
-pub fn list_chain(dag: &Dag, ids: &[VertexId], round_count: u8) -> Vec<VertexId> {
-    let mut level: BTreeSet<_> = ids.iter().copied().take(MAX_REQUESTED_VERSION_COUNT).collect();
+///
+/// An author that is not excluded has one version in a slot, so its vertices of those rounds need no path
+/// of edges. Strong edges end at a round that it has skipped, and any later vertex may have the deeper edge.
+pub fn list_chain(view: &View, ids: &[VertexId], round_count: u8) -> Vec<VertexId> {
+    let (dag, excluded) = (&view.dag, view.get_excluded());
+    let ids = &ids[..ids.len().min(MAX_REQUESTED_VERSION_COUNT)];
+    let mut level: BTreeSet<_> = ids.iter().copied().collect();
     level.retain(|id| dag.find_node(id).is_some());
     let authors: ServerSet = level.iter().map(|id| id.author).collect();
     let mut ancestors = Vec::new();
-    for _ in 0..round_count {
+    for depth in 1..=usize::from(round_count) {
         let parents = level.iter().filter_map(|id| dag.find_parents(id, 1)).flatten();
-        let parents = parents.filter(|id| authors.contains(id.author)).collect::<BTreeSet<_>>();
+        let mut parents: BTreeSet<_> = parents.filter(|id| authors.contains(id.author)).collect();
+        if depth * ids.len() <= MAX_REQUESTED_VERSION_COUNT {
+            let vertices = (ids.iter().filter(|id| !excluded.contains(id.author)))
+                .filter_map(|id| dag.get_first_version(id.round - depth as u64, id.author));
+            parents.extend(vertices.map(|vertex| vertex.get_id()));
+        }
+        parents.retain(|id| !ancestors.contains(id));
         level = parents.into_iter().take(MAX_REQUESTED_VERSION_COUNT - ancestors.len()).collect();
         ancestors.extend(&level);
     }

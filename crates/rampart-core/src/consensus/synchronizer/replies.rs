@@ -32,7 +32,7 @@ pub fn answer_vertex_request(
             ids.any(|id| id.round <= floor && dag.find_node(id).is_none())
         }
         ConsensusMessage::ChainRequest { ids, round_count } => {
-            let ids = list_chain(dag, ids, *round_count);
+            let ids = list_chain(view, ids, *round_count);
             send_vertices(
                 effects,
                 peer,
