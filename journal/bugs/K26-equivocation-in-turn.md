@@ -1,6 +1,6 @@
 # K26: `equivocate-in-turn` delays commits beyond 5 s
 
-Fixed on slow links, and open where machines are short of packets. Seen in the benchmarks of 400 servers, with a p99 of 5.8 s. `batch-for-quorum,delay-acks` and `mix` had a p99.9 of 5.4 and 6.6 s, and have no expected failure.
+Open in some seeds on slow links, and where machines are short of packets. Seen in the benchmarks of 400 servers, with a p99 of 5.8 s. `batch-for-quorum,delay-acks` and `mix` had a p99.9 of 5.4 and 6.6 s, and have no expected failure.
 Figures of the wide-area model are predictions.
 
 ## On slow links
@@ -13,6 +13,9 @@ Found while writing the test of the other case: 31 modelled servers on 1.2 Mbit/
 Earlier attempts at that change failed four other tests; they lacked the limit on requests for overdue vertices, and the full charge beside own batches.
 
 **Test.** `latency_limits::commits_take_under_5_seconds_on_slow_links_while_liars_equivocate_in_turn`.
+
+**What remains.** An independent test of the fix, by a model, ran further seeds: 15, 26, 45 and 50 have a p99 of 7.5 to 10.2 s. The cause is not isolated.
+`latency_limits::no_seed_takes_over_5_seconds_on_slow_links_while_liars_equivocate_in_turn` runs seed 26, and is expected to fail.
 
 ## On machines that are short of packets
 

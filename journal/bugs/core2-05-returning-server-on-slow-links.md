@@ -30,6 +30,15 @@ and so are those for certificates once commits have paused.
 **Tests.** `seeds::returning_servers_fetch_a_large_gc_depth_within_60_seconds_on_slow_uplinks` and `slow_uplinks::…_needs_a_server_after_a_long_absence` were expected failures, and pass.
 `uplink::tests::a_slow_uplink_charges_small_replies_…` and `checkpoint_shares::replies_without_a_newer_certificate_…` check the limits.
 
+**Rerun.** An independent test of the fix, by a model, measured this p99 on processes:
+
+| Case | With the fix (`be5f392`) | Without it (`22841c5`) |
+|---|---|---|
+| 4 servers on 5 Mbit/s, absent for 20 s at 400 events a second | 5.4, 7.9 and 8.3 s | 13.7 s |
+| 7 servers on 3.2 Mbit/s, with a `gc_depth` of 200 | 4.2 s | 31.3 s |
+
+So the first case, which passes in the simulator, still exceeds 5 s on processes.
+
 **Failed attempts.** A back-off of certificate requests at any link rate failed a test of a distant server, on a seed; 5 of 40 seeds failed with it and 6 without.
 Limiting them also while commits continue made a returning server fetch 14 vertices beside its download.
 

@@ -19,3 +19,6 @@ But at 1.3 MB/s admitted events are then unsaved after 5 s, which fails two test
 
 **Tests.** `queues::one_low_link_rate_causes_no_refusal_of_a_load_that_pins_can_order` had 1,310 refusals, and has none.
 `a_low_link_rate_is_raised_only_within_the_uplink_and_while_f_plus_1_peers_exceed_the_floor` covers the limits.
+
+**What remains.** An independent test of the fix, by a model, measured that cost on four processes. With two low rates and a crash, or with three low rates, 11 to 13% of 100 events a second were refused.
+`queues::two_low_link_rates_and_a_crash_cause_no_refusal_of_a_load_that_pins_can_order` is expected to fail: at 330 KB/s, 370 of its 400 events are refused. Its control has one low rate.

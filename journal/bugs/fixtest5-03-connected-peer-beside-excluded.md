@@ -20,3 +20,6 @@ Also `parent_selection::a_stalled_server_announces_no_vertex_while_its_disk_is_b
 **Failed attempt.** Treating a lost disk like a download skipped this wait, but started that of a sole holder, of 4 s. Beside a server that kept equivocating, rounds then took over 1 s.
 
 **Cost.** After a peer is silent for 3 s, quorums reference the excluded authors, whose twins the others must then fetch ([core2-04](core2-04-absence-beside-liars.md)).
+[fixtest17-02](fixtest17-02-freeze-beside-equivocators.md) measures that cost.
+
+**What remains.** A peer that is slow or only sends still counts as active; see [fixtest17-03](fixtest17-03-slow-peer-beside-excluded.md).

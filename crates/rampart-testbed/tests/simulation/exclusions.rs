@@ -60,7 +60,7 @@ fn a_crash_pauses_commits_for_about_2_seconds_with_long_rounds() -> TestResult {
 }
 
 /// Asserts that `inject_fault` on server 0 pauses commits for under 5 s, first without an exclusion.
-fn assert_short_pause(inject_fault: fn(&mut Simulation)) {
+fn assert_short_pause(case: &str, inject_fault: fn(&mut Simulation)) {
     let measure_pause = |mut simulation| {
         inject_fault(&mut simulation);
         measure_longest_pause(&mut simulation, 1, 25).unwrap()
@@ -72,19 +72,28 @@ fn assert_short_pause(inject_fault: fn(&mut Simulation)) {
     let pause = measure_pause(control);
     assert!(pause < MAX_LATENCY, "control: commits pause for {pause:?}");
     let pause = measure_pause(start_with_exclusion(4, 200).unwrap());
-    assert!(pause < MAX_LATENCY, "commits pause for {pause:?}");
+    assert!(pause < MAX_LATENCY, "{case}: commits pause for {pause:?}");
 }
 
 #[test]
 fn a_frozen_server_pauses_commits_for_under_5_seconds_with_long_rounds() {
-    assert_short_pause(|simulation| simulation.pause_server(ServerIndex(0)));
+    assert_short_pause("frozen", |simulation| simulation.pause_server(ServerIndex(0)));
 }
 
 #[test]
 fn a_wiped_server_pauses_commits_for_under_5_seconds_with_long_rounds() {
-    assert_short_pause(|simulation| {
+    assert_short_pause("wiped", |simulation| {
         simulation.wipe_disk(ServerIndex(0));
         simulation.start_server(ServerIndex(0)).unwrap();
+    });
+}
+
+/// Its announcements count as activity, so the quorum waits for it.
+#[test]
+#[should_panic(expected = "known issue fixtest17-03")]
+fn a_server_that_receives_nothing_pauses_commits_for_under_5_seconds_with_long_rounds() {
+    assert_short_pause("known issue fixtest17-03", |simulation| {
+        simulation.add_rule(LinkRule::new(build_set(1..4), build_set([0]), LinkEffect::Hold));
     });
 }
 

@@ -13,18 +13,24 @@ use rampart_types::Parameters;
 const PEAK_ARGUMENTS: &str =
     "--servers 31 --uplink-mbit 15 --rate 2250 --burst-factor 2 --seconds 8";
 
-/// Asserts a p99 under 5 s with `control_arguments`, and then with `issue_arguments`.
-fn assert_latency(issue_id: &str, arguments: &str, control_arguments: &str, issue_arguments: &str) {
+/// Asserts a p99 under 5 s with `control_arguments`.
+fn assert_control_latency(arguments: &str, control_arguments: &str) {
     let report = run_model(&format!("{arguments} {control_arguments}"));
     assert!(report.admitted_count > 0 && report.quantiles[1] < MAX_LATENCY, "control: {report:?}");
+}
+
+/// Asserts a p99 under 5 s with `control_arguments`, and then with `issue_arguments`.
+fn assert_latency(issue_id: &str, arguments: &str, control_arguments: &str, issue_arguments: &str) {
+    assert_control_latency(arguments, control_arguments);
     let report = run_model(&format!("{arguments} {issue_arguments}"));
     assert!(report.quantiles[1] < MAX_LATENCY, "known issue {issue_id}: {report:?}");
 }
 
-/// Asserts a p99 under 5 s for each of `seeds`.
-fn assert_latency_of_seeds(arguments: &str, seeds: impl IntoIterator<Item = u64>) {
+/// Asserts a p99 under 5 s for each of `seeds`, first with crashed servers and then with `attack`.
+fn assert_latency_of_seeds(arguments: &str, attack: &str, seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
-        let report = run_model(&format!("{arguments} --seed {seed}"));
+        assert_control_latency(arguments, &format!("--crashed-percent 33 --seed {seed}"));
+        let report = run_model(&format!("{arguments} {attack} --seed {seed}"));
         assert!(report.admitted_count > 0, "seed {seed}: {report:?}");
         assert!(report.quantiles[1] < MAX_LATENCY, "seed {seed}: {report:?}");
     }
@@ -82,27 +88,39 @@ fn commits_take_under_5_seconds_while_liars_equivocate_in_turn_and_acknowledge_n
 }
 
 /// The uplink falls with the square of the committee size, from 200 Mbit/s at 400 servers.
+const EQUIVOCATION_ARGUMENTS: &str =
+    "--servers 31 --uplink-mbit 1.2 --rate 5 --warm-up-seconds 6 --seconds 10";
+const EQUIVOCATION_ATTACK: &str = "--behaviour equivocate-in-turn";
+
 #[test]
 fn commits_take_under_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
-    let arguments = "--servers 31 --uplink-mbit 1.2 --rate 5 --warm-up-seconds 6 --seconds 10";
-    assert_latency_of_seeds(&format!("{arguments} --behaviour equivocate-in-turn"), 0..4);
+    assert_latency_of_seeds(EQUIVOCATION_ARGUMENTS, EQUIVOCATION_ATTACK, 0..4);
 }
 
-const WITHHOLDING_ARGUMENTS: &str = "--servers 28 --uplink-mbit 0.9 --rate 5 --seconds 15 \
-    --behaviour withhold-from-some --onset-round 25";
+#[test]
+#[should_panic(expected = "known issue K26")]
+fn no_seed_takes_over_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
+    let arguments = format!("{EQUIVOCATION_ARGUMENTS} --seed 26");
+    assert_latency("K26", &arguments, "--crashed-percent 33", EQUIVOCATION_ATTACK);
+}
+
+const WITHHOLDING_ARGUMENTS: &str = "--servers 28 --uplink-mbit 0.9 --rate 5 --seconds 15";
+const WITHHOLDING_ATTACK: &str = "--behaviour withhold-from-some --onset-round 25";
 
 /// With these seeds, duplicate replies fill a downlink unless its meter detects them.
 #[test]
 fn commits_take_under_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
-    assert_latency_of_seeds(WITHHOLDING_ARGUMENTS, [3, 25, 33, 39]);
+    assert_latency_of_seeds(WITHHOLDING_ARGUMENTS, WITHHOLDING_ATTACK, [3, 25, 33, 39]);
 }
 
 /// About a tenth of all seeds exceed the limit, so the test runs until the first of them.
 #[test]
 #[should_panic(expected = "known issue model-01")]
 fn no_seed_takes_over_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
+    assert_control_latency(WITHHOLDING_ARGUMENTS, "--crashed-percent 33 --seed 4");
     for seed in 4..100 {
-        let report = run_model(&format!("{WITHHOLDING_ARGUMENTS} --seed {seed}"));
+        let report =
+            run_model(&format!("{WITHHOLDING_ARGUMENTS} {WITHHOLDING_ATTACK} --seed {seed}"));
         assert!(report.quantiles[1] < MAX_LATENCY, "known issue model-01: {report:?}");
     }
 }

@@ -84,6 +84,37 @@ fn commits_resume_within_5_seconds_of_a_long_absence_with_round_trips_of_250_ms(
     }
 }
 
+/// Freezes one of seven servers for `freeze_ms` beside two equivocators, with round trips of 250 ms.
+/// Returns the latency of an event that is submitted when the freeze ends.
+fn measure_latency_after_freeze(seed: u64, freeze_ms: u64) -> TestResult<Duration> {
+    let liars = [Behaviour::EquivocatePerServer];
+    let mut scenario = Scenario { seed, ..create_nearby_scenario(7, 2, &liars) };
+    let delay = Duration::from_millis(125);
+    scenario.distances = scenario.committee.iter().map(|server| (server, delay)).collect();
+    scenario.consensus_config.round_interval = Duration::from_millis(200);
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(Duration::from_secs(15))?;
+    simulation.pause_server(ABSENT_SERVER);
+    simulation.run_for(Duration::from_millis(freeze_ms))?;
+    simulation.resume_server(ABSENT_SERVER);
+    let submitted_at = simulation.get_time();
+    let id = simulation.submit_event(ServerIndex(1)).unwrap().get_id();
+    simulation
+        .run_until("the event is saved", |it| it.get_checker().find_position(&id).is_some())?;
+    Ok(simulation.get_time() - submitted_at)
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest17-02")]
+fn an_event_takes_under_5_seconds_after_a_freeze_that_outlasts_the_inactivity_timeout() {
+    for (freeze_ms, case) in [(2500, "control"), (4000, "known issue fixtest17-02")] {
+        for seed in 1..5 {
+            let latency = measure_latency_after_freeze(seed, freeze_ms).unwrap();
+            assert!(latency < MAX_LATENCY, "{case}: seed {seed}, {latency:?}");
+        }
+    }
+}
+
 /// Three servers reach the limit on exposure, and the other four wait for their vertices.
 #[test]
 fn blocked_servers_get_votes_while_their_peers_wait_for_them() -> TestResult {

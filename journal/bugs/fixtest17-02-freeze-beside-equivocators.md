@@ -1,0 +1,8 @@
+# fixtest17-02: beside `f` equivocators, a freeze of just over 3 s delays commits by about 5 s more (open)
+
+- **Found by:** an independent test of the fix of [fixtest5-03](fixtest5-03-connected-peer-beside-excluded.md), by a model. It is a regression of that fix.
+- **How it showed:** seven processes had round trips of 250 ms and rounds of 200 ms, and two ran `equivocate-per-server`. With an honest one frozen for 4 s, the p99 was 10.4 to 14.5 s, and 5.4 to 7.0 s before that fix. Four with `fork-bomb` and a freeze of 3.6 s had 8.6 to 10.9 s, and 4.7 to 7.0 s before.
+- **Cause:** by reading, `INACTIVITY_TIMEOUT` ends the wait, so the quorums reference the chains of twins, and all servers must fetch them. That is what remains of [core2-04](core2-04-absence-beside-liars.md), which a freeze now reaches after 3 s instead of 80 pacing intervals.
+- **Decision:** the fix stays, because the old bug was worse. That cost 11 to 17.5 s after one ordinary fault, on any network, even if the excluded server had become honest. This one needs `f` active liars, one more fault and long round trips.
+- **Why it is open:** another timeout only moves the threshold, and one near 5 s brings the old bug back. A fix needs a faster fetch of twins, and none was attempted beyond those of core2-04.
+- **Test:** `returns_beside_liars::an_event_takes_under_5_seconds_after_a_freeze_that_outlasts_the_inactivity_timeout` is expected to fail, with 6.3 s. Its control is a freeze of 2.5 s.
