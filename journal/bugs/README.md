@@ -11,6 +11,7 @@ One file for each bug, named by its ID. Open ones are in the README's [known iss
 | `simulate --seeds 94000000..94020000` | `e40c072` | All 20,000 runs pass |
 | `simulate --seeds 95000000..95020000` | `22569fe` | All 20,000 runs pass |
 | `simulate --seeds 116000000..116100000` | `be5f392` | 99,999 runs pass. Seed 116021205 shows seed-02 |
+| `simulate --seeds 118000000..118020000` | `93fe9f3` | All 20,000 runs pass |
 | `simulate-wide-area --servers 400 --rate 30000 --round-interval-ms 200 --seconds 5`, without faults | `e8f408a`, `be5f392` | A prediction: p50 1.32 s, p99 1.72 s, none refused |
 | 100 processes under load | `e74b613` | See [the benchmarks](../../docs/benchmarks.md#comparison-with-release-020) |
 | 100 processes, 5,000 events a second for 25 s, one run | `22569fe` | All 124,724 events saved, and no violation |

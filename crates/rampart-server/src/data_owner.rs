@@ -1,11 +1,15 @@
 //! Keeps a server from opening another member's `data/`, whose write-ahead log it would overwrite.
 
+use crate::ServerHandle;
 use anyhow::{Result, bail};
-use rampart_storage::Disk;
-use rampart_types::{Digest, Federation, ServerIndex, encode};
+use rampart_storage::{Disk, FileDisk, atomic_file::replace_file};
+use rampart_types::{Digest, Federation, ServerIndex, api::ServerState, encode};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// Holds a digest, so that no corruption names another member.
 const OWNER_FILE_NAME: &str = "owner";
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 fn compute_marker(federation: &Federation, server: ServerIndex) -> Digest {
     Digest::compute_sha256(&[b"rampart/owner/v1", &encode(&(federation.id, server))])
@@ -35,12 +39,28 @@ pub(crate) fn check_owner(
     }
 }
 
-/// A failure only leaves the directory unmarked until the next start.
-pub(crate) fn write_owner(disk: &dyn Disk, federation: &Federation, own_index: ServerIndex) {
-    if read_owner(disk, federation).is_none()
-        && let Err(error) = (disk.create_file(OWNER_FILE_NAME))
-            .and_then(|file| file.write_at(0, &compute_marker(federation, own_index).0))
-    {
+/// A failure only leaves `directory` unmarked until the next start.
+pub(crate) fn write_owner(directory: &Path, federation: &Federation, own_index: ServerIndex) {
+    let result =
+        FileDisk::open_read_only(directory).and_then(|disk| match read_owner(&disk, federation) {
+            Some(_) => Ok(()),
+            None => replace_file(
+                &directory.join(OWNER_FILE_NAME),
+                &compute_marker(federation, own_index).0[..],
+            ),
+        });
+    if let Err(error) = result {
         tracing::warn!(%error, "cannot write data/{OWNER_FILE_NAME}");
     }
+}
+
+/// Marks a `directory` on which the server had to recover first.
+pub(crate) async fn write_owner_once_current(handle: ServerHandle, directory: PathBuf) {
+    while handle.get_label().state != ServerState::Current {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let own_index = handle.get_context().own_index;
+    tokio::task::spawn_blocking(move || {
+        write_owner(&directory, handle.get_federation(), own_index)
+    });
 }

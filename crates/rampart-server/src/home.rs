@@ -138,17 +138,12 @@ impl Home {
         // The write-ahead log stays in the epoch of signing while the server follows another one.
         let epoch = self.read_epoch_state(federation.id)?.epoch;
         let federation = Federation { epoch, genesis: federation.genesis.clone(), ..*federation };
-        let storage = open_storage(
-            disk.clone(),
-            &federation,
-            accounts,
-            &secret.0,
-            config.build_storage_config(),
-        )
-        .with_context(context)?;
+        let storage =
+            open_storage(disk, &federation, accounts, &secret.0, config.build_storage_config())
+                .with_context(context)?;
         // The write-ahead log of another member looks like a lost one.
         if !is_used || !storage.wal_contents.get_signing_state().1 {
-            data_owner::write_owner(&*disk, &federation, own_index);
+            data_owner::write_owner(&path, &federation, own_index);
         }
         Ok(storage)
     }

@@ -11,7 +11,7 @@ use crate::{
     get_version, read_clock, supervision,
 };
 use anyhow::{Context as _, Result, anyhow};
-use futures::future::join4;
+use futures::future::join5;
 use rampart_core::Context;
 use rampart_core::consensus::{Consensus, ConsensusConfig, DiskCopy};
 use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
@@ -129,8 +129,9 @@ async fn serve_until_signal(
         result = crate::api::serve(api_listeners, handle.clone(), signer, home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
         }
-        _ = join4(
+        _ = join5(
             stamp.clone().renew_regularly(handle.clone()),
+            crate::data_owner::write_owner_once_current(handle.clone(), home.get_data_directory()),
             monitor_health(handle.clone()),
             monitor_disk_space(handle.clone(), home.get_data_directory()),
             supervision::notify_systemd(handle.clone()),

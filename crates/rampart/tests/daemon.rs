@@ -143,6 +143,20 @@ fn a_server_is_found_although_its_starter_has_not_written_the_pid() {
 }
 
 #[test]
+fn a_server_marks_an_adopted_data_directory_once_it_has_recovered() {
+    let mut cluster = TestCluster::start(4, 0);
+    cluster.kill(0);
+    let directory = cluster.get_home(0).join("data");
+    for entry in fs::read_dir(&directory).unwrap().flatten() {
+        if ["owner", "wal-"].iter().any(|it| entry.file_name().to_str().unwrap().starts_with(it)) {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.restart(0);
+    wait_until("the directory is marked", || directory.join("owner").exists());
+}
+
+#[test]
 fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
     let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("log_level", "debug"));
     let (reader, writer) = create_full_pipe();

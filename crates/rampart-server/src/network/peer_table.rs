@@ -161,8 +161,11 @@ mod tests {
         let peers = PeerTable::new(Committee::new(2).unwrap());
         peers.set_linked(ServerIndex(1), true);
         (0..2).for_each(|index| peers.set_mismatch(ServerIndex(index), Some(PeerMismatch::Key)));
-        peers.mark_link_as_lost(ServerIndex(1));
-        let mismatches: Vec<_> = peers.list_statuses().map(|it| it.mismatch.is_some()).collect();
-        assert_eq!(mismatches, [true, false]);
+        for _ in 0..2 {
+            let mismatches: Vec<_> =
+                peers.list_statuses().map(|it| it.mismatch.is_some()).collect();
+            assert_eq!(mismatches, [true, false]);
+            peers.mark_link_as_lost(ServerIndex(1));
+        }
     }
 }

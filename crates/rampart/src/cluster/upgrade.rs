@@ -43,7 +43,13 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     let attempt_directory = create_directory(&marker_directory, 0o777)
         .and_then(|()| tempfile::tempdir_in(&marker_directory))
         .with_context(|| format!("cannot create {}", marker_directory.display()))?;
-    let resume = Resume::new(attempt_directory.path().to_owned());
+    let mut resume = Resume::new(attempt_directory.path().to_owned());
+    // Failed attempts may have used any number of epochs on some homes.
+    for home in &homes {
+        let state = home.read_epoch_state(federation.id)?;
+        let next_epoch = state.signed_plan.map_or(state.epoch, |plan| plan.epoch) + 1;
+        resume.confirmed_epoch = resume.confirmed_epoch.max(Some(next_epoch));
+    }
     copy_longest_log(planner, &homes)?;
     homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
     resume.create_plan(planner)?;

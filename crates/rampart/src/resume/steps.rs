@@ -477,7 +477,7 @@ pub fn follow_epoch(
     let log_size = participant.get_log_size();
     ensure!(
         [log_epoch, linked_epoch].contains(&epoch) || discard_after == Some(log_size),
-        "epoch {epoch} may void receipts after position {log_size}, and only `rampart resume finish` \
+        "epoch {epoch} may void receipts, also in this log, and only `rampart resume finish` \
          checks its plan; to accept it unchecked, repeat this command with --discard-after {log_size}"
     );
     participant.epochs.followed_epoch = Some(epoch).filter(|it| *it != participant.epochs.epoch);

@@ -134,6 +134,16 @@ fn cluster_up_starts_its_upgrade_over_after_disks_are_lost() {
 }
 
 #[test]
+fn cluster_up_upgrades_after_more_than_16_failed_attempts() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    let paths = [4, 5].map(|index| cluster.get_home(index).join("data/signed-epoch"));
+    paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+    (0..17).for_each(|_| drop(upgrade_cluster(cluster.get_cluster()).unwrap_err()));
+    paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+}
+
+#[test]
 fn cluster_up_ignores_the_upgrade_directory_of_an_earlier_cluster() {
     let cluster = TestCluster::start(1, 0);
     fs::create_dir(cluster.get_directory().join(".rampart-upgrade")).unwrap();

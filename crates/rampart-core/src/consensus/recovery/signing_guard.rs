@@ -58,9 +58,9 @@ pub struct Recovery {
     copy_reporters: ServerSet,
     /// The servers that cannot sign after a disk loss, and the quorum round at their reports.
     lost_disks: (ServerSet, Round),
-    /// When each server last reported that. The quorum round does not rise during a download, or
-    /// beside a stalled disk.
-    loss_report_times: BTreeMap<ServerIndex, Timestamp>,
+    /// When each server last reported that, and how long after its previous report. The quorum round
+    /// does not rise during a download, or beside a stalled disk.
+    loss_report_times: BTreeMap<ServerIndex, (Timestamp, Duration)>,
 }
 
 impl Recovery {
@@ -153,9 +153,10 @@ impl Recovery {
 
     /// Returns why commits cannot continue without a resume, if that is so.
     pub fn find_resume_cause(&self, view: &View) -> Option<ResumeCause> {
-        let max_age = view.timing.get_stall_timeout() * LOSS_REPORT_TIMEOUT_COUNT;
-        let recent_reports =
-            self.loss_report_times.iter().filter(|(_, time)| view.now <= **time + max_age);
+        let timeout = view.timing.get_stall_timeout();
+        let recent_reports = self.loss_report_times.iter().filter(|(_, (time, interval))| {
+            view.now <= *time + timeout.max(*interval) * LOSS_REPORT_TIMEOUT_COUNT
+        });
         let servers =
             self.get_lost_disks(view) & recent_reports.map(|(server, _)| *server).collect();
         if self.is_suspended && self.federation.suspended_until.is_some() {
@@ -238,6 +239,7 @@ impl Recovery {
     /// Starts over with a peer that may be a new process.
     pub fn handle_connection(&mut self, view: &View, effects: &mut Effects, peer: ServerIndex) {
         self.lost_disks.0.remove(peer);
+        self.loss_report_times.remove(&peer);
         self.send_requests(view, effects, ServerSet::from_iter([peer]));
     }
 
@@ -253,7 +255,8 @@ impl Recovery {
             self.lost_disks = (ServerSet::EMPTY, view.dag.get_quorum_round());
         }
         self.lost_disks.0.insert(server);
-        self.loss_report_times.insert(server, view.now);
+        let report = self.loss_report_times.entry(server).or_insert((view.now, Duration::ZERO));
+        *report = (view.now, view.now.saturating_sub(report.0));
         if self.reported_rounds.contains_key(&server) {
             self.unconfirmed_reporters.insert(server);
         }

@@ -135,6 +135,16 @@ fn reports_of_lost_disks_expire_by_time_alone() {
 }
 
 #[test]
+fn reports_of_lost_disks_last_until_slower_peers_repeat_them() {
+    let (mut server, interval) = (Fixture::new().start_server(Vec::new()), Duration::from_secs(60));
+    for (now, peer) in [(interval, 1), (interval, 2), (2 * interval, 1), (2 * interval, 2)] {
+        receive_message(&mut server, now, peer, ConsensusMessage::DiskLost);
+    }
+    server.poll_outputs(3 * interval);
+    assert!(server.recovery.find_resume_cause(&server.view).is_some());
+}
+
+#[test]
 fn an_old_disk_stops_signing_if_a_lost_vertex_arrives_before_the_last_reply() {
     let (fixture, now) = (Fixture::new(), Duration::from_secs(3600));
     let mut server = start_beside_waiting_peers(false);
