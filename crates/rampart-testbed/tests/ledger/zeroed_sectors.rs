@@ -53,6 +53,8 @@ fn locate_records(disk: &MemoryDisk, entries: &[Entry]) -> Vec<Range<usize>> {
 #[derive(Clone, Copy, PartialEq)]
 enum BodyKind {
     Random,
+    /// Little-endian 32-bit integers below 256.
+    Integers,
     Entries,
     /// Entries of which half are copies of short earlier ones in the same block.
     Copies,
@@ -74,6 +76,13 @@ fn create_body(
 ) -> Vec<u8> {
     if kind == BodyKind::Random {
         return random_bytes;
+    }
+    if kind == BodyKind::Integers {
+        return random_bytes
+            .repeat(4)
+            .into_iter()
+            .flat_map(|it| u32::from(it).to_le_bytes())
+            .collect();
     }
     if kind == BodyKind::Lengths {
         let create_header = |event: &Event| {
@@ -297,6 +306,18 @@ fn logs_whose_event_bodies_reorder_real_entries_are_repaired() {
         assert!(
             time_random_repair(seed, BodyKind::ReversedCopies, false).is_some(),
             "known issue fixtest5-04: only the root tells real entries from their copies (seed {seed})"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest20-05")]
+fn logs_whose_event_bodies_hold_small_integers_are_repaired_within_a_minute() {
+    for seed in 0..200 {
+        let duration = time_random_repair(seed, BodyKind::Integers, false);
+        assert!(
+            duration.is_some_and(|it| it < Duration::from_secs(60)),
+            "known issue fixtest20-05: seed {seed} took {duration:?}"
         );
     }
 }
