@@ -15,7 +15,7 @@ for each concurrent request.
 is expected to fail. A timeout without a limit would let a frozen connection cost as long as the outage before it.
 
 **Test.** In `api_cluster/client_faults.rs`:
-`feed_passes_a_trickling_server_and_shrinks_pages_that_time_out` and
+`feed_passes_a_trickling_server_and_shrinks_pages_that_time_out`, `a_slow_entry_arrives_in_a_feed_once_the_timeout_has_grown` and
 `a_stalled_body_times_out_at_every_page_size_of_a_feed`. The case that showed the bug
 holds.
 

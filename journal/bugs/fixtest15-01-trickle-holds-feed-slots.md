@@ -8,6 +8,6 @@
 
 **Test.** `client_faults::a_trickled_body_times_out_at_every_page_size_of_a_feed`, which replaces the test of the reverted behaviour.
 
-**Rerun.** All entries, at most 0.02 s late.
+**Rerun.** All entries, at most 0.02 s late. In an older feed, the liar [holds a request for 65 s](fixtest20-03-liar-extends-feed-timeout.md).
 
 **Cost.** The feed makes no progress on a link that needs over 65 s for one entry.

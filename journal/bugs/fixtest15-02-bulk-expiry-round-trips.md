@@ -5,7 +5,7 @@ A review found that a liar could cause one request for each frame.
 
 **Cause.** The [statements of absence](client-03-one-server-proves-expiry.md) of a full request take eight round trips. They were requested for each frame, and from one witness after another.
 
-**Fix.** An attempt requests its statements at the end of the reply: one for every 64 expired events, whatever the frames. If it needs several, `f + 1` servers are asked concurrently.
+**Fix.** An attempt requests its statements at the end of the reply: one for every 64 expired events, whatever the frames. If it needs several, `f + 1` servers are asked concurrently, with [one exception](fixtest20-04-expired-events-cause-copies.md).
 More than eight concurrent requests to a server would save round trips, but each has 4 KB, and they would time out together on a slow uplink (calculated).
 
 **Tests.** In `api_cluster/client_faults.rs`: `each_expired_frame_needs_a_statement_that_reaches_its_expiry_position` and `witnesses_of_many_expired_events_are_asked_concurrently`.

@@ -4,7 +4,7 @@
 
 **Cause.** Only the requests before a submission [extend the timeouts](client-04-slow-handshake.md), and these options need none.
 
-**Fix.** The reply timeout starts at a third of `--timeout-seconds`, from 5 to 20 s. That is the limit of the other commands too. The default is unchanged.
+**Fix.** With these options, the reply timeout is a third of `--timeout-seconds`, from 5 to 20 s. That is the limit of the other commands too. The default is unchanged.
 
 **Test.** `client_faults::a_resubmitted_event_gets_a_reply_timeout_that_follows_the_command_timeout`.
 

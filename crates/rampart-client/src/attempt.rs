@@ -83,9 +83,20 @@ impl Attempt {
         Ok(frame)
     }
 
-    /// Returns whether the expired events exceed one statement of absence.
-    pub fn needs_several_statements(&self) -> bool {
-        self.expired_indexes.len() > MAX_ABSENCE_ID_COUNT
+    /// Returns whether the expired events exceed one statement of absence, and no deferred events
+    /// that are probably unexpired would share the uplink with their copies.
+    pub fn needs_concurrent_witnesses(&self) -> bool {
+        self.expired_indexes.len() > MAX_ABSENCE_ID_COUNT && !self.can_defer_witnesses()
+    }
+
+    /// Returns whether the series advances although `open_count` of `events` have no outcome.
+    pub fn has_made_progress(&self, open_count: usize) -> bool {
+        open_count == 0 || self.can_defer_witnesses() && open_count <= self.expired_indexes.len()
+    }
+
+    /// Returns whether further requests follow, and less than half of this one has expired.
+    fn can_defer_witnesses(&self) -> bool {
+        !self.deferred_indexes.is_empty() && 2 * self.expired_indexes.len() < self.events.len()
     }
 
     /// Adds to `expiry_witnesses` those events at `expired_indexes` that get a valid statement.
@@ -108,6 +119,28 @@ impl Attempt {
             futures::stream::iter(requests).buffer_unordered(MAX_CONCURRENT_STATEMENT_COUNT);
         while let Some(reply) = replies.next().await {
             self.expiry_witnesses.extend(reply.into_iter().flatten());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rampart_types::{EventKind, FederationId, Nonce, Position, crypto::AccountSigner};
+
+    #[test]
+    fn a_series_makes_progress_if_only_an_expired_minority_is_open() {
+        let event = AccountSigner::for_test_account(0)
+            .sign_event(&FederationId([0; 32]), EventKind::Vote, Position(1), Nonce([0; 8]), b"")
+            .unwrap();
+        for (expired_count, open_count, deferred_count, expected) in
+            [(0, 0, 0, true), (4, 4, 1, true), (4, 5, 1, false), (5, 5, 1, false), (4, 4, 0, false)]
+        {
+            let (events, deferred_indexes) = (vec![event.clone(); 10], vec![10; deferred_count]);
+            let mut attempt =
+                Attempt::new(0, (0..10).collect(), events, deferred_indexes, Duration::ZERO);
+            attempt.expired_indexes.extend(0..expired_count);
+            assert_eq!(attempt.has_made_progress(open_count), expected);
         }
     }
 }

@@ -215,8 +215,9 @@ impl<'a> Submission<'a> {
                     self.record_error(&attempt, error);
                 }
                 // Copies would slow a series of requests that makes progress on a slow uplink.
-                if attempt.event_indexes.iter().all(|index| self.progress[*index].outcome.is_some())
-                {
+                let open_indexes = (attempt.event_indexes.iter())
+                    .filter(|index| self.progress[**index].outcome.is_none());
+                if attempt.has_made_progress(open_indexes.count()) {
                     let last_time = deadline - self.hedge_delay;
                     hedge_time = hedge_time.max(last_time.min(Instant::now() + first_delay));
                 }
@@ -368,7 +369,7 @@ impl<'a> Submission<'a> {
                 self.record_refusal(&indexes, &refusal, true);
                 self.handle_refusal(attempt, &indexes, code);
                 // Each of the `f + 1` witnesses can take many round trips, so they are asked concurrently.
-                if attempt.needs_several_statements() {
+                if attempt.needs_concurrent_witnesses() {
                     self.max_attempt_count =
                         self.max_attempt_count.max(self.client.get_weak_quorum());
                 }

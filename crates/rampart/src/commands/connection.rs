@@ -58,6 +58,10 @@ pub(super) struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    pub fn has_genesis_file(&self) -> bool {
+        self.genesis_path.is_some()
+    }
+
     /// Returns a client of the servers. Without `--genesis`, it asks them for the genesis.
     pub async fn connect(
         &self,

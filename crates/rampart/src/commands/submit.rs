@@ -126,7 +126,11 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
         || RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
     // With `--event` and `--genesis`, no request precedes the submission to show a long round trip.
     let min_connect_timeout = (total_timeout / 8).min(MAX_INITIAL_CONNECT_TIMEOUT);
-    let min_reply_timeout = (total_timeout / 3).min(MAX_INITIAL_REPLY_TIMEOUT);
+    let min_reply_timeout = if signed_event.is_some() && arguments.connection.has_genesis_file() {
+        (total_timeout / 3).min(MAX_INITIAL_REPLY_TIMEOUT)
+    } else {
+        Duration::ZERO
+    };
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
     let preparation = retry_with_longer_timeouts(MAX_EXTENSION_COUNT, async |config| {
         let connect_timeout = config.connect_timeout.max(min_connect_timeout);

@@ -2,7 +2,9 @@
 //!
 //! Most clients here have no reply timeout, so a test passes only if the client does not wait for one.
 
-use crate::mock_server::{build_reply, start_frozen_server, start_mock_server};
+use crate::mock_server::{
+    build_reply, start_frozen_server, start_mock_server, start_streaming_server,
+};
 use crate::support::command::{RunningCommand, run_rampart};
 use crate::{TIMEOUT, TestCluster, get_saved_entry};
 use rampart_client::{
@@ -84,10 +86,20 @@ fn start_expiry_signer(
     + Sync
     + 'static,
 ) -> String {
+    start_mock_server(build_expiry_handler(cluster, signer_index, event_count, build_statement))
+}
+
+/// Returns the request handler of [`start_expiry_signer`].
+fn build_expiry_handler<F: Fn(&ServerSigner, &[EventId]) -> Option<AbsenceStatement>>(
+    cluster: &TestCluster,
+    signer_index: usize,
+    event_count: u16,
+    build_statement: F,
+) -> impl Fn(&str) -> Option<Vec<u8>> + use<F> {
     let secrets = Home::new(cluster.get_home(signer_index)).read_secrets().unwrap();
     let signer = ServerSigner::new(&cluster.federation, &secrets).unwrap();
     let label = Label { committed_position: Position(9), day: Day(0), state: ServerState::Current };
-    start_mock_server(move |request| {
+    move |request| {
         let Some(query) = request.strip_prefix("GET /v1/proofs/absence?ids=") else {
             return Some(build_expired_reply(event_count));
         };
@@ -98,7 +110,7 @@ fn start_expiry_signer(
             }
             None => b"invalid HTTP status line\r\n\r\n".to_vec(),
         })
-    })
+    }
 }
 
 fn sign_absence(signer: &ServerSigner, ids: &[EventId]) -> Option<AbsenceStatement> {
@@ -538,20 +550,109 @@ async fn sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seco
 
 #[tokio::test]
 async fn a_trickled_body_times_out_at_every_page_size_of_a_feed() {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    thread::spawn(move || {
-        for mut stream in listener.incoming().map_while(Result::ok) {
-            thread::spawn(move || {
-                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-                build_reply(200, "current", &vec![0; 4 << 20]).chunks(200).try_for_each(|chunk| {
-                    thread::sleep(Duration::from_millis(100));
-                    stream.write_all(chunk)
-                })
-            });
+    let reply = build_reply(200, "current", &vec![0; 4 << 20]);
+    assert_feed_times_out(&start_trickling_server(reply)).await;
+}
+
+/// Starts a server that sends `reply` at no more than 2,000 bytes per second.
+fn start_trickling_server(reply: Vec<u8>) -> String {
+    start_streaming_server(move |_, mut stream| {
+        reply.chunks(200).try_for_each(|chunk| {
+            thread::sleep(Duration::from_millis(100));
+            stream.write_all(chunk)
+        })
+    })
+}
+
+#[tokio::test]
+async fn a_slow_entry_arrives_in_a_feed_once_the_timeout_has_grown() {
+    let cluster = TestCluster::start(1, 1);
+    cluster.save_events(&[cluster.sign_event(0, 1, &[0; 9000])]).await;
+    let server = connect_server(&cluster.get_url(0), TIMEOUT);
+    let page = server.get_page(Position(1), 1, Duration::ZERO).await.unwrap().body;
+    // Each reply takes over 4.5 s, so the initial `wait` of 2 s must double twice.
+    let url = start_trickling_server(build_reply(200, "current", &encode(&page)));
+    let (verifier, server) = (cluster.create_verifier(), connect_server(&url, SHORT_TIMEOUT));
+    drop(cluster);
+    let client = FederationClient::with_config(verifier.into(), vec![server], Default::default());
+    let mut feed = client.unwrap().follow_feed(Position(1));
+    for _ in 0..8 {
+        match timeout(TIMEOUT, feed.read_entries()).await.unwrap() {
+            Ok(entries) => return assert_eq!(entries.len(), 1),
+            Err(error) => assert!(matches!(error.get_cause(), Some(ErrorCause::Timeout))),
         }
-    });
-    assert_feed_times_out(&url).await;
+    }
+    panic!("8 requests for the entry timed out");
+}
+
+/// Tests the mechanism: `wait_ms` is the time for which the liar can hold one of `f + 1` requests.
+#[tokio::test]
+#[should_panic(expected = "known issue fixtest20-03")]
+async fn a_liar_cannot_extend_its_feed_timeout_beside_a_responsive_server() {
+    let cluster = TestCluster::start(4, 1);
+    let (sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+    let liar = start_mock_server(move |request| sender.send(request.to_owned()).ok().and(None));
+    let servers =
+        vec![connect_server(&cluster.get_url(0), TIMEOUT), connect_server(&liar, SHORT_TIMEOUT)];
+    let verifier = Arc::new(cluster.create_verifier());
+    let client = FederationClient::with_config(verifier, servers, RetryConfig::default());
+    let mut feed = client.unwrap().follow_feed(Position(1));
+    tokio::spawn(async move { feed.read_entries().await });
+    // At most two timeouts shrink the page, and the third extends `wait_ms`.
+    for _ in 0..4 {
+        let request = timeout(TIMEOUT, requests.recv()).await.unwrap().unwrap();
+        assert!(request.contains("wait_ms=2000"), "known issue fixtest20-03: {request}");
+    }
+}
+
+#[test]
+fn a_long_submit_timeout_does_not_delay_the_first_extension() {
+    let cluster = TestCluster::start(1, 1);
+    run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
+    let (sender, requests) = std::sync::mpsc::channel();
+    let url = start_mock_server(move |_| sender.send(Instant::now()).ok().and(None));
+    let arguments = format!("submit --server {url} --key a.key --kind vote --timeout-seconds 60");
+    let _command = RunningCommand::start(cluster.get_directory(), &arguments);
+    let [first_time, second_time] = [(); 2].map(|()| requests.recv_timeout(TIMEOUT).unwrap());
+    // A third of `--timeout-seconds` would be 20 s.
+    let interval = second_time - first_time;
+    assert!(interval < Duration::from_secs(19), "the first extension came after {interval:?}");
+}
+
+/// Submits `expired_count` expired events before 600 unexpired ones, which takes several requests.
+/// Returns the number of events in the first request to the second server.
+async fn count_events_sent_to_second_server(expired_count: u64) -> usize {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let events: Vec<_> = (0..expired_count + 600)
+        .map(|nonce| cluster.sign_event(nonce, if nonce < expired_count { 1 } else { 1000 }, b""))
+        .collect();
+    // The replies of the first server then depend on neither admission nor consensus.
+    cluster.save_events(&events[expired_count as usize..]).await;
+    cluster.wait_for_position(0, Position(601)).await;
+    let event_bytes = events[0].as_bytes().len();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = [cluster.get_url(0), format!("http://{}", listener.local_addr().unwrap())];
+    let (sender, content_length) = tokio::sync::oneshot::channel();
+    thread::spawn(move || sender.send(read_content_length(&listener.accept().unwrap().0)));
+    let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
+    tokio::spawn(async move { client.submit_bulk(&events).await });
+    timeout(TIMEOUT, content_length).await.unwrap().unwrap().unwrap() / event_bytes
+}
+
+fn read_content_length(stream: &TcpStream) -> Option<usize> {
+    let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
+    lines.find_map(|line| line.strip_prefix("content-length: ")?.parse().ok())
+}
+
+#[tokio::test]
+async fn a_minority_of_expired_events_causes_no_copies_of_unexpired_ones() {
+    assert_eq!(count_events_sent_to_second_server(100).await, 100);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue fixtest20-04")]
+async fn a_majority_of_expired_events_causes_no_copies_of_unexpired_ones() {
+    assert_eq!(count_events_sent_to_second_server(400).await, 400, "known issue fixtest20-04");
 }
 
 #[tokio::test]
@@ -584,9 +685,23 @@ async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position()
         let statement_counts = [0, 1].map(|_| Arc::new(AtomicUsize::new(0)));
         let urls = [(0, 2), (1, log_size)].map(|(signer_index, log_size)| {
             let statement_count = Arc::clone(&statement_counts[signer_index]);
-            start_expiry_signer(&cluster, signer_index, event_count, move |signer, ids| {
-                statement_count.fetch_add(1, Ordering::SeqCst);
-                Some(AbsenceStatement::sign(signer, Position(log_size), ids))
+            let current_log_size = Arc::new(Mutex::new(Position(0)));
+            let signed_log_size = Arc::clone(&current_log_size);
+            let handle_request =
+                build_expiry_handler(&cluster, signer_index, event_count, move |signer, ids| {
+                    statement_count.fetch_add(1, Ordering::SeqCst);
+                    Some(AbsenceStatement::sign(signer, *signed_log_size.lock().unwrap(), ids))
+                });
+            // The log grows just before the last frame is complete, so an earlier statement is stale.
+            start_streaming_server(move |request, mut stream| {
+                let reply = handle_request(request).unwrap();
+                let (prefix, last_byte) = reply.split_at(reply.len() - 1);
+                stream.write_all(prefix)?;
+                if request.starts_with("POST") {
+                    thread::sleep(SHORT_TIMEOUT);
+                    *current_log_size.lock().unwrap() = Position(log_size);
+                }
+                stream.write_all(last_byte)
             })
         });
         // The mock's reply fits only the first request, which has all events.
@@ -776,13 +891,12 @@ async fn bulk_request_shrinks_after_a_timeout() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let receiver = thread::spawn(move || {
-        let read_content_length = |stream: TcpStream| {
-            let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
-            let length = lines.find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        let read_request = |stream: TcpStream| {
+            let length = read_content_length(&stream);
             let _ = std::io::copy(&mut &stream, &mut std::io::sink());
             length
         };
-        let mut lengths = listener.incoming().map_while(Result::ok).filter_map(read_content_length);
+        let mut lengths = listener.incoming().map_while(Result::ok).filter_map(read_request);
         [(); 2].map(|()| -> usize { lengths.next().unwrap() })
     });
     let config = RetryConfig {

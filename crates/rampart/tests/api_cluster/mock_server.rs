@@ -1,12 +1,22 @@
 //! HTTP servers with scripted replies.
 
 use std::io::{BufRead, BufReader, Write};
-use std::{net::TcpListener, sync::Arc, thread};
+use std::net::{TcpListener, TcpStream};
+use std::{sync::Arc, thread};
 
 /// Starts a server that sends what `respond` returns for each request line, or nothing for `None`.
 /// A connection stays open until the client closes it.
 pub fn start_mock_server(
     respond: impl Fn(&str) -> Option<Vec<u8>> + Send + Sync + 'static,
+) -> String {
+    start_streaming_server(move |request_line, mut stream| {
+        stream.write_all(&respond(request_line).unwrap_or_default())
+    })
+}
+
+/// Like [`start_mock_server`], but `respond` writes to the connection itself.
+pub fn start_streaming_server(
+    respond: impl Fn(&str, &TcpStream) -> std::io::Result<()> + Send + Sync + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (url, respond) = (format!("http://{}", listener.local_addr().unwrap()), Arc::new(respond));
@@ -18,7 +28,7 @@ pub fn start_mock_server(
                 let request_line = lines.next().unwrap_or_default();
                 lines.find(String::is_empty);
                 // The client may leave early, which is its decision.
-                let _ = stream.write_all(&respond(&request_line).unwrap_or_default());
+                let _ = respond(&request_line, &stream);
                 let _ = std::io::copy(&mut stream, &mut std::io::sink());
             });
         }
