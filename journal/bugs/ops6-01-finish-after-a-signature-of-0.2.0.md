@@ -7,4 +7,4 @@
 - **Rejected:** to check at every repetition. The first run discards the records by which a server counts itself as intact, so a repetition after a crash could refuse. fixtest16-01 then needed it.
 - **Test:** `finish_checks_the_plan_on_a_signer_of_the_previous_release`.
 - **Cost:** none.
-- **Rerun:** the tester's script holds.
+- **Rerun:** the original script holds.

@@ -6,4 +6,4 @@
 - **Fix:** `cluster up` first copies the longest log, so that every server signs. The false advice is gone, and the changelog has the real upgrade step.
 - **Tests:** `cluster_up_completes_an_attempt_of_the_previous_release_with_a_short_log`. `files_of_version_1_complete_a_resume` again uses only files of version 1, now with homes as 0.2.0 leaves them, and with all four signers.
 - **Cost:** an attempt that 0.2.0 has signed without an absent server needs that server, or `--discard-after`.
-- **Rerun:** the tester's script holds for `cluster up`.
+- **Rerun:** the original script holds for `cluster up`.

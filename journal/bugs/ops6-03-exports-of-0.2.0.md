@@ -6,4 +6,4 @@
 - **Fix:** a recovering server signs no plan that identifies fewer directories than a quorum, and says to export again.
 - **Test:** `a_lost_disk_signs_no_plan_from_exports_of_the_previous_release`.
 - **Cost:** none.
-- **Rerun:** the tester's script now ends at the new refusal of `sign`.
+- **Rerun:** the original script now ends at the new refusal of `sign`.

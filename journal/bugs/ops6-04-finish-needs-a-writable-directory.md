@@ -6,4 +6,4 @@
 - **Fix:** the step succeeds without that file, and names the failure. The file only ends a refusal on other servers, and one from any server suffices.
 - **Test:** `a_server_that_has_missed_the_resume_needs_no_writable_directory`.
 - **Cost:** none.
-- **Rerun:** the tester's script holds.
+- **Rerun:** the original script holds.

@@ -6,4 +6,4 @@
 - **Fix:** every server that has entered an epoch whose first block it lacks counts as lost. It has discarded the records of the epoch in which its log ends.
 - **Test:** `a_signer_of_the_previous_release_counts_as_lost_in_later_attempts`.
 - **Cost:** an intact server in that state counts as lost too, so a resume can need more of the absent servers.
-- **Rerun:** the tester's script holds.
+- **Rerun:** the original script holds.

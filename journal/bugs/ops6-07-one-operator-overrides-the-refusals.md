@@ -7,4 +7,4 @@
 - **Limit:** a risk that shows only after a quorum has signed, such as a late export, still stops only each server's own `finish`. See fixtest16-02.
 - **Tests:** `the_consent_of_one_operator_gives_no_quorum_of_signatures`. Seven tests that reach `finish` through such a plan now consent at `sign` too, or remove an export after it. Their assertions are unchanged.
 - **Cost:** a signer with a lost disk needs the exports in its directory.
-- **Rerun:** the tester's script now ends at the new refusal of `sign`.
+- **Rerun:** the original script now ends at the new refusal of `sign`.
