@@ -9,8 +9,8 @@ With an even `n`, avoiding an author also needed one report more than a majority
 **Fix.** A server waits up to 20 pacing intervals for the honest vertices while most peers fetch from it, or before it adds a long hidden chain. Late honest authors look the same, so the server announces what it holds, and
 the announcements of `f + 1` servers end the wait.
 
-An author is avoided on the reports of a majority of its peers. That gives the four processes rounds of 312 ms instead of 625 ms, and a p99 of 4.0 s instead of 6.1 s.
-It lets a hidden chain grow on four servers too, so it needs the fix of [fixtest11-01](fixtest11-01-absence-beside-a-hidden-chain.md).
+**Undone.** Avoiding an author on the reports of a majority of its peers gave the four processes rounds of 303 ms instead of 625 ms, and a p99 of 4.2 s instead of 6.1 s.
+But on four servers it caused [fixtest11-01](fixtest11-01-absence-beside-a-hidden-chain.md), which is fixed, and [fixtest22-01](fixtest22-01-late-events-after-a-partial-cut.md), which needs no liar. The figures below for an even `n` were taken with it.
 
 The wide-area model gives these predictions, with `--behaviour reveal-to-one` and rounds of 200 ms:
 
@@ -23,17 +23,16 @@ The wide-area model gives these predictions, with `--behaviour reveal-to-one` an
 The run of 400 servers does not show the cycle, so it says nothing about the benchmark's 15 s.
 At 31 servers both conditions of the wait matter: without the one on hidden chains 7 seeds exceed 20 s, and without the one on requests 1 does.
 
-**Tests.** `withheld_vertices::commits_continue_while_liars_reveal_…`, `distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server`, and the two tests of a sole holder and a hidden chain in `parent_selection`.
+**Tests.** `withheld_vertices::commits_continue_while_liars_reveal_…`, and the two tests of a sole holder and a hidden chain in `parent_selection`.
 
 **What remains.** Five of the 20 seeds exceed 5 s, so `withheld_vertices::commits_take_under_5_seconds_while_liars_reveal_…` is expected to fail. The cause is not isolated.
-Fetching chains many rounds at a time changes none of those 20 results.
+So is `distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server`, the case of four servers.
 
 **Failed attempts.** `56c5e08` waited before a long hidden chain, without announcements. It did not end the cycle, caused [stalls/03](stalls-03-crash-beside-distant-server.md), and is removed.
 A first version of this fix counted the vertices of all authors as a hidden chain. Nobody announces ordinary vertices, so a server that was merely behind waited too, which `fills_no_round_below_the_signing_floor_of_a_late_recovery` showed.
 
 **Cost.** A wait outside the budget. With more than `f` faulty or absent servers it can run out, which delays a round by 20 pacing intervals.
 On 4 and 7 simulated servers, an absence of 2 s beside the liars paused commits for up to 0.55 s where it had been 0.15 s.
-On four processes with round trips of 250 to 400 ms, a crash beside the liar, which exceeds `f`, pauses commits for 2.8 s with the lower threshold, and for 1 s without. The p99 is 6.3 to 7.5 s instead of 3.9 s.
 
 **Other faults.** Crashes and 23 combinations of behaviours on 31 modelled servers, and eight on 28 servers with slow links, showed no clear change.
 `withhold-in-turn` with `--servers 40 --uplink-mbit 1.5 --rate 10` varies widely: its p99 exceeded 5 s in 40 of 156 seeds before, and in 32 after, but some seeds rose from 2.4 to 11 s.

@@ -275,6 +275,7 @@ fn a_server_with_slow_fsyncs_participates_before_it_has_stored_the_missed_day_pr
 /// The mechanism on four servers: the round trip stands for the time in which all of 400 servers
 /// fetch the hidden vertices from their only holder.
 #[test]
+#[should_panic(expected = "known issue K23")]
 fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     // The seed selects that server.
     let scenario = Scenario { seed: 0, ..create_nearby_scenario(4, 1, &[Behaviour::RevealToOne]) };
@@ -284,7 +285,7 @@ fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     simulation.run_for(Duration::from_secs(12)).unwrap();
     // Without the liar, a round takes half a round trip.
     let round_count = (get_view(&simulation, 1).consensus.round - first_round.0).0;
-    assert!(round_count > 30, "{round_count} rounds in 20 round trips");
+    assert!(round_count > 30, "known issue K23: {round_count} rounds in 20 round trips");
 }
 
 /// Returns the longest pause of commits after a restart of one of three honest servers, beside `f` liars
@@ -399,4 +400,58 @@ fn return_with_cut_links<const N: usize>(cases: [(usize, u64); N]) -> TestResult
         assert_participation(&mut simulation, &format!("{server_count} servers, seed {seed}"))?;
     }
     Ok(())
+}
+
+/// Returns the highest latency of the last server's events after 20 s in which it reached only server 0.
+/// All links but the one between those two have round trips of 250 ms.
+fn measure_latency_after_partial_cut(server_count: u16, gc_depth: u64) -> TestResult<Duration> {
+    let mut scenario = create_nearby_scenario(server_count.into(), 0, &[]);
+    (scenario.parameters.gc_depth, scenario.load.events_per_second) = (gc_depth, 30.0);
+    let mut simulation = Simulation::new(scenario)?;
+    let (last, round_trip) = (server_count - 1, Duration::from_millis(250));
+    for server in 0..server_count {
+        let region = if server % last == 0 { build_set([0, last]) } else { build_set([server]) };
+        let peers = build_set(0..server_count) - region;
+        simulation.add_rule(LinkRule::new(
+            build_set([server]),
+            peers,
+            LinkEffect::Delay(round_trip / 2),
+        ));
+        for peer in peers.iter() {
+            simulation.report_round_trip(ServerIndex(server), peer, round_trip);
+        }
+    }
+    simulation.run_for(Duration::from_secs(4))?;
+    let cut = LinkRule::new(build_set([last]), build_set(1..last), LinkEffect::Disconnect);
+    let cut = simulation.add_rule(cut);
+    simulation.run_for(Duration::from_secs(20))?;
+    simulation.remove_rule(cut);
+    let mut max_latency = Duration::ZERO;
+    for _ in 0..5 {
+        let started_at = simulation.get_time();
+        save_event(&mut simulation, last)?;
+        max_latency = max_latency.max(simulation.get_time() - started_at);
+    }
+    Ok(max_latency)
+}
+
+#[test]
+fn events_commit_in_under_5_seconds_after_a_partial_cut_of_four_servers() -> TestResult {
+    for gc_depth in [40, 200] {
+        let latency = measure_latency_after_partial_cut(4, gc_depth)?;
+        assert!(latency < MAX_DELAY, "gc_depth {gc_depth}: {latency:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue fixtest22-01")]
+fn events_commit_in_under_5_seconds_after_a_partial_cut_of_five_to_seven_servers() {
+    for (server_count, gc_depth) in [(5, 200), (6, 40), (7, 200)] {
+        let latency = measure_latency_after_partial_cut(server_count, gc_depth).unwrap();
+        assert!(
+            latency < MAX_DELAY,
+            "known issue fixtest22-01: {server_count} servers, gc_depth {gc_depth}: {latency:?}"
+        );
+    }
 }

@@ -3,12 +3,11 @@
 //! A held vertex may cost every peer a fetch, and no wait that avoids that fetch is worth more.
 
 use super::edge_selector::EdgeSelector;
-use super::suspicion::compute_peer_majority;
 use crate::Timestamp;
 use crate::consensus::common::{LONG_STALL_TIMEOUT_COUNT, View};
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::link::TokenBucket;
-use rampart_types::{Round, ServerIndex, ServerSet};
+use rampart_types::{Committee, Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -215,6 +214,11 @@ fn count_shared_avoided(view: &View, selector: &EdgeSelector, round: Round) -> u
         (servers - avoided).len() >= committee.get_weak_quorum()
     };
     (view.dag.get_authors(round) & avoided).iter().filter(is_shared).count()
+}
+
+/// Returns the size of a majority of one server's `n - 1` peers, which is at least `f + 1`.
+fn compute_peer_majority(committee: Committee) -> usize {
+    committee.get_size().div_ceil(2)
 }
 
 /// Returns the expected time in which all peers fetch `vertex_count` vertices from this server: half a

@@ -169,8 +169,8 @@ impl Suspicion {
             | view.get_excluded()
     }
 
-    /// Returns the excluded authors, and the most reported of those that a majority of their peers
-    /// reports, up to `f` in all.
+    /// Returns the excluded authors, and the most reported of those that a majority reports, up to
+    /// `f` in all.
     pub fn find_avoided(&self, view: &View) -> ServerSet {
         let (committee, excluded) = (view.get_committee(), view.get_excluded());
         let get_count = |author: ServerIndex| {
@@ -185,14 +185,9 @@ impl Suspicion {
         };
         let mut counts: Vec<_> = committee.iter().map(get_count).collect();
         let quorum_count = *counts.select_nth_unstable(committee.get_quorum() - 1).1;
-        let max_count = quorum_count.max(compute_peer_majority(committee) as u16 - 1);
+        let max_count = quorum_count.max(committee.get_majority() as u16 - 1);
         excluded | view.get_other_servers().iter().filter(|it| get_count(*it) > max_count).collect()
     }
-}
-
-/// Returns the size of a majority of one server's `n - 1` peers, which is at least `f + 1`.
-pub(super) fn compute_peer_majority(committee: Committee) -> usize {
-    committee.get_size().div_ceil(2)
 }
 
 /// Returns the excluded authors that signed a parent of `vertex` well after their exclusion.
