@@ -183,3 +183,12 @@ fn an_unreadable_page_at_a_torn_end_of_the_payload_store_halts_no_server() -> Te
     run_scenario(Scenario::draw(112_007_121, None))?;
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue seed-04")]
+fn a_server_that_follows_the_log_by_downloads_proposes_again() {
+    let result = run_scenario(Scenario::draw(118_105_567, None));
+    let message = result.err().map(|violation| violation.to_string()).unwrap_or_default();
+    assert!(!message.contains("{3} admit an event"), "known issue seed-04: {message}");
+    assert_eq!(message, "");
+}
