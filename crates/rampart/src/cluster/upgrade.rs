@@ -4,7 +4,7 @@ use super::Cluster;
 use crate::resume::Resume;
 use anyhow::{Context, Result};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
-use rampart_server::Home;
+use rampart_server::{EpochState, Home};
 use rampart_storage::atomic_file::create_directory;
 use rampart_storage::{AccountFile, FileDisk, LogStore, Storage, open_log_read_only};
 use rampart_types::{CertifiedState, CommitRules, Entry, Epoch, FederationId, Position};
@@ -34,6 +34,15 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     if !is_due && !marker_directory.exists() {
         return Ok(false);
     }
+    let remove_directory = || {
+        std::fs::remove_dir_all(&directory)
+            .with_context(|| format!("cannot remove {}", directory.display()))
+    };
+    let states = homes.iter().map(|home| home.read_epoch_state(federation.id));
+    let states = states.collect::<Result<Vec<_>>>()?;
+    if !is_due && is_resume_complete(&homes, &states) {
+        return remove_directory().map(|()| false);
+    }
     // Release 0.1.0 cannot open a directory after this one, so none may be in use.
     for path in homes.iter().map(Home::get_data_directory) {
         FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;
@@ -45,8 +54,7 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
         .with_context(|| format!("cannot create {}", marker_directory.display()))?;
     let mut resume = Resume::new(attempt_directory.path().to_owned());
     // Failed attempts may have used any number of epochs on some homes.
-    for home in &homes {
-        let state = home.read_epoch_state(federation.id)?;
+    for state in states {
         let next_epoch = state.signed_plan.map_or(state.epoch, |plan| plan.epoch) + 1;
         resume.confirmed_epoch = resume.confirmed_epoch.max(Some(next_epoch));
     }
@@ -54,9 +62,15 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
     resume.create_plan(planner)?;
     complete_resume(&resume, &homes)?;
-    std::fs::remove_dir_all(&directory)
-        .with_context(|| format!("cannot remove {}", directory.display()))?;
-    Ok(true)
+    remove_directory().map(|()| true)
+}
+
+/// Returns whether all `homes` have a log, and their `states` are in one epoch that has started.
+fn is_resume_complete(homes: &[Home], states: &[EpochState]) -> bool {
+    let read_epoch = |home| Some(read_head(home)?.certificate.checkpoint.commit_index.get_epoch());
+    let log_epochs: Option<Vec<_>> = homes.iter().map(read_epoch).collect();
+    let epoch = log_epochs.into_iter().flatten().max().unwrap_or_default();
+    epoch > Epoch(0) && states.iter().all(|it| *it == EpochState { epoch, ..Default::default() })
 }
 
 /// Signs and installs the plan of `resume` on `homes`.

@@ -144,6 +144,21 @@ fn cluster_up_upgrades_after_more_than_16_failed_attempts() {
 }
 
 #[test]
+fn cluster_up_does_not_repeat_an_upgrade_that_an_operator_has_completed() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    let plan_path = cluster.get_home(5).join("signed-plan.bin");
+    std::os::unix::fs::symlink(&plan_path, &plan_path).unwrap();
+    upgrade_cluster(cluster.get_cluster()).unwrap_err();
+    fs::remove_file(plan_path).unwrap();
+    cluster.run_steps("export", 0..6);
+    cluster.run_steps("plan", [0]);
+    cluster.run_steps("sign", 0..6);
+    cluster.run_steps("finish", 0..6);
+    assert!(!upgrade_cluster(cluster.get_cluster()).unwrap());
+    assert!(!cluster.get_directory().join(".rampart-upgrade").exists());
+}
+
+#[test]
 fn cluster_up_ignores_the_upgrade_directory_of_an_earlier_cluster() {
     let cluster = TestCluster::start(1, 0);
     fs::create_dir(cluster.get_directory().join(".rampart-upgrade")).unwrap();
