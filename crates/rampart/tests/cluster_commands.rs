@@ -55,6 +55,16 @@ fn assert_directory_empty(directory: &Path) {
 }
 
 #[test]
+fn detached_servers_keep_running_if_stdout_is_a_closed_pipe() {
+    let workspace = Workspace::new();
+    let (_, writer) = std::io::pipe().unwrap();
+    let mut command = std::process::Command::new(support::PROGRAM);
+    command.args("cluster up --servers 1 --dir dev --detach".split(' '));
+    let status = command.current_dir(&workspace.0).stdout(writer).status().unwrap();
+    assert_eq!((status.code(), count_running_servers(&workspace.read_cluster())), (Some(0), 1));
+}
+
+#[test]
 fn demo_shows_an_account_ageing_and_cleans_up() {
     support::cores::reserve_cores();
     let directory = TempDir::new().unwrap();

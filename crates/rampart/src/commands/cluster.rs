@@ -16,6 +16,7 @@ use rampart_types::{Federation, MAX_SERVER_COUNT};
 use std::{
     fmt::Write,
     fs::{self, File},
+    io,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -100,17 +101,21 @@ pub async fn run_cluster_command(command: ClusterCommand, output: Output) -> Res
 
 async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     let directory = &arguments.directory;
+    let check_output = |result: Result<()>| match result {
+        // The reader has all that it needs, as with `rampart cluster up --detach | head -1`.
+        Err(error) if arguments.is_detached && is_broken_pipe(&error) => Ok(()),
+        result => result,
+    };
+    let print_note = |text: &str| check_output(output.print_note(text));
     let directory_lock = lock_directory(directory)?;
     let (cluster, _ports) = if directory.join(MANIFEST_FILE_NAME).exists() {
         let cluster = Cluster::read(directory)?;
         check_restart_arguments(arguments, &cluster)?;
         if accept_copied_cluster(&cluster)? {
-            output.print_note(
-                "The cluster is a copy, and continues the log from where it was copied.",
-            )?;
+            print_note("The cluster is a copy, and continues the log from where it was copied.")?;
         }
         if upgrade_cluster(&cluster).context("cannot upgrade the cluster from release 0.1.0")? {
-            output.print_note("Upgraded the cluster from release 0.1.0.")?;
+            print_note("Upgraded the cluster from release 0.1.0.")?;
         }
         (cluster, None)
     } else {
@@ -126,20 +131,25 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     let started = signals.run_until_signal(supervisor.start_cluster(timeout)).await;
     started.context("interrupted before all servers were current")??;
     drop(directory_lock);
-    output.print_result(supervisor.get_cluster(), describe_cluster(supervisor.get_cluster())?)?;
+    let cluster = supervisor.get_cluster();
+    check_output(output.print_result(cluster, describe_cluster(cluster)?))?;
     if arguments.is_detached {
         supervisor.detach();
         let command = format!("rampart cluster down --dir {}", directory.display());
-        return output.print_note(format!("Stop them with: {command}"));
+        return print_note(&format!("Stop them with: {command}"));
     }
 
-    output.print_note("Press Ctrl-C to stop them.")?;
+    print_note("Press Ctrl-C to stop them.")?;
     while !supervisor.get_processes().is_empty()
         && let Some(exit_description) = signals.run_until_signal(supervisor.wait_for_exit()).await
     {
-        output.print_note(exit_description?)?;
+        print_note(&exit_description?)?;
     }
     supervisor.stop()
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
 }
 
 /// Creates `directory`, and excludes other `up` commands from it while the result lives.
