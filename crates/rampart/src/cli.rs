@@ -4,12 +4,15 @@ use crate::ceremony;
 use crate::commands::{audit, cluster, demo, keygen, sign, status, submit, tail, verify};
 use crate::output::Output;
 use crate::resume;
-use anyhow::Result;
+use crate::signal::schedule_exit;
+use anyhow::{Result, anyhow};
 use clap::{Parser, Subcommand};
 use rampart_server::{Extensions, Home, run_server};
-use std::{path::PathBuf, process::ExitCode, time::Duration};
+use std::{path::PathBuf, process::ExitCode};
 
-const ERROR_OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
+const ERROR_OUTPUT_TIMEOUT_SECONDS: u32 = 3;
+/// Tokio reports a failed thread start only by this panic, which a release build cannot catch.
+const THREAD_START_PANIC_PREFIX: &str = "OS can't spawn worker thread";
 
 /// Asynchronous, leaderless, Byzantine fault-tolerant ordering of signed events.
 #[derive(Parser)]
@@ -72,12 +75,20 @@ pub fn run_command_line() -> ExitCode {
     run_command(arguments.command, output).unwrap_or_else(|error| output.report_error(&error))
 }
 
-/// Ends a failed server even if its error cannot be written. Its signal handlers no longer do.
-fn schedule_exit() {
-    let _ = std::thread::Builder::new().spawn(|| {
-        std::thread::sleep(ERROR_OUTPUT_TIMEOUT);
-        std::process::exit(1)
-    });
+/// Runs a server. A failure ends the process even if its error cannot be written, because the
+/// server's signal handlers no longer do.
+fn run_daemon(home: &Home, output: Output) -> Result<()> {
+    let default_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| match info.payload_as_str() {
+        Some(message) if message.starts_with(THREAD_START_PANIC_PREFIX) => {
+            schedule_exit(ERROR_OUTPUT_TIMEOUT_SECONDS);
+            output.report_error(&anyhow!("cannot start the asynchronous runtime: {message}"));
+            std::process::exit(1)
+        }
+        _ => default_hook(info),
+    }));
+    run_server(home, Extensions::default())
+        .inspect_err(|_| schedule_exit(ERROR_OUTPUT_TIMEOUT_SECONDS))
 }
 
 fn run_command(command: Command, output: Output) -> Result<ExitCode> {
@@ -87,9 +98,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Init(arguments) => ceremony::run_init(arguments, output)?,
         Command::Genesis(command) => ceremony::run_genesis(command, output)?,
         Command::Resume(command) => resume::run_resume(command, output)?,
-        Command::Run { home } => {
-            run_server(&Home::new(home), Extensions::default()).inspect_err(|_| schedule_exit())?
-        }
+        Command::Run { home } => run_daemon(&Home::new(home), output)?,
         Command::Keygen(arguments) => keygen::run_keygen(&arguments, output)?,
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,
         Command::Submit(arguments) => return block_on(submit::run_submit(arguments, output)),

@@ -41,6 +41,20 @@ impl ShutdownSignals {
     }
 }
 
+/// Exits with status 1 after `timeout_seconds`. It uses `SIGALRM`, and so needs no new thread.
+#[allow(unsafe_code)]
+pub fn schedule_exit(timeout_seconds: u32) {
+    extern "C" fn exit_process(_signal: libc::c_int) {
+        // SAFETY: `_exit` has no preconditions.
+        unsafe { libc::_exit(1) }
+    }
+    // SAFETY: the handler calls only `_exit`, which is async-signal-safe.
+    unsafe {
+        libc::signal(libc::SIGALRM, exit_process as *const () as libc::sighandler_t);
+        libc::alarm(timeout_seconds);
+    }
+}
+
 #[allow(unsafe_code)]
 fn is_ignored(kind: SignalKind) -> bool {
     // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only writes `action`.

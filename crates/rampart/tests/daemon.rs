@@ -187,17 +187,51 @@ fn compile_library(cluster: &TestCluster, name: &str) -> PathBuf {
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest18-05")]
 fn a_start_without_threads_exits_with_1() {
     let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("worker_thread_count", 8));
     let library = compile_library(&cluster, "thread_limit");
+    let url = cluster.get_url(0);
+    let fetch_liveness = || {
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://"))?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
+        stream.write_all(b"GET /livez HTTP/1.0\r\n\r\n")?;
+        io::read_to_string(stream)
+    };
     for thread_count in 0..100 {
         let mut server = CustomServer::replace(&mut cluster, 0, |command| {
             command.env("LD_PRELOAD", &library).env("MAX_THREAD_COUNT", thread_count.to_string());
         });
+        wait_until("the server exits or replies", || {
+            server.0.try_wait().unwrap().is_some()
+                || fetch_liveness().is_ok_and(|it| !it.is_empty())
+        });
+        let Some(status) = server.0.try_wait().unwrap() else {
+            return assert!(thread_count > 5, "{thread_count} threads suffice");
+        };
+        let log = fs::read_to_string(cluster.get_home(0).join(LOG_FILE_NAME)).unwrap();
+        assert_eq!(status.code(), Some(1), "{thread_count} threads: {log}");
+        assert!(log.contains("error: "), "{thread_count} threads: {log}");
+    }
+    panic!("the server does not start with 99 threads");
+}
+
+#[test]
+fn a_start_without_threads_exits_beside_a_blocked_log_pipe() {
+    let mut cluster = TestCluster::start(1, 0);
+    let library = compile_library(&cluster, "thread_limit");
+    let servers = ["0", "1"].map(|thread_count| {
+        let (reader, writer) = create_full_pipe();
+        let server = CustomServer::replace(&mut cluster, 0, |command| {
+            command
+                .env("LD_PRELOAD", &library)
+                .env("MAX_THREAD_COUNT", thread_count)
+                .stderr(writer);
+        });
+        (server, reader)
+    });
+    for (mut server, _reader) in servers {
         wait_until("the server exits", || server.0.try_wait().unwrap().is_some());
-        let status = server.0.wait().unwrap();
-        assert!(status.code() == Some(1), "known issue fixtest18-05: {thread_count}, {status}");
+        assert_eq!(server.0.wait().unwrap().code(), Some(1));
     }
 }
 
