@@ -66,6 +66,10 @@ impl EpochState {
         Ok(state)
     }
 
+    pub(crate) fn parse_version(text: &str) -> Result<u32> {
+        Ok(serde_json::from_str::<EpochFile>(text)?.version)
+    }
+
     pub(crate) fn format_json(self, federation_id: FederationId) -> Result<String> {
         let Self { epoch, signed_plan, followed_epoch } = self;
         let (version, checksum) = (EPOCH_FILE_VERSION, Some(self.compute_checksum()));

@@ -13,11 +13,12 @@
 use crate::data_stamp::DataStamp;
 use crate::{Config, EpochState, data_owner, files};
 use anyhow::{Context as _, Result, ensure};
+use rampart_core::protocol::WalRecord;
 use rampart_storage::atomic_file::{create_directory, replace_file};
 use rampart_storage::{
     ACCOUNT_FILE_NAME, AccountFile, FileDisk, Storage, initialize_data_directory, open_storage,
 };
-use rampart_types::{Digest, Federation, FederationId, Genesis, crypto::ServerSecrets};
+use rampart_types::{Digest, Federation, FederationId, Genesis, Round, crypto::ServerSecrets};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -68,6 +69,11 @@ impl Home {
     /// Returns the path of `epoch.json`.
     pub fn get_epoch_path(&self) -> PathBuf {
         self.directory.join("epoch.json")
+    }
+
+    /// Returns the path of `signed-plan.bin`.
+    pub fn get_signed_plan_path(&self) -> PathBuf {
+        self.directory.join("signed-plan.bin")
     }
 
     /// Returns the path of `accounts.bin`.
@@ -166,7 +172,27 @@ impl Home {
             storage.get_epoch(),
             self.get_epoch_path().display()
         );
+        ensure!(
+            !self.has_entered_unchecked_epoch(&storage)?,
+            "release 0.2.0 has signed a plan on this server, but the log lacks the first block of \
+             epoch {}; repeat the last `rampart resume` step, `finish`, or to start over, run \
+             `rampart resume follow --epoch {}`",
+            storage.get_epoch(),
+            storage.get_log_epoch()
+        );
         Ok(storage)
+    }
+
+    /// Returns whether `storage` is as the `sign` of release 0.2.0 leaves it: in the signed epoch,
+    /// although no `finish` has checked the plan.
+    pub fn has_entered_unchecked_epoch(&self, storage: &Storage) -> Result<bool> {
+        let (wal, epoch_path) = (&storage.wal_contents, self.get_epoch_path());
+        // A server that has run in the epoch has its vertices, or the mark of their loss.
+        Ok(wal.get_epoch() > Some(storage.get_log_epoch())
+            && wal.get_signing_state() == (Round(0), false)
+            && !wal.records.iter().any(|record| matches!(record, WalRecord::Vertex { .. }))
+            && self.get_signed_plan_path().exists()
+            && (!epoch_path.exists() || parse_file(&epoch_path, EpochState::parse_version)? == 1))
     }
 
     /// Replaces `genesis.json`.

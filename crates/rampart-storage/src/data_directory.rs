@@ -52,9 +52,13 @@ pub struct Storage {
 impl Storage {
     /// Returns the latest epoch that either log has reached.
     pub fn get_epoch(&self) -> Epoch {
+        self.get_log_epoch().max(self.wal_contents.get_epoch().unwrap_or_default())
+    }
+
+    /// Returns the epoch in which the stored log ends.
+    pub fn get_log_epoch(&self) -> Epoch {
         let head = self.log_reader.get_head();
-        let log_epoch = head.map(|head| head.certificate.checkpoint.commit_index.get_epoch());
-        log_epoch.max(self.wal_contents.get_epoch()).unwrap_or_default()
+        head.map(|head| head.certificate.checkpoint.commit_index.get_epoch()).unwrap_or_default()
     }
 }
 

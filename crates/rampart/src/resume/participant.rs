@@ -49,7 +49,10 @@ impl Participant {
             .context("a resume needs the data directory of a stopped server")?;
         let mut epochs = home.read_epoch_state(federation.id)?;
         epochs.epoch = epochs.epoch.max(storage.wal_contents.get_epoch().unwrap_or_default());
-        let plan_path = get_signed_plan_path(home);
+        if home.has_entered_unchecked_epoch(&storage)? {
+            epochs.followed_epoch = Some(storage.get_log_epoch());
+        }
+        let plan_path = home.get_signed_plan_path();
         let has_signed_plan = (plan_path.try_exists())
             .with_context(|| format!("cannot read {}", plan_path.display()))?;
         // `epoch.json` has the epoch and the size of a plan that still binds this server.
@@ -182,7 +185,7 @@ impl Participant {
         let epoch = plan.checkpoint.commit_index.get_epoch();
         replace_file(&marker_path, epoch.to_string().as_bytes())
             .with_context(|| format!("cannot write {}", marker_path.display()))?;
-        write_file(&get_signed_plan_path(&self.home), &self.context.federation, plan)?;
+        write_file(&self.home.get_signed_plan_path(), &self.context.federation, plan)?;
         self.epochs.signed_plan = Some(summarize_plan(plan));
         self.write_epochs()
     }
@@ -282,10 +285,6 @@ pub(super) fn apply_excerpts<'a>(
 fn summarize_plan(plan: &Plan) -> PlanSummary {
     let Checkpoint { commit_index, log_size, .. } = plan.checkpoint;
     PlanSummary { epoch: commit_index.get_epoch(), log_size }
-}
-
-fn get_signed_plan_path(home: &Home) -> PathBuf {
-    home.get_directory().join("signed-plan.bin")
 }
 
 /// Fails if the server could not open the files that `user_id` creates in its home.

@@ -2,7 +2,7 @@
 
 use crate::local_federation::*;
 use crate::refusals::{lose_two_disks, rewrite_file};
-use rampart_server::{EpochState, Home};
+use rampart_server::Home;
 use rampart_types::*;
 use std::{fs, path::Path};
 
@@ -33,8 +33,13 @@ pub fn convert_signer(home: &Home, directory: &Path, index: usize) {
     let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
     let storage = home.open_storage(&federation, &secrets, &home.read_config().unwrap());
     storage.unwrap().wal.start_epoch(Epoch(1), false).unwrap();
-    let state = EpochState { epoch: Epoch(1), signed_plan: None, followed_epoch: None };
-    home.write_epoch_state(federation.id, state).unwrap();
+    write_epoch_file_version_1(home);
+}
+
+fn write_epoch_file_version_1(home: &Home) {
+    let id = home.read_federation().unwrap().id;
+    let text = format!(r#"{{"version": 1, "federation_id": "{id}", "epoch": 1}}"#);
+    fs::write(home.get_epoch_path(), text).unwrap();
 }
 
 /// Plans on `exporters`, and signs as 0.2.0 does, which has no refusal for absent servers.
@@ -133,7 +138,6 @@ fn a_server_that_has_missed_the_resume_needs_no_writable_directory() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest16-02")]
 fn signers_of_the_previous_release_join_no_epoch_whose_finish_has_refused() {
     let mut federation = lose_two_disks(20);
     federation.download_log(&[1, 2, 3]);
@@ -141,9 +145,33 @@ fn signers_of_the_previous_release_join_no_epoch_whose_finish_has_refused() {
     (1..3).for_each(|index| federation.expect_refusal(FINISH, 0, index, "may void receipts"));
     federation.discard_after = Some(Position(1));
     federation.run_steps(FINISH, 0, &[3]);
-    federation.receipts.retain(|position, _| *position == Position(1));
-    assert!(
-        !federation.try_save_events(&[1, 2, 3], 1),
-        "known issue fixtest16-02: the `sign` of 0.2.0 has entered the epoch"
-    );
+    federation.discard_after = None;
+    assert!(!federation.try_save_events(&[1, 2, 3], 1));
+    federation.try_follow_epoch(1, Epoch(1)).map(drop).unwrap_err();
+    // A repeated `sign` rewrites `epoch.json` in version 2.
+    federation.run_steps(SIGN, 0, &[1, 2]);
+    assert!(!federation.try_save_events(&[1, 2, 3], 1));
+    federation.download_log(&[0, 1, 2]);
+    for index in 1..3 {
+        assert_eq!(federation.read_head(index).unwrap().log_size, Position(21));
+    }
+}
+
+#[test]
+fn servers_that_have_finished_with_the_previous_release_start_without_the_first_block() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    let segments = [0, 3].map(|index| federation.get_segment_path(index));
+    let [signer_log, absent_log] = segments.each_ref().map(|path| fs::read(path).unwrap());
+    sign_with_previous_release(&mut federation, &ALL_SERVERS, &[0, 1, 2]);
+    federation.discard_after = Some(Position(1));
+    federation.run_steps(FINISH, 0, &ALL_SERVERS);
+    federation.homes.iter().for_each(write_epoch_file_version_1);
+    fs::write(&segments[1], absent_log).unwrap();
+    federation.expect_complete_logs();
+    fs::write(&segments[0], signer_log).unwrap();
+    federation.expect_complete_logs();
+    federation.wipe(1);
+    federation.download_log(&[1]);
+    federation.expect_complete_logs();
 }
