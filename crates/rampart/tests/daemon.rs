@@ -6,7 +6,7 @@ mod support;
 use rampart::cluster::{
     LOG_FILE_NAME, ServerProcess, Signal, calibrate_day_iterations, find_free_ports,
 };
-use rampart_server::{Home, PEER_PROTOCOL_VERSION};
+use rampart_server::{DataStamp, Home, PEER_PROTOCOL_VERSION, STAMP_FILE_NAME};
 use rampart_types::api::{CauseCode, JsonEvent, ServerState};
 use rampart_types::{EventKind, Nonce, Position, crypto::AccountSigner};
 use rustix::fs::{CWD, Mode, OFlags, fcntl_setfl, mkfifoat};
@@ -154,6 +154,36 @@ fn a_server_marks_an_adopted_data_directory_once_it_has_recovered() {
     }
     cluster.restart(0);
     wait_until("the directory is marked", || directory.join("owner").exists());
+}
+
+#[test]
+fn a_first_start_without_the_data_volume_does_not_make_that_volume_a_copy() {
+    let mut cluster = TestCluster::start(1, 0);
+    cluster.kill(0);
+    let home = Home::new(cluster.get_home(0));
+    let (data_path, volume_path) =
+        (home.get_data_directory(), cluster.get_directory().join("volume"));
+    for directory in [home.get_directory(), &data_path] {
+        fs::remove_file(directory.join(STAMP_FILE_NAME)).unwrap();
+    }
+    fs::rename(&data_path, &volume_path).unwrap();
+    let mut server = CustomServer::replace(&mut cluster, 0, |_| {});
+    Probe::new(&cluster, 0).wait_for_cause(CauseCode::RecoveringDisk);
+    server.assert_clean_termination();
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(volume_path, data_path).unwrap();
+    assert!(!DataStamp::open(&home).is_copy);
+}
+
+#[test]
+fn a_lost_disk_gets_its_first_stamps_once_it_signs() {
+    let mut cluster = TestCluster::start(4, 0);
+    cluster.kill(0);
+    let stamp_path = cluster.get_home(0).join(STAMP_FILE_NAME);
+    fs::remove_file(&stamp_path).unwrap();
+    fs::remove_dir_all(cluster.get_home(0).join("data")).unwrap();
+    cluster.restart(0);
+    wait_until("the home has a stamp", || stamp_path.exists());
 }
 
 #[test]
