@@ -11,12 +11,15 @@ const KINDS: [SignalKind; 3] =
 pub struct ShutdownSignals(Vec<Signal>);
 
 impl ShutdownSignals {
-    /// Installs the handlers. Must be called within a Tokio runtime.
+    /// Installs the handlers, except for a `SIGHUP` that is ignored, as under `nohup`. Must be
+    /// called within a Tokio runtime.
     pub fn install() -> Result<Self> {
-        Self::install_kinds(KINDS)
+        Self::install_kinds(
+            KINDS.into_iter().filter(|kind| *kind != SignalKind::hangup() || !is_ignored(*kind)),
+        )
     }
 
-    /// Like [`Self::install`], but a signal that is ignored, as under `nohup`, stays ignored.
+    /// Like [`Self::install`], but every signal that is ignored stays ignored.
     pub fn install_unless_ignored() -> Result<Self> {
         Self::install_kinds(KINDS.into_iter().filter(|kind| !is_ignored(*kind)))
     }

@@ -6,7 +6,7 @@ use rampart::cluster::{
     Cluster, FederationSpec, ServerProcess, Signal, create_federation, find_free_ports,
 };
 use rampart_types::ServerIndex;
-use rustix::process::{Pid, test_kill_process};
+use rustix::process::{Pid, kill_process, test_kill_process};
 use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path, time::Duration};
 use support::{
     command::{CommandResult, RunningCommand, run_rampart},
@@ -62,6 +62,45 @@ fn detached_servers_keep_running_if_stdout_is_a_closed_pipe() {
     command.args("cluster up --servers 1 --dir dev --detach".split(' '));
     let status = command.current_dir(&workspace.0).stdout(writer).status().unwrap();
     assert_eq!((status.code(), count_running_servers(&workspace.read_cluster())), (Some(0), 1));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn down_spares_a_process_that_has_the_pid_of_a_server_in_another_namespace() {
+    let workspace = Workspace::new();
+    workspace.run_command("cluster up --servers 1 --dir dev --detach").expect_success();
+    let mut command = std::process::Command::new("cat");
+    let mut unrelated_process = command.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let path = workspace.read_cluster().servers[0].home.join("server.pid");
+    let original_pid = fs::read(&path).unwrap();
+    fs::write(&path, unrelated_process.id().to_string()).unwrap();
+    let mut down = RunningCommand::start(workspace.0.path(), "cluster down --dir dev");
+    wait_until("a process exits", || {
+        count_running_servers(&workspace.read_cluster()) == 0
+            || unrelated_process.try_wait().unwrap().is_some()
+    });
+    fs::write(&path, original_pid).unwrap();
+    // `wait` closes its standard input.
+    assert_eq!(unrelated_process.wait().unwrap().code(), Some(0));
+    down.wait_for_result().expect_success();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn up_ignores_sighup_under_nohup() {
+    use std::io::BufRead;
+    let workspace = Workspace::new();
+    let mut command = std::process::Command::new("nohup");
+    command.arg(support::PROGRAM).args("cluster up --servers 1 --dir dev".split(' '));
+    command.current_dir(&workspace.0).stdout(std::process::Stdio::piped());
+    let mut process = command.spawn().unwrap();
+    let mut lines = std::io::BufReader::new(process.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("Press Ctrl-C")));
+    kill_process(Pid::from_child(&process), Signal::HUP).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    let running_count = count_running_servers(&workspace.read_cluster());
+    kill_process(Pid::from_child(&process), Signal::TERM).unwrap();
+    assert_eq!((process.wait().unwrap().code(), running_count), (Some(0), 1));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use rustix::{
 use std::{
     fs::{self, File, TryLockError},
     io::{ErrorKind, Read, Seek, SeekFrom, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::{Child, Command},
     thread,
@@ -106,9 +107,10 @@ impl ServerProcess {
         if !self.is_running()? {
             return Ok(());
         }
-        match kill_process(self.pid, signal) {
+        let Some(pid) = self.find_local_pid()? else { return Ok(()) };
+        match kill_process(pid, signal) {
             Ok(()) | Err(Errno::SRCH) => {}
-            Err(error) => bail!("cannot signal process {}: {error}", self.get_pid()),
+            Err(error) => bail!("cannot signal process {}: {error}", pid.as_raw_pid()),
         }
         if signal == Signal::STOP && self.child.is_some() {
             let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -116,6 +118,24 @@ impl ServerProcess {
                 .with_context(|| format!("cannot wait for process {}", self.get_pid()))?;
         }
         Ok(())
+    }
+
+    /// Returns the server's PID in this process's PID namespace, which may differ from that of its
+    /// starter, or `None` if the server is not visible in it.
+    fn find_local_pid(&self) -> Result<Option<Pid>> {
+        let own_pid = PathBuf::from(std::process::id().to_string());
+        let has_own_procfs = fs::read_link("/proc/self").is_ok_and(|it| it == own_pid);
+        if self.child.is_some() || !has_own_procfs {
+            return Ok(Some(self.pid));
+        }
+        let path = self.home.join(PID_FILE_NAME);
+        match has_standard_input(self.pid, &path) {
+            Ok(true) => Ok(Some(self.pid)),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                Ok(find_reader_pid(&path)?.or(Some(self.pid)))
+            }
+            _ => find_reader_pid(&path),
+        }
     }
 
     /// Sends `SIGKILL` and waits for the exit.
@@ -179,8 +199,9 @@ fn read_locked_pid(path: &Path) -> Result<Option<Pid>> {
         Err(TryLockError::Error(error)) => Err(error.into()),
         Err(TryLockError::WouldBlock) => {
             let text = std::io::read_to_string(file)?;
+            // The starter may have been killed before it wrote the PID.
             if text.is_empty() {
-                return find_reader_pid(&path.canonicalize()?);
+                return find_reader_pid(path);
             }
             let pid: i32 = text.trim().parse()?;
             ensure!(pid > 0, "PID {pid} is not positive");
@@ -189,13 +210,19 @@ fn read_locked_pid(path: &Path) -> Result<Option<Pid>> {
     }
 }
 
-/// Returns the process whose standard input is `path`, for a starter that was killed before it
-/// wrote the PID.
+/// Returns the process whose standard input is the PID file at `path`.
 fn find_reader_pid(path: &Path) -> Result<Option<Pid>> {
     Ok(fs::read_dir("/proc")?
         .flatten()
-        .filter(|entry| fs::read_link(entry.path().join("fd/0")).is_ok_and(|it| it == path))
-        .find_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)))
+        .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+        .find(|pid| has_standard_input(*pid, path).unwrap_or(false)))
+}
+
+/// Compares inodes, because the path differs in another mount namespace.
+fn has_standard_input(pid: Pid, path: &Path) -> std::io::Result<bool> {
+    let link = PathBuf::from(format!("/proc/{}/fd/0", pid.as_raw_pid()));
+    let read_inode = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
+    Ok(fs::read_link(&link)?.ends_with(PID_FILE_NAME) && read_inode(&link)? == read_inode(path)?)
 }
 
 fn read_last_line(path: &Path) -> Result<String> {
