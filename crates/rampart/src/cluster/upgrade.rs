@@ -26,11 +26,17 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     let marker_directory = directory.join(federation.id.to_string());
     let is_legacy = |head: Arc<CertifiedState>| head.resume_state.rules == CommitRules::Legacy;
     let previous = Resume::new(cluster.genesis.with_file_name(PREVIOUS_DIRECTORY_NAME));
+    let states = homes.iter().map(|home| home.read_epoch_state(federation.id));
+    let states = states.collect::<Result<Vec<_>>>()?;
+    let has_missed_upgrade = states.iter().any(|state| state.epoch > Epoch(0))
+        && (homes.iter().zip(&states))
+            .any(|(home, state)| state.epoch == Epoch(0) && read_head(home).is_some_and(is_legacy));
     let mut heads = homes.iter().filter_map(read_head);
-    let is_due = match previous.has_valid_plan(&federation) {
-        true => heads.any(is_legacy),
-        false => federation.epoch == Epoch(0) && heads.next().is_some_and(is_legacy),
-    };
+    let is_due = has_missed_upgrade
+        || match previous.has_valid_plan(&federation) {
+            true => heads.any(is_legacy),
+            false => federation.epoch == Epoch(0) && heads.next().is_some_and(is_legacy),
+        };
     if !is_due && !marker_directory.exists() {
         return Ok(false);
     }
@@ -38,8 +44,6 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
         std::fs::remove_dir_all(&directory)
             .with_context(|| format!("cannot remove {}", directory.display()))
     };
-    let states = homes.iter().map(|home| home.read_epoch_state(federation.id));
-    let states = states.collect::<Result<Vec<_>>>()?;
     if !is_due && is_resume_complete(&homes, &states) {
         return remove_directory().map(|()| false);
     }

@@ -159,6 +159,17 @@ fn cluster_up_does_not_repeat_an_upgrade_that_an_operator_has_completed() {
 }
 
 #[test]
+fn cluster_up_completes_an_upgrade_that_only_the_first_server_has_finished() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    cluster.run_steps("export", 0..6);
+    cluster.run_steps("plan", [0]);
+    cluster.run_steps("sign", 0..6);
+    cluster.run_steps("finish", [0]);
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    assert!(!upgrade_cluster(cluster.get_cluster()).unwrap());
+}
+
+#[test]
 fn cluster_up_ignores_the_upgrade_directory_of_an_earlier_cluster() {
     let cluster = TestCluster::start(1, 0);
     fs::create_dir(cluster.get_directory().join(".rampart-upgrade")).unwrap();
