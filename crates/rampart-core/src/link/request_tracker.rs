@@ -84,6 +84,8 @@ pub struct RequestTracker<Key> {
     outstanding_count: usize,
     /// The limit on `outstanding_count` while the downlink is congested.
     max_congested_count: usize,
+    /// The limit on the requests to one source in one call of [`Self::poll_requests`].
+    max_burst_count: usize,
     sources: Vec<Source>,
     timeout_count: u64,
     /// The longest time for which an item without a free source is not examined, and the shortest
@@ -102,6 +104,7 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             ready_keys: BTreeSet::new(),
             outstanding_count: 0,
             max_congested_count: committee.get_size() / 4 + 1,
+            max_burst_count: usize::MAX,
             sources: vec![source; committee.get_size()],
             timeout_count: 0,
             idle_factor: 1,
@@ -119,6 +122,11 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
     /// For small items: allows `factor` times as many outstanding attempts on a congested downlink.
     pub fn with_congestion_factor(self, factor: usize) -> Self {
         Self { max_congested_count: self.max_congested_count * factor, ..self }
+    }
+
+    /// For sources that queue only `max_burst_count` requests: one poll sends no more to each.
+    pub fn with_burst_limit(self, max_burst_count: usize) -> Self {
+        Self { max_burst_count, ..self }
     }
 
     /// Requests `key` from `due_at` on, until it is removed. For a tracked key, it only brings
@@ -221,6 +229,7 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         self.expire_deadlines(now);
         let policy = &policy.adapt_to_congestion(peers, self.max_congested_count);
         let (mut requests, mut costs) = (Vec::new(), None);
+        let mut saturated_sources = ServerSet::EMPTY;
         let idle_duration = policy.timeout / 2 * self.idle_factor;
         while self.outstanding_count < policy.max_outstanding_count
             && let Some(key) = self.ready_keys.pop_first()
@@ -228,7 +237,8 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             let costs = costs.get_or_insert_with(|| self.draw_costs(peers, policy));
             let item = self.items.entry(key).or_default();
             let sources = get_sources(key) & peers.get_reachable();
-            let candidates = item.find_unasked(sources, policy.timeout, idle_duration, now);
+            let candidates =
+                item.find_unasked(sources, policy.timeout, idle_duration, now) - saturated_sources;
             let fan_out = (policy.fan_out.start())
                 .saturating_mul(2usize.saturating_pow(item.timeout_count))
                 .min(*policy.fan_out.end());
@@ -238,6 +248,11 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
                 round_trip = round_trip.max(Some(peers.get_bounded_round_trip(peer)));
                 self.sources[peer.as_usize()].outstanding_count += 1;
                 requests.push((peer, key));
+                if requests.len() >= self.max_burst_count
+                    && requests.iter().filter(|it| it.0 == peer).count() >= self.max_burst_count
+                {
+                    saturated_sources.insert(peer);
+                }
             }
             item.asked |= item.awaited;
             item.unanswered |= item.awaited;

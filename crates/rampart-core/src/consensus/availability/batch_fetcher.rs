@@ -30,7 +30,7 @@ impl BatchFetcher {
     pub fn new(committee: Committee, rate: AuthorRate, seeds: [u64; 2]) -> Self {
         let [urgent, overdue] = seeds.map(|seed| RequestTracker::new(committee, seed));
         Self {
-            urgent,
+            urgent: urgent.with_burst_limit(MAX_BATCH_REQUEST_COUNT),
             overdue,
             ordered: BTreeMap::new(),
             source_bytes_per_second: rate.bytes_per_second,
@@ -135,9 +135,19 @@ impl BatchFetcher {
     fn compute_overdue_request_count(&self, view: &View) -> usize {
         let round_bytes =
             self.source_bytes_per_second * view.timing.get_pacing_interval().as_secs_f64();
-        let max_size = self.overdue.iter_keys().map(|proposal| proposal.get_size()).max();
-        (round_bytes as usize / max_size.unwrap_or_default().max(1))
-            .clamp(1, MAX_BATCH_REQUEST_COUNT)
+        (round_bytes as usize / find_max_size(&self.overdue)).clamp(1, MAX_BATCH_REQUEST_COUNT)
+    }
+
+    /// Returns the limit on the urgent requests to one source. It exceeds [`MAX_BATCH_REQUEST_COUNT`] only
+    /// if a round trip spans more rounds, and the author rate covers a batch for each of them. A distant
+    /// server would otherwise fetch the batches of an unreachable author no faster than they are ordered.
+    fn compute_urgent_request_count(&self, view: &View) -> usize {
+        let round_trip = view.peers.get_round_trip_bound();
+        let round_count = round_trip.div_duration_f64(view.timing.get_round_duration()) as usize;
+        let byte_count = (self.source_bytes_per_second * round_trip.as_secs_f64()) as usize;
+        (byte_count / find_max_size(&self.urgent))
+            .min(round_count)
+            .clamp(MAX_BATCH_REQUEST_COUNT, 2 * MAX_BATCH_REQUEST_COUNT)
     }
 
     /// Allows for the time in which `f + 1` holders supply all urgent batches. Requests that
@@ -153,14 +163,21 @@ impl BatchFetcher {
         );
         // A holder guarantees 1.6 times the author rate, and usually gives more.
         let timeout = (2 * round_duration).max(backlog_duration / 2);
+        let request_count = self.compute_urgent_request_count(view);
         RequestPolicy {
             timeout,
             fan_out: 1..=if backlog_duration < 2 * round_duration { 2 } else { 1 },
             reply_duration: round_duration,
-            max_outstanding_count: 2 * committee.get_size(),
-            max_requests_per_source: MAX_BATCH_REQUEST_COUNT,
+            max_outstanding_count: 2 * committee.get_size() * request_count
+                / MAX_BATCH_REQUEST_COUNT,
+            max_requests_per_source: request_count,
         }
     }
+}
+
+/// Returns the size of the largest batch in `tracker`, and at least 1.
+fn find_max_size(tracker: &RequestTracker<Proposal>) -> usize {
+    tracker.iter_keys().map(|proposal| proposal.get_size()).fold(1, usize::max)
 }
 
 /// Asks one random acknowledger for the batch of `proposal`, without a retry. That succeeds if the

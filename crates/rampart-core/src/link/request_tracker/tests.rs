@@ -156,3 +156,12 @@ fn a_congested_downlink_limits_requests_lengthens_timeouts_and_ends_hedging() {
     fixture.peers.set_downlink_congested(false);
     assert_eq!(fixture.request_keys(&[]).len(), 89);
 }
+
+#[test]
+fn one_poll_sends_at_most_the_burst_limit_to_a_source() {
+    let mut fixture = Fixture::new(4);
+    fixture.tracker = fixture.tracker.with_burst_limit(3);
+    fixture.sources = ServerSet::from_iter([ServerIndex(1)]);
+    assert_eq!(fixture.request_keys(&[0, 1, 2, 3, 4]).len(), 3);
+    assert_eq!(fixture.wait_for_requests(), [3, 4].map(|key| (ServerIndex(1), key)));
+}

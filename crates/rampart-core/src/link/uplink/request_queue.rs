@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// The limit on one peer's queued requests.
 pub const MAX_QUEUED_REQUEST_COUNT: usize = 64;
-/// The limit on an honest peer's outstanding batch requests of one class. It has abandoned any older one.
+/// The limit on one peer's queued batch requests of one class, above which the oldest is dropped. An
+/// honest peer has more outstanding only if its round trip keeps them in flight.
 pub const MAX_BATCH_REQUEST_COUNT: usize = 3;
 /// The cost of other replies after which a waiting class is overdue.
 const MAX_SKIPPED_BYTES: u64 = 64 << 10;
