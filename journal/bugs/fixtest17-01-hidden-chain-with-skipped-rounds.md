@@ -6,4 +6,4 @@
 - **Fix:** for an author that is not excluded, the reply has its vertices of all requested rounds. The request names the author's nearest pending vertex, across up to 24 skipped rounds. Following deeper edges would not suffice: the first vertex after a long skip can lack room for the edge to its author's previous one.
 - **Test:** `distance::a_restart_beside_a_hidden_chain_with_skipped_rounds_pauses_commits_for_under_5_seconds`, which paused for 24.5 s.
 - **Rerun:** the liar's restart paused four to six processes for 0.6 to 1.2 s in four runs, against 18.3 s without the fix. The absence paused four for 2.1 to 2.7 s in three runs, with a `gc_depth` of 100 or 200. With round trips of 380 ms and the default `gc_depth` it paused them for 2.5 and 3.5 s. The p99 was then 4.3 and 6.0 s, including the absence, during which more than `f` servers were faulty.
-- **Cost:** a reply can contain vertices that are not ancestors, within the same limit of 48. The chain of an excluded author still ends at a skipped round.
+- **Cost:** a reply can contain vertices that are not ancestors, within the same limit of 48. [fixtest17-04](fixtest17-04-twins-with-skipped-rounds.md) has the chains of excluded authors.

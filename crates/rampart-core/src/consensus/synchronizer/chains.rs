@@ -111,8 +111,9 @@ impl ChainRequests {
     }
 }
 
-/// Returns the ancestors that the authors of `ids` have signed, over up to `round_count` strong edges
-/// between those authors. The nearest are first, and at most [`MAX_REQUESTED_VERSION_COUNT`] are returned.
+/// Returns the ancestors that the authors of `ids` have signed, over up to `round_count` edges between those
+/// authors. Those are strong edges, or an excluded author's nearest deeper ones after a skipped round.
+/// The nearest are first, and at most [`MAX_REQUESTED_VERSION_COUNT`] are returned.
 ///
 /// An author that is not excluded has one version in a slot, so its vertices of those rounds need no path
 /// of edges. Strong edges end at a round that it has skipped, and any later vertex may have the deeper edge.
@@ -122,9 +123,14 @@ pub fn list_chain(view: &View, ids: &[VertexId], round_count: u8) -> Vec<VertexI
     let mut level: BTreeSet<_> = ids.iter().copied().collect();
     level.retain(|id| dag.find_node(id).is_some());
     let authors: ServerSet = level.iter().map(|id| id.author).collect();
+    let find_nearest_parents = |id: &VertexId| {
+        let mut groups = dag.find_node(id)?.1.vertex.edges.iter();
+        let depth = groups.find(|it| !(it.parents & authors).is_empty())?.depth;
+        dag.find_parents(id, if excluded.contains(id.author) { depth } else { 1 })
+    };
     let mut ancestors = Vec::new();
     for depth in 1..=usize::from(round_count) {
-        let parents = level.iter().filter_map(|id| dag.find_parents(id, 1)).flatten();
+        let parents = level.iter().filter_map(find_nearest_parents).flatten();
         let mut parents: BTreeSet<_> = parents.filter(|id| authors.contains(id.author)).collect();
         if depth * ids.len() <= MAX_REQUESTED_VERSION_COUNT {
             let vertices = (ids.iter().filter(|id| !excluded.contains(id.author)))

@@ -382,3 +382,39 @@ fn sends_a_new_proof_to_peers_and_again_on_each_new_link() {
         assert_eq!(list_recipients(&mut server), [peer.0]);
     }
 }
+
+#[test]
+fn the_reply_to_a_chain_request_crosses_the_skipped_rounds_of_an_excluded_author() {
+    let fixture = Fixture::with_size(7);
+    let (mut parents, mut accepted) = (Vec::new(), Vec::new());
+    let mut chain: Vec<Arc<Vertex>> = Vec::new();
+    for round in 1..=9 {
+        if round % 2 == 1 {
+            let group = chain.last().map(|previous| EdgeGroup {
+                depth: 2,
+                parents: ServerSet::from_iter([previous.author]),
+                unacknowledged: ServerSet::EMPTY,
+                parents_digest: hash_parents(&[previous.get_digest().0]),
+            });
+            let vertex = fixture.sign_vertex(6, &parents, |body| body.edges.extend(group));
+            accepted.push(vertex.clone());
+            chain.push(vertex);
+        }
+        parents = fixture.sign_round(&parents)[..5].to_vec();
+        accepted.extend_from_slice(&parents);
+    }
+    let mut server = fixture.start_server(build_records(&accepted));
+    receive_broadcasts(&mut server, Timestamp::ZERO, &[sign_twin(&fixture, &chain[0], 1)]);
+    poll_messages(&mut server, Timestamp::ZERO);
+    assert!(server.view.get_excluded().contains(ServerIndex(6)));
+
+    let request = ConsensusMessage::ChainRequest { ids: vec![chain[4].get_id()], round_count: 8 };
+    receive_message(&mut server, Timestamp::ZERO, 1, request);
+
+    let get_round = |(_, message)| match message {
+        ConsensusMessage::Vertex(vertex) => Some(vertex.round.0),
+        _ => None,
+    };
+    let replies = poll_messages(&mut server, Timestamp::ZERO);
+    assert_eq!(replies.into_iter().filter_map(get_round).collect::<Vec<_>>(), [7, 5, 3, 1]);
+}
