@@ -442,9 +442,16 @@ fn events_commit_in_under_5_seconds_after_a_partial_cut_of_four_servers() -> Tes
 }
 
 #[test]
+fn events_commit_in_under_5_seconds_after_a_partial_cut_of_six_servers() -> TestResult {
+    let latency = measure_latency_after_partial_cut(6, 40)?;
+    assert!(latency < MAX_DELAY, "{latency:?}");
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue fixtest22-01")]
 fn events_commit_in_under_5_seconds_after_a_partial_cut_of_five_to_seven_servers() {
-    for (server_count, gc_depth) in [(5, 200), (6, 40), (7, 200)] {
+    for (server_count, gc_depth) in [(5, 200), (7, 200)] {
         let latency = measure_latency_after_partial_cut(server_count, gc_depth).unwrap();
         assert!(
             latency < MAX_DELAY,

@@ -164,6 +164,7 @@ impl Consensus {
         self.update_peer_delays();
         if event == LinkEvent::Connected {
             resend_proofs(&self.view, &mut self.effects, peer);
+            self.synchronizer.observe_connection(peer, self.network_round);
             self.batch_pauses.handle_connection(&mut self.effects, peer);
             self.link_rates.handle_connection(&mut self.effects, peer);
             self.recovery.handle_connection(&self.view, &mut self.effects, peer);

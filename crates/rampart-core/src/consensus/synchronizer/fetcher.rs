@@ -80,6 +80,8 @@ pub struct Fetcher {
     overdue_due_at: Timestamp,
     twin_requests: BTreeMap<ServerIndex, TwinRequests>,
     chain_requests: ChainRequests,
+    /// For each peer, the network round when its link was last established.
+    connection_rounds: BTreeMap<ServerIndex, Round>,
     /// The sources that get no request in this repair interval.
     suspended: ServerSet,
     /// Whether a vertex of suspended sources has been passed over since the last stall.
@@ -101,6 +103,7 @@ impl Fetcher {
             overdue_due_at: Timestamp::ZERO,
             twin_requests: BTreeMap::new(),
             chain_requests: ChainRequests::default(),
+            connection_rounds: BTreeMap::new(),
             suspended: ServerSet::EMPTY,
             has_skipped_vertex: false,
         }
@@ -109,6 +112,11 @@ impl Fetcher {
     /// Returns when [`Self::send_requests`] next has work.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.dependencies.get_deadline().into_iter().chain(self.rounds.get_deadline()).min()
+    }
+
+    /// Notes that the link to `peer` has been established in `network_round`.
+    pub fn observe_connection(&mut self, peer: ServerIndex, network_round: Round) {
+        self.connection_rounds.insert(peer, network_round);
     }
 
     /// Counts `vertex` as the reply of `sender`, if that peer was asked for it.
@@ -285,9 +293,13 @@ impl Fetcher {
             sources = (sources & claims.sources.get_column(author))
                 - self.chain_requests.get_requested_peers(round, author);
         }
-        // An author can invent its own chain, so it is asked last, and only during a stall.
+        // An author can invent its own chain, so it is asked last, and only during a stall or for the
+        // rounds before its connection. An avoided author is the only known source of those.
         if !view.timing.is_stalled(view.now) {
-            sources -= authors;
+            let was_connected = |author: &ServerIndex| {
+                self.connection_rounds.get(author).is_none_or(|it| *it < round)
+            };
+            sources -= authors.iter().filter(was_connected).collect();
         }
         let is_referenced =
             |round, author| self.claims.get(&round).is_some_and(|it| it.authors.contains(author));

@@ -55,6 +55,11 @@ impl Synchronizer {
         self.fetcher.get_deadline()
     }
 
+    /// Notes that the link to `peer` has been established in `network_round`.
+    pub fn observe_connection(&mut self, peer: ServerIndex, network_round: Round) {
+        self.fetcher.observe_connection(peer, network_round);
+    }
+
     /// Queues a valid vertex that may be useful, for batch verification.
     pub fn receive_vertex(
         &mut self,
