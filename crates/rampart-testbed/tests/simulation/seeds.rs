@@ -187,6 +187,10 @@ fn an_unreadable_page_at_a_torn_end_of_the_payload_store_halts_no_server() -> Te
 #[test]
 #[should_panic(expected = "known issue seed-04")]
 fn a_server_that_follows_the_log_by_downloads_proposes_again() {
+    let mut control = Scenario::draw(118_105_567, None);
+    assert_eq!(control.consensus_config.twin_limit_percent, 3);
+    control.consensus_config.twin_limit_percent = 100;
+    assert!(run_scenario(control).is_ok(), "control: twin_limit_percent 100");
     let result = run_scenario(Scenario::draw(118_105_567, None));
     let message = result.err().map(|violation| violation.to_string()).unwrap_or_default();
     assert!(!message.contains("{3} admit an event"), "known issue seed-04: {message}");
