@@ -248,6 +248,26 @@ test("a probe restarts only one slow page request of a server whose checkpoints 
   await readFeedUntil(new Client(log.federation, [url]), 1, { signal: controller.signal });
 });
 
+test("a copy replaces a restarted page request that is lost too, and a refused copy does not", TEST_OPTIONS, async (context) => {
+  let [pageRequestCount, errorCount] = [0, 0];
+  // The first request times out, a probe restarts the second, and the fourth is a copy of the third.
+  const url = await startHttpServer(context, (request, response) => {
+    if (request.url === "/v1/checkpoint" || ++pageRequestCount > 4) serveLog(request, response);
+    else if (pageRequestCount === 4) sendJson(response, 429, { code: "overloaded" });
+  });
+  // The clock and the default page timeout run 20 times faster. Raised timeouts never fire.
+  const [startTimer, readClock] = [setTimeout, performance.now.bind(performance)];
+  const startTime = readClock();
+  context.mock.method(performance, "now", () => startTime + 20 * (readClock() - startTime));
+  // A slice would leave later tests a deadline from that clock.
+  context.mock.method(timeSlicer, "isSliceOver", () => false);
+  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) =>
+    startTimer(delayMs > 7000 ? () => undefined : callback, delayMs === 7000 ? delayMs / 20 : delayMs),
+  );
+  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: context.signal, onError: () => errorCount++ });
+  assert.equal(errorCount, 1);
+});
+
 test("servers that stall their bodies at the end of the log do not raise the feed's timeouts", TEST_OPTIONS, async (context) => {
   const [oldLog, newLog] = [new SyntheticLog(13, 1), new SyntheticLog(13, 2)];
   const limits: number[] = [];
