@@ -27,7 +27,11 @@ const MAX_INTERIM_RESPONSE_COUNT = 8;
 const MAX_FRAMING_BYTES = 128 << 10;
 /** The further framing bytes for each body byte. It excludes a long run of tiny chunks, each of which costs a callback. */
 const MAX_FRAMING_RATIO = 1 / 16;
+/** The time that each address of a distant origin gets for its TCP handshake. By default, Node.js cancels all but the last after 250 ms. */
+const DISTANT_ATTEMPT_TIMEOUT_MS = 4000;
 
+/** The origins to which a connection has failed after Node.js cancelled a handshake at its default timeout. */
+const distantOrigins = new Set<string>();
 const nodeHttp = nodeProcess?.getBuiltinModule?.("node:http");
 const nodeHttps = nodeProcess?.getBuiltinModule?.("node:https");
 
@@ -41,10 +45,25 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
     request.onLookup?.(result);
     void result.then((values) => callback(...values));
   };
-  const outgoing = nodeModule.request(url, { method: request.method, headers, lookup });
+  const { origin } = new URL(url);
+  const isDistant = distantOrigins.has(origin);
+  const options = { method: request.method, headers, lookup, autoSelectFamilyAttemptTimeout: isDistant ? DISTANT_ATTEMPT_TIMEOUT_MS : undefined };
+  const outgoing = nodeModule.request(url, options);
+  let needsLongerAttempts = false;
+  outgoing.on("socket", (socket) => {
+    if (!socket.connecting) return;
+    // An address that exceeds the longer timeout too is unreachable, and must not delay the others.
+    socket.once("connectionAttemptTimeout", () => (isDistant ? distantOrigins.delete(origin) : (needsLongerAttempts = true)));
+    socket.once("connect", () => (needsLongerAttempts = false));
+  });
   // The `signal` option would emit an error on a socket that may have returned to the pool.
   signal.addEventListener("abort", () => outgoing.destroy());
-  return readNodeResponse(outgoing.end(request.body));
+  return readNodeResponse(outgoing.end(request.body)).catch((error: unknown) => {
+    if (!needsLongerAttempts) throw error;
+    distantOrigins.add(origin);
+    signal.throwIfAborted();
+    return openResponse(url, request, signal);
+  });
 }
 
 async function readNodeResponse(outgoing: ClientRequest): Promise<HttpResponse> {

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import dns, { type LookupAddress } from "node:dns";
+import { getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { sendRequest } from "../src/http.js";
 import { Account, Client } from "../src/index.js";
 import { lookUpHost } from "../src/lookup.js";
 import { startHttpServer, TEST_OPTIONS } from "./support.js";
@@ -65,4 +67,18 @@ test("names whose lookups fill the resolver's threads do not block the first loo
   installResolver(context, (hostname) => hostname.startsWith("blocked") && blockLookup());
   const isSigned = await signVote(client).then(() => true, () => false);
   assert.throws(() => assert.ok(isSigned, "known issue client6-01: a first lookup waits for a thread"), /known issue client6-01/);
+});
+
+test("a handshake of over 250 ms succeeds although the name's next address fails", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (_, response) => response.setHeader("Connection", "close").end());
+  const { mock } = context.mock.method(dns, "lookup", (_hostname: string, _options: unknown, callback: (error: null, addresses: LookupAddress[]) => void) => {
+    setImmediate(() => callback(null, ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 }))));
+    // After a blocked event loop, the timer of the connection attempt runs before its completion.
+    setImmediate(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, getDefaultAutoSelectFamilyAttemptTimeout() + 50));
+  });
+  // Only the first request needs a second connection.
+  for (const maxLookupCount of [2, 3]) {
+    await sendRequest(url.replace("127.0.0.1", "distant.test"), { signal: context.signal, replyTimeoutMs: TEST_OPTIONS.timeout });
+    assert.ok(mock.callCount() <= maxLookupCount, `${mock.callCount()} lookups`);
+  }
 });
