@@ -153,16 +153,16 @@ fn check_events(
     events: Vec<UncheckedEvent>,
 ) -> Vec<Check> {
     let (handle, position) = (&api.handle, label.committed_position);
-    let replay_window = handle.get_federation().get_parameters().replay_window;
+    let max_expiry_position = position + 1 + handle.get_federation().get_parameters().replay_window;
     let decide = |event: VerifiedEvent, logged: Option<Outcome>| match logged {
         Some(outcome) => Check::Decided(outcome),
-        None => match check_expiry(label, event.get_header().expiry_position, replay_window) {
-            Ok(()) => {
-                let age = AccountAge::look_up(handle, &event, label.day);
-                Check::Admissible(event, age)
-            }
-            Err(code) => build_refusal(code),
-        },
+        None if event.get_header().expiry_position <= max_expiry_position => {
+            let age = AccountAge::look_up(handle, &event, label.day);
+            Check::Admissible(event, age)
+        }
+        None if label.state == ServerState::Current => build_refusal(ErrorCode::ExpiryTooFar),
+        // The expiry may be right for the federation's log, which this server has not reached.
+        None => build_refusal(ErrorCode::Unavailable),
     };
     let mut checks = Vec::with_capacity(events.len());
     let (mut unverified_events, mut unverified_results) = (Vec::new(), Vec::new());
@@ -189,20 +189,6 @@ fn check_events(
         checks[index] = result.map_or_else(build_refusal, |event| decide(event, logged));
     }
     checks
-}
-
-/// Refuses an `expiry_position` that is more than `replay_window` after the next position.
-pub(super) fn check_expiry(
-    label: Label,
-    expiry_position: Position,
-    replay_window: u64,
-) -> Result<(), ErrorCode> {
-    match label.state {
-        _ if expiry_position <= label.committed_position + 1 + replay_window => Ok(()),
-        ServerState::Current => Err(ErrorCode::ExpiryTooFar),
-        // The expiry may be right for the federation's log, which this server has not reached.
-        _ => Err(ErrorCode::Unavailable),
-    }
 }
 
 fn build_refusal(code: ErrorCode) -> Check {

@@ -1,6 +1,6 @@
 //! `POST /v1/events` in JSON and in bulk, and `GET /v1/events/{id}`.
 
-use super::admission::{Claim, Submission, check_expiry};
+use super::admission::{Claim, Submission};
 use super::outcome_channel::OutcomeChannel;
 use super::pending::{Outcome, SavedFields};
 use super::reply::{self, ApiResult, Reply};
@@ -8,12 +8,13 @@ use super::request::{self, Request};
 use super::shares::{Lease, RequestClass};
 use super::{Api, snapshot::Snapshot, status};
 use bytes::Bytes;
+use futures::StreamExt;
 use http::StatusCode;
 use rampart_storage::LogReader;
 use rampart_types::api::{
     BULK_OUTCOMES_MEDIA_TYPE, BulkFrame, BulkOutcomes, DEFAULT_SUBMIT_WAIT_MS, ErrorCode,
     ErrorReply, FieldError, JsonEntry, JsonEvent, Label, MAX_BULK_EVENT_COUNT, PendingReply,
-    Placement, Receipt, ReceiptReply, SavedGroup, list_multiproof_ranges,
+    Placement, Receipt, ReceiptReply, SavedGroup, ServerState, list_multiproof_ranges,
 };
 use rampart_types::{
     CommitCertificate, Digest, Entry, EntryContent, Event, EventError, EventId, FederationId,
@@ -45,19 +46,21 @@ pub(super) async fn submit_events(api: &Arc<Api>, request: &mut Request) -> ApiR
     let lease = request.lease.clone();
     let federation_id = &api.handle.get_federation().id;
     let deadline = Instant::now() + wait;
+    // This labels `expiry_too_far`, because a commit after the check can make the expiry valid.
+    let arrival_snapshot = Snapshot::capture(&api.handle);
     if request.head.is_bulk {
         let events = decode_bulk_events(federation_id, bytes)?;
         lease.reserve(events.len() * OUTCOME_BYTES).inspect_err(|error| {
             api.metrics.count_refusals(error.code, events.len());
         })?;
-        let fields = events.iter().map(SubmittedFields::from).collect();
+        let signatures = events.iter().map(Event::get_signature).collect();
         let outcomes = OutcomeReceiver::submit(api, events, lease, deadline)?;
         outcomes.wait_for_checks().await;
-        reply_in_bulk(api.clone(), outcomes, fields)
+        reply_in_bulk(api.clone(), outcomes, signatures, &arrival_snapshot)
     } else {
         let event = decode_json_event(federation_id, bytes)?;
         let outcomes = OutcomeReceiver::submit(api, vec![event.clone()], lease, deadline)?;
-        Ok(reply_in_json(api, outcomes, event).await)
+        Ok(reply_in_json(api, outcomes, event, &arrival_snapshot).await)
     }
 }
 
@@ -158,26 +161,27 @@ impl OutcomeReceiver {
     }
 }
 
-/// Returns the code of a refusal in a reply with `label`, which is newer than the checks.
-fn reconcile_code(
-    code: ErrorCode,
-    label: Label,
-    expiry_position: Position,
-    replay_window: u64,
-) -> ErrorCode {
+/// Returns the code of a refusal in a reply with `label`, whose state is newer than the checks.
+fn reconcile_code(code: ErrorCode, label: Label) -> ErrorCode {
     match code {
-        ErrorCode::ExpiryTooFar => check_expiry(label, expiry_position, replay_window)
-            .err()
-            .unwrap_or(ErrorCode::Unavailable),
+        ErrorCode::ExpiryTooFar if label.state != ServerState::Current => ErrorCode::Unavailable,
         _ => code,
     }
 }
 
-async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Reply {
+async fn reply_in_json(
+    api: &Api,
+    outcomes: OutcomeReceiver,
+    event: Event,
+    arrival_snapshot: &Snapshot,
+) -> Reply {
     let id = event.get_id();
     let outcome = outcomes.receive_outcomes().await.pop();
     let snapshot = Snapshot::capture(&api.handle);
-    let label = snapshot.get_label();
+    let label = match outcome {
+        Some((_, Outcome::Refused(ErrorCode::ExpiryTooFar))) => arrival_snapshot.get_label(),
+        _ => snapshot.get_label(),
+    };
     let build_refusal = |code, message| {
         api.metrics.count_refusals(code, 1);
         reply::build_error(label, ErrorReply { code, message, id: Some(id) })
@@ -199,9 +203,7 @@ async fn reply_in_json(api: &Api, outcomes: OutcomeReceiver, event: Event) -> Re
             }
         }
         Some((_, Outcome::Refused(code))) => {
-            let replay_window = api.handle.get_federation().get_parameters().replay_window;
-            let code =
-                reconcile_code(code, label, event.get_header().expiry_position, replay_window);
+            let code = reconcile_code(code, label);
             build_refusal(code, describe_refusal(api, label, &event, code))
         }
         Some((_, Outcome::BeyondQuota(error))) => {
@@ -309,11 +311,12 @@ fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>
 fn reply_in_bulk(
     api: Arc<Api>,
     receiver: OutcomeReceiver,
-    fields: Vec<SubmittedFields>,
+    signatures: Vec<Signature>,
+    arrival_snapshot: &Snapshot,
 ) -> ApiResult {
-    let outcomes = receiver.channel.take_outcomes();
-    if let Some(code) = find_common_refusal(&outcomes, fields.len()) {
-        api.metrics.count_refusals(code, fields.len());
+    let mut outcomes = receiver.channel.take_outcomes();
+    if let Some(code) = find_common_refusal(&outcomes, signatures.len()) {
+        api.metrics.count_refusals(code, signatures.len());
         return Err(match outcomes[0] {
             (_, Outcome::BeyondQuota(error)) => ErrorReply::new(code, error),
             _ if code == ErrorCode::Unavailable => {
@@ -322,35 +325,44 @@ fn reply_in_bulk(
             _ => code.into(),
         });
     }
-    let (label, is_answered) = (api.handle.get_label(), vec![false; fields.len()]);
-    let reply = BulkReply { api, receiver, fields, is_answered };
+    // The frame with the oldest label comes first, so that no position falls within the reply.
+    let first_frame = take_expiry_refusals(&api, &mut outcomes, arrival_snapshot);
+    let label = first_frame.as_ref().map_or_else(|| api.handle.get_label(), |frame| frame.label);
+    let is_answered = vec![false; signatures.len()];
+    let mut reply = BulkReply { api, receiver, signatures, is_answered };
+    let first_bytes = first_frame.map(|frame| reply.encode_frames(&[frame]).into());
     let frames = futures::stream::unfold((reply, outcomes), async |(mut reply, outcomes)| {
         let frames = reply.produce_frames(outcomes).await?;
         Some((frames.into(), (reply, Vec::new())))
     });
+    let frames = futures::stream::iter(first_bytes).chain(frames);
     Ok(reply::build_streamed_reply(label, BULK_OUTCOMES_MEDIA_TYPE, frames))
 }
 
-/// What a bulk reply needs of a submitted event.
-struct SubmittedFields {
-    signature: Signature,
-    expiry_position: Position,
-}
-
-impl From<&Event> for SubmittedFields {
-    fn from(event: &Event) -> Self {
-        Self {
-            signature: event.get_signature(),
-            expiry_position: event.get_header().expiry_position,
-        }
+/// Moves the `ExpiryTooFar` refusals from `outcomes` into a frame with the label of `snapshot`.
+fn take_expiry_refusals(
+    api: &Api,
+    outcomes: &mut Vec<(u16, Outcome)>,
+    snapshot: &Snapshot,
+) -> Option<BulkFrame> {
+    let event_indexes: Vec<_> = outcomes
+        .extract_if(.., |(_, outcome)| matches!(outcome, Outcome::Refused(ErrorCode::ExpiryTooFar)))
+        .map(|(event_index, _)| event_index)
+        .collect();
+    if event_indexes.is_empty() {
+        return None;
     }
+    let label = snapshot.get_label();
+    let code = reconcile_code(ErrorCode::ExpiryTooFar, label);
+    api.metrics.count_refusals(code, event_indexes.len());
+    Some(BulkFrame { label, outcomes: BulkOutcomes::Refused { code, event_indexes } })
 }
 
 /// The reply to a bulk request. It builds frames only when its connection can take them.
 struct BulkReply {
     api: Arc<Api>,
     receiver: OutcomeReceiver,
-    fields: Vec<SubmittedFields>,
+    signatures: Vec<Signature>,
     is_answered: Vec<bool>,
 }
 
@@ -365,17 +377,24 @@ impl BulkReply {
         outcomes.retain(|(event_index, _)| !self.is_answered[usize::from(*event_index)]);
         let frames = match outcomes.is_empty() {
             true => vec![self.build_unknown_frame()?],
-            false => build_frames(&self.api, &self.receiver.lease, outcomes, &self.fields).await,
+            false => {
+                build_frames(&self.api, &self.receiver.lease, outcomes, &self.signatures).await
+            }
         };
+        Some(self.encode_frames(&frames))
+    }
+
+    /// Returns the bytes of `frames`, and marks their events as answered.
+    fn encode_frames(&mut self, frames: &[BulkFrame]) -> Vec<u8> {
         for event_index in frames.iter().flat_map(|frame| frame.outcomes.list_event_indexes()) {
             self.is_answered[usize::from(event_index)] = true;
         }
-        Some(frames.iter().map(BulkFrame::encode).collect::<Vec<_>>().concat())
+        frames.iter().map(BulkFrame::encode).collect::<Vec<_>>().concat()
     }
 
     /// Returns the frame of the events that are not answered, if there are any.
     fn build_unknown_frame(&self) -> Option<BulkFrame> {
-        let event_indexes: Vec<_> = (0..self.fields.len() as u16)
+        let event_indexes: Vec<_> = (0..self.signatures.len() as u16)
             .filter(|index| !self.is_answered[usize::from(*index)])
             .collect();
         (!event_indexes.is_empty()).then(|| BulkFrame {
@@ -398,15 +417,15 @@ async fn build_frames(
     api: &Api,
     lease: &Arc<Lease>,
     outcomes: Vec<(u16, Outcome)>,
-    fields: &[SubmittedFields],
+    signatures: &[Signature],
 ) -> Vec<BulkFrame> {
-    let mut refused_events = Vec::new();
+    let mut refusals = BTreeMap::<_, Vec<_>>::new();
     let mut placements = Vec::new();
     for (event_index, outcome) in outcomes {
         match outcome.into_result() {
-            Err(code) => refused_events.push((event_index, code)),
+            Err(code) => refusals.entry(code).or_default().push(event_index),
             Ok(SavedFields { position, day, verdict, signature }) => {
-                let is_different = signature != fields[usize::from(event_index)].signature;
+                let is_different = signature != signatures[usize::from(event_index)];
                 let logged_signature = is_different.then(|| Box::new(signature));
                 placements.push(Placement {
                     event_index,
@@ -427,16 +446,9 @@ async fn build_frames(
             contents.push(BulkOutcomes::Saved(Box::new(group)));
         }
     }
-    // The proof may have outlasted the freshness bound, so the label follows it.
     let label = snapshot.get_label();
-    let replay_window = api.handle.get_federation().get_parameters().replay_window;
-    let mut refusals = BTreeMap::<_, Vec<_>>::new();
-    for (event_index, code) in refused_events {
-        let expiry_position = fields[usize::from(event_index)].expiry_position;
-        let code = reconcile_code(code, label, expiry_position, replay_window);
-        refusals.entry(code).or_default().push(event_index);
-    }
     for (code, event_indexes) in refusals {
+        let code = reconcile_code(code, label);
         api.metrics.count_refusals(code, event_indexes.len());
         contents.push(BulkOutcomes::Refused { code, event_indexes });
     }
@@ -464,24 +476,15 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
 mod tests {
     use super::*;
     use crate::api::shares::create_test_lease;
-    use rampart_types::api::ServerState;
 
     #[test]
     fn only_a_reply_labelled_current_calls_an_expiry_too_far() {
-        let get_code = |state| reconcile_expiry_102(state, 0);
+        let get_code = |state| {
+            let label = Label { committed_position: Position(0), day: Default::default(), state };
+            reconcile_code(ErrorCode::ExpiryTooFar, label)
+        };
         assert_eq!(get_code(ServerState::Current), ErrorCode::ExpiryTooFar);
         assert_eq!(get_code(ServerState::NoQuorum), ErrorCode::Unavailable);
-    }
-
-    #[test]
-    fn an_expiry_that_is_valid_at_the_label_is_not_called_too_far() {
-        assert_eq!(reconcile_expiry_102(ServerState::Current, 1), ErrorCode::Unavailable);
-    }
-
-    fn reconcile_expiry_102(state: ServerState, position: u64) -> ErrorCode {
-        let label =
-            Label { committed_position: Position(position), day: Default::default(), state };
-        reconcile_code(ErrorCode::ExpiryTooFar, label, Position(102), 100)
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use crate::support::wait_until;
 use crate::{MAX_WAIT, TIMEOUT, TestCluster};
 use rampart_client::{ServerClient, TransportConfig};
 use rampart_types::Position;
-use rampart_types::api::{BulkOutcomes, ErrorCode};
+use rampart_types::api::{BulkOutcomes, ErrorCode, ServerState};
 use serde_json::json;
 use std::time::{Duration, Instant};
 
@@ -102,7 +102,10 @@ async fn an_expiry_is_too_far_at_the_position_of_its_refusal() {
     let server = ServerClient::with_config(&cluster.get_url(0), &config).unwrap();
     let (mut position, mut refusal_count) = (Position(0), 0);
     let start_time = Instant::now();
+    // The start of the previous request, if its reply was labelled `current`.
+    let mut current_time: Option<Instant> = None;
     for nonce in 0.. {
+        let request_time = Instant::now();
         if start_time.elapsed() > Duration::from_secs(5)
             && refusal_count > 0
             && position > Position(0)
@@ -136,6 +139,12 @@ async fn an_expiry_is_too_far_at_the_position_of_its_refusal() {
             assert_eq!(label.committed_position, position, "nonce {nonce}");
             refusal_count += 1;
         }
+        // Only a stall of seconds can make this server unavailable.
+        if code == Some(ErrorCode::Unavailable) && label.state == ServerState::Current {
+            let has_stalled = current_time.is_none_or(|time| time.elapsed().as_secs() >= 1);
+            assert!(has_stalled, "nonce {nonce}: `unavailable` with {label:?}");
+        }
+        current_time = (label.state == ServerState::Current).then_some(request_time);
         position = label.committed_position;
     }
 }
