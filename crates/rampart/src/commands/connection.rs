@@ -11,7 +11,7 @@ use rampart_types::{
 };
 use std::{
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -55,6 +55,9 @@ pub(super) struct ConnectionArguments {
     /// The genesis file that answers are verified against [default: the server's]
     #[arg(long = "genesis", value_name = "FILE")]
     genesis_path: Option<PathBuf>,
+    /// The content of `genesis_path`, which is read once because it may be a pipe.
+    #[arg(skip)]
+    trusted_federation: OnceLock<Arc<Federation>>,
 }
 
 impl ConnectionArguments {
@@ -71,14 +74,18 @@ impl ConnectionArguments {
         let servers = (self.servers.iter())
             .map(|server| ServerClient::with_config(server.get_url(), transport_config))
             .collect::<Result<Vec<_>, _>>()?;
-        let federation = match &self.genesis_path {
-            Some(path) => read_federation(path)?,
-            None => {
+        let federation = match (self.trusted_federation.get(), &self.genesis_path) {
+            (Some(federation), _) => federation.clone(),
+            (None, Some(path)) => {
+                let federation = Arc::new(read_federation(path)?);
+                self.trusted_federation.get_or_init(|| federation).clone()
+            }
+            (None, None) => {
                 let hedge_delay = GENESIS_HEDGE_DELAY.min(retry_config.submit_timeout / 3);
-                Self::fetch_federation(&servers, hedge_delay).await?
+                Arc::new(Self::fetch_federation(&servers, hedge_delay).await?)
             }
         };
-        let verifier = Arc::new(ReceiptVerifier::new(Arc::new(federation))?);
+        let verifier = Arc::new(ReceiptVerifier::new(federation)?);
         Ok(FederationClient::with_config(verifier, servers, retry_config)?)
     }
 
