@@ -18,10 +18,17 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The feed's state for one server.
 #[derive(Clone)]
 struct ServerCursor {
-    is_active: bool,
+    request: Option<OpenRequest>,
     has_failed: bool,
     /// Part of a request's timeout, which grows when a single entry has timed out.
     wait: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct OpenRequest {
+    start_time: Instant,
+    /// Whether another request has delivered new entries in less than half of this one's time.
+    is_overtaken: bool,
 }
 
 fn extend_wait(wait: Duration) -> Duration {
@@ -51,6 +58,7 @@ struct PageReply {
 /// A server that delivers new entries is asked again at once. Each second, further servers are
 /// asked in turn, up to `f + 1` at a time, so `f` faulty ones delay an entry by a second or two.
 /// They are asked for one entry, and for whole pages only while proven entries are overdue.
+/// While none are, a request that a much faster one has overtaken does not count toward `f + 1`.
 pub struct Feed {
     client: FederationClient,
     next_position: Position,
@@ -68,7 +76,7 @@ pub struct Feed {
 
 impl Feed {
     pub(crate) fn new(client: FederationClient, next_position: Position) -> Self {
-        let cursor = ServerCursor { is_active: false, has_failed: false, wait: POLL_WAIT };
+        let cursor = ServerCursor { request: None, has_failed: false, wait: POLL_WAIT };
         Self {
             next_position,
             log_size: Position(0),
@@ -120,7 +128,7 @@ impl Feed {
     fn start_due_requests(&mut self) -> Instant {
         let max_request_count = match self.hedge_time {
             Some(time) if Instant::now() < time => return time,
-            Some(_) => self.client.get_weak_quorum().max(2).min(self.cursors.len()),
+            Some(_) => self.compute_request_limit(),
             None => 1,
         };
         if self.has_backlog() {
@@ -129,7 +137,7 @@ impl Feed {
         while self.requests.len() < max_request_count {
             let server_index = self.next_server_index;
             self.next_server_index = (server_index + 1) % self.cursors.len();
-            if !self.cursors[server_index].is_active {
+            if self.cursors[server_index].request.is_none() {
                 let is_probe = !self.requests.is_empty() && !self.has_backlog();
                 let entry_count = if is_probe { 1 } else { self.page_size.get_entry_count() };
                 self.start_request(server_index, entry_count);
@@ -138,13 +146,32 @@ impl Feed {
         *self.hedge_time.insert(Instant::now() + HEDGE_INTERVAL)
     }
 
+    /// Returns the limit on open requests. Up to `f` overtaken ones each allow a further probe.
+    fn compute_request_limit(&self) -> usize {
+        let base_limit = self.client.get_weak_quorum().max(2);
+        let requests = self.cursors.iter().filter_map(|cursor| cursor.request);
+        let overtaken_count = requests.filter(|request| request.is_overtaken).count();
+        let max_extra_count = if self.has_backlog() { 0 } else { base_limit - 1 };
+        (base_limit + overtaken_count.min(max_extra_count)).min(self.cursors.len())
+    }
+
+    /// Marks the requests that a page of `duration` has overtaken. They stay open, because their
+    /// certificates may prove that the faster server withholds entries.
+    fn mark_overtaken_requests(&mut self, duration: Duration) {
+        let min_age = (2 * duration).max(HEDGE_INTERVAL);
+        for request in self.cursors.iter_mut().filter_map(|cursor| cursor.request.as_mut()) {
+            request.is_overtaken |= request.start_time.elapsed() > min_age;
+        }
+    }
+
     fn has_backlog(&self) -> bool {
         self.next_position <= self.log_size
     }
 
     fn start_request(&mut self, server_index: usize, requested_count: u64) {
         let (client, first_position) = (self.client.clone(), self.next_position);
-        self.cursors[server_index].is_active = true;
+        self.cursors[server_index].request =
+            Some(OpenRequest { start_time: Instant::now(), is_overtaken: false });
         let wait = self.cursors[server_index].wait;
         self.requests.spawn(async move {
             let (server, start_time) = (&client.servers[server_index], Instant::now());
@@ -168,7 +195,7 @@ impl Feed {
     fn apply_reply(&mut self, reply: PageReply) -> Result<Vec<Entry>, ClientError> {
         self.adapt_request(&reply);
         let cursor = &mut self.cursors[reply.server_index];
-        (cursor.is_active, cursor.has_failed) = (false, reply.result.is_err());
+        (cursor.request, cursor.has_failed) = (None, reply.result.is_err());
         let (mut entries, byte_count) = match reply.result {
             Ok(Labelled { label, body }) => {
                 self.clear_failures();
@@ -188,6 +215,10 @@ impl Feed {
         let now = Instant::now();
         if !entries.is_empty() {
             self.next_position = self.next_position + entries.len() as u64;
+            // With an extended `wait`, the link may be too slow for another request.
+            if self.cursors[reply.server_index].wait == POLL_WAIT {
+                self.mark_overtaken_requests(reply.duration);
+            }
             if self.page_size.is_full(reply.requested_count, entry_count, byte_count) {
                 let delay = self.page_size.record_full_page(entry_count, reply.duration);
                 if self.has_backlog() {
@@ -225,7 +256,7 @@ impl Feed {
 
     fn cancel_requests(&mut self) {
         self.requests = JoinSet::new();
-        self.cursors.iter_mut().for_each(|cursor| cursor.is_active = false);
+        self.cursors.iter_mut().for_each(|cursor| cursor.request = None);
     }
 
     fn clear_failures(&mut self) {

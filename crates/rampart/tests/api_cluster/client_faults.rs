@@ -549,6 +549,25 @@ async fn sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seco
 }
 
 #[tokio::test]
+async fn a_command_that_extends_its_timeouts_reads_the_genesis_once() {
+    let (cluster, _) = start_cluster_with_event(1).await;
+    run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
+    let reply = fetch_status_with_certificate(&cluster).await.to_string().into_bytes();
+    let genesis_path = cluster.get_directory().join("copy.json");
+    std::fs::copy(cluster.get_genesis_path(), &genesis_path).unwrap();
+    let url = start_mock_server(move |_| {
+        // Like a pipe, the file cannot be read again after the first request.
+        if std::fs::remove_file(&genesis_path).is_err() {
+            return Some(build_reply(200, "current", &reply));
+        }
+        thread::sleep(TransportConfig::default().connect_timeout);
+        Some(build_reply(500, "current", b""))
+    });
+    let arguments = format!("sign --server {url} --genesis copy.json --key a.key --kind vote");
+    run_rampart(cluster.get_directory(), &arguments).expect_success();
+}
+
+#[tokio::test]
 async fn a_trickled_body_times_out_at_every_page_size_of_a_feed() {
     let reply = build_reply(200, "current", &vec![0; 4 << 20]);
     assert_feed_times_out(&start_trickling_server(reply)).await;
@@ -583,6 +602,27 @@ async fn a_slow_entry_arrives_in_a_feed_once_the_timeout_has_grown() {
         }
     }
     panic!("8 requests for the entry timed out");
+}
+
+#[tokio::test]
+async fn an_overtaken_request_does_not_keep_a_feed_from_probing_other_servers() {
+    let cluster = TestCluster::start(4, 1);
+    let (sender, requests) = tokio::sync::mpsc::unbounded_channel();
+    let silent_url = start_mock_server(|_| None);
+    let last_url = start_mock_server(move |_| sender.send(()).ok().and(None));
+    let urls = [cluster.get_url(0), silent_url, last_url];
+    let servers = urls.iter().map(|url| connect_server(url, 2 * TIMEOUT)).collect();
+    let verifier = Arc::new(cluster.create_verifier());
+    let client = FederationClient::with_config(verifier, servers, RetryConfig::default());
+    cluster.save_events(&[cluster.sign_vote(0)]).await;
+    let mut feed = client.unwrap().follow_feed(Position(1));
+    tokio::spawn(async move { while feed.read_entries().await.is_ok() {} });
+    // While the log grows, the first two servers keep their `f + 1` requests.
+    let start_time = Instant::now();
+    for nonce in (1..).take_while(|_| requests.is_empty()) {
+        assert!(start_time.elapsed() < TIMEOUT, "the last server got no request");
+        cluster.save_events(&[cluster.sign_vote(nonce)]).await;
+    }
 }
 
 /// Tests the mechanism: `wait_ms` is the time for which the liar can hold one of `f + 1` requests.
