@@ -128,11 +128,26 @@ mod tests {
     use super::*;
     use rampart_types::{EventKind, FederationId, Nonce, Position, crypto::AccountSigner};
 
+    fn sign_vote() -> Event {
+        AccountSigner::for_test_account(0)
+            .sign_event(&FederationId([0; 32]), EventKind::Vote, Position(1), Nonce([0; 8]), b"")
+            .unwrap()
+    }
+
+    /// Tests the mechanism: the second witness waits for the last request of the series.
+    #[test]
+    #[should_panic(expected = "known issue client7-02")]
+    fn a_large_expired_minority_gets_concurrent_witnesses() {
+        let (events, deferred_indexes) = (vec![sign_vote(); 1000], (1000..4000).collect());
+        let mut attempt =
+            Attempt::new(0, (0..1000).collect(), events, deferred_indexes, Duration::ZERO);
+        attempt.expired_indexes.extend(0..450);
+        assert!(attempt.needs_concurrent_witnesses(), "known issue client7-02");
+    }
+
     #[test]
     fn a_series_makes_progress_if_only_an_expired_minority_is_open() {
-        let event = AccountSigner::for_test_account(0)
-            .sign_event(&FederationId([0; 32]), EventKind::Vote, Position(1), Nonce([0; 8]), b"")
-            .unwrap();
+        let event = sign_vote();
         for (expired_count, open_count, deferred_count, expected) in
             [(0, 0, 0, true), (4, 4, 1, true), (4, 5, 1, false), (5, 5, 1, false), (4, 4, 0, false)]
         {

@@ -366,6 +366,8 @@ fn a_storage_error_fails_the_liveness_check_and_stops_the_watchdog_notifications
     prlimit(Some(Pid::from_child(&server.0)), Resource::Fsize, limit).unwrap();
     assert!(probe.wait_for_cause(CauseCode::StorageError).message.contains("File too large"));
     assert_eq!(probe.fetch_http_status("/livez"), 503);
+    let absence_path = format!("/v1/proofs/absence?ids={}", "0".repeat(64));
+    assert_eq!(probe.fetch_http_status(&absence_path), 503, "a halted server signs nothing");
     wait_until("the notifications end", || receive_message(Duration::from_secs(3)).is_none());
 }
 

@@ -8,7 +8,7 @@ use rampart_storage::LogReader;
 use rampart_types::api::{
     Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, CheckpointReply, ConsistencyReply, DayReply,
     EntriesReply, EntryPage, ErrorCode, ErrorReply, InclusionReply, JsonEntry, Label,
-    MAX_PAGE_ENTRY_COUNT, UnlockDays, list_multiproof_ranges,
+    MAX_PAGE_ENTRY_COUNT, ServerState, UnlockDays, list_multiproof_ranges,
 };
 use rampart_types::crypto::{AbsenceStatement, MAX_ABSENCE_ID_COUNT};
 use rampart_types::day_proof::DayProof;
@@ -209,6 +209,12 @@ pub(super) async fn get_absence_statement(api: &Arc<Api>, request: &Request) -> 
             if log.find_entry(id)?.is_some_and(|entry| entry.position <= snapshot.position) {
                 return Ok(snapshot.build_not_found(format!("event {id} is in the log")));
             }
+        }
+        // After a fork, the other branch may hold the events.
+        let label = snapshot.get_label();
+        if label.state == ServerState::Halted {
+            let message = "this server is halted, and signs no statement of absence";
+            return Ok(reply::build_error(label, ErrorReply::new(ErrorCode::Unavailable, message)));
         }
         Ok(snapshot.build_json(AbsenceStatement::sign(&signer, snapshot.position, &ids)))
     };

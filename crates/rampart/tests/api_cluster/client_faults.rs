@@ -991,6 +991,17 @@ async fn silence_of_a_stream_is_an_error_for_a_reader_that_cancels() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue client7-06")]
+async fn a_stream_does_not_time_out_while_bytes_arrive() {
+    // The incomplete message takes over 30 s.
+    let url = start_trickling_server(build_reply(200, "current", &[b' '; 60_000]));
+    let server = connect_server(&url, Duration::from_secs(1));
+    let read_message = async { server.stream_entries(Position(1)).await?.read_message().await };
+    let error = read_message.await.unwrap_err();
+    assert!(!matches!(error.get_cause(), Some(ErrorCause::Timeout)), "known issue client7-06");
+}
+
+#[tokio::test]
 async fn tls_handshake_gets_the_connect_timeout_for_each_round_trip() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let config = TransportConfig {
