@@ -6,3 +6,4 @@
 - **Fix:** a command reads it once.
 - **Test:** `client_faults::a_command_that_extends_its_timeouts_reads_the_genesis_once`.
 - **Cost:** none.
+- **Rerun:** all 27 commands exit with 0.

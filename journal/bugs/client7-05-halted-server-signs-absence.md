@@ -6,3 +6,4 @@
 - **Fix:** a halted server answers 503.
 - **Test:** `a_storage_error_fails_the_liveness_check_and_stops_the_watchdog_notifications`.
 - **Cost:** a halted server is no witness of an expiry.
+- **Rerun:** `submit` returns the receipt.
