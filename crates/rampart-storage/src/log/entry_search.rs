@@ -2,11 +2,20 @@
 
 use super::frame::MAX_FRAME_BYTES;
 use bytes::Bytes;
-use rampart_types::{DayEnd, EVENT_OVERHEAD_BYTES, Event, Position, Verdict};
+use rampart_types::{
+    BlsSignature, Coin, DAY_END_TAG, DayEnd, EVENT_OVERHEAD_BYTES, Event, Position, Signature,
+    Verdict,
+};
 use std::ops::{Range, RangeInclusive};
 
 /// The bytes of an encoded entry before its content: the day and the tag.
 pub(super) const ENTRY_PREFIX_BYTES: usize = 5;
+/// The offset of the signature in an encoded event.
+const EVENT_SIGNATURE_OFFSET: usize = EVENT_OVERHEAD_BYTES - size_of::<Signature>();
+/// The length of the prefix of a signature whose distinct byte values are counted.
+const SIGNATURE_SAMPLE_BYTES: usize = 32;
+/// Arrays of small integers have fewer, and a random sample with a probability below 1e-10.
+const MIN_DISTINCT_BYTE_COUNT: usize = 19;
 
 /// What is known about the positions of the entries in a range of bytes.
 #[derive(Clone, Copy)]
@@ -43,14 +52,44 @@ pub(super) struct Candidate {
 }
 
 /// What a search assumes about the event bodies behind damaged bytes.
+///
+/// The end of a body and the start of the next entry can together pass for a header. Among such
+/// overlapping headers, a search takes the one at `overlap_index`, modulo their number.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SearchMode {
     /// They hold no entry.
-    Flat,
+    Flat { overlap_index: usize },
     /// They may hold entries, which widens the bounds of the positions.
-    Nested,
+    Nested { overlap_index: usize },
     /// The length of such an entry may also cover real ones, so the search continues inside each entry.
+    /// It also accepts every signature, and takes the first of overlapping headers.
     Exhaustive,
+}
+
+impl SearchMode {
+    /// Returns the length of the well-formed event at the start of `bytes`, if its signature is plausible.
+    pub fn match_event(self, bytes: &[u8]) -> Option<usize> {
+        let length = Event::get_encoded_length(bytes).ok()?;
+        self.accepts_signature(&bytes[EVENT_SIGNATURE_OFFSET..]).then_some(length)
+    }
+
+    /// Like [`Self::match_event`], for an entry.
+    fn match_entry(self, bytes: &[u8]) -> Option<usize> {
+        let length = get_entry_length(bytes)?;
+        let signature_offset = match bytes[ENTRY_PREFIX_BYTES - 1] {
+            DAY_END_TAG => length - size_of::<Coin>() - size_of::<BlsSignature>(),
+            _ => ENTRY_PREFIX_BYTES + EVENT_SIGNATURE_OFFSET,
+        };
+        self.accepts_signature(&bytes[signature_offset..]).then_some(length)
+    }
+
+    /// Small integers in an event body pass for a header at many offsets, but not for a curve point.
+    fn accepts_signature(self, bytes: &[u8]) -> bool {
+        let mut is_seen = [false; 256];
+        let distinct_bytes = (bytes[..SIGNATURE_SAMPLE_BYTES].iter())
+            .filter(|byte| !std::mem::replace(&mut is_seen[usize::from(**byte)], true));
+        self == Self::Exhaustive || distinct_bytes.count() >= MIN_DISTINCT_BYTE_COUNT
+    }
 }
 
 /// The entries that one search looks for.
@@ -61,7 +100,7 @@ pub(super) struct EntryQuery {
 
 impl FoundEntries {
     pub fn new(bytes: Bytes, bounds: PositionBounds, mode: SearchMode) -> Self {
-        let ranges = find_records(&bytes, mode, get_entry_length);
+        let ranges = find_records(&bytes, mode, |bytes| mode.match_entry(bytes));
         let count_fitting = |length: usize| (length / EVENT_OVERHEAD_BYTES) as u64;
         // The maximum number of lost entries before each found one, and then in all of `bytes`.
         let (mut lost_counts, mut lost_count, mut previous) = (Vec::new(), 0, 0..0);
@@ -143,9 +182,9 @@ impl FoundEntries {
     /// the entries that are certainly outside its positions.
     pub fn list_candidates(&self, query: &EntryQuery) -> Vec<Candidate> {
         let (first, last) = (query.positions.start().0, query.positions.end().0);
-        let get_positions = |entry: &FoundEntry| match query.mode != SearchMode::Flat {
-            true => entry.positions_with_nesting.clone(),
-            false => entry.positions.clone(),
+        let get_positions = |entry: &FoundEntry| match query.mode {
+            SearchMode::Flat { .. } => entry.positions.clone(),
+            _ => entry.positions_with_nesting.clone(),
         };
         let sequences = self.entries.chunk_by(|left, right| left.range.end == right.range.start);
         let candidates = sequences.filter_map(|entries| {
@@ -176,12 +215,20 @@ pub(super) fn find_records(
     mode: SearchMode,
     get_length: impl Fn(&[u8]) -> Option<usize>,
 ) -> Vec<Range<usize>> {
-    let (mut ranges, mut offset) = (Vec::new(), 0);
+    let (mut ranges, mut offset) = (Vec::<Range<usize>>::new(), 0);
     while offset < bytes.len() {
-        let Some(length) = get_length(&bytes[offset..]) else {
+        let Some(mut length) = get_length(&bytes[offset..]) else {
             offset += 1;
             continue;
         };
+        if let SearchMode::Flat { overlap_index } | SearchMode::Nested { overlap_index } = mode
+            && offset != ranges.last().map_or(0, |range| range.end)
+        {
+            let records: Vec<_> = (offset..offset + EVENT_OVERHEAD_BYTES.min(length))
+                .filter_map(|start| Some((start, get_length(&bytes[start..])?)))
+                .collect();
+            (offset, length) = records[overlap_index % records.len()];
+        }
         let end = offset + length;
         ranges.push(offset..end);
         let is_followed = end == bytes.len() || get_length(&bytes[end..]).is_some();
@@ -197,7 +244,7 @@ pub(super) fn get_entry_length(bytes: &[u8]) -> Option<usize> {
     if usize::from(tag) < Verdict::ALL.len() {
         return Some(ENTRY_PREFIX_BYTES + Event::get_encoded_length(content).ok()?);
     }
-    if tag != rampart_types::DAY_END_TAG || !content.starts_with(&day) {
+    if tag != DAY_END_TAG || !content.starts_with(&day) {
         return None;
     }
     Some(ENTRY_PREFIX_BYTES + DayEnd::get_encoded_length(content)?)
@@ -207,11 +254,22 @@ pub(super) fn get_entry_length(bytes: &[u8]) -> Option<usize> {
 mod tests {
     use super::*;
 
+    #[test]
+    fn only_an_exhaustive_search_finds_entries_in_small_integers() {
+        let integers = (0..1000u32).map(|it| [0, 0, 1, 2, it % 300][(it * it % 1009 % 5) as usize]);
+        let bytes: Bytes = integers.flat_map(u32::to_le_bytes).collect();
+        let bounds = PositionBounds { preceding_sizes: (0, 0), last_position: None };
+        let count_entries = |mode| FoundEntries::new(bytes.clone(), bounds, mode).entries.len();
+        assert_eq!(count_entries(SearchMode::Flat { overlap_index: 0 }), 0);
+        assert_eq!(count_entries(SearchMode::Nested { overlap_index: 0 }), 0);
+        assert!(count_entries(SearchMode::Exhaustive) > 0);
+    }
+
     /// A decoder would first allocate the bitmap, whose length an event body chooses.
     #[test]
     fn a_day_end_with_an_oversized_bitmap_is_not_decoded() {
         for (bitmap_length, expected) in [(128u32, Some(253)), (129, None)] {
-            let mut bytes = [rampart_types::DAY_END_TAG; 1000];
+            let mut bytes = [DAY_END_TAG; 1000];
             bytes[41..45].copy_from_slice(&bitmap_length.to_le_bytes());
             assert_eq!(get_entry_length(&bytes), expected);
         }

@@ -20,6 +20,8 @@ use std::{io, sync::atomic::Ordering};
 const MAX_SCANNED_FRAME_COUNT: usize = 1 << 16;
 /// The limit on the parts of one gap that one call searches.
 const MAX_SEARCHED_PART_COUNT: usize = 16;
+/// Exceeds the number of headers that can start inside one event header.
+const OVERLAP_INDEX_COUNT: u64 = 120;
 
 /// What one extent holds of the requested positions.
 enum FrameCopy {
@@ -34,10 +36,12 @@ impl LogStore {
         positions: RangeInclusive<Position>,
     ) -> LogResult<Option<SalvagedEntries>> {
         let (log, position) = (&*self.log, *positions.start());
-        let mode = match self.draw_below(6) {
-            0 => SearchMode::Nested,
+        let number = self.draw_below(6 * OVERLAP_INDEX_COUNT) as usize;
+        let overlap_index = number / 6;
+        let mode = match number % 6 {
+            0 => SearchMode::Nested { overlap_index },
             3 => SearchMode::Exhaustive,
-            _ => SearchMode::Flat,
+            _ => SearchMode::Flat { overlap_index },
         };
         let query = EntryQuery { positions, mode };
         let copy = if position <= self.tip.get_log_size() {

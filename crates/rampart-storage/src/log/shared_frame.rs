@@ -150,7 +150,7 @@ impl SharedFrame {
         let mut payload = Vec::new();
         for run in self.runs.iter().filter(|_| self.has_plausible_ranges()) {
             let (bytes, mut end) = (payloads.read_prefix(run.offset..run.get_end_offset())?, 0);
-            for range in find_records(&bytes, mode, |bytes| Event::get_encoded_length(bytes).ok()) {
+            for range in find_records(&bytes, mode, |bytes| mode.match_event(bytes)) {
                 // No entry starts with the filler.
                 payload.resize(payload.len() + range.start.saturating_sub(end), SHARED_TAG);
                 end = range.end;

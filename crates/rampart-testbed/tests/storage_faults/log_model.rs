@@ -5,9 +5,9 @@ use rampart_core::ledger::{CertifiedBlock, LedgerStore, StoreError};
 use rampart_core::protocol::WalWrite;
 use rampart_storage::{LogReader, Storage};
 use rampart_types::{
-    AccountKey, CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayCertificate,
-    DayEnd, Digest, Entry, EntryContent, Event, EventHeader, EventKind, Federation, FederationId,
-    Nonce, Position, QuorumSignature, Verdict,
+    AccountKey, BlsSignature, CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day,
+    DayCertificate, DayEnd, Digest, Entry, EntryContent, Event, EventHeader, EventKind, Federation,
+    FederationId, Nonce, Position, QuorumSignature, Signature, Verdict,
     merkle::{MerkleFrontier, verify_consistency, verify_inclusion},
 };
 
@@ -57,7 +57,8 @@ impl BlockGenerator {
             nonce: Nonce::default(),
         };
         let body = vec![position.0 as u8; (position.0 * 37 % 200) as usize];
-        Event::new(&self.federation_id, &header, &body, |_| Default::default()).unwrap()
+        let signature = Signature(std::array::from_fn(|index| !header.account.0[index % 32]));
+        Event::new(&self.federation_id, &header, &body, |_| signature).unwrap()
     }
 
     fn build_entry(&mut self, position: Position) -> Entry {
@@ -77,7 +78,8 @@ impl BlockGenerator {
 }
 
 fn build_quorum() -> QuorumSignature {
-    QuorumSignature { signers: vec![1], signature: Default::default() }
+    let signature = BlsSignature(std::array::from_fn(|index| 100 + index as u8));
+    QuorumSignature { signers: vec![1], signature }
 }
 
 /// The blocks that a store should hold a prefix of.
