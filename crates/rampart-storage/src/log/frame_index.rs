@@ -74,6 +74,13 @@ impl Log {
         let mut first_probes = first_probes.into_iter();
         // The last positions before the frames `low` and `high + 1`.
         let (mut low_position, mut high_position) = (0, tip.get_log_size().0);
+        // An older record may be corrupt, which must not fail a read of the replay window.
+        if let Some(&(index, last_position)) = self.first_checked_frame.get()
+            && last_position < position
+            && (low..high).contains(&index)
+        {
+            (low, low_position) = (index + 1, last_position.0);
+        }
         let mut interpolations = 0..MAX_INTERPOLATION_COUNT;
         while low < high {
             let interpolate = |_| {

@@ -70,6 +70,8 @@ struct Log {
     segments: Segments,
     payloads: Arc<PayloadStore>,
     frames: RecordFile<FrameHeader>,
+    /// The index and the last position of the oldest record of `frames` that the start has checked.
+    first_checked_frame: OnceLock<(u64, Position)>,
     tree: tree::Tree,
     ids: IdIndex,
     accounts: AccountIndex,

@@ -93,6 +93,7 @@ pub(crate) fn recover_log(
     let log = open_log(disk, segments, payloads, snapshot, synced_end, &mut options)?;
     log.rebuild_last_frame_records();
     log.validate_runs();
+    log.check_required_frame_records();
     if log.is_snapshot_invalid.load(Ordering::SeqCst) {
         tracing::warn!("file frames cannot be rebuilt from the frame headers; replaying the log");
         // The snapshot is empty now, so the recursion ends.
@@ -187,6 +188,7 @@ fn open_log(
         segments,
         payloads,
         frames: RecordFile::open(&*disk, FRAME_INDEX_FILE_NAME, tip.frame_count, is_writable)?,
+        first_checked_frame: Default::default(),
         tree: Tree::new(nodes, &frontier, config.recent_leaf_count),
         ids: KeyIndex::open(&*disk, &config, &snapshot.id_runs, &hash_key, extract_id)?,
         accounts: KeyIndex::open(

@@ -12,8 +12,12 @@ use super::{
     tree::{TILE_LEVEL, count_stored_nodes, get_record_index},
 };
 use crate::Disk;
-use rampart_types::{Digest, merkle::hash_children};
+use rampart_types::{Digest, Position, merkle::hash_children};
 use std::{cmp::Reverse, collections::BTreeMap, io};
+
+/// The limit on the records of `frames` that a start checks. At a low load, the replay window is
+/// the whole log.
+const MAX_CHECKED_FRAME_COUNT: usize = 1 << 16;
 
 /// Returns whether `frames` and `tree` reach `tip`, and agree with it. Corrupt records pass, since
 /// a read recomputes them.
@@ -62,6 +66,11 @@ fn read_stored_node(
     Ok(read_stored_node(nodes, level - 1, 2 * index + 1)?.map(|right| hash_children(&left, &right)))
 }
 
+/// Returns the first position of the oldest damaged run of `index`.
+fn find_damaged_start<const N: usize>(index: &KeyIndex<N>) -> Option<Position> {
+    index.get_runs().iter().find(|run| run.is_damaged()).map(|run| run.descriptor.first_position)
+}
+
 impl Log {
     /// Rebuilds the corrupt records at the end of `frames`, and so all of a zeroed file. A corrupt
     /// frame header then invalidates the snapshot now, and not in a read that would halt the server.
@@ -71,6 +80,31 @@ impl Log {
             && let Err(error) = self.read_frame_header(index)
         {
             tracing::debug!(index, %error, "cannot rebuild the record of file frames");
+        }
+    }
+
+    /// Rebuilds the corrupt records that the replay window and the rebuild of a damaged run need.
+    /// A corrupt frame header invalidates the snapshot, as in [`Self::rebuild_last_frame_records`].
+    pub(super) fn check_required_frame_records(&self) {
+        if !self.is_writable {
+            return;
+        }
+        let window_start = self.get_served_tip().get_log_size() + 1 - self.replay_window;
+        let run_starts = [find_damaged_start(&self.ids), find_damaged_start(&self.accounts)];
+        let first_position = run_starts.into_iter().flatten().fold(window_start, Position::min);
+        let mut first_checked_frame = None;
+        for index in (0..self.frames.get_flushed_count()).rev().take(MAX_CHECKED_FRAME_COUNT) {
+            // After a failed rewrite, each further record would repeat the whole rebuild.
+            let read_record = || self.frames.read(index).ok().flatten();
+            let rebuild_record = || self.read_frame_header(index).ok().and_then(|_| read_record());
+            let Some(header) = read_record().or_else(rebuild_record) else { break };
+            first_checked_frame = Some((index, header.last_position));
+            if header.last_position < first_position {
+                break;
+            }
+        }
+        if let Some(frame) = first_checked_frame {
+            self.first_checked_frame.get_or_init(|| frame);
         }
     }
 

@@ -192,27 +192,41 @@ fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
 }
 
 /// The ledger reads the replay window after each start, and halts at any error but `Corrupt`.
-#[test]
-#[should_panic(expected = "known issue storage-lead-01")]
-fn corrupt_header_and_index_record_in_the_replay_window_need_no_second_start() {
+/// Returns those errors, after each frame in turn has lost its header and its index record.
+fn list_replay_window_errors(is_corrupt_at_start: bool) -> Vec<StoreError> {
+    let mut errors = Vec::new();
     let model = LogModel::new(40);
     let original = create_written_disk(&model);
     let record_count = list_files(&original, "frames")[0].1 / FRAME_HEADER_BYTES;
     let log_size = Position(model.entries.len() as u64);
     for (frame, index) in list_frames(&original).iter().zip(0..record_count) {
         let disk = original.copy();
+        let running_storage = (!is_corrupt_at_start).then(|| open_disk(&disk).unwrap());
         (80..82).for_each(|bit| disk.flip_bit(&frame.name, 8 * frame.offsets.start + bit));
         disk.flip_bit("frames", 8 * index * FRAME_HEADER_BYTES + 80);
-        let mut storage = open_disk(&disk).unwrap();
+        let mut storage = running_storage.unwrap_or_else(|| open_disk(&disk).unwrap());
         assert_eq!(model.append_blocks(&mut storage), model.blocks.len());
         let positions = log_size + 1 - REPLAY_WINDOW..=log_size;
-        let result = storage.log_store.read_encoded_entries(positions, usize::MAX);
-        assert!(
-            matches!(result, Ok((_, REPLAY_WINDOW))),
-            "known issue storage-lead-01: frame {index}: {:?}",
-            result.err()
-        );
+        match storage.log_store.read_encoded_entries(positions, usize::MAX) {
+            Ok((_, entry_count)) => assert_eq!(entry_count, REPLAY_WINDOW, "frame {index}"),
+            Err(StoreError::Corrupt(_)) if !is_corrupt_at_start => {}
+            Err(error) => errors.push(error),
+        }
     }
+    errors
+}
+
+#[test]
+fn corrupt_header_and_index_record_in_the_replay_window_need_no_second_start() {
+    let errors = list_replay_window_errors(true);
+    assert!(errors.is_empty(), "{errors:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue storage-lead-01")]
+fn header_and_index_record_that_become_corrupt_after_the_start_need_no_restart() {
+    let errors = list_replay_window_errors(false);
+    assert!(errors.is_empty(), "known issue storage-lead-01: {errors:?}");
 }
 
 #[test]
