@@ -41,7 +41,6 @@ fn different_blocks_of_one_merkle_tile_are_repaired_on_all_servers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest20-01")]
 fn new_frames_that_no_peer_has_do_not_delay_the_repair_of_another() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
@@ -51,8 +50,8 @@ fn new_frames_that_no_peer_has_do_not_delay_the_repair_of_another() {
     corrupt_event(&network.servers[0].disk, &events[200]);
     (0..4).for_each(|server| network.start(server));
     assert!(!(1..60).step_by(12).chain([201]).any(|position| is_readable(network, 0, position)));
-    network.run_for(Duration::from_secs(6));
-    assert!(is_readable(network, 0, 201), "known issue fixtest20-01: each range has a turn of 3 s");
+    network.run_for(Duration::from_secs(2));
+    assert!(is_readable(network, 0, 201));
 }
 
 #[test]

@@ -25,10 +25,10 @@ const BYTES_PER_RETRY_DELAY: usize = 8 << 10;
 /// The number of consecutive copies without a usable entry, beyond which each causes a pause.
 const MAX_UNPAUSED_COPY_COUNT: u32 = 40;
 const USELESS_COPY_DELAY: Duration = Duration::from_secs(1);
-/// The time without progress after which a repair yields to a range that has had no turn.
+/// The time without progress after which a repair yields to a range that has had at most one turn.
 const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(3);
-/// That timeout doubles with each turn of the waiting range, up to this many times.
-const MAX_TURN_COUNT: u32 = 5;
+/// That timeout doubles with each further turn of the waiting range, up to this many turns.
+const MAX_TURN_COUNT: u32 = 6;
 /// The time for which a repair asks other peers before those that have replied.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
 /// The time without a new entry after which an attempt asks the suspected peers too.
@@ -77,6 +77,8 @@ struct RangeRepair {
     is_own_copy_used: bool,
     /// The peers that have supplied nothing of the missing range since that chance.
     refusing_peers: ServerSet,
+    /// The senders of a refusal or a damaged copy during this turn.
+    peers_without_intact_copy: ServerSet,
     /// The number of consecutive damaged copies that added no entry.
     useless_copy_count: u32,
     /// The senders of refusals and of short or wrong replies, which are not asked before `avoided_until`.
@@ -277,6 +279,7 @@ impl Repair {
         let repair = self.current.as_mut().filter(|it| it.get_missing_range() == range);
         let Some(repair) = repair else { return };
         if !entries.is_intact {
+            repair.peers_without_intact_copy.insert(sender);
             repair.expect_damaged_copies(&self.context, log);
         }
         repair.record_answer(sender, effects.now);
@@ -297,6 +300,7 @@ impl Repair {
     /// Notes that `sender` has nothing of `range`.
     pub fn handle_refusal(&mut self, sender: ServerIndex, range: PositionRange, now: Timestamp) {
         if let Some(repair) = self.current.as_mut().filter(|it| it.get_missing_range() == range) {
+            repair.peers_without_intact_copy.insert(sender);
             repair.record_answer(sender, now);
         }
     }
@@ -309,7 +313,7 @@ impl Repair {
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
         self.find_damaged_block(log, effects);
-        self.select_range(log, effects);
+        self.select_range(log, sources, effects);
         let Some(repair) = &mut self.current else { return Ok(()) };
         let missing_range = repair.get_missing_range();
         // A liar may have sent longer entries than the block has.
@@ -433,7 +437,8 @@ impl Repair {
     }
 
     /// Gives the turn to the range with the fewest turns, once the current one makes no progress.
-    fn select_range(&mut self, log: &Log, effects: &mut Effects) {
+    /// A frame's first turn also yields to a new range once no responsive peer has an intact copy.
+    fn select_range(&mut self, log: &Log, sources: &Sources, effects: &mut Effects) {
         let block_range = (self.block_end.as_ref().map(LogHead::from))
             .map(|end| log.get_head().log_size + 1..=end.log_size)
             .filter(|range| !range.is_empty());
@@ -446,8 +451,20 @@ impl Repair {
             .filter(|range| current.is_none_or(|repair| repair.range != *range))
             .map(|range| (self.turns.get(&range).copied().unwrap_or_default(), range));
         let Some(((turn_count, _), range)) = waiting.min() else { return };
-        let timeout = FIRST_TURN_TIMEOUT * (1 << turn_count);
-        if current.is_none_or(|repair| effects.check_deadline(repair.progress.1 + timeout)) {
+        let timeout = FIRST_TURN_TIMEOUT * (1 << turn_count.saturating_sub(1));
+        let yields_early = current.is_some_and(|repair| {
+            let time = effects.now.saturating_sub(UNRESPONSIVE_DURATION);
+            turn_count == 0
+                && self.turns[&repair.range].0 == 1
+                && repair.range.last <= log.get_head().log_size
+                && repair.get_missing_range().get_entry_count() > 0
+                && !repair.peers_without_intact_copy.is_empty()
+                && (sources.get_reachable() - sources.list_unresponsive_peers(time))
+                    .is_subset(&repair.peers_without_intact_copy)
+        });
+        if yields_early
+            || current.is_none_or(|repair| effects.check_deadline(repair.progress.1 + timeout))
+        {
             self.turns.insert(range, (MAX_TURN_COUNT.min(turn_count + 1), effects.now));
             let progress = (0, effects.now);
             self.current = Some(RangeRepair { range, progress, ..RangeRepair::default() });
