@@ -30,6 +30,6 @@ or between a pruning and its `fallocate`. The loss grows with those faults, and 
 `deallocation_clears_only_its_range_and_keeps_the_length` does. The pin had a race: it was clamped to the store's length, so a batch that was appended between the pin and the read
 could get a reference without one. Such a frame now supplies no offsets. The window has no disk operation at which a test could stop, so that change has no test.
 
-**Rerun.** With allocated blocks counted, after further rounds, one run each: the liar left 69.6 MB more on one server on `d7558e2`, and 0.2 MB now. All audits pass.
+**Rerun.** With allocated blocks counted, after further rounds, one run each: the liar left 69.6 MB more on one server on `d7558e2`, and 0.2 MB now. All audits pass. A later run, with the fix for restarts, left 0.1 MB.
 
 **Cost.** One `fallocate` for each range of unordered batches, on the write-ahead log's thread; not timed. Many duplicates make a server write events twice, as without the setting. A start makes one lookup for each event of an unordered batch, and reads one frame for each ordered one; not timed. No format change.

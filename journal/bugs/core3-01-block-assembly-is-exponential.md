@@ -10,7 +10,7 @@ Since fixtest1-03, a damaged copy also ends at its first invalid event signature
 
 No signature covers an entry's day and verdict, but both follow from the order of the entries. After a wrong root, the ledger recomputes them and checks the root again.
 `block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled` fails without that.
-A sole server never used its own damaged copy, because it waited for a peer's refusal first. `sole_server_recomputes_the_days_and_verdicts_of_a_frame_without_a_header` covers both.
+A sole server never used its own damaged copy, because it waited for a peer's refusal first. `sole_server_recomputes_the_days_and_verdicts_of_a_frame_without_a_header` fails without either change.
 
 **Tests.** `block_with_damage_in_every_copy_of_many_frames_is_assembled`: 36 frames take 9 s of simulated time, and over 600 s without the fix. Also `block_whose_damaged_frames_have_no_headers_is_assembled` and `block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled`.
 

@@ -372,9 +372,17 @@ fn forged_length_hides_no_later_frame() {
     }
 }
 
-/// Checks that every request gets `entry`. Its event is in the payload store, so only the header of
-/// its frame leads to it.
-fn check_copies(store: &impl LedgerStore, entry: &Entry, is_intact: bool) {
+/// Checks that every request gets `entry`, or most if `is_inline` without `is_intact`: a quarter of
+/// the searches ignore an unproven header, and can then return neighbouring inline entries too.
+fn check_copies(store: &impl LedgerStore, entry: &Entry, is_inline: bool, is_intact: bool) {
+    if is_inline && !is_intact {
+        let read_copy = |_| store.salvage_entries(entry.position..=entry.position).unwrap();
+        let copies: Vec<_> = (0..200).filter_map(read_copy).collect();
+        assert!(!copies.iter().any(|copy| copy.is_intact), "position {}", entry.position);
+        let exact_count = copies.iter().filter(|copy| copy.bytes == encode_entry(entry)).count();
+        assert!(exact_count >= 125, "position {}: {exact_count} exact copies", entry.position);
+        return;
+    }
     for _ in 0..20 {
         let copy = store.salvage_entries(entry.position..=entry.position).unwrap().unwrap();
         assert!(copy.bytes == encode_entry(entry), "position {}", entry.position);
@@ -384,8 +392,8 @@ fn check_copies(store: &impl LedgerStore, entry: &Entry, is_intact: bool) {
 
 #[test]
 fn frames_behind_a_zeroed_header_are_salvaged_and_only_those_of_version_4_are_intact() {
-    let model = create_model(3);
-    for is_version_3 in [false, true] {
+    for (is_inline, is_version_3) in [(false, false), (false, true), (true, false), (true, true)] {
+        let model = if is_inline { LogModel::new(3) } else { create_model(3) };
         let disk = create_written_disk(&model);
         let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
         if is_version_3 {
@@ -395,14 +403,20 @@ fn frames_behind_a_zeroed_header_are_salvaged_and_only_those_of_version_4_are_in
         segment[state.offsets.start as usize..state.offsets.end as usize].fill(0);
         disk.open_file(FIRST_SEGMENT_NAME).unwrap().write_at(0, &segment).unwrap();
         let store = open_disk(&disk).unwrap().log_store;
-        model.blocks[2].entries.iter().for_each(|it| check_copies(&store, it, !is_version_3));
+        model.blocks[2]
+            .entries
+            .iter()
+            .for_each(|it| check_copies(&store, it, is_inline, !is_version_3));
     }
 }
 
 #[test]
 fn frames_of_version_3_are_salvaged_without_a_later_state_of_version_3() {
-    let model = create_model(5);
-    for (has_later_blocks, is_detached) in [(true, false), (false, false), (true, true)] {
+    let cases = [(true, false), (false, false), (true, true)].into_iter();
+    for (is_inline, (has_later_blocks, is_detached)) in
+        cases.flat_map(|it| [(false, it), (true, it)])
+    {
+        let model = if is_inline { LogModel::new(5) } else { create_model(5) };
         let disk = create_disk_without_snapshot(&model);
         let (frames, mut segment) = (list_frames(&disk), read_file(&disk, FIRST_SEGMENT_NAME));
         let states: Vec<_> = frames.iter().filter(|frame| frame.is_state).collect();
@@ -420,7 +434,7 @@ fn frames_of_version_3_are_salvaged_without_a_later_state_of_version_3() {
             // The tip then has a marker, and ends where the detached block of version 3 starts.
             store.append(&model.blocks[1]).and(store.sync()).unwrap();
         }
-        model.blocks[2].entries.iter().for_each(|it| check_copies(&store, it, false));
+        model.blocks[2].entries.iter().for_each(|it| check_copies(&store, it, is_inline, false));
     }
 }
 
