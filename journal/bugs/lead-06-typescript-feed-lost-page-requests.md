@@ -6,7 +6,7 @@
 
 **Fix.** From that restart on, a request without headers gets a copy every 7 s. Each copy cancels the previous one. The original stays open until a copy has status 200, so slow pages still arrive.
 
-**Test.** In `faults.test.ts`: "a copy replaces a restarted page request that is lost too, and a refused copy does not".
+**Test.** In `faults.test.ts`: "a copy replaces a restarted page request that is lost too, and a refused copy does not". The test of fixtest15-03 now fails on a cancellation of the third request, instead of on any fourth one.
 
 **Rerun.** 5.2 and 2.8 s late. The nine cases of fixtest15-03 deliver all 3,000 entries; with pages of 12 s, in 43 s against 42 s.
 

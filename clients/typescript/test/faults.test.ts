@@ -242,8 +242,10 @@ test("a probe restarts only one slow page request of a server whose checkpoints 
   // The first request times out, a probe restarts the second, and the third must complete.
   const url = await startHttpServer(context, (request, response) => {
     if (request.url === "/v1/checkpoint") return serveLog(request, response);
-    if (++pageRequestCount === 3) setTimeout(() => log.servePage(request, response), 13_000);
-    if (pageRequestCount > 3) controller.abort();
+    // Copies of the third request get no reply.
+    if (++pageRequestCount !== 3) return;
+    setTimeout(() => log.servePage(request, response), 13_000);
+    response.on("close", () => response.writableEnded || controller.abort());
   });
   await readFeedUntil(new Client(log.federation, [url]), 1, { signal: controller.signal });
 });
