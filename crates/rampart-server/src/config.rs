@@ -97,8 +97,9 @@ pub struct Config {
     /// federations. See `journal/account-quotas.md`.
     pub api_quota_exempt_body_bytes: Option<u64>,
     /// Whether the log refers to the batches that the write-ahead log stored. That halves the bytes
-    /// written under load. It is off because it slows reads of old entries and keeps unordered
-    /// batches; set it where write bandwidth is the limit. See `journal/payload-written-once.md`.
+    /// written under load. It is off because it slows reads of old entries, and a crash can
+    /// leave unordered batches on disk; set it where write bandwidth is the limit. See
+    /// `journal/payload-written-once.md`.
     pub write_payload_once: Option<bool>,
     pub log_format: Option<LogFormat>,
     pub log_level: Option<LogLevel>,

@@ -19,9 +19,9 @@ use std::path::PathBuf;
 /// The steps of a resume. Each needs the server of its home to be stopped.
 #[derive(Subcommand)]
 pub enum ResumeCommand {
-    /// Step 1, every operator: publish the commits that this server may have signed
+    /// Step 2, every operator: publish the commits that this server may have signed
     Export(ResumeArguments),
-    /// Step 2, one operator: publish the longest log that the exports give
+    /// Step 3, one operator: publish the longest log that the exports give
     Plan {
         #[command(flatten)]
         arguments: PlanArguments,
@@ -29,7 +29,7 @@ pub enum ResumeCommand {
         #[arg(long)]
         epoch: Option<u64>,
     },
-    /// Step 3, every operator: check the plan, stop signing in the old epoch, and publish a signature
+    /// Step 4, every operator: check the plan, stop signing in the old epoch, and publish a signature
     Sign {
         #[command(flatten)]
         arguments: PlanArguments,
@@ -37,9 +37,9 @@ pub enum ResumeCommand {
         #[arg(long)]
         epoch: Option<u64>,
     },
-    /// Step 4, every operator, also one that was absent: install the new epoch once a quorum has signed
+    /// Step 5, every operator, also one that was absent: install the new epoch once a quorum has signed
     Finish(PlanArguments),
-    /// Before step 1, if servers are in different epochs: only serve and download the log of one epoch
+    /// In step 1 (the servers download the log), if servers are in different epochs: only serve and download the log of one epoch
     Follow {
         /// The home of this operator's server, which must be stopped
         #[arg(long)]

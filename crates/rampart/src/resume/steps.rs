@@ -56,7 +56,7 @@ impl Resume {
         }
     }
 
-    /// Step 1: publishes the head of the log, and the records of the commits that follow it.
+    /// Step 2: publishes the head of the log, and the records of the commits that follow it.
     pub fn export_commits(&self, home: &Home) -> Result<StepReport> {
         let (participant, _) = Participant::open(home)?;
         let own = participant.replay_commits(|_| Ok(()))?;
@@ -101,7 +101,7 @@ impl Resume {
         Ok(StepReport { checkpoint: None, published_file: Some(path), message })
     }
 
-    /// Step 2: publishes the longest log, if a quorum can sign it and it voids no receipt.
+    /// Step 3: publishes the longest log, if a quorum can sign it and it voids no receipt.
     pub fn create_plan(&self, home: &Home) -> Result<StepReport> {
         let (participant, store) = Participant::open(home)?;
         let federation = &participant.context.federation;
@@ -173,7 +173,7 @@ impl Resume {
         Ok(build_report(checkpoint, Some(path), &summary))
     }
 
-    /// Step 3: ends signing in the old epoch, and publishes this server's signature of the plan.
+    /// Step 4: ends signing in the old epoch, and publishes this server's signature of the plan.
     pub fn sign_plan(&self, home: &Home) -> Result<StepReport> {
         let (mut participant, store) = Participant::open(home)?;
         let context = participant.context.clone();
@@ -219,7 +219,7 @@ impl Resume {
         Ok(build_report(checkpoint, Some(path), &advice))
     }
 
-    /// Step 4: enters the epoch that a quorum has signed, and stores its first block if this server
+    /// Step 5: enters the epoch that a quorum has signed, and stores its first block if this server
     /// can compute it. Otherwise the server downloads it.
     pub fn install_epoch(&self, home: &Home) -> Result<StepReport> {
         let (mut participant, mut store) = Participant::open(home)?;
