@@ -77,7 +77,8 @@ Echoing a timestamp with its holding time, as TCP does, would let every probe ri
 But a liar could overstate the holding time, appear nearest, and attract all repair requests. So a
 ping carries a random nonce and the pong leaves at once: a peer can only appear farther. Pings ride
 in other writes every 30 rounds,
-and every 120 once a link has four samples, so pongs add under 1% to the messages.
+and from 24 servers every 120 once a link has four samples, so pongs add under 1% to the messages.
+A sample far above the minimum causes an [early ping](bugs/core7-01-late-report-of-a-longer-round-trip.md).
 
 ## Connecting
 

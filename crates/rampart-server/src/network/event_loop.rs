@@ -27,7 +27,7 @@ pub(super) struct EventLoop {
     poll: Poll,
     network: Network,
     links: Vec<Option<Box<Link>>>,
-    context: LinkContext,
+    pub context: LinkContext,
     /// The peers to read in the next pass. Those that have waited longest come first.
     read_order: VecDeque<ServerIndex>,
     /// The members of `read_order`.

@@ -21,8 +21,6 @@ pub(super) const READ_BUFFER_BYTES: usize = 128 << 10;
 const MAX_FRAMES_PER_TURN: usize = 64;
 /// The round-trip time is the minimum of this many samples.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
-/// Lengthens the ping interval once a link has all samples, because each pong is a write of its own.
-const SETTLED_PING_FACTOR: f64 = 4.0;
 /// A peer cannot demand keepalives more often than this.
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -132,7 +130,7 @@ pub(super) struct Link {
     keepalive_due_at: Timestamp,
     ping_due_at: Timestamp,
     /// The nonce is random, so a peer cannot answer early and appear nearer than it is.
-    unanswered_ping: Option<(u64, Timestamp)>,
+    pub unanswered_ping: Option<(u64, Timestamp)>,
     unsent_pong: Option<u64>,
     round_trip_samples: [Duration; ROUND_TRIP_SAMPLE_COUNT],
 }
@@ -192,7 +190,7 @@ impl Link {
         Ok(())
     }
 
-    fn encrypt_frames(&mut self, context: &mut LinkContext) -> io::Result<()> {
+    pub fn encrypt_frames(&mut self, context: &mut LinkContext) -> io::Result<()> {
         let frames = &mut context.write_buffer;
         if let Some(nonce) = self.unsent_pong.take() {
             write_frame(frames, FrameKind::Pong, &nonce.to_le_bytes());
@@ -205,8 +203,8 @@ impl Link {
             // The random factor spreads the pongs of all peers over many rounds.
             let factor = 0.5 + f64::from(context.rng.next_u32()) / f64::from(u32::MAX);
             let has_all_samples = !self.round_trip_samples.contains(&Duration::MAX);
-            let factor = if has_all_samples { factor * SETTLED_PING_FACTOR } else { factor };
-            self.ping_due_at = context.now + context.settings.ping_interval.mul_f64(factor);
+            let interval = context.settings.get_ping_interval(has_all_samples);
+            self.ping_due_at = context.now + interval.mul_f64(factor);
         }
         if frames.is_empty() {
             write_frame(frames, FrameKind::Keepalive, &[]);
@@ -308,10 +306,15 @@ impl Link {
     }
 
     /// Reports the minimum of the recent samples if it has changed by more than noise.
-    fn record_round_trip(&mut self, sample: Duration, context: &mut LinkContext) {
+    pub fn record_round_trip(&mut self, sample: Duration, context: &mut LinkContext) {
         self.round_trip_samples.rotate_right(1);
         self.round_trip_samples[0] = sample;
         let minimum = self.round_trip_samples.into_iter().fold(sample, Duration::min);
+        // A constant round trip causes at most `ROUND_TRIP_SAMPLE_COUNT - 1` early pings, because
+        // it then is the `minimum`.
+        if let Some(delay) = context.settings.compute_early_ping_delay(sample, minimum) {
+            self.ping_due_at = self.ping_due_at.min(context.now + delay);
+        }
         let is_noise =
             |old: Duration| old.abs_diff(minimum) < (old / 8).max(Duration::from_millis(1));
         if !self.round_trip.is_some_and(is_noise) {

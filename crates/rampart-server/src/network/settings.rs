@@ -17,6 +17,9 @@ const READ_PASSES_PER_ROUND: u32 = 12;
 /// The same for the time by which a shortage of CPU lengthens a round. Each wake-up then finds cold
 /// caches; see `journal/pacing-by-cpu-time.md`.
 const READ_PASSES_PER_EXTENSION: u32 = 6;
+/// Lengthens the ping interval once a link has all samples, because each pong is a write of its own.
+/// It applies from `MIN_COALESCING_SERVER_COUNT` servers.
+const SETTLED_PING_FACTOR: u32 = 4;
 
 /// Timers and limits that depend on the federation or the configuration.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +71,24 @@ impl LinkSettings {
                 .max(federation.get_link_bytes_per_second()),
             upload_bytes_per_second: consensus.upload_bytes_per_second,
         }
+    }
+
+    /// Returns the mean time between two pings of a link whose round trip is stable.
+    pub fn get_ping_interval(&self, has_all_samples: bool) -> Duration {
+        let is_lengthened = has_all_samples && !self.coalescing_delay.is_zero();
+        self.ping_interval * if is_lengthened { SETTLED_PING_FACTOR } else { 1 }
+    }
+
+    /// Returns the time until the next ping if `sample` exceeds `minimum` by more than about two
+    /// rounds, and at least 125 ms. Early pings are a quarter of `ping_interval` apart, so that a
+    /// short burst of queueing delay cannot raise all samples.
+    pub fn compute_early_ping_delay(
+        &self,
+        sample: Duration,
+        minimum: Duration,
+    ) -> Option<Duration> {
+        (sample > minimum + self.ping_interval / 16)
+            .then(|| (self.ping_interval / 4).saturating_sub(sample))
     }
 
     /// Returns the shortest time between two reads of the sockets while rounds take `interval`.

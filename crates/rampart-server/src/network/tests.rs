@@ -4,9 +4,9 @@ use super::frame::{FrameKind, MAX_PAYLOAD_BYTES, write_frame};
 use super::handshake::HandshakeError;
 use super::*;
 use crate::read_clock;
-use rampart_core::LinkEvent;
 use rampart_core::consensus::{ConsensusConfig, ConsensusInput};
 use rampart_core::protocol::{ConsensusMessage, Message, Payload};
+use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::crypto::{ServerSecrets, deal_federation};
 use rampart_types::{Parameters, encode};
 use rand::SeedableRng;
@@ -696,4 +696,88 @@ fn decoded_vertices_of_one_peer_stay_within_twice_its_queue_limit() {
             assert!(decoded_bytes < 2 * inbound::MAX_QUEUED_BYTES, "queued {decoded_bytes} B");
         }
     }
+}
+
+/// Runs one link for `duration` of virtual time, with a write every 50 ms. `get_sample` maps the
+/// time of a ping to its round trip. Returns the time of each pong and the round trip reported then.
+async fn record_pongs(
+    fixture: &Fixture,
+    settings: LinkSettings,
+    duration: Duration,
+    mut get_sample: impl FnMut(Duration) -> Duration,
+) -> Vec<(Duration, Duration)> {
+    let server = fixture.start_server(0);
+    let setup = NetworkSetup { settings, ..fixture.build_setup(1) };
+    let mut link = link::Link::new(fixture.dial(&setup).await.unwrap().0, &settings);
+    let poll = mio::Poll::new().unwrap();
+    let mut event_loop = EventLoop::new(setup, poll, server.network.clone(), [1; 32]);
+    let context = &mut event_loop.context;
+    context.peers.set_linked(ServerIndex(0), true);
+    let (mut elapsed, mut pongs) = (Duration::ZERO, Vec::new());
+    while elapsed < duration {
+        context.now = Timestamp::ZERO + elapsed;
+        context.write_buffer.clear();
+        link.encrypt_frames(context).unwrap();
+        if link.unanswered_ping.take().is_some() {
+            let sample = get_sample(elapsed);
+            elapsed += sample;
+            context.now = Timestamp::ZERO + elapsed;
+            link.record_round_trip(sample, context);
+            let round_trip = context.peers.list_statuses().find_map(|status| status.round_trip);
+            pongs.push((elapsed, round_trip.unwrap()));
+        }
+        elapsed += Duration::from_millis(50);
+    }
+    pongs
+}
+
+#[tokio::test]
+async fn a_rise_of_the_round_trip_is_reported_early_but_short_queueing_delay_is_not() {
+    let [short_round_trip, long_round_trip] = [4, 800].map(Duration::from_millis);
+    let step_time = Duration::from_secs(60);
+    // A nonzero `coalescing_delay` selects the ping interval of a large federation.
+    for (coalescing_delay_ms, max_report_delay_s) in [(0, 7), (1, 16)] {
+        let fixture = Fixture::new(2);
+        let coalescing_delay = Duration::from_millis(coalescing_delay_ms);
+        let settings = LinkSettings { coalescing_delay, ..fixture.build_setup(1).settings };
+        let pongs = record_pongs(&fixture, settings, step_time * 2, |time| {
+            let is_delayed = time >= step_time || time.as_secs() % 4 == 1;
+            if is_delayed { long_round_trip } else { short_round_trip }
+        })
+        .await;
+        let report_time = pongs.iter().find(|pong| pong.1 == long_round_trip).unwrap().0;
+        let expected_times = step_time..step_time + Duration::from_secs(max_report_delay_s);
+        assert!(expected_times.contains(&report_time), "report_time is {report_time:?}");
+    }
+}
+
+#[tokio::test]
+async fn varying_samples_at_most_quadruple_the_pings_of_a_large_federation() {
+    // 800 s contain 100 settled ping intervals.
+    for (samples_ms, max_ping_count) in
+        [([900; 4], 110), ([4, 120, 120, 120], 110), ([4, 200, 200, 200], 400)]
+    {
+        let fixture = Fixture::new(2);
+        let coalescing_delay = Duration::from_millis(1);
+        let settings = LinkSettings { coalescing_delay, ..fixture.build_setup(1).settings };
+        let mut samples = samples_ms.into_iter().map(Duration::from_millis).cycle();
+        let duration = Duration::from_secs(800);
+        let pongs = record_pongs(&fixture, settings, duration, |_| samples.next().unwrap()).await;
+        assert!(pongs.len() <= max_ping_count, "{} pings for {samples_ms:?}", pongs.len());
+    }
+}
+
+/// Until the report, a nearby quorum keeps its short rounds and outruns the distant server.
+#[tokio::test]
+#[should_panic(expected = "known issue core7-01")]
+async fn a_rise_of_the_round_trip_is_reported_within_gc_depth_rounds() {
+    let fixture = Fixture::new(4);
+    let settings = fixture.build_setup(1).settings;
+    let [short_round_trip, long_round_trip] = [4, 800].map(Duration::from_millis);
+    let step_time = Duration::from_secs(60);
+    let get_sample = |time| if time < step_time { short_round_trip } else { long_round_trip };
+    let pongs = record_pongs(&fixture, settings, step_time * 2, get_sample).await;
+    let report_delay = pongs.iter().find(|pong| pong.1 == long_round_trip).unwrap().0 - step_time;
+    let max_delay = settings.round_interval * Parameters::default().gc_depth as u32;
+    assert!(report_delay <= max_delay, "known issue core7-01: {report_delay:?} > {max_delay:?}");
 }
