@@ -1,9 +1,9 @@
-# ops7-01: one start without the data volume made the intact `data/` a copy
+# ops7-01: one start without the data volume makes the intact `data/` a copy (open)
 
 - **Found by:** an independent test of the operator's tools, by a model.
 - **How it showed:** the first start after an upgrade, a move or the founding found an empty `data/` on a quorum. With the untouched volumes back, `too_many_lost_disks` remained.
-- **Cause:** that start stamped the home for a `data/` that never signed, so the intact one had a lower generation.
-- **Fix:** a server with a lost disk and no stamps writes them once it signs, as it does in a home that has a stamp.
-- **Tests:** `a_first_start_without_the_data_volume_does_not_make_that_volume_a_copy` fails without the fix. `a_lost_disk_gets_its_first_stamps_once_it_signs` checks that the stamps follow.
-- **Limit:** a step of a resume still stamps an empty `data/`. Without that, a snapshot from between `sign` and `finish` could enter its epoch twice in a restored home.
-- **Rerun:** the three cases hold. **Cost:** none.
+- **Cause:** that start stamps the home for a `data/` that never signs, so the intact one has a lower generation.
+- **Failed attempt:** with `5a83a3a`, a lost disk got its first stamps only once it signed. That cured the three cases, but let old copies fork the log (fixtest23-02), so it is undone.
+  An unstamped old backup and the unstamped intact volume look the same.
+- **Remedy:** the operators delete both stamps, as in a move.
+- **Test:** `a_first_start_without_the_data_volume_does_not_make_that_volume_a_copy`, expected to fail.

@@ -8,7 +8,6 @@
 use crate::{Home, ServerHandle, generate_seed};
 use anyhow::Context as _;
 use rampart_core::consensus::{Admission, DiskCopy};
-use rampart_core::protocol::WalContents;
 use rampart_storage::atomic_file::create_no_follow_options;
 use rampart_types::{Digest, Epoch};
 use serde::{Deserialize, Serialize};
@@ -76,13 +75,6 @@ impl DataStamp {
             stamp.renew_files();
         }
         stamp
-    }
-
-    /// Like [`Self::open`], but a lost disk gets its first stamps only once it signs. They would
-    /// make a copy of the intact `data/`, which may only be unmounted.
-    pub fn open_with_wal(home: &Home, wal_contents: &WalContents) -> Self {
-        let (stamp, (_, is_recovering)) = (Self::read(home), wal_contents.get_signing_state());
-        if is_recovering && stamp.generation == 0 { stamp } else { Self::open(home) }
     }
 
     fn read(home: &Home) -> Self {
@@ -199,7 +191,7 @@ impl DataStamp {
 
     /// Renews the stamps forever, from the time at which the server signs.
     pub(crate) async fn renew_regularly(mut self, handle: ServerHandle) {
-        if !self.is_copy && self.generation > 0 {
+        if !self.is_copy {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
         }
         loop {
@@ -222,13 +214,12 @@ impl DataStamp {
         }
     }
 
-    /// Renews the stamps unless `data/` is still a copy or a lost disk without stamps, so that
-    /// every snapshot of this run is detected.
+    /// Renews the stamps unless `data/` is still a copy, so that every snapshot of this run is detected.
     pub(crate) fn renew_at_stop(&self) {
         let _guard = self.renewal_lock.lock();
         let Self { is_home_rebuilt, has_copied_home_stamp, .. } = *self;
         let mut stamp = Self { is_home_rebuilt, has_copied_home_stamp, ..Self::read(&self.home) };
-        if !stamp.is_copy && self.generation.max(stamp.generation) > 0 {
+        if !stamp.is_copy {
             stamp.renew_files();
         }
     }

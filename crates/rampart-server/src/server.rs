@@ -164,7 +164,7 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
     let storage = home.open_server_storage(&federation, &secrets, config)?;
-    let stamp = DataStamp::open_with_wal(home, &storage.wal_contents);
+    let stamp = DataStamp::open(home);
     Ok(OpenedHome { context, secrets, storage, stamp, api_descriptor_count })
 }
 
