@@ -2,7 +2,7 @@
 
 use super::Cluster;
 use crate::resume::Resume;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
 use rampart_server::{EpochState, Home};
 use rampart_storage::atomic_file::create_directory;
@@ -47,6 +47,15 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     if !is_due && is_resume_complete(&homes, &states) {
         return remove_directory().map(|()| false);
     }
+    // Unless `f + 1` logs remain, no remaining server need have signed the last certificate.
+    let log_count = homes.par_iter().filter_map(read_head).count();
+    let required_count = federation.committee.get_weak_quorum();
+    ensure!(
+        log_count >= required_count,
+        "only {log_count} of {} homes have a readable log, but the upgrade needs \
+         {required_count}; put back the other data directories, or follow docs/resume.md",
+        homes.len()
+    );
     // Release 0.1.0 cannot open a directory after this one, so none may be in use.
     for path in homes.iter().map(Home::get_data_directory) {
         FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;

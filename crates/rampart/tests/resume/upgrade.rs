@@ -170,6 +170,30 @@ fn cluster_up_completes_an_upgrade_that_only_the_first_server_has_finished() {
 }
 
 #[test]
+fn cluster_up_refuses_an_upgrade_without_the_logs_of_a_quorum() {
+    for has_finished_upgrade in [false, true] {
+        let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+        if has_finished_upgrade {
+            cluster.run_steps("export", 0..6);
+            cluster.run_steps("plan", [0]);
+            cluster.run_steps("sign", 0..5);
+            cluster.run_steps("finish", 0..5);
+        }
+        let get_paths = |index| ["data", "volume"].map(|name| cluster.get_home(index).join(name));
+        for [data_path, volume_path] in (0..5).map(get_paths) {
+            fs::rename(&data_path, volume_path).unwrap();
+            fs::create_dir(data_path).unwrap();
+        }
+        let error = upgrade_cluster(cluster.get_cluster()).unwrap_err().to_string();
+        assert!(error.contains("only 1 of 6 homes"), "{error}");
+        for [data_path, volume_path] in (0..5).map(get_paths) {
+            fs::rename(volume_path, data_path).unwrap();
+        }
+        assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+    }
+}
+
+#[test]
 fn cluster_up_ignores_the_upgrade_directory_of_an_earlier_cluster() {
     let cluster = TestCluster::start(1, 0);
     fs::create_dir(cluster.get_directory().join(".rampart-upgrade")).unwrap();
