@@ -217,7 +217,7 @@ impl ServerClient {
     }
 
     /// Runs one step of a stream until `deadline`.
-    pub(crate) async fn limit_duration<T>(
+    async fn limit_duration<T>(
         &self,
         deadline: Instant,
         step: impl Future<Output = Result<T, ErrorCause>>,

@@ -8,11 +8,13 @@ use rampart_types::api::{
 };
 use reqwest::Response;
 use serde::de::DeserializeOwned;
-use std::marker::PhantomData;
-use tokio::time::Instant;
+use std::{marker::PhantomData, time::Duration};
+use tokio::time::{Instant, timeout_at};
 
 /// The bytes that one event can add to a bulk reply: a frame with a certificate and an audit path.
 const MAX_OUTCOME_BYTES: usize = 4 << 10;
+/// The number of reply timeouts that one stream message may take while its bytes arrive.
+const MESSAGE_TIMEOUT_FACTOR: u32 = 12;
 
 /// The reply to a bulk submission.
 pub struct BulkReply {
@@ -94,27 +96,33 @@ pub enum StreamMessage<T> {
 pub struct MessageStream<T> {
     server: ServerClient,
     parser: EventParser,
-    /// The deadline of the next message. It outlives a cancelled read.
-    deadline: Option<Instant>,
     item_type: PhantomData<fn() -> T>,
 }
 
 impl<T> MessageStream<T> {
     pub(crate) fn new(server: ServerClient, response: Response) -> Self {
-        let parser =
-            EventParser { response, buffer: BytesMut::new(), name: BytesMut::new(), data: None };
-        Self { server, parser, deadline: None, item_type: PhantomData }
+        let parser = EventParser {
+            response,
+            buffer: BytesMut::new(),
+            name: BytesMut::new(),
+            data: None,
+            reply_timeout: server.reply_timeout,
+            silence_start_time: None,
+            message_duration: Duration::ZERO,
+        };
+        Self { server, parser, item_type: PhantomData }
     }
 }
 
 impl<T: DeserializeOwned> MessageStream<T> {
     /// Returns the next message. A stream never ends by itself, so its end is an error, and so is
-    /// a silence longer than the reply timeout. Cancelling this future loses no message.
+    /// a silence longer than the reply timeout, or a message that is incomplete after 12 reply
+    /// timeouts. Cancelling this future loses no message.
     pub async fn read_message(&mut self) -> Result<StreamMessage<T>, ClientError> {
-        let deadline = *self.deadline.get_or_insert(Instant::now() + self.server.reply_timeout);
-        let result = self.server.limit_duration(deadline, self.parser.parse_message()).await;
-        self.deadline = None;
-        result
+        let result = self.parser.parse_message().await;
+        self.parser.silence_start_time = None;
+        self.parser.message_duration = Duration::ZERO;
+        self.server.attribute_error(result)
     }
 }
 
@@ -124,6 +132,11 @@ struct EventParser {
     buffer: BytesMut,
     name: BytesMut,
     data: Option<BytesMut>,
+    reply_timeout: Duration,
+    /// The time of this message's latest chunk, or else of its first read, even a cancelled one.
+    silence_start_time: Option<Instant>,
+    /// The sum of the intervals before this message's chunks.
+    message_duration: Duration,
 }
 
 impl EventParser {
@@ -162,9 +175,26 @@ impl EventParser {
                 return Ok(line);
             }
             scanned_length = self.buffer.len();
-            if !read_chunk(&mut self.response, &mut self.buffer, MAX_REPLY_BYTES).await? {
-                return Err(ErrorCause::Transport("the server ended the stream".to_owned()));
-            }
+            self.fill_buffer().await?;
         }
+    }
+
+    /// Appends one chunk to `buffer`, within the limits on silence and on `message_duration`.
+    async fn fill_buffer(&mut self) -> Result<(), ErrorCause> {
+        let max_duration = self.reply_timeout * MESSAGE_TIMEOUT_FACTOR;
+        if self.message_duration > max_duration {
+            let reason = format!("a stream message is incomplete after {max_duration:?}");
+            return Err(ErrorCause::Transport(reason));
+        }
+        let start_time = *self.silence_start_time.get_or_insert_with(Instant::now);
+        let read = read_chunk(&mut self.response, &mut self.buffer, MAX_REPLY_BYTES);
+        let result = timeout_at(start_time + self.reply_timeout, read).await;
+        if !result.unwrap_or(Err(ErrorCause::Timeout))? {
+            return Err(ErrorCause::Transport("the server ended the stream".to_owned()));
+        }
+        let end_time = *self.silence_start_time.insert(Instant::now());
+        // An interval exceeds `reply_timeout` only if the caller paused after a cancelled read.
+        self.message_duration += (end_time - start_time).min(self.reply_timeout);
+        Ok(())
     }
 }

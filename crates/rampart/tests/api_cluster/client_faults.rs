@@ -645,18 +645,30 @@ async fn a_liar_cannot_extend_its_feed_timeout_beside_a_responsive_server() {
     }
 }
 
-#[test]
-fn a_long_submit_timeout_does_not_delay_the_first_extension() {
-    let cluster = TestCluster::start(1, 1);
+#[tokio::test]
+async fn a_long_submit_timeout_admits_a_distant_server_beside_a_near_one_without_quorum() {
+    let (cluster, _) = start_cluster_with_event(4).await;
     run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
-    let (sender, requests) = std::sync::mpsc::channel();
-    let url = start_mock_server(move |_| sender.send(Instant::now()).ok().and(None));
-    let arguments = format!("submit --server {url} --key a.key --kind vote --timeout-seconds 60");
+    let mut status = fetch_status_with_certificate(&cluster).await;
+    let (sender, submissions) = std::sync::mpsc::channel();
+    let servers = [(6, "current"), (0, "no_quorum")].map(|(delay_seconds, state)| {
+        status["state"] = state.into();
+        status["is_accepting_events"] = (state == "current").into();
+        let reply = build_reply(200, state, status.to_string().as_bytes());
+        let sender = sender.clone();
+        let url = start_mock_server(move |request| {
+            if request.starts_with("POST") {
+                return sender.send(()).ok().and(None);
+            }
+            thread::sleep(Duration::from_secs(delay_seconds));
+            Some(reply.clone())
+        });
+        format!("--server {url}")
+    });
+    let options = "--genesis genesis.json --key a.key --kind vote --timeout-seconds 60";
+    let arguments = format!("submit {options} {}", servers.join(" "));
     let _command = RunningCommand::start(cluster.get_directory(), &arguments);
-    let [first_time, second_time] = [(); 2].map(|()| requests.recv_timeout(TIMEOUT).unwrap());
-    // A third of `--timeout-seconds` would be 20 s.
-    let interval = second_time - first_time;
-    assert!(interval < Duration::from_secs(19), "the first extension came after {interval:?}");
+    submissions.recv_timeout(TIMEOUT).expect("the command submitted no event");
 }
 
 /// Submits `expired_count` expired events before 600 unexpired ones, which takes several requests.
@@ -991,14 +1003,35 @@ async fn silence_of_a_stream_is_an_error_for_a_reader_that_cancels() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue client7-06")]
 async fn a_stream_does_not_time_out_while_bytes_arrive() {
-    // The incomplete message takes over 30 s.
-    let url = start_trickling_server(build_reply(200, "current", &[b' '; 60_000]));
-    let server = connect_server(&url, Duration::from_secs(1));
+    let label = Label { committed_position: Position(9), day: Day(0), state: ServerState::Current };
+    // The message takes over 3 s.
+    let message = format!("event: heartbeat\ndata: {}{}\n\n", json!(label), " ".repeat(6000));
+    let url = start_trickling_server(build_reply(200, "current", message.as_bytes()));
+    let reply_timeout = Duration::from_secs(2);
+    let read_message = async |is_cancelled| {
+        let mut stream = connect_server(&url, reply_timeout).stream_entries(Position(1)).await?;
+        if is_cancelled {
+            if let Ok(result) = timeout(Duration::ZERO, stream.read_message()).await {
+                return result;
+            }
+            tokio::time::sleep(reply_timeout).await;
+        }
+        stream.read_message().await
+    };
+    let results = tokio::join!(read_message(false), read_message(true));
+    assert!(matches!(results, (Ok(_), Ok(_))), "{results:?}");
+}
+
+#[tokio::test]
+async fn a_trickled_stream_message_fails_in_bounded_time() {
+    let url = start_trickling_server(build_reply(200, "current", &vec![b'\n'; 4 << 20]));
+    let server = connect_server(&url, SHORT_TIMEOUT);
     let read_message = async { server.stream_entries(Position(1)).await?.read_message().await };
-    let error = read_message.await.unwrap_err();
-    assert!(!matches!(error.get_cause(), Some(ErrorCause::Timeout)), "known issue client7-06");
+    let error = timeout(TIMEOUT, read_message).await.unwrap().unwrap_err();
+    // On a loaded machine, the interval between two chunks can exceed `SHORT_TIMEOUT`.
+    let is_timeout = matches!(error.get_cause(), Some(ErrorCause::Timeout));
+    assert!(is_timeout || error.to_string().contains("incomplete after 2.4s"), "{error}");
 }
 
 #[tokio::test]
