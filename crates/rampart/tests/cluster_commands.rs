@@ -65,6 +65,26 @@ fn detached_servers_keep_running_if_stdout_is_a_closed_pipe() {
 }
 
 #[test]
+fn up_starts_a_server_that_exits_during_its_wait() {
+    let workspace = Workspace::new();
+    workspace.run_command("cluster up --servers 1 --dir dev --detach").expect_success();
+    let home = &workspace.read_cluster().servers[0].home;
+    let mut process = ServerProcess::find(home).unwrap().unwrap();
+    process.kill().unwrap();
+    // Like a killed process that is still exiting, this holds the lock and answers no request.
+    fs::write(home.join("server.pid"), i32::MAX.to_string()).unwrap();
+    let pid_file = fs::File::open(home.join("server.pid")).unwrap();
+    pid_file.lock().unwrap();
+    let mut up = RunningCommand::start(workspace.0.path(), "cluster up --dir dev --detach");
+    wait_until("`up` has skipped the server", || {
+        workspace.read_cluster().servers[0].pid == Some(i32::MAX as u32)
+    });
+    pid_file.unlock().unwrap();
+    up.wait_for_result().expect_success();
+    assert_eq!(count_running_servers(&workspace.read_cluster()), 1);
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn down_spares_a_process_that_has_the_pid_of_a_server_in_another_namespace() {
     let workspace = Workspace::new();

@@ -68,21 +68,28 @@ impl Supervisor {
     }
 
     /// Starts every server that is not running, and waits until all are `current`. Fails as soon
-    /// as one of the started processes exits.
+    /// as one of the started processes exits. If a server that was already running exits, it is
+    /// started too, which resets `timeout`.
     pub async fn start_cluster(&mut self, timeout: Duration) -> Result<()> {
         let servers = self.cluster.servers.clone();
-        // Another cluster's server on such a port would answer for the one that cannot start.
-        for ServerRecord { index, home, .. } in &servers {
-            if ServerProcess::find(home)?.is_none() {
-                let address = Home::new(home).read_config()?.api_listen_address;
-                probe_port(address)
-                    .with_context(|| format!("server {index} cannot listen on {address}"))?;
+        let mut unowned_servers = servers.clone();
+        loop {
+            // Another cluster's server on such a port would answer for the one that cannot start.
+            for ServerRecord { index, home, .. } in &unowned_servers {
+                if ServerProcess::find(home)?.is_none() {
+                    let address = Home::new(home).read_config()?.api_listen_address;
+                    probe_port(address)
+                        .with_context(|| format!("server {index} cannot listen on {address}"))?;
+                }
             }
-        }
-        self.start_servers(servers.iter().map(|server| server.index))?;
-        tokio::select! {
-            result = wait_until_current(&servers, timeout) => result?,
-            description = self.wait_for_exit() => bail!(description?),
+            self.start_servers(unowned_servers.iter().map(|server| server.index))?;
+            unowned_servers.retain(|server| !self.processes.contains_key(&server.index));
+            tokio::select! {
+                result = wait_until_current(&servers, timeout) => break result?,
+                description = self.wait_for_exit() => bail!(description?),
+                // On busy cores, a killed process holds its locks for seconds.
+                result = wait_for_stopped_server(&unowned_servers) => result?,
+            }
         }
         self.take_exit()?.map_or(Ok(()), |description| bail!(description))
     }
@@ -134,6 +141,19 @@ impl Drop for Supervisor {
             eprintln!("error: cannot stop the servers: {error:#}");
         }
     }
+}
+
+/// Waits until one of `servers` is not running.
+async fn wait_for_stopped_server(servers: &[ServerRecord]) -> Result<()> {
+    let mut has_stopped_server = false;
+    while !has_stopped_server {
+        for server in servers {
+            has_stopped_server |= ServerProcess::find(&server.home)?.is_none();
+        }
+        // Also after the last poll: the kernel may close the PID file before the sockets.
+        tokio::time::sleep(POLL_INTERVAL + Duration::from_millis(servers.len() as u64)).await;
+    }
+    Ok(())
 }
 
 /// Waits until each of `servers` has reported `current`. Fails at once if one has halted.
