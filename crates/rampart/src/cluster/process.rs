@@ -25,6 +25,7 @@ pub use rustix::process::Signal;
 /// The file in a home that receives the server's stdout and stderr.
 pub const LOG_FILE_NAME: &str = "server.log";
 const PID_FILE_NAME: &str = "server.pid";
+const PROCFS_PATH: &str = "/proc";
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(15);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -123,18 +124,21 @@ impl ServerProcess {
     /// Returns the server's PID in this process's PID namespace, which may differ from that of its
     /// starter, or `None` if the server is not visible in it.
     fn find_local_pid(&self) -> Result<Option<Pid>> {
+        let (procfs, path) = (Path::new(PROCFS_PATH), self.home.join(PID_FILE_NAME));
         let own_pid = PathBuf::from(std::process::id().to_string());
-        let has_own_procfs = fs::read_link("/proc/self").is_ok_and(|it| it == own_pid);
-        if self.child.is_some() || !has_own_procfs {
+        let has_own_procfs = fs::read_link(procfs.join("self")).is_ok_and(|it| it == own_pid);
+        if self.child.is_some() {
             return Ok(Some(self.pid));
         }
-        let path = self.home.join(PID_FILE_NAME);
-        match has_standard_input(self.pid, &path) {
+        if !has_own_procfs {
+            return Ok(find_pid_in_foreign_procfs(procfs, &path, self.pid));
+        }
+        match has_standard_input(procfs, self.pid, &path) {
             Ok(true) => Ok(Some(self.pid)),
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                Ok(find_reader_pid(&path)?.or(Some(self.pid)))
+                Ok(find_reader_pid(procfs, &path)?.or(Some(self.pid)))
             }
-            _ => find_reader_pid(&path),
+            _ => find_reader_pid(procfs, &path),
         }
     }
 
@@ -201,7 +205,7 @@ fn read_locked_pid(path: &Path) -> Result<Option<Pid>> {
             let text = std::io::read_to_string(file)?;
             // The starter may have been killed before it wrote the PID.
             if text.is_empty() {
-                return find_reader_pid(path);
+                return find_reader_pid(Path::new(PROCFS_PATH), path);
             }
             let pid: i32 = text.trim().parse()?;
             ensure!(pid > 0, "PID {pid} is not positive");
@@ -210,17 +214,34 @@ fn read_locked_pid(path: &Path) -> Result<Option<Pid>> {
     }
 }
 
+/// Returns the local PID of the server with the PID file at `path`, or `None` if that server is in
+/// another PID namespace. `procfs` is missing or belongs to another namespace than this process's.
+fn find_pid_in_foreign_procfs(procfs: &Path, path: &Path, stored_pid: Pid) -> Option<Pid> {
+    let own_namespace = fs::read_link(procfs.join("self/ns/pid")).ok();
+    let Ok(Some(pid)) = find_reader_pid(procfs, path) else {
+        // A procfs that lists this process lists every process of its namespace.
+        return own_namespace.is_none().then_some(stored_pid);
+    };
+    let directory = procfs.join(pid.as_raw_pid().to_string());
+    if fs::read_link(directory.join("ns/pid")).ok()? != own_namespace? {
+        return None;
+    }
+    let status = fs::read_to_string(directory.join("status")).ok()?;
+    let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"))?;
+    Pid::from_raw(pids.split_whitespace().next_back()?.parse().ok()?)
+}
+
 /// Returns the process whose standard input is the PID file at `path`.
-fn find_reader_pid(path: &Path) -> Result<Option<Pid>> {
-    Ok(fs::read_dir("/proc")?
+fn find_reader_pid(procfs: &Path, path: &Path) -> Result<Option<Pid>> {
+    Ok(fs::read_dir(procfs)?
         .flatten()
         .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
-        .find(|pid| has_standard_input(*pid, path).unwrap_or(false)))
+        .find(|pid| has_standard_input(procfs, *pid, path).unwrap_or(false)))
 }
 
 /// Compares inodes, because the path differs in another mount namespace.
-fn has_standard_input(pid: Pid, path: &Path) -> std::io::Result<bool> {
-    let link = PathBuf::from(format!("/proc/{}/fd/0", pid.as_raw_pid()));
+fn has_standard_input(procfs: &Path, pid: Pid, path: &Path) -> std::io::Result<bool> {
+    let link = procfs.join(format!("{}/fd/0", pid.as_raw_pid()));
     let read_inode = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
     Ok(fs::read_link(&link)?.ends_with(PID_FILE_NAME) && read_inode(&link)? == read_inode(path)?)
 }
@@ -230,4 +251,42 @@ fn read_last_line(path: &Path) -> Result<String> {
     file.seek(SeekFrom::Start(fs::metadata(path)?.len().saturating_sub(LOG_TAIL_BYTES)))?;
     file.read_to_end(&mut bytes)?;
     Ok(String::from_utf8_lossy(&bytes).trim_end().lines().last().unwrap_or("").to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_foreign_procfs_yields_a_pid_only_in_the_namespace_of_the_server() {
+        for (own_namespace, is_server_listed, expected_pid) in [
+            (Some("pid:[1]"), true, Some(7)),
+            (Some("pid:[2]"), true, None),
+            (Some("pid:[2]"), false, None),
+            (None, true, None),
+            (None, false, Some(7)),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let [procfs, path] = ["proc", PID_FILE_NAME].map(|name| directory.path().join(name));
+            let create_link = |name: &str, target: &Path| {
+                fs::create_dir_all(procfs.join(name).parent().unwrap()).unwrap();
+                std::os::unix::fs::symlink(target, procfs.join(name)).unwrap();
+            };
+            fs::write(&path, "7").unwrap();
+            if let Some(namespace) = own_namespace {
+                create_link("self/ns/pid", Path::new(namespace));
+            }
+            if is_server_listed {
+                create_link("900/ns/pid", Path::new("pid:[1]"));
+                create_link("900/fd/0", &path);
+                fs::write(procfs.join("900/status"), "Pid:\t900\nNSpid:\t900\t7\n").unwrap();
+            }
+            let pid = find_pid_in_foreign_procfs(&procfs, &path, Pid::from_raw(7).unwrap());
+            assert_eq!(
+                pid.map(Pid::as_raw_pid),
+                expected_pid,
+                "{own_namespace:?}, {is_server_listed}"
+            );
+        }
+    }
 }
