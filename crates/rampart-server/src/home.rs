@@ -174,7 +174,7 @@ impl Home {
         );
         ensure!(
             !self.has_entered_unchecked_epoch(&storage)?,
-            "release 0.2.0 has signed a plan on this server, but the log lacks the first block of \
+            "release 0.2.0 has run a resume on this server, but the log lacks the first block of \
              epoch {}; repeat the last `rampart resume` step, `finish`, or to start over, run \
              `rampart resume follow --epoch {}`",
             storage.get_epoch(),
@@ -184,14 +184,13 @@ impl Home {
     }
 
     /// Returns whether `storage` is as the `sign` of release 0.2.0 leaves it: in the signed epoch,
-    /// although no `finish` has checked the plan.
+    /// although no `finish` has checked the plan. Its `finish` on a lagging server looks the same.
     pub fn has_entered_unchecked_epoch(&self, storage: &Storage) -> Result<bool> {
         let (wal, epoch_path) = (&storage.wal_contents, self.get_epoch_path());
         // A server that has run in the epoch has its vertices, or the mark of their loss.
         Ok(wal.get_epoch() > Some(storage.get_log_epoch())
             && wal.get_signing_state() == (Round(0), false)
             && !wal.records.iter().any(|record| matches!(record, WalRecord::Vertex { .. }))
-            && self.get_signed_plan_path().exists()
             && (!epoch_path.exists() || parse_file(&epoch_path, EpochState::parse_version)? == 1))
     }
 

@@ -158,6 +158,20 @@ fn signers_of_the_previous_release_join_no_epoch_whose_finish_has_refused() {
 }
 
 #[test]
+fn signers_of_the_previous_release_join_no_refused_epoch_after_losing_their_signed_plans() {
+    let mut federation = lose_two_disks(20);
+    federation.download_log(&[1, 2, 3]);
+    sign_with_previous_release(&mut federation, &[1, 2, 3], &[1, 2, 3]);
+    for index in 1..3 {
+        fs::remove_file(federation.homes[index].get_signed_plan_path()).unwrap();
+        federation.expect_refusal(FINISH, 0, index, "may void receipts");
+    }
+    federation.discard_after = Some(Position(1));
+    federation.run_steps(FINISH, 0, &[3]);
+    assert!(!federation.try_save_events(&[1, 2, 3], 1));
+}
+
+#[test]
 fn servers_that_have_finished_with_the_previous_release_start_without_the_first_block() {
     let mut federation = LocalFederation::create();
     federation.save_events(&ALL_SERVERS, 1);
@@ -168,6 +182,8 @@ fn servers_that_have_finished_with_the_previous_release_start_without_the_first_
     federation.run_steps(FINISH, 0, &ALL_SERVERS);
     federation.homes.iter().for_each(write_epoch_file_version_1);
     fs::write(&segments[1], absent_log).unwrap();
+    // Server 3 has never run in the epoch, so its files equal those of a signer in a rebuilt home.
+    federation.run_steps(FINISH, 0, &[3]);
     federation.expect_complete_logs();
     fs::write(&segments[0], signer_log).unwrap();
     federation.expect_complete_logs();
