@@ -65,6 +65,20 @@ fn detached_servers_keep_running_if_stdout_is_a_closed_pipe() {
 }
 
 #[test]
+fn a_warning_does_not_fail_a_command_whose_stderr_is_a_closed_pipe() {
+    let workspace = Workspace::new();
+    workspace.run_command("cluster up --servers 1 --dir dev --detach").expect_success();
+    workspace.run_command("cluster down --dir dev").expect_success();
+    fs::write(workspace.read_cluster().servers[0].home.join("signed-plan.bin"), "x").unwrap();
+    let arguments = "resume export --home dev/server-0 --dir resume";
+    workspace.run_command(arguments).expect_failure(0, "is unreadable, and ignored");
+    let (_, writer) = std::io::pipe().unwrap();
+    let mut command = std::process::Command::new(support::PROGRAM);
+    command.args(arguments.split(' ')).current_dir(&workspace.0).stderr(writer);
+    assert_eq!(command.output().unwrap().status.code(), Some(0));
+}
+
+#[test]
 fn up_starts_a_server_that_exits_during_its_wait() {
     let workspace = Workspace::new();
     workspace.run_command("cluster up --servers 1 --dir dev --detach").expect_success();

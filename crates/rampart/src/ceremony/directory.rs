@@ -6,6 +6,7 @@
 //! | `accounts.bin` | the imported accounts, if any |
 //! | `dealings/INDEX.json`, `reviews/INDEX.json` | the messages of participant `INDEX` |
 
+use crate::output::print_diagnostic;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rampart_server::{PeerAddress, files};
@@ -121,7 +122,7 @@ impl CeremonyDirectory {
     ) -> Option<T> {
         let path = self.get_message_path(subdirectory, author);
         let result = path.is_file().then(|| files::read_json(&path, "ceremony message"))?;
-        result.inspect_err(|error| eprintln!("warning: {error:#}")).ok()
+        result.inspect_err(|error| print_diagnostic(format_args!("warning: {error:#}"))).ok()
     }
 
     fn get_message_path(&self, subdirectory: &str, author: ServerIndex) -> PathBuf {

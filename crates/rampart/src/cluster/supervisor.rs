@@ -1,7 +1,7 @@
 //! Owns the server processes of a cluster on this machine.
 
 use super::{Cluster, ServerProcess, ServerRecord, probe_port, stop_servers};
-use crate::output::create_progress_bar;
+use crate::output::{create_progress_bar, print_diagnostic};
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream};
 use rampart_client::{ClientError, ServerClient};
@@ -138,7 +138,7 @@ impl Supervisor {
 impl Drop for Supervisor {
     fn drop(&mut self) {
         if let Err(error) = self.stop() {
-            eprintln!("error: cannot stop the servers: {error:#}");
+            print_diagnostic(format_args!("error: cannot stop the servers: {error:#}"));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The files of a resume. All are public, and none is trusted.
 
+use crate::output::print_diagnostic;
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::consensus::DagExcerpt;
@@ -184,7 +185,12 @@ pub(super) fn read_server_files<T>(
     federation.committee.iter().filter_map(move |server| {
         let path = Some(get_path(server)).filter(|path| path.exists())?;
         let result = read(&path, federation);
-        Some((server, result.inspect_err(|error| eprintln!("warning: {error:#}")).ok()?))
+        Some((
+            server,
+            result
+                .inspect_err(|error| print_diagnostic(format_args!("warning: {error:#}")))
+                .ok()?,
+        ))
     })
 }
 

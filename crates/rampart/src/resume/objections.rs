@@ -2,6 +2,7 @@
 
 use super::exports::Exports;
 use super::participant::{OwnReplay, Participant};
+use crate::output::print_diagnostic;
 use anyhow::{Result, ensure};
 use rampart_core::ledger::EpochStart;
 use rampart_server::PlanSummary;
@@ -110,11 +111,11 @@ impl<'a> Objections<'a> {
             return;
         }
         if absent.is_empty() {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: servers {lost:?} have lost their disks and are a quorum, so clients may \
                  hold receipts after position {} that become void",
                 self.planned.log_size
-            );
+            ));
         } else {
             self.add(format!(
                 "servers {lost:?} have lost their disks and make a quorum with the absent servers \
@@ -138,7 +139,9 @@ impl<'a> Objections<'a> {
                 "the plan ends at position {planned_size}, and may void receipts:{list}\nIf those \
                  entries cannot be recovered, repeat the command with --discard-after {planned_size}"
             );
-            eprintln!("warning: the entries after position {planned_size} become void:{list}");
+            print_diagnostic(format_args!(
+                "warning: the entries after position {planned_size} become void:{list}"
+            ));
         }
         Ok(())
     }

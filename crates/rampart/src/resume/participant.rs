@@ -1,6 +1,7 @@
 //! The stopped server of one operator in a resume.
 
 use super::files::{Plan, PlanLineage, PlanSource, read_file, write_file};
+use crate::output::print_diagnostic;
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::Context;
 use rampart_core::consensus::{CommitReplay, DagExcerpt};
@@ -59,7 +60,11 @@ impl Participant {
         let signed_plan: Option<Plan> =
             (has_signed_plan.then(|| read_file(&plan_path, &federation))).and_then(|result| {
                 let path = plan_path.display();
-                result.inspect_err(|_| eprintln!("warning: {path} is unreadable, and ignored")).ok()
+                result
+                    .inspect_err(|_| {
+                        print_diagnostic(format_args!("warning: {path} is unreadable, and ignored"))
+                    })
+                    .ok()
             });
         let recorded_epoch =
             epochs.signed_plan.map_or(epochs.epoch, |it| it.epoch.max(epochs.epoch));

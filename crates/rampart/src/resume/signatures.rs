@@ -2,6 +2,7 @@
 
 use super::exports::Exports;
 use super::files::{PlanSignature, SignerDisk, read_file, read_server_files};
+use crate::output::print_diagnostic;
 use anyhow::{Context as _, Result};
 use rampart_core::{Context, ShareCollector};
 use rampart_types::{
@@ -58,20 +59,20 @@ pub(super) fn read_signatures(
         let path = get_path(server);
         // An aggregation checks only `q` shares, but the refusals count every signer.
         if !verify_share(federation, server, &Statement::Checkpoint(checkpoint), &share) {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: {} is not server {server}'s signature of this plan",
                 path.display()
-            );
+            ));
             continue;
         }
         shares.insert(server, share);
         if disk.is_intact(federation, server, checkpoint) {
             intact_signers.insert(server);
         } else if !matches!(disk, SignerDisk::Lost) {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: {} has no signed state of the disk, which counts as lost",
                 path.display()
-            );
+            ));
         }
     }
     (shares, intact_signers)

@@ -8,6 +8,7 @@ use super::files::{
 use super::objections::Objections;
 use super::participant::{OwnReplay, Participant, apply_excerpts};
 use super::signatures::{PlanQuorum, get_signature_path, read_signatures};
+use crate::output::print_diagnostic;
 use anyhow::{Context as _, Result, bail, ensure};
 use rampart_core::Context;
 use rampart_core::ledger::{AccountRules, Application, EpochStart, LedgerStore};
@@ -68,15 +69,15 @@ impl Resume {
             .map(|certificate| certificate.checkpoint.log_size)
             .filter(|size| *size > log_size);
         if let Some(size) = detached_size {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: the block after position {log_size} is damaged, and certified entries up \
                  to position {size} follow it; restore that block from a backup or a peer"
-            );
+            ));
         } else if let Some(round) = detached_round {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: this server has signed vertices up to round {round}, but its log has lost \
                  the blocks after position {log_size}; restore them from a backup or a peer"
-            );
+            ));
         }
         let export = Export {
             head: participant.head.as_ref().map(|head| head.certificate.clone()),
@@ -272,10 +273,10 @@ impl Resume {
             })?;
             start = (self.execute_commits(&participant, store, own.replay.commits, epoch))
                 .inspect_err(|error| {
-                    eprintln!(
+                    print_diagnostic(format_args!(
                         "warning: {}; the server repairs it after its start",
                         error.root_cause()
-                    )
+                    ))
                 })
                 .ok();
         }
@@ -307,7 +308,7 @@ impl Resume {
                     );
                     report.published_file = Some(path);
                 }
-                Err(error) => eprintln!("warning: {error:#}"),
+                Err(error) => print_diagnostic(format_args!("warning: {error:#}")),
             }
         }
         Ok(report)
