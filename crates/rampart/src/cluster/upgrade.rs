@@ -1,6 +1,7 @@
 //! Resumes a development cluster whose log follows the legacy commit rules.
 
 use super::Cluster;
+use crate::output::print_diagnostic;
 use crate::resume::Resume;
 use anyhow::{Context, Result, ensure};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
@@ -92,7 +93,10 @@ fn complete_resume(resume: &Resume, homes: &[Home]) -> Result<()> {
     let results = homes.par_iter().map(|home| (home.get_directory(), resume.sign_plan(home)));
     results.for_each(|(home, result)| {
         if let Err(error) = result {
-            eprintln!("warning: {} does not sign the upgrade: {error:#}", home.display());
+            print_diagnostic(format_args!(
+                "warning: {} does not sign the upgrade: {error:#}",
+                home.display()
+            ));
         }
     });
     homes.par_iter().try_for_each(|home| resume.install_epoch(home).map(drop))
@@ -109,10 +113,10 @@ fn copy_longest_log(source_home: &Home, homes: &[Home]) -> Result<()> {
             .and_then(|mut storage| copy_blocks(&federation.id, source, &mut storage.log_store));
         // The plan fails unless a quorum has the log.
         if let Err(error) = result {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: cannot extend the log of {}: {error:#}",
                 home.get_directory().display()
-            );
+            ));
         }
     });
     Ok(())
