@@ -6,7 +6,7 @@
 - **Fix:** a sample that exceeds the minimum by a sixteenth of `ping_interval` (at least 125 ms) schedules the next ping a quarter of that interval after the last.
   Below 24 servers, regular pings stay 2 s apart.
 - **Tests:** `a_rise_of_the_round_trip_is_reported_early_but_short_queueing_delay_is_not`, `varying_samples_at_most_quadruple_the_pings_of_a_large_federation`.
-- **Still open:** the server refuses submissions for up to 7 s. Four samples of 800 ms take longer than `gc_depth` short rounds:
+- **Still open:** the server refuses submissions for up to 8 s. Four samples of 800 ms take longer than `gc_depth` short rounds:
   `a_rise_of_the_round_trip_is_reported_within_gc_depth_rounds` is expected to fail. Fewer samples were not tried, because queueing delay would then lengthen rounds.
 - **Cost:** queueing delay counts as distance once it lasts 1.5 s (22 rounds in a large federation), instead of 12 s. Rounds still lengthen to at most 200 ms.
   On four processes with 2% loss, or pauses of 0.3 or 1.5 s, median and p99 latency did not change.
