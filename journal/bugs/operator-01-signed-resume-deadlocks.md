@@ -13,7 +13,7 @@ the previous release has left in this deadlock.
 **Rejected.** Linking under the epoch of the stored head cuts a wiped server off from a running epoch. Certified entries in the resume's files would limit the gap to 2 GiB.
 
 **Tests.** `split_attempts::signers_of_an_unfinished_plan_serve_the_log_and_sign_nothing`, `servers_without_the_files_of_an_epoch_follow_it_and_sign_the_next_plan`, and
-`random_orders::`, which draws steps of up to four attempts, crashes, two lost disks and corrupt entries. CI runs 16 seeds, and 400 have passed. Copies of both cases hold. Case 01 needed `--discard-after` for its first plan,
+`random_orders::`, which draws steps of up to four attempts, crashes, two lost disks and corrupt entries. CI runs 16 seeds, and 400 have passed. Copies of both cases hold. Case 01 needed `--discard-after` for its first plan and that plan's signatures,
 which K2's fix refuses. Case 01b no longer requires a refusal of a short log, because the download now succeeds. Signatures by the previous release, then `follow`, completed with every receipt.
 
 **Changed test.** `operators_upgrade_long_waves_and_an_absent_server_joins` let signers join without `finish`, which the procedure never offered: its step 5 is for every operator. The table of causes of 0.2.0 did tell such a server to wait for the download, and now names `finish`. They now serve the old log, and then finish without storing the epoch's first block.

@@ -191,6 +191,24 @@ fn an_unstamped_backup_is_detected_after_a_start_on_an_empty_disk() {
     }));
 }
 
+/// Tests the mechanism, because the delay itself depends on the kernel and on the host's load.
+#[test]
+#[should_panic(expected = "known issue fixtest24-01")]
+fn the_exit_of_a_server_waits_for_no_thread_of_idle_priority() {
+    const SCHED_IDLE: &str = "5";
+    /// Counted from the field after the thread's name in `/proc/PID/stat`.
+    const POLICY_FIELD_INDEX: usize = 38;
+    let mut cluster = TestCluster::start(1, 0);
+    let server = CustomServer::replace(&mut cluster, 0, |_| {});
+    Probe::new(&cluster, 0).wait_for_state(ServerState::Current);
+    for task in fs::read_dir(format!("/proc/{}/task", server.0.id())).unwrap() {
+        let Ok(stat) = fs::read_to_string(task.unwrap().path().join("stat")) else { continue };
+        let (name, fields) = stat.rsplit_once(')').unwrap();
+        let policy = fields.split_whitespace().nth(POLICY_FIELD_INDEX).unwrap();
+        assert_ne!(policy, SCHED_IDLE, "known issue fixtest24-01: {name}) needs idle CPU time");
+    }
+}
+
 #[test]
 fn log_lines_beyond_the_queue_limit_are_dropped_and_counted() {
     let mut cluster = TestCluster::start_with(1, |spec| spec.set_config("log_level", "debug"));
