@@ -10,4 +10,4 @@
 
 **Rerun.** All 3,000 entries in 43 s.
 
-**Cost.** A lost request waited up to 42 s for its timeout, until it got [copies](lead-06-typescript-feed-lost-page-requests.md).
+**Cost.** If the restarted request is lost too while all probes succeed, and no other server has the entry, it waits for its timeout of up to 42 s ([lead-06](lead-06-typescript-feed-lost-page-requests.md)).

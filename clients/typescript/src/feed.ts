@@ -81,7 +81,7 @@ export class FeedReader {
   private readonly slowUrls = new Set<string>();
   /** The reply timeouts that exceed the default. */
   private readonly replyTimeouts = new Map<string, number>();
-  /** The servers whose page request a probe has restarted, with no fast page or failed probe since. Their pages may be slow, so they get copies instead. */
+  /** The servers whose page request a probe has restarted, with no fast page or failed probe since. Their pages are slow, not lost. */
   private readonly restartedUrls = new Set<string>();
   private nextHedgeTime = 0;
   /** The highest unverified log size of any probe, or -1 before the first reply. */
@@ -251,7 +251,6 @@ export class FeedReader {
       headers: PAGE_HEADERS,
       waitMs: FEED_WAIT_MS,
       replyTimeoutMs: this.replyTimeouts.get(url),
-      copyIntervalMs: this.restartedUrls.has(url) ? FEED_WAIT_MS + REPLY_TIMEOUT_MS : undefined,
       maxBytes: Math.min(MAX_PAGE_BYTES, MAX_JSON_BYTES + limit * MAX_ENTRY_BYTES),
       onHeaders: () => (request.headersTime = this.readClock()),
       onBodyProgress: (bytes, contentLength) => {

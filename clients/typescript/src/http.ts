@@ -20,8 +20,6 @@ export interface RequestOptions extends HttpRequest {
   waitMs?: number;
   /** The time that the server may send nothing, beyond `waitMs`. */
   replyTimeoutMs?: number;
-  /** The interval at which a request without headers is sent again. The original stays open. */
-  copyIntervalMs?: number;
   /** The size limit of a successful reply. */
   maxBytes?: number;
   onHeaders?: () => void;
@@ -37,7 +35,7 @@ export interface Reply {
 
 /** Returns a successful reply. Throws an `ApiError` for any other, and the errors of the connection. */
 export async function sendRequest(url: string, options: RequestOptions): Promise<Reply> {
-  const { signal, waitMs = 0, replyTimeoutMs = REPLY_TIMEOUT_MS, copyIntervalMs, maxBytes = MAX_JSON_BYTES, onHeaders, onBodyProgress, ...request } = options;
+  const { signal, waitMs = 0, replyTimeoutMs = REPLY_TIMEOUT_MS, maxBytes = MAX_JSON_BYTES, onHeaders, onBodyProgress, ...request } = options;
   signal.throwIfAborted();
   const controller = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
@@ -54,7 +52,7 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
   signal.addEventListener("abort", forwardAbort);
   try {
     restartTimer(waitMs + replyTimeoutMs);
-    const response = await openFirstResponse(url, { ...request, onLookup }, controller.signal, copyIntervalMs);
+    const response = await openResponse(url, { ...request, onLookup }, controller.signal);
     onHeaders?.();
     const isSuccess = response.status >= 200 && response.status < 300;
     const contentLength = Number(response.getHeader("Content-Length")) || undefined;
@@ -71,36 +69,6 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
     clearTimeout(timer);
     signal.removeEventListener("abort", forwardAbort);
   }
-}
-
-/** Returns the response to `request`, or an earlier one with status 200 to a copy. Each copy cancels the previous one. */
-async function openFirstResponse(url: string, request: HttpRequest, signal: AbortSignal, copyIntervalMs?: number): Promise<HttpResponse> {
-  if (copyIntervalMs === undefined) return openResponse(url, request, signal);
-  const controllers = new Set<AbortController>();
-  const abortRequests = (exception?: AbortController) => controllers.forEach((controller) => controller === exception || controller.abort());
-  signal.addEventListener("abort", () => abortRequests());
-  const openRequest = async (options: HttpRequest, controller: AbortController) => {
-    controllers.add(controller);
-    return { controller, response: await openResponse(url, options, controller.signal) };
-  };
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  const { controller, response } = await new Promise<Awaited<ReturnType<typeof openRequest>>>((resolve, reject) => {
-    let copyController: AbortController | undefined;
-    const sendCopy = () => {
-      copyController?.abort();
-      copyController = new AbortController();
-      // Neither the DNS lookup of a copy nor its failure affects the original.
-      openRequest({ ...request, onLookup: undefined }, copyController).then(
-        (copy) => copy.response.status === 200 && resolve(copy),
-        () => undefined,
-      );
-      timer = setTimeout(sendCopy, copyIntervalMs);
-    };
-    timer = setTimeout(sendCopy, copyIntervalMs);
-    openRequest(request, new AbortController()).then(resolve, reject);
-  }).finally(() => clearTimeout(timer));
-  abortRequests(controller);
-  return response;
 }
 
 /** Returns the fields of a JSON reply. */
