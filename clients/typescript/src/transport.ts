@@ -29,9 +29,14 @@ const MAX_FRAMING_BYTES = 128 << 10;
 const MAX_FRAMING_RATIO = 1 / 16;
 /** The time that each address of a distant origin gets for its TCP handshake. By default, Node.js cancels all but the last after 250 ms. */
 const DISTANT_ATTEMPT_TIMEOUT_MS = 4000;
+/** The time that a refused request waits for the probes of its name's other addresses. */
+const PROBE_WAIT_MS = 300;
 
-/** The origins to which a connection has failed after Node.js cancelled a handshake at its default timeout. */
+/** The origins whose connections use `DISTANT_ATTEMPT_TIMEOUT_MS`. */
 const distantOrigins = new Set<string>();
+/** The origin and address of each open probe. */
+const openProbeKeys = new Set<string>();
+const nodeNet = nodeProcess?.getBuiltinModule?.("node:net");
 const nodeHttp = nodeProcess?.getBuiltinModule?.("node:http");
 const nodeHttps = nodeProcess?.getBuiltinModule?.("node:https");
 
@@ -49,21 +54,44 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
   const isDistant = distantOrigins.has(origin);
   const options = { method: request.method, headers, lookup, autoSelectFamilyAttemptTimeout: isDistant ? DISTANT_ATTEMPT_TIMEOUT_MS : undefined };
   const outgoing = nodeModule.request(url, options);
-  let needsLongerAttempts = false;
+  let cancelledAttempts: { host: string; port: number }[] = [];
   outgoing.on("socket", (socket) => {
     if (!socket.connecting) return;
     // An address that exceeds the longer timeout too is unreachable, and must not delay the others.
-    socket.once("connectionAttemptTimeout", () => (isDistant ? distantOrigins.delete(origin) : (needsLongerAttempts = true)));
-    socket.once("connect", () => (needsLongerAttempts = false));
+    if (isDistant) socket.once("connectionAttemptTimeout", () => distantOrigins.delete(origin));
+    else socket.on("connectionAttemptTimeout", (host, port) => cancelledAttempts.push({ host, port }));
+    socket.once("connect", () => (cancelledAttempts = []));
   });
   // The `signal` option would emit an error on a socket that may have returned to the pool.
   signal.addEventListener("abort", () => outgoing.destroy());
-  return readNodeResponse(outgoing.end(request.body)).catch((error: unknown) => {
-    if (!needsLongerAttempts) throw error;
+  return readNodeResponse(outgoing.end(request.body)).catch(async (error: unknown) => {
+    if (cancelledAttempts.length === 0) throw error;
+    if (signal.aborted || isConnectionRefused(error)) {
+      // The failure has another cause, so a cancelled address may be unreachable instead of distant.
+      for (const { host, port } of cancelledAttempts) probeAddress(origin, host, port);
+      signal.throwIfAborted();
+      // After a blocked event loop, the timer runs before the completion of a probe.
+      await new Promise((resolve) => setTimeout(() => setImmediate(resolve), PROBE_WAIT_MS));
+      if (!distantOrigins.has(origin)) throw error;
+    }
     distantOrigins.add(origin);
     signal.throwIfAborted();
     return openResponse(url, request, signal);
   });
+}
+
+function isConnectionRefused(error: unknown): boolean {
+  return error instanceof AggregateError && error.errors.some(({ code }: NodeJS.ErrnoException) => code === "ECONNREFUSED");
+}
+
+/** Adds `origin` to `distantOrigins` if `host` completes a handshake within `DISTANT_ATTEMPT_TIMEOUT_MS`. */
+function probeAddress(origin: string, host: string, port: number): void {
+  const key = `${origin} ${host}`;
+  if (openProbeKeys.has(key)) return;
+  openProbeKeys.add(key);
+  const socket = nodeNet!.connect({ host, port, timeout: DISTANT_ATTEMPT_TIMEOUT_MS }, () => distantOrigins.add(origin));
+  for (const eventName of ["connect", "timeout", "error"]) socket.on(eventName, () => socket.destroy());
+  socket.on("close", () => openProbeKeys.delete(key));
 }
 
 async function readNodeResponse(outgoing: ClientRequest): Promise<HttpResponse> {

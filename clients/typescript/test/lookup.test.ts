@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import dns, { type LookupAddress } from "node:dns";
+import http from "node:http";
 import { getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -69,16 +70,40 @@ test("names whose lookups fill the resolver's threads do not block the first loo
   assert.throws(() => assert.ok(isSigned, "known issue client6-01: a first lookup waits for a thread"), /known issue client6-01/);
 });
 
-test("a handshake of over 250 ms succeeds although the name's next address fails", TEST_OPTIONS, async (context) => {
-  const url = await startHttpServer(context, (_, response) => response.setHeader("Connection", "close").end());
-  const { mock } = context.mock.method(dns, "lookup", (_hostname: string, _options: unknown, callback: (error: null, addresses: LookupAddress[]) => void) => {
-    setImmediate(() => callback(null, ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 }))));
+/** Resolves every name to `addresses`, and makes the first handshake exceed the default timeout of Node.js. */
+function installAttemptTimeout(context: TestContext, addresses: string[]) {
+  return context.mock.method(dns, "lookup", (_hostname: string, _options: unknown, callback: (error: null, addresses: LookupAddress[]) => void) => {
+    setImmediate(() => callback(null, addresses.map((address) => ({ address, family: 4 }))));
     // After a blocked event loop, the timer of the connection attempt runs before its completion.
     setImmediate(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, getDefaultAutoSelectFamilyAttemptTimeout() + 50));
   });
+}
+
+test("a handshake of over 250 ms succeeds although the name's next address fails", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (_, response) => response.setHeader("Connection", "close").end());
+  const { mock } = installAttemptTimeout(context, ["127.0.0.1", "127.0.0.2"]);
   // Only the first request needs a second connection.
   for (const maxLookupCount of [2, 3]) {
     await sendRequest(url.replace("127.0.0.1", "distant.test"), { signal: context.signal, replyTimeoutMs: TEST_OPTIONS.timeout });
     assert.ok(mock.callCount() <= maxLookupCount, `${mock.callCount()} lookups`);
   }
+});
+
+test("a refused request is not repeated for a cancelled address that does not connect", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (_, response) => response.end());
+  const { mock } = installAttemptTimeout(context, ["127.0.0.2", "127.0.0.3"]);
+  await assert.rejects(sendRequest(url.replace("127.0.0.1", "refused.test"), { signal: context.signal }));
+  assert.equal(mock.callCount(), 1);
+});
+
+test("an aborted request does not raise the attempt timeout for a cancelled address that does not connect", TEST_OPTIONS, async (context) => {
+  const url = (await startHttpServer(context, (_, response) => response.end())).replace("127.0.0.1", "aborted.test");
+  installAttemptTimeout(context, ["127.0.0.2", "127.0.0.1"]);
+  const { mock } = context.mock.method(http, "request");
+  const controller = new AbortController();
+  const reply = sendRequest(url, { signal: controller.signal });
+  mock.calls[0]!.result!.on("socket", (socket) => socket.on("connectionAttempt", (host) => host === "127.0.0.1" && queueMicrotask(() => controller.abort())));
+  await assert.rejects(reply);
+  await sendRequest(url, { signal: context.signal, replyTimeoutMs: TEST_OPTIONS.timeout });
+  assert.equal((mock.calls[1]!.arguments[1] as { autoSelectFamilyAttemptTimeout?: number }).autoSelectFamilyAttemptTimeout, undefined);
 });
