@@ -6,7 +6,7 @@
 
 **Fix.** A page of several entries is cancelled when its body has taken 1.5 s and its server is not the preferred one. The preferred server is left after a body of 3 s even if no other server proves the entries, except at the end of the log. As before, a change during a transfer divides the page size by 4. A request for one entry stays open. Hedged requests pause for 30 s after `f + 1` servers, or all listed ones, have each needed 1.5 s for the body of one entry. The timeouts for a change of server are constant. A server's reply timeout doubles, up to 40 s, when its page times out. An outage raises it too, so after 7 s without headers that server is probed, and a reply restarts the request.
 
-**Test.** In `faults.test.ts`: "a feed of the largest entries fits its pages to a link that all servers share", "a feed raises its timeout for a link on which the headers need 8 s" and "a raised timeout does not delay a feed after an outage". The mock of "a page arrives over a link that needs longer than the request timeout" ignored `limit`. [fixtest6-01](fixtest6-01-typescript-feed-cancels-honest-pages.md) describes its replacement, and an exception to the cancellation. The pause has no test of its own; without it, 9 servers at 256 kbit/s gave 14 entries in the run below, not 46.
+**Test.** In `slow-link.test.ts`: "a feed of the largest entries fits its pages to a link that all servers share", "a feed raises its timeout for a link on which the headers need 8 s" and "a raised timeout does not delay a feed after an outage". The mock of "a page arrives over a link that needs longer than the request timeout" ignored `limit`. [fixtest6-01](fixtest6-01-typescript-feed-cancels-honest-pages.md) describes its replacement, and an exception to the cancellation. The pause has no test of its own; without it, 9 servers at 256 kbit/s gave 14 entries in the run below, not 46.
 
 **Failed attempt.** Timeouts that grew with slow transfers reached lower rates, but liars could raise them: [fixtest2-01](fixtest2-01-typescript-feed-timeout-raised.md), [fixtest2-02](fixtest2-02-typescript-feed-page-size-reset.md).
 

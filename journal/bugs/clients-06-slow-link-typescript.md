@@ -6,7 +6,7 @@
 
 **Fix.** A request times out only when no byte arrives. A change of server keeps the earlier request open, and divides the page size by four if a body was in transfer.
 
-**Tests.** In `faults.test.ts`: "a page arrives over a link that needs longer than the request timeout".
+**Tests.** In `slow-link.test.ts`: "a page arrives over a link that needs longer than the request timeout".
 
 **Rerun.** `followFeed` delivered at 2 Mbit/s.
 

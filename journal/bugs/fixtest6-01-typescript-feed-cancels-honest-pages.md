@@ -12,7 +12,7 @@
 - "a server that sends one byte of its page does not cancel an honest transfer"
 - "a feed shrinks an oversized page without changing to a server that has no offer"
 - "a forged log size does not let a stalled body shrink pages at the end of the log"
-- "a page arrives over a link that needs longer than the request timeout"
+- "a page arrives over a link that needs longer than the request timeout" (in `slow-link.test.ts`)
 
 The fix of client3-08 had weakened the last one to a single entry. It again reads 1,000 entries at the original constant rate without an error, and with `Content-Length` in one request. Unlike the original, its mock obeys `limit`, so without that header smaller pages pass.
 "a server that stalls an almost complete page is left before its transfer is overdue" bounds a liar's delay.

@@ -1,0 +1,111 @@
+// The feed over slow links. These tests mostly wait, so they run in parallel with `faults.test.ts`.
+
+import assert from "node:assert/strict";
+import type { RequestListener, ServerResponse } from "node:http";
+import { test, type TestContext } from "node:test";
+import { Client } from "../src/index.js";
+import { installTickClock, log, readFeedUntil, readQueryNumber, repeatUntilClose, serveLog, startServers } from "./mock-servers.js";
+import { startHttpServer, TEST_OPTIONS } from "./support.js";
+import { SyntheticLog } from "./synthetic-log.js";
+
+const largeEntryLog = new SyntheticLog(25, 250, 16 << 10);
+
+test("a page arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  // At this constant rate, 1,000 entries take 8 s, against 7 s for the long poll and the request timeout together.
+  const chunkBytes = Math.ceil(log.buildPage(1, 1000).length / 80);
+  const readAtConstantRate = async (hasContentLength: boolean) => {
+    let requestCount = 0;
+    const url = await startHttpServer(context, (request, response) => {
+      requestCount++;
+      const page = log.buildPage(readQueryNumber(request, "from"), readQueryNumber(request, "limit"));
+      if (hasContentLength) response.setHeader("Content-Length", page.length);
+      let offset = 0;
+      repeatUntilClose(response, () => {
+        response.write(page.subarray(offset, (offset += chunkBytes)));
+        if (offset >= page.length) response.end();
+      });
+    });
+    await readFeedUntil(new Client(log.federation, [url]), 1000, { onError: assert.ifError });
+    assert.equal(requestCount, 1);
+  };
+  await Promise.all([true, false].map(readAtConstantRate));
+});
+
+test("a single entry arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (request, response) => {
+    const page = log.buildPage(1, Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("limit")));
+    // Every page takes 24 s, against 7 s for the long poll and the request timeout together, and 20 s for several entries.
+    const chunkCount = 240;
+    const getOffset = (index: number) => Math.ceil((index * page.length) / chunkCount);
+    let chunkIndex = 0;
+    const timer = setInterval(() => {
+      response.write(page.subarray(getOffset(chunkIndex), getOffset(++chunkIndex)));
+      if (chunkIndex === chunkCount) response.end();
+    }, 100);
+    response.on("close", () => clearInterval(timer));
+  });
+  await readFeedUntil(new Client(log.federation, [url]), 1, { onError: assert.ifError });
+});
+
+/** Returns how many of the largest entries, up to 10, arrive in the first `maxKibibytes` of a link that sends 1 KiB every `intervalMs`. */
+async function readOverSharedLink(context: TestContext, serverCount: number, intervalMs: number, maxKibibytes: number): Promise<number> {
+  const transfers: { response: ServerResponse; remainder: Buffer }[] = [];
+  const controller = new AbortController();
+  let [chunkCount, entryCount] = [0, 0];
+  // The open replies take turns.
+  const timer = setInterval(() => {
+    let transfer = transfers.shift();
+    while (transfer?.response.destroyed) transfer = transfers.shift();
+    if (!transfer) return;
+    const { response, remainder } = transfer;
+    response.write(remainder.subarray(0, 1024));
+    if (remainder.length > 1024) transfers.push({ response, remainder: remainder.subarray(1024) });
+    else response.end();
+    if (++chunkCount > maxKibibytes) controller.abort();
+  }, intervalMs);
+  context.after(() => clearInterval(timer));
+  const queueReply: RequestListener = (request, response) => {
+    const { pathname, searchParams } = new URL(request.url!, "http://127.0.0.1");
+    const [firstPosition, limit] = [Number(searchParams.get("from")), Number(searchParams.get("limit"))];
+    const reply = pathname === "/v1/checkpoint" ? largeEntryLog.buildCheckpointReply() : largeEntryLog.buildPage(firstPosition, limit);
+    transfers.push({ response: response.setHeader("Rampart-State", "current"), remainder: Buffer.from(reply) });
+  };
+  const urls = await startServers(context, Array<RequestListener>(serverCount).fill(queueReply));
+  for await (const { position } of new Client(largeEntryLog.federation, urls).followFeed(1, { signal: controller.signal })) {
+    assert.equal(position, ++entryCount);
+    if (entryCount === 10) break;
+  }
+  return entryCount;
+}
+
+test("a feed of the largest entries fits its pages to a link that all servers share", TEST_OPTIONS, async (context) => {
+  const entryCounts = await Promise.all([1, 2, 9].map((serverCount) => readOverSharedLink(context, serverCount, 20, 1024)));
+  assert.deepEqual(entryCounts, [10, 10, 10]);
+});
+
+test("a feed of the largest entries from 9 servers makes progress at 32 kbit/s", TEST_OPTIONS, async (context) => {
+  const entryCount = await readOverSharedLink(context, 9, 250, 64);
+  assert.throws(() => assert.ok(entryCount > 0, "known issue client3-08: probes and hedged requests fill the link"), /known issue client3-08/);
+});
+
+test("a feed raises its timeout for a link on which the headers need 8 s", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (request, response) => setTimeout(() => log.servePage(request, response), 8000));
+  const controller = new AbortController();
+  let errorCount = 0;
+  const onError = () => ++errorCount === 2 && controller.abort();
+  const { done } = await new Client(log.federation, [url]).followFeed(1, { signal: controller.signal, onError }).next();
+  controller.abort();
+  assert.equal(done, false);
+});
+
+test("a raised timeout does not delay a feed after an outage", TEST_OPTIONS, async (context) => {
+  let [pageRequestCount, errorCount] = [0, 0];
+  // The outage loses the first two requests. The second has a raised timeout.
+  const url = await startHttpServer(context, (request, response) => (request.url === "/v1/checkpoint" || ++pageRequestCount > 2) && serveLog(request, response));
+  // The second timeout never fires, so only a probe can end that request.
+  const startTimer = setTimeout;
+  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) => startTimer(delayMs === 12_000 ? () => undefined : callback, delayMs));
+  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: context.signal, onError: () => errorCount++ });
+  assert.equal(errorCount, 1);
+});
