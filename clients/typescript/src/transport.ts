@@ -31,6 +31,8 @@ const MAX_FRAMING_RATIO = 1 / 16;
 const DISTANT_ATTEMPT_TIMEOUT_MS = 4000;
 /** The time that a refused request waits for the probes of its name's other addresses. */
 const PROBE_WAIT_MS = 300;
+/** The time after which a pending connection probes its cancelled addresses, so that the result precedes the reply timeout. */
+const PROBE_DELAY_MS = 3000;
 
 /** The origins whose connections use `DISTANT_ATTEMPT_TIMEOUT_MS`. */
 const distantOrigins = new Set<string>();
@@ -55,12 +57,14 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
   const options = { method: request.method, headers, lookup, autoSelectFamilyAttemptTimeout: isDistant ? DISTANT_ATTEMPT_TIMEOUT_MS : undefined };
   const outgoing = nodeModule.request(url, options);
   let cancelledAttempts: { host: string; port: number }[] = [];
+  const probeCancelledAddresses = () => cancelledAttempts.forEach(({ host, port }) => probeAddress(origin, host, port));
   outgoing.on("socket", (socket) => {
     if (!socket.connecting) return;
     // An address that exceeds the longer timeout too is unreachable, and must not delay the others.
     if (isDistant) socket.once("connectionAttemptTimeout", () => distantOrigins.delete(origin));
     else socket.on("connectionAttemptTimeout", (host, port) => cancelledAttempts.push({ host, port }));
     socket.once("connect", () => (cancelledAttempts = []));
+    socket.once("connectionAttemptTimeout", () => setTimeout(() => socket.destroyed || probeCancelledAddresses(), PROBE_DELAY_MS).unref());
   });
   // The `signal` option would emit an error on a socket that may have returned to the pool.
   signal.addEventListener("abort", () => outgoing.destroy());
@@ -68,7 +72,7 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
     if (cancelledAttempts.length === 0) throw error;
     if (signal.aborted || isConnectionRefused(error)) {
       // The failure has another cause, so a cancelled address may be unreachable instead of distant.
-      for (const { host, port } of cancelledAttempts) probeAddress(origin, host, port);
+      probeCancelledAddresses();
       signal.throwIfAborted();
       // After a blocked event loop, the timer runs before the completion of a probe.
       await new Promise((resolve) => setTimeout(() => setImmediate(resolve), PROBE_WAIT_MS));
