@@ -12,6 +12,7 @@ use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Digest, EVENT_OVERHEAD_BYTES, Entry, Event, EventKind, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use std::{ops::Range, time::Duration};
 
 const SERVER_COUNT: usize = 4;
@@ -55,6 +56,8 @@ enum BodyKind {
     Random,
     /// Little-endian 32-bit integers below 256, of which most are 0, 1 or 2.
     Integers,
+    /// Little-endian 32-bit integers below 256, uniformly distributed.
+    UniformIntegers,
     Entries,
     /// Entries of which half are copies of short earlier ones in the same block.
     Copies,
@@ -83,6 +86,10 @@ fn create_body(
             .into_iter()
             .flat_map(|it| [0, 0, 1, 2, u32::from(it)][usize::from(it % 5)].to_le_bytes())
             .collect();
+    }
+    if kind == BodyKind::UniformIntegers {
+        let integers = random_bytes.repeat(4).into_iter().map(u32::from);
+        return integers.flat_map(u32::to_le_bytes).collect();
     }
     if kind == BodyKind::Lengths {
         let create_header = |event: &Event| {
@@ -126,7 +133,7 @@ fn create_random_log(
 ) -> (TestFederation, Vec<Entry>) {
     let mut federation = TestFederation::start(SERVER_COUNT, 0);
     for server in 0..SERVER_COUNT {
-        if body_kind == BodyKind::Integers {
+        if matches!(body_kind, BodyKind::Integers | BodyKind::UniformIntegers) {
             // An assembled block must fit twice this size.
             federation.network.servers[server].config.download_window_bytes = 512 << 10;
         }
@@ -316,13 +323,22 @@ fn logs_whose_event_bodies_reorder_real_entries_are_repaired() {
 
 #[test]
 fn logs_whose_event_bodies_hold_small_integers_are_repaired_within_a_minute() {
-    for seed in (0..10).chain([22, 109]) {
-        let duration = time_random_repair(seed, BodyKind::Integers, false);
+    assert_repairs_within_a_minute(BodyKind::Integers);
+}
+
+#[test]
+fn logs_whose_event_bodies_hold_uniform_integers_are_repaired_within_a_minute() {
+    assert_repairs_within_a_minute(BodyKind::UniformIntegers);
+}
+
+fn assert_repairs_within_a_minute(body_kind: BodyKind) {
+    (0..200).into_par_iter().for_each(|seed| {
+        let duration = time_random_repair(seed, body_kind, false);
         assert!(
             duration.is_some_and(|it| it < Duration::from_secs(60)),
             "seed {seed} took {duration:?}"
         );
-    }
+    });
 }
 
 #[test]
