@@ -7,3 +7,4 @@
 - **Test:** in `lookup.test.ts`, "a handshake of over 250 ms succeeds although the name's next address fails".
 - **Rerun:** all three calls succeed within 1.3 s.
 - **Cost:** it caused [fixtest26-01](fixtest26-01-typescript-unreachable-first-address.md). If the first address drops packets, the connection after a routing error of the last can still take 4 s longer. If the last address drops packets, the first request to a distant server times out, so the first `signEvent` fails. With a round trip above 4 s, only the last address can connect.
+- **Expected failure** for a last address that drops packets: "the first handshake stays open beside the attempt of the next address".
