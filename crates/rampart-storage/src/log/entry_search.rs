@@ -66,30 +66,38 @@ pub(super) enum SearchMode {
     Exhaustive,
 }
 
-impl SearchMode {
-    /// Returns the length of the well-formed event at the start of `bytes`, if its signature is plausible.
-    pub fn match_event(self, bytes: &[u8]) -> Option<usize> {
-        let length = Event::get_encoded_length(bytes).ok()?;
-        self.accepts_signature(&bytes[EVENT_SIGNATURE_OFFSET..]).then_some(length)
-    }
+/// A well-formed event or entry.
+pub(super) struct RecordMatch {
+    length: usize,
+    signature_offset: usize,
+}
 
-    /// Like [`Self::match_event`], for an entry.
-    fn match_entry(self, bytes: &[u8]) -> Option<usize> {
-        let length = get_entry_length(bytes)?;
-        let signature_offset = match bytes[ENTRY_PREFIX_BYTES - 1] {
-            DAY_END_TAG => length - size_of::<Coin>() - size_of::<BlsSignature>(),
-            _ => ENTRY_PREFIX_BYTES + EVENT_SIGNATURE_OFFSET,
-        };
-        self.accepts_signature(&bytes[signature_offset..]).then_some(length)
-    }
+/// Matches the event at the start of `bytes`.
+pub(super) fn match_event(bytes: &[u8]) -> Option<RecordMatch> {
+    let length = Event::get_encoded_length(bytes).ok()?;
+    Some(RecordMatch { length, signature_offset: EVENT_SIGNATURE_OFFSET })
+}
 
-    /// Small integers in an event body pass for a header at many offsets, but not for a curve point.
-    fn accepts_signature(self, bytes: &[u8]) -> bool {
-        let mut is_seen = [false; 256];
-        let distinct_bytes = (bytes[..SIGNATURE_SAMPLE_BYTES].iter())
-            .filter(|byte| !std::mem::replace(&mut is_seen[usize::from(**byte)], true));
-        self == Self::Exhaustive || distinct_bytes.count() >= MIN_DISTINCT_BYTE_COUNT
-    }
+/// Matches the entry at the start of `bytes`.
+fn match_entry(bytes: &[u8]) -> Option<RecordMatch> {
+    let length = get_entry_length(bytes)?;
+    let signature_offset = match bytes[ENTRY_PREFIX_BYTES - 1] {
+        DAY_END_TAG => length - size_of::<Coin>() - size_of::<BlsSignature>(),
+        _ => ENTRY_PREFIX_BYTES + EVENT_SIGNATURE_OFFSET,
+    };
+    Some(RecordMatch { length, signature_offset })
+}
+
+/// Small integers in an event body pass for a header at many offsets, but not for a signature.
+fn is_signature_plausible(bytes: &[u8]) -> bool {
+    let (point, rest) = bytes.split_at(SIGNATURE_SAMPLE_BYTES);
+    // A valid `R` of small order can repeat one byte between its first and last. `S` is sampled then.
+    let is_uniform = point[1..point.len() - 1].iter().all(|byte| *byte == point[1]);
+    let sample = rest.get(..SIGNATURE_SAMPLE_BYTES).filter(|_| is_uniform).unwrap_or(point);
+    let mut is_seen = [false; 256];
+    let distinct_bytes =
+        sample.iter().filter(|byte| !std::mem::replace(&mut is_seen[usize::from(**byte)], true));
+    distinct_bytes.count() >= MIN_DISTINCT_BYTE_COUNT
 }
 
 /// The entries that one search looks for.
@@ -100,7 +108,7 @@ pub(super) struct EntryQuery {
 
 impl FoundEntries {
     pub fn new(bytes: Bytes, bounds: PositionBounds, mode: SearchMode) -> Self {
-        let ranges = find_records(&bytes, mode, |bytes| mode.match_entry(bytes));
+        let ranges = find_records(&bytes, mode, match_entry);
         let count_fitting = |length: usize| (length / EVENT_OVERHEAD_BYTES) as u64;
         // The maximum number of lost entries before each found one, and then in all of `bytes`.
         let (mut lost_counts, mut lost_count, mut previous) = (Vec::new(), 0, 0..0);
@@ -208,30 +216,39 @@ impl FoundEntries {
     }
 }
 
-/// Returns the ranges of `bytes` at which `get_length` finds a record. A record that no other one
-/// follows directly may have a damaged length, so the search continues inside it.
+/// Returns the ranges of `bytes` at which `match_record` finds a record. A record that no other one
+/// follows directly may have a damaged length, so the search continues inside it. Only a record
+/// that follows no other one directly needs a plausible signature.
 pub(super) fn find_records(
     bytes: &[u8],
     mode: SearchMode,
-    get_length: impl Fn(&[u8]) -> Option<usize>,
+    match_record: impl Fn(&[u8]) -> Option<RecordMatch>,
 ) -> Vec<Range<usize>> {
     let (mut ranges, mut offset) = (Vec::<Range<usize>>::new(), 0);
     while offset < bytes.len() {
-        let Some(mut length) = get_length(&bytes[offset..]) else {
+        let is_adjacent = offset == ranges.last().map_or(0, |range| range.end);
+        let get_length = |start: usize| {
+            let RecordMatch { length, signature_offset } = match_record(&bytes[start..])?;
+            let is_accepted = is_adjacent
+                || mode == SearchMode::Exhaustive
+                || is_signature_plausible(&bytes[start + signature_offset..]);
+            is_accepted.then_some(length)
+        };
+        let Some(mut length) = get_length(offset) else {
             offset += 1;
             continue;
         };
         if let SearchMode::Flat { overlap_index } | SearchMode::Nested { overlap_index } = mode
-            && offset != ranges.last().map_or(0, |range| range.end)
+            && !is_adjacent
         {
             let records: Vec<_> = (offset..offset + EVENT_OVERHEAD_BYTES.min(length))
-                .filter_map(|start| Some((start, get_length(&bytes[start..])?)))
+                .filter_map(|start| Some((start, get_length(start)?)))
                 .collect();
             (offset, length) = records[overlap_index % records.len()];
         }
         let end = offset + length;
         ranges.push(offset..end);
-        let is_followed = end == bytes.len() || get_length(&bytes[end..]).is_some();
+        let is_followed = end == bytes.len() || match_record(&bytes[end..]).is_some();
         let is_skipped = is_followed && mode != SearchMode::Exhaustive;
         offset = if is_skipped { end } else { offset + EVENT_OVERHEAD_BYTES.min(length) };
     }
@@ -253,6 +270,7 @@ pub(super) fn get_entry_length(bytes: &[u8]) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rampart_types::{AccountKey, EventHeader, EventKind};
 
     #[test]
     fn only_an_exhaustive_search_finds_entries_in_small_integers() {
@@ -263,6 +281,33 @@ mod tests {
         assert_eq!(count_entries(SearchMode::Flat { overlap_index: 0 }), 0);
         assert_eq!(count_entries(SearchMode::Nested { overlap_index: 0 }), 0);
         assert!(count_entries(SearchMode::Exhaustive) > 0);
+    }
+
+    /// Returns the number of entries that a flat search finds behind a zeroed sector.
+    fn count_found_events(signatures: &[[[u8; 32]; 2]]) -> usize {
+        let header = EventHeader {
+            kind: EventKind::Post,
+            account: AccountKey([7; 32]),
+            expiry_position: Position(500),
+            nonce: Default::default(),
+        };
+        let mut bytes = vec![0; 512];
+        for halves in signatures {
+            let signature = Signature(halves.as_flattened().try_into().unwrap());
+            let event = Event::new(&Default::default(), &header, &[b'a'; 100], |_| signature);
+            bytes.extend([&[0; ENTRY_PREFIX_BYTES][..], event.unwrap().as_bytes()].concat());
+        }
+        let bounds = PositionBounds { preceding_sizes: (0, 0), last_position: None };
+        FoundEntries::new(bytes.into(), bounds, SearchMode::Flat { overlap_index: 0 }).entries.len()
+    }
+
+    /// The nonce 0 makes `R` the identity. With a key of small order, `S` is then 0.
+    #[test]
+    fn a_flat_search_finds_signatures_with_few_distinct_bytes() {
+        let identity = std::array::from_fn(|index| u8::from(index == 0));
+        let distinct = std::array::from_fn(|index| 100 + index as u8);
+        assert_eq!(count_found_events(&[[identity, distinct]; 3]), 3);
+        assert_eq!(count_found_events(&[[distinct; 2], [identity, [0; 32]], [distinct; 2]]), 3);
     }
 
     /// A decoder would first allocate the bitmap, whose length an event body chooses.

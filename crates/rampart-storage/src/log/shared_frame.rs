@@ -5,7 +5,7 @@
 
 use super::{
     Log,
-    entry_search::{ENTRY_PREFIX_BYTES, SearchMode, find_records},
+    entry_search::{ENTRY_PREFIX_BYTES, SearchMode, find_records, match_event},
     frame::{Frame, FrameHeader, MAX_FRAME_BYTES, encode_entries},
 };
 use crate::checksum::{compute_checksum, read_sealed_file, write_sealed_file};
@@ -150,7 +150,7 @@ impl SharedFrame {
         let mut payload = Vec::new();
         for run in self.runs.iter().filter(|_| self.has_plausible_ranges()) {
             let (bytes, mut end) = (payloads.read_prefix(run.offset..run.get_end_offset())?, 0);
-            for range in find_records(&bytes, mode, |bytes| mode.match_event(bytes)) {
+            for range in find_records(&bytes, mode, match_event) {
                 // No entry starts with the filler.
                 payload.resize(payload.len() + range.start.saturating_sub(end), SHARED_TAG);
                 end = range.end;
