@@ -55,6 +55,21 @@ fn new_frames_that_no_peer_has_do_not_delay_the_repair_of_another() {
 }
 
 #[test]
+fn new_frames_that_no_peer_has_do_not_preempt_the_assembly_of_another() {
+    let (mut federation, events) = create_stopped_federation();
+    let network = &mut federation.network;
+    for (index, server) in network.servers.iter().enumerate() {
+        for event_index in [index, index + 4, index + 8, 12] {
+            corrupt_event(&server.disk, &events[event_index]);
+        }
+    }
+    (0..4).for_each(|server| network.start(server));
+    assert!(!is_readable(network, 0, 1) && !is_readable(network, 0, 13));
+    network.run_for(Duration::from_secs(2));
+    assert!(is_readable(network, 0, 1));
+}
+
+#[test]
 fn frames_that_no_peer_has_do_not_block_the_repair_of_another() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;

@@ -77,7 +77,7 @@ struct RangeRepair {
     is_own_copy_used: bool,
     /// The peers that have supplied nothing of the missing range since that chance.
     refusing_peers: ServerSet,
-    /// The senders of a refusal or a damaged copy during this turn.
+    /// The senders of a refusal or a damaged copy since this turn last added an entry.
     peers_without_intact_copy: ServerSet,
     /// The number of consecutive damaged copies that added no entry.
     useless_copy_count: u32,
@@ -185,6 +185,7 @@ impl RangeRepair {
         self.entries.extend(entries);
         self.byte_count += byte_count;
         (self.useless_copy_count, self.deferred_peers) = (0, ServerSet::EMPTY);
+        self.peers_without_intact_copy = ServerSet::EMPTY;
         self.suspected_until = now + SUSPICION_DURATION;
         (self.is_own_copy_used, self.refusing_peers) = (false, ServerSet::EMPTY);
         if self.entries.len() > self.progress.0 {
@@ -437,7 +438,8 @@ impl Repair {
     }
 
     /// Gives the turn to the range with the fewest turns, once the current one makes no progress.
-    /// A frame's first turn also yields to a new range once no responsive peer has an intact copy.
+    /// A frame's first turn also yields to a range with at most one turn once no responsive peer
+    /// supplies its next entry.
     fn select_range(&mut self, log: &Log, sources: &Sources, effects: &mut Effects) {
         let block_range = (self.block_end.as_ref().map(LogHead::from))
             .map(|end| log.get_head().log_size + 1..=end.log_size)
@@ -454,7 +456,7 @@ impl Repair {
         let timeout = FIRST_TURN_TIMEOUT * (1 << turn_count.saturating_sub(1));
         let yields_early = current.is_some_and(|repair| {
             let time = effects.now.saturating_sub(UNRESPONSIVE_DURATION);
-            turn_count == 0
+            turn_count <= 1
                 && self.turns[&repair.range].0 == 1
                 && repair.range.last <= log.get_head().log_size
                 && repair.get_missing_range().get_entry_count() > 0
