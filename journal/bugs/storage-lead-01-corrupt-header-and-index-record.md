@@ -7,4 +7,4 @@
 - **Still open:** such damage in an older record of the window, or after the start. A fix needs a repair of frames with unknown boundaries inside a running log, which was not implemented.
 - **Tests:** `log_corruption::corrupt_header_and_index_record_in_the_replay_window_need_no_second_start` fails without the fix. `header_and_index_record_that_become_corrupt_after_the_start_need_no_restart` is expected to fail.
 - **Rerun:** on four processes, with such damage before the start and without `replay-keys-*`, the server halted before the fix, and now becomes `current`.
-- **Cost:** up to 65,536 reads of 57 B at each start; not timed.
+- **Cost:** up to 65,536 reads of 57 B at each start. Many corrupt records delay the first read (fixtest25-03).

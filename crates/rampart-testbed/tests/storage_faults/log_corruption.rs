@@ -191,6 +191,26 @@ fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
     heal_log(&model, &mut storage);
 }
 
+#[test]
+#[should_panic(expected = "known issue fixtest25-03")]
+fn corrupt_older_index_records_add_no_reads_to_a_start() {
+    let original = create_written_disk(&LogModel::new(40));
+    let (intact_disk, corrupt_disk) = (original.copy(), original.copy());
+    let record_count = list_files(&original, "frames")[0].1 / FRAME_HEADER_BYTES;
+    for index in (0..record_count - 2).rev().step_by(2) {
+        corrupt_disk.flip_bit("frames", 8 * index * FRAME_HEADER_BYTES + 80);
+    }
+    let [expected_bytes, actual_bytes] = [intact_disk, corrupt_disk].map(|disk| {
+        let initial_read_bytes = disk.get_read_bytes();
+        let _storage = open_disk(&disk).unwrap();
+        disk.get_read_bytes() - initial_read_bytes
+    });
+    assert!(
+        actual_bytes <= expected_bytes,
+        "known issue fixtest25-03: the start has read {actual_bytes} B instead of {expected_bytes} B"
+    );
+}
+
 /// The ledger reads the replay window after each start, and halts at any error but `Corrupt`.
 /// Returns those errors, after each frame in turn has lost its header and its index record.
 fn list_replay_window_errors(is_corrupt_at_start: bool) -> Vec<StoreError> {
