@@ -467,8 +467,9 @@ impl Simulation {
         let fresh_at = if is_overstated { Some(now) } else { fresh_at };
         process.view.served = Some(served.block.state.certificate.checkpoint);
         process.view.fresh_at = process.view.fresh_at.max(fresh_at);
+        let reader = process.log_reader.clone();
         self.add_work(server, Work::Entries { entry_count: served.block.entries.len() });
-        self.checker.observe_block(now, server, &served.block, fresh_at)
+        self.checker.observe_block(now, server, &served.block, fresh_at, &reader)
     }
 
     /// Stops the process if a fault explains `error`.

@@ -184,6 +184,14 @@ fn an_unreadable_page_at_a_torn_end_of_the_payload_store_halts_no_server() -> Te
     Ok(())
 }
 
+/// Server 3 alone of the honest servers stores position 98, loses power before it reports the block,
+/// and restarts with positions 10 to 11 corrupt.
+#[test]
+fn an_unreported_block_after_a_corrupt_range_is_checked() -> TestResult {
+    run_scenario(Scenario::draw(130_045_270, None))?;
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "known issue seed-04")]
 fn a_server_that_follows_the_log_by_downloads_proposes_again() {

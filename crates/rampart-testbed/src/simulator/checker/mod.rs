@@ -228,10 +228,12 @@ impl Checker {
         server: ServerIndex,
         block: &CertifiedBlock,
         fresh_at: Option<Duration>,
+        reader: &LogReader,
     ) -> Result<(), Violation> {
         if self.liars.contains(server) {
             return Ok(());
         }
+        self.check_unobserved_entries(server, reader)?;
         let certificate = &block.state.certificate;
         let (checkpoint, index) = (certificate.checkpoint, certificate.checkpoint.commit_index);
         let verification =
@@ -308,6 +310,22 @@ impl Checker {
             Err(StoreError::Corrupt(_)) if self.corrupted_servers.contains(server) => Ok(false),
             Err(error) => Err(Violation::Halted { server, reason: error.to_string() }),
         }
+    }
+
+    /// Checks the entries that `server` stored before a crash and that no server has reported.
+    /// [`Self::observe_start`] skips them if any range of the log is corrupt.
+    fn check_unobserved_entries(
+        &mut self,
+        server: ServerIndex,
+        reader: &LogReader,
+    ) -> Result<(), Violation> {
+        let observed_size = Position(self.log.entries.len() as u64);
+        let head = self.served[server.as_usize()].checkpoint;
+        let Some(head) = head.filter(|head| head.log_size > observed_size) else { return Ok(()) };
+        let entries = reader
+            .read_entries(observed_size + 1..=head.log_size, usize::MAX)
+            .map_err(|error| Violation::Halted { server, reason: error.to_string() })?;
+        self.check_entries(server, observed_size, &entries, &head)
     }
 
     /// Checks that `entries` extend a log of `size` entries exactly to `checkpoint`.
