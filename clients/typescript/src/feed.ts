@@ -3,12 +3,13 @@
 import { ByteReader } from "./codec.js";
 import type { Federation } from "./federation.js";
 import { type Certificate, type Entry, PAGE_HEADER } from "./formats.js";
-import { MAX_JSON_BYTES, type Reply, REPLY_TIMEOUT_MS, sendRequest, TimeoutError } from "./http.js";
+import { MAX_JSON_BYTES, type Reply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
 import { fetchCheckpoint } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
 import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 import { verifyPageInSteps } from "./verify.js";
+import { TimeoutError } from "./transport.js";
 
 const FEED_WAIT_MS = 2000;
 /** The interval at which `f` other servers are asked for their checkpoints. */

@@ -3,15 +3,12 @@
 import { ByteWriter } from "./bytes.js";
 import { parseObject } from "./codec.js";
 import { ApiError } from "./errors.js";
-import { type HttpRequest, type HttpResponse, openResponse } from "./transport.js";
+import { type HttpRequest, type HttpResponse, openResponse, TimeoutError } from "./transport.js";
 
 /** The time that a server may send nothing, beyond its request's `wait_ms`. */
 export const REPLY_TIMEOUT_MS = 5000;
 /** The size limit of JSON replies, which are parsed in one step. The largest receipt has about 40 KB. */
 export const MAX_JSON_BYTES = 64 << 10;
-
-/** No byte has arrived within the timeout of a request. */
-export class TimeoutError extends Error {}
 
 export interface RequestOptions extends HttpRequest {
   /** Limits the total duration: the request itself only times out when no byte arrives. */

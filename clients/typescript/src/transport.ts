@@ -6,6 +6,9 @@ import type { LookupFunction } from "node:net";
 import { nodeProcess } from "./bytes.js";
 import { lookUpHost } from "./lookup.js";
 
+/** No byte has arrived within the timeout of a request. */
+export class TimeoutError extends Error {}
+
 export interface HttpRequest {
   method?: string;
   headers?: Record<string, string>;
@@ -69,6 +72,8 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
   // The `signal` option would emit an error on a socket that may have returned to the pool.
   signal.addEventListener("abort", () => outgoing.destroy());
   return readNodeResponse(outgoing.end(request.body)).catch(async (error: unknown) => {
+    // An address that connects but does not reply must not exclude the others.
+    if (isDistant && signal.reason instanceof TimeoutError) distantOrigins.delete(origin);
     if (cancelledAttempts.length === 0) throw error;
     if (signal.aborted || isConnectionRefused(error)) {
       // The failure has another cause, so a cancelled address may be unreachable instead of distant.

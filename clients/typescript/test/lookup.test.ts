@@ -97,6 +97,19 @@ test("the first handshake stays open beside the attempt of the next address", TE
   assert.throws(() => assert.equal(mock.callCount(), 1, "known issue client7-04: the request needs a second connection"), /known issue client7-04/);
 });
 
+test("a reply timeout restores the default attempt timeout", TEST_OPTIONS, async (context) => {
+  const serverUrl = await startHttpServer(context, (request, response) => request.url === "/silent" || response.setHeader("Connection", "close").end());
+  const url = serverUrl.replace("127.0.0.1", "silent.test");
+  installAttemptTimeout(context, ["127.0.0.1", "127.0.0.2"]);
+  const options = { signal: context.signal, replyTimeoutMs: TEST_OPTIONS.timeout };
+  await sendRequest(url, options);
+  const { mock } = context.mock.method(http, "request");
+  await assert.rejects(sendRequest(`${url}/silent`, { ...options, replyTimeoutMs: 1000 }));
+  await sendRequest(url, options);
+  const timeouts = mock.calls.map((call) => (call.arguments[1] as { autoSelectFamilyAttemptTimeout?: number }).autoSelectFamilyAttemptTimeout);
+  assert.deepEqual(timeouts.slice(0, 2), [4000, undefined]);
+});
+
 test("a refused request is not repeated for a cancelled address that does not connect", TEST_OPTIONS, async (context) => {
   const url = await startHttpServer(context, (_, response) => response.end());
   const { mock } = installAttemptTimeout(context, ["127.0.0.2", "127.0.0.3"]);
