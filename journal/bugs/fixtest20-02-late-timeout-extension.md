@@ -5,8 +5,10 @@ It was a regression from [fixtest15-04](fixtest15-04-resubmission-reply-timeout.
 
 **Cause.** The first requests timed out after a third of `--timeout-seconds` instead of 5 s.
 
-**Fix.** The [initial reply timeout](client7-01-near-server-prevents-longer-timeouts.md) admits that round trip without an extension. A first fix, which started with 5 s, caused client7-01.
+**Fix.** That longer reply timeout applies only with `--event` and `--genesis`, where no request can extend it.
 
-**Test.** `submit::tests::the_initial_reply_timeout_admits_two_round_trips_and_keeps_the_default`.
+**Test.** `client_faults::a_long_submit_timeout_does_not_delay_the_first_extension`.
 
-**Rerun.** Saved after 22 s, in 2 of 2 runs.
+**Rerun.** Saved after 27 s, in 2 of 2 runs.
+
+**Cost.** A round trip between 5 s and that longer timeout again loses the first 5 s.

@@ -124,14 +124,17 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
     let deadline = Instant::now() + total_timeout;
     let create_retry_config =
         || RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
+    // With `--event` and `--genesis`, no request precedes the submission to show a long round trip.
     let min_connect_timeout = (total_timeout / 8).min(MAX_INITIAL_CONNECT_TIMEOUT);
-    let needs_request = signed_event.is_none() || !arguments.connection.has_genesis_file();
-    let reply_timeout_factor = compute_initial_reply_timeout(total_timeout, needs_request)
-        .div_duration_f64(TransportConfig::default().reply_timeout);
+    let min_reply_timeout = if signed_event.is_some() && arguments.connection.has_genesis_file() {
+        (total_timeout / 3).min(MAX_INITIAL_REPLY_TIMEOUT)
+    } else {
+        Duration::ZERO
+    };
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
     let preparation = retry_with_longer_timeouts(MAX_EXTENSION_COUNT, async |config| {
         let connect_timeout = config.connect_timeout.max(min_connect_timeout);
-        let reply_timeout = config.reply_timeout.mul_f64(reply_timeout_factor);
+        let reply_timeout = config.reply_timeout.max(min_reply_timeout);
         let config = TransportConfig { connect_timeout, reply_timeout, ..*config };
         let client = arguments.connection.connect(&config, create_retry_config()).await?;
         let event = match (&signed_event, &account, arguments.kind) {
@@ -152,20 +155,6 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
     timeout_at(deadline, preparation)
         .await
         .context("no reply of a current server within --timeout-seconds")?
-}
-
-/// Returns the reply timeout before any extension, which one fast server's reply can prevent.
-///
-/// If a request precedes the submission (`needs_request`), the result admits every round trip that
-/// fits twice into `total_timeout` after one default reply timeout.
-fn compute_initial_reply_timeout(total_timeout: Duration, needs_request: bool) -> Duration {
-    let default_timeout = TransportConfig::default().reply_timeout;
-    let reply_timeout = if needs_request {
-        total_timeout.saturating_sub(default_timeout) / 2
-    } else {
-        total_timeout / 3
-    };
-    reply_timeout.clamp(default_timeout, MAX_INITIAL_REPLY_TIMEOUT)
 }
 
 /// Returns the code of a failure before the submission that is a refusal: an event that every
@@ -189,17 +178,4 @@ fn report_refusal(output: Output, code: ErrorCode, cause: impl Display) -> Resul
         print_line(json!({ "outcome": "refused", "code": code, "message": cause.to_string() }))?;
     }
     Ok(REFUSED_EXIT_CODE.into())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_initial_reply_timeout_admits_two_round_trips_and_keeps_the_default() {
-        for (total_seconds, expected_ms) in [(1, 5000), (15, 5000), (30, 12_500), (600, 20_000)] {
-            let timeout = compute_initial_reply_timeout(Duration::from_secs(total_seconds), true);
-            assert_eq!(timeout, Duration::from_millis(expected_ms));
-        }
-    }
 }
