@@ -5,4 +5,4 @@
 - **Cause:** the `SCHED_IDLE` threads keep a killed process's locks for seconds, and `up` watched only the processes that it had started.
 - **Fix:** `up` also polls the PID files of the other servers, and starts each of them at most once.
 - **Test:** `up_starts_a_server_that_exits_during_its_wait`.
-- **Cost:** such a start resets the timeout. An `up` that is still waiting also starts servers that a concurrent `down` stops.
+- **Cost:** such a start resets the timeout. It caused fixtest28-02.

@@ -99,6 +99,22 @@ fn up_starts_a_server_that_exits_during_its_wait() {
 }
 
 #[test]
+fn down_also_stops_the_servers_that_a_waiting_up_restarts() {
+    let workspace = Workspace::new();
+    workspace.run_command("cluster up --servers 1 --dir dev --detach").expect_success();
+    let home = &workspace.read_cluster().servers[0].home;
+    ServerProcess::find(home).unwrap().unwrap().send_signal(Signal::STOP).unwrap();
+    let manifest_path = workspace.0.path().join("dev/cluster.json");
+    let read_write_time = || fs::metadata(&manifest_path).unwrap().modified().unwrap();
+    let write_time = read_write_time();
+    let mut up = RunningCommand::start(workspace.0.path(), "cluster up --dir dev --detach");
+    wait_until("`up` has skipped the server", || read_write_time() != write_time);
+    workspace.run_command("cluster down --dir dev").expect_success();
+    up.wait_for_result();
+    assert_eq!(count_running_servers(&workspace.read_cluster()), 0);
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn down_spares_a_process_that_has_the_pid_of_a_server_in_another_namespace() {
     let workspace = Workspace::new();

@@ -23,6 +23,9 @@ use std::{
 
 const DEFAULT_DAY_DURATION_MS: u64 = 20_000;
 const MAX_LISTED_SERVER_COUNT: usize = 10;
+/// Bounds the time for which `down` waits for an `up` that is suspended.
+const MAX_STOP_ATTEMPT_COUNT: usize = 100;
+const STOP_ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
 /// The start timeout is this, plus [`START_TIMEOUT_ROUND_COUNT`] rounds.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 const START_TIMEOUT_ROUND_COUNT: u32 = 200;
@@ -92,7 +95,7 @@ pub async fn run_cluster_command(command: ClusterCommand, output: Output) -> Res
     match command {
         ClusterCommand::Up(arguments) => run_up(&arguments, output).await,
         ClusterCommand::Down { directory } => {
-            let stopped_count = Cluster::read(&directory)?.stop()?;
+            let stopped_count = stop_cluster(&directory).await?;
             let text = format!("Stopped {stopped_count} servers.");
             output.print_result(&serde_json::json!({ "stopped_count": stopped_count }), text)
         }
@@ -146,6 +149,23 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
         print_note(&exit_description?)?;
     }
     supervisor.stop()
+}
+
+/// Stops the servers in `directory`, also those that a waiting `up` starts again, and returns their
+/// number. That `up` ends, and releases its lock, once a server that it has started exits.
+async fn stop_cluster(directory: &Path) -> Result<usize> {
+    let mut cluster = Cluster::read(directory)?;
+    let mut stopped_count = 0;
+    for _ in 0..MAX_STOP_ATTEMPT_COUNT {
+        let is_starting = File::open(directory)
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(fs::TryLockError::WouldBlock)));
+        stopped_count = stopped_count.max(cluster.stop()?);
+        if !is_starting {
+            break;
+        }
+        tokio::time::sleep(STOP_ATTEMPT_INTERVAL).await;
+    }
+    Ok(stopped_count)
 }
 
 fn is_broken_pipe(error: &anyhow::Error) -> bool {
