@@ -175,8 +175,9 @@ impl Home {
         ensure!(
             !self.has_entered_unchecked_epoch(&storage)?,
             "release 0.2.0 has run a resume on this server, but the log lacks the first block of \
-             epoch {}; repeat the last `rampart resume` step, `finish`, or to start over, run \
-             `rampart resume follow --epoch {}`",
+             epoch {0}; repeat the last `rampart resume` step, `finish`, or to start over, run \
+             `rampart resume follow --epoch {1}`; if the other servers run in epoch {0} and the \
+             files of that resume are lost, follow epoch {0}",
             storage.get_epoch(),
             storage.get_log_epoch()
         );
