@@ -6,3 +6,4 @@
 - **Fix:** the commit is undone.
 - **Test:** `an_unstamped_backup_is_detected_after_a_start_on_an_empty_disk`.
 - **Cost:** ops7-01 is open again. It pauses commits, and loses nothing.
+- **Rerun:** the first cases hold.

@@ -2,3 +2,4 @@
 
 - **Found by:** an independent test of the fix of ops7-01, by a model.
 - **Cause, fix and test:** those of [fixtest23-02](fixtest23-02-old-copy-after-empty-start.md).
+- **Rerun:** the first cases hold.

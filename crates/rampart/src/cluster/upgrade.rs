@@ -5,10 +5,12 @@ use crate::output::print_diagnostic;
 use crate::resume::Resume;
 use anyhow::{Context, Result, ensure};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
-use rampart_server::{EpochState, Home};
+use rampart_server::{DataStamp, EpochState, Home};
 use rampart_storage::atomic_file::create_directory;
 use rampart_storage::{AccountFile, FileDisk, LogStore, Storage, open_log_read_only};
-use rampart_types::{CertifiedState, CommitRules, Entry, Epoch, FederationId, Position};
+use rampart_types::{
+    CertifiedState, CommitRules, Entry, Epoch, Federation, FederationId, Position,
+};
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -48,15 +50,8 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     if !is_due && is_resume_complete(&homes, &states) {
         return remove_directory().map(|()| false);
     }
-    // Unless `f + 1` logs remain, no remaining server need have signed the last certificate.
-    let log_count = homes.par_iter().filter_map(read_head).count();
-    let required_count = federation.committee.get_weak_quorum();
-    ensure!(
-        log_count >= required_count,
-        "only {log_count} of {} homes have a readable log, but the upgrade needs \
-         {required_count}; put back the other data directories, or follow docs/resume.md",
-        homes.len()
-    );
+    // This precedes every write, so that unmounted volumes remain usable.
+    check_intact_count(&federation, homes.iter().filter(|home| has_data_files(home)).count())?;
     // Release 0.1.0 cannot open a directory after this one, so none may be in use.
     for path in homes.iter().map(Home::get_data_directory) {
         FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;
@@ -74,9 +69,35 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     }
     copy_longest_log(planner, &homes)?;
     homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
+    check_intact_count(&federation, homes.par_iter().filter(|it| has_intact_disk(it)).count())?;
     resume.create_plan(planner)?;
     complete_resume(&resume, &homes)?;
     remove_directory().map(|()| true)
+}
+
+/// Fails unless `intact_count` disks include a signer of every certificate.
+fn check_intact_count(federation: &Federation, intact_count: usize) -> Result<()> {
+    let required_count = federation.committee.get_weak_quorum();
+    ensure!(
+        intact_count >= required_count,
+        "only {intact_count} of {} homes have an intact data directory, but the upgrade needs \
+         {required_count}; put back the others, or follow docs/resume.md",
+        federation.committee.get_size()
+    );
+    Ok(())
+}
+
+/// Unlike an export, this counts a signer of an interrupted upgrade by release 0.2.0 as intact.
+fn has_intact_disk(home: &Home) -> bool {
+    open_storage(home).is_ok_and(|storage| {
+        let (_, is_recovering) = storage.wal_contents.get_signing_state();
+        !is_recovering && !DataStamp::open(home).is_copy
+    })
+}
+
+fn has_data_files(home: &Home) -> bool {
+    std::fs::read_dir(home.get_data_directory())
+        .is_ok_and(|entries| entries.flatten().any(|entry| entry.path().is_file()))
 }
 
 /// Returns whether all `homes` have a log, and their `states` are in one epoch that has started.

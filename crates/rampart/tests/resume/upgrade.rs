@@ -194,6 +194,33 @@ fn cluster_up_refuses_an_upgrade_without_the_logs_of_a_quorum() {
 }
 
 #[test]
+fn cluster_up_refuses_an_upgrade_if_a_quorum_has_logs_but_lost_disks() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    for index in 0..5 {
+        for entry in fs::read_dir(cluster.get_home(index).join("data")).unwrap().flatten() {
+            if entry.file_name().to_string_lossy().starts_with("wal-") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+    let error = upgrade_cluster(cluster.get_cluster()).unwrap_err().to_string();
+    assert!(error.contains("only 1 of 6 homes"), "{error}");
+}
+
+#[test]
+fn cluster_up_upgrades_if_a_quorum_has_one_corrupt_entry_each() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    for index in 0..5 {
+        let path = cluster.get_home(index).join("data/log-00000000000000000000");
+        let mut bytes = fs::read(&path).unwrap();
+        // This offset is inside the first entry.
+        bytes[2300 + index] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
+}
+
+#[test]
 fn cluster_up_ignores_the_upgrade_directory_of_an_earlier_cluster() {
     let cluster = TestCluster::start(1, 0);
     fs::create_dir(cluster.get_directory().join(".rampart-upgrade")).unwrap();
