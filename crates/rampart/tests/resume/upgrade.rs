@@ -208,13 +208,13 @@ fn cluster_up_refuses_an_upgrade_if_a_quorum_has_logs_but_lost_disks() {
 }
 
 #[test]
-fn cluster_up_upgrades_if_a_quorum_has_one_corrupt_entry_each() {
+fn cluster_up_upgrades_if_a_quorum_has_a_corrupt_first_block() {
     let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
     for index in 0..5 {
         let path = cluster.get_home(index).join("data/log-00000000000000000000");
         let mut bytes = fs::read(&path).unwrap();
-        // This offset is inside the first entry.
-        bytes[2300 + index] ^= 1;
+        // The range ends inside the first entry, so no block precedes the damage.
+        bytes[..2300].fill(0xff);
         fs::write(path, bytes).unwrap();
     }
     assert!(upgrade_cluster(cluster.get_cluster()).unwrap());
