@@ -7,3 +7,4 @@
 - **Failed attempt:** counting the exports' lost disks refused an upgrade that 0.2.0 had begun, because its signers count as lost.
 - **Test:** `cluster_up_refuses_an_upgrade_if_a_quorum_has_logs_but_lost_disks`.
 - **Cost:** intact volumes that count as copies (ops7-01) are refused too, until their stamps are deleted.
+- **Rerun:** both cases are refused, and void nothing. With the volumes back, the backup case upgrades with every receipt. The other is still refused, because its empty start is the trigger of ops7-01.

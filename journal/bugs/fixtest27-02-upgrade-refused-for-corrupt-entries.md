@@ -5,3 +5,4 @@
 - **Fix:** it counts directories with files, and then [intact disks](fixtest27-01-upgrade-over-lost-disks.md).
 - **Test:** `cluster_up_upgrades_if_a_quorum_has_a_corrupt_first_block`.
 - **Cost:** none.
+- **Rerun:** it upgrades, and all 117 receipts verify.

@@ -6,3 +6,4 @@
 - **Fix:** that change of `submit` is undone, because this bug needs no slow link.
 - **Test:** `a_long_submit_timeout_does_not_delay_the_first_extension`, restored unchanged.
 - **Cost:** client7-01 is open again.
+- **Rerun:** all six submissions beside a returning server are saved.

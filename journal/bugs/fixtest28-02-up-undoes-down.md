@@ -6,3 +6,4 @@
 - **Fix:** `down` repeats its stop until the lock is free. `up` starts each server at most once, and then ends.
 - **Test:** `down_also_stops_the_servers_that_a_waiting_up_restarts`.
 - **Cost:** beside a suspended `up`, `down` takes 10 s longer, and that `up` can still start servers once it continues.
+- **Rerun:** the servers stay stopped, and `up` exits with 1.

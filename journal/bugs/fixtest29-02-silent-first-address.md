@@ -6,3 +6,4 @@
 - **Fix:** a reply timeout ends it too.
 - **Test:** "a reply timeout restores the default attempt timeout".
 - **Cost:** one call still fails. A distant origin needs a second connection again after a reply timeout.
+- **Rerun:** one call fails after the abort, and all later ones succeed. At a round trip of 20 ms every call fails, as in all earlier versions, because Node.js keeps the first address that connects.
