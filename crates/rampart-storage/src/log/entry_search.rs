@@ -283,8 +283,8 @@ mod tests {
         assert!(count_entries(SearchMode::Exhaustive) > 0);
     }
 
-    /// Returns the number of entries that a flat search finds behind a zeroed sector.
-    fn count_found_events(signatures: &[[[u8; 32]; 2]]) -> usize {
+    /// Returns a zeroed sector, followed by one entry for each of `signatures`.
+    fn encode_damaged_entries(signatures: &[[[u8; 32]; 2]]) -> Vec<u8> {
         let header = EventHeader {
             kind: EventKind::Post,
             account: AccountKey([7; 32]),
@@ -297,8 +297,40 @@ mod tests {
             let event = Event::new(&Default::default(), &header, &[b'a'; 100], |_| signature);
             bytes.extend([&[0; ENTRY_PREFIX_BYTES][..], event.unwrap().as_bytes()].concat());
         }
+        bytes
+    }
+
+    /// Returns the number of entries that a flat search finds behind a zeroed sector.
+    fn count_found_events(signatures: &[[[u8; 32]; 2]]) -> usize {
+        let bytes = encode_damaged_entries(signatures);
         let bounds = PositionBounds { preceding_sizes: (0, 0), last_position: None };
         FoundEntries::new(bytes.into(), bounds, SearchMode::Flat { overlap_index: 0 }).entries.len()
+    }
+
+    /// Returns whether any search supplies the last entry of a gap. Its first sector held shared
+    /// frames with `shared_count` entries, and `suffix_length` zeros follow the entry.
+    fn is_entry_supplied(shared_count: u64, suffix_length: usize) -> bool {
+        let distinct = std::array::from_fn(|index| 100 + index as u8);
+        let mut bytes = encode_damaged_entries(&[[distinct; 2]]);
+        let expected = bytes[512..].to_vec();
+        bytes.resize(bytes.len() + suffix_length, 0);
+        let position = Position(shared_count + 1);
+        let bounds = PositionBounds { preceding_sizes: (0, 0), last_position: Some(position) };
+        let modes = (0..EVENT_OVERHEAD_BYTES).flat_map(|overlap_index| {
+            [SearchMode::Flat { overlap_index }, SearchMode::Nested { overlap_index }]
+        });
+        modes.chain([SearchMode::Exhaustive]).any(|mode| {
+            let query = EntryQuery { positions: position..=position, mode };
+            let entries = FoundEntries::new(bytes.clone().into(), bounds, mode);
+            entries.list_candidates(&query).iter().any(|it| it.bytes == expected)
+        })
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue fixtest30-02")]
+    fn a_search_supplies_the_entry_behind_lost_shared_frames() {
+        assert!(is_entry_supplied(2, 160));
+        assert!(is_entry_supplied(80, 160), "known issue fixtest30-02: no candidate for entry 81");
     }
 
     /// The nonce 0 makes `R` the identity. With a key of small order, `S` is then 0.
