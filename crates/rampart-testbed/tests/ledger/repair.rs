@@ -70,6 +70,29 @@ fn new_frames_that_no_peer_has_do_not_preempt_the_assembly_of_another() {
 }
 
 #[test]
+#[should_panic(expected = "known issue fixtest30-01")]
+fn frames_that_no_peer_has_do_not_preempt_an_assembly_that_needs_the_own_copy() {
+    let (mut federation, events) = create_stopped_federation();
+    let network = &mut federation.network;
+    (0..4).for_each(|server| network.start(server));
+    network.run_for(Duration::from_secs(5));
+    for index in [12, 24, 36, 48] {
+        network.servers.iter().for_each(|server| corrupt_event(&server.disk, &events[index]));
+        assert!(!is_readable(network, 0, index as u64 + 1));
+    }
+    network.run_for(Duration::from_secs(1));
+    for (index, server) in network.servers.iter().enumerate() {
+        // Only server 0 keeps the events with an odd index in this range.
+        for event in events[260..280].iter().skip(usize::from(index != 0)).step_by(2) {
+            corrupt_event(&server.disk, event);
+        }
+    }
+    assert!(!is_readable(network, 0, 261));
+    network.run_for(Duration::from_secs(6));
+    assert!(is_readable(network, 0, 261), "known issue fixtest30-01: position 261 is not repaired");
+}
+
+#[test]
 fn frames_that_no_peer_has_do_not_block_the_repair_of_another() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;

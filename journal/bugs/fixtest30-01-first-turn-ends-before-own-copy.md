@@ -1,0 +1,7 @@
+# fixtest30-01: a frame that needs the server's own copy loses its first repair turn
+
+- **Found by:** an independent test of the fixes, by a model. The fix of fixtest25-02 caused it.
+- **How it showed:** a frame with damage on all four servers, of which the reading server had the only copy of six sectors, gave 503 for 92 s after a client had read 30 frames that no server had. It took 2 s before that fix.
+- **Cause:** the own damaged copy is used with probability 1/2, but the first turn ended as soon as no peer supplied the next entry. The frame then waited 3 s for the second turn of each lost frame.
+- **Fix:** none yet.
+- **Test:** `frames_that_no_peer_has_do_not_preempt_an_assembly_that_needs_the_own_copy`.
