@@ -5,3 +5,4 @@
 - **Cause:** the own damaged copy is used with probability 1/2, but the first turn ended as soon as no peer supplied the next entry. The frame then waited 3 s for the second turn of each lost frame.
 - **Fix:** none yet.
 - **Test:** `frames_that_no_peer_has_do_not_preempt_an_assembly_that_needs_the_own_copy`.
+- **Failed attempt:** ending the first turn only after the own copy was tried passes that test, but on four processes 6 of 12 runs still exceeded their timeout of 15 or 30 s (4 of 7 without it). The test therefore covers only one cause; the other is not traced.
