@@ -157,8 +157,14 @@ impl FoundEntries {
                 if let Some(last_position) = bounds.last_position {
                     let max_position = last_position.0.saturating_sub(found_count - number);
                     let min_position = max_position.saturating_sub(lost_count - lost);
-                    positions_with_nesting = min_position.max(*positions_with_nesting.start())
-                        ..=max.min(last_position.0.saturating_sub(successor_count));
+                    let start = *positions_with_nesting.start();
+                    let end = last_position.0.saturating_sub(successor_count);
+                    // Lost shared frames can hold more than `lost_count` entries, which then bounds nothing.
+                    positions_with_nesting = if min_position > max {
+                        start..=end
+                    } else {
+                        start.max(min_position)..=end.min(max)
+                    };
                     min = min.max(min_position);
                     max = max.min(max_position);
                     estimate
@@ -327,10 +333,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue fixtest30-02")]
     fn a_search_supplies_the_entry_behind_lost_shared_frames() {
         assert!(is_entry_supplied(2, 160));
-        assert!(is_entry_supplied(80, 160), "known issue fixtest30-02: no candidate for entry 81");
+        assert!(is_entry_supplied(80, 160));
+    }
+
+    /// The suffix could hold all 80 lost entries, so the bounds are consistent but exclude position 81.
+    #[test]
+    #[should_panic(expected = "known issue fixtest30-02")]
+    fn a_search_supplies_the_entry_between_lost_shared_frames_and_other_damage() {
+        assert!(is_entry_supplied(2, 12288));
+        assert!(is_entry_supplied(80, 12288), "known issue fixtest30-02: entry 81 is no candidate");
     }
 
     /// The nonce 0 makes `R` the identity. With a key of small order, `S` is then 0.
