@@ -391,10 +391,10 @@ fn a_server_with_a_round_trip_of_a_second_returns_with_f_cut_links() -> TestResu
     return_with_cut_links([(7, 1), (7, 2), (4, 1), (4, 2), (4, 3)])
 }
 
-/// With three outstanding batch requests for each source, these seeds restart the download repeatedly.
+/// With three outstanding batch requests for each source, six seeds restart the download repeatedly.
 #[test]
 fn a_distant_server_fetches_the_batches_of_a_cut_peer_faster_than_they_are_ordered() -> TestResult {
-    return_with_cut_links([7, 8, 12, 15, 23, 29].map(|seed| (4, seed)))
+    (4..=40).try_for_each(|seed| return_with_cut_links([(4, seed)]))
 }
 
 fn return_with_cut_links<const N: usize>(cases: [(usize, u64); N]) -> TestResult {
