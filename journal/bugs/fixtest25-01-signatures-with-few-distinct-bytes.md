@@ -7,3 +7,4 @@
 - **Limit:** directly behind damaged bytes, only the exhaustive search finds a signature whose sample still has few distinct bytes, as with a key of small order. That delay was not measured.
 - **Test:** `a_flat_search_finds_signatures_with_few_distinct_bytes`.
 - **Rerun:** that case takes 7.5 s on four processes.
+- **Weaker tests:** the storage fixtures have plausible signatures since `f6f6fb3`. With their former all-zero ones, four salvage tests in `detached_blocks.rs` and `shared_payloads.rs` fail, also after this fix. No expected-failure test covers that.
