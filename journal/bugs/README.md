@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug, named by its ID. Open ones are in the README's [known issues](../../README.md#known-issues).
+One file for each bug, named by its ID. Open ones are in the README's [known issues](../../docs/known-issues.md).
 
 ## Checks of the merged fixes
 
