@@ -779,5 +779,6 @@ async fn a_rise_of_the_round_trip_is_reported_within_gc_depth_rounds() {
     let pongs = record_pongs(&fixture, settings, step_time * 2, get_sample).await;
     let report_delay = pongs.iter().find(|pong| pong.1 == long_round_trip).unwrap().0 - step_time;
     let max_delay = settings.round_interval * Parameters::default().gc_depth as u32;
+    assert!(report_delay < Duration::from_secs(8), "regression of core7-01: {report_delay:?}");
     assert!(report_delay <= max_delay, "known issue core7-01: {report_delay:?} > {max_delay:?}");
 }

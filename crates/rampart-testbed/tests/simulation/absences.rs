@@ -189,6 +189,7 @@ fn a_quarter_of_the_servers_returns_together_at_the_peak_load() {
     );
     assert_eq!(report.return_durations.len(), 4);
     assert!(report.return_durations.iter().all(|it| *it < Duration::MAX), "{report:?}");
+    crate::bandwidth::assert_refused_percent(&report, 0);
     assert!(report.worst_server_p99 < Duration::from_secs(3), "{report:?}");
 }
 
@@ -199,6 +200,7 @@ fn a_server_recovers_from_a_congested_downlink_at_twice_the_peak_load() {
         "--servers 31 --uplink-mbit 15.5 --rate 4650 --seconds 12 --slow-downlink-percent 20 \
          --slow-downlink-seconds 2 --downlink-buffer-ms 200",
     );
+    crate::bandwidth::assert_refused_percent(&report, 1);
     assert!(report.quantiles[0] < Duration::from_secs(2), "{report:?}");
     assert!(report.quantiles[1] < LATENCY_LIMIT, "{report:?}");
 }

@@ -1,5 +1,6 @@
 //! Latency in the wide-area model while links, relays or verifiers are saturated.
 
+use crate::support::assert_known_delay;
 use rampart_testbed::simulator::{LatencyReport, Simulation, WideAreaArguments};
 use std::time::Duration;
 
@@ -18,7 +19,8 @@ fn run_seeds(arguments: &str) -> impl Iterator<Item = LatencyReport> {
     (0..12).map(move |seed| run_model(&format!("{arguments} --seed {seed}")))
 }
 
-fn assert_refused_percent(report: &LatencyReport, max_percent: u64) {
+#[track_caller]
+pub fn assert_refused_percent(report: &LatencyReport, max_percent: u64) {
     let offered_count = report.admitted_count as u64 + report.refused_count;
     assert!(offered_count > 0, "{report:?}");
     assert!(100 * report.refused_count <= max_percent * offered_count, "{report:?}");
@@ -47,13 +49,14 @@ fn commits_take_under_5_seconds_while_liars_flood_a_server_with_a_slow_downlink(
 #[test]
 #[should_panic(expected = "known issue K27")]
 fn commits_take_under_5_seconds_while_liars_flood_a_server_with_half_a_downlink() {
-    for seed in 1..4 {
+    let latencies = (1..4).map(|seed| {
         let report = run_model(&format!(
             "{SLOW_DOWNLINK_ARGUMENTS} --slow-downlink-percent 50 --seed {seed}"
         ));
         assert_refused_percent(&report, 50);
-        assert!(report.quantiles[1] < MAX_LATENCY, "known issue K27: {report:?}");
-    }
+        report.quantiles[1]
+    });
+    assert_known_delay("K27", latencies.max().unwrap(), MAX_LATENCY, 12);
 }
 
 #[test]
@@ -160,10 +163,13 @@ fn bursts_above_the_default_author_rates_cause_no_refusal() {
 #[test]
 #[should_panic(expected = "known issue X4")]
 fn bursts_above_the_link_capacity_cause_no_refusal_with_the_default_genesis() {
+    let mut refused_count = 0;
     for report in run_seeds("--rate 2400 --burst-factor 2 --seconds 3") {
         assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
-        assert!(report.refused_count == 0, "known issue X4: {report:?}");
+        assert_refused_percent(&report, 4);
+        refused_count += report.refused_count;
     }
+    assert!(refused_count == 0, "known issue X4: {refused_count} events were refused");
 }
 
 fn assert_no_refusal(arguments: &str) {
@@ -226,9 +232,9 @@ fn a_stall_of_2_seconds_causes_almost_no_refusal() {
     assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
 }
 
-/// Returns whether a server comes within 5 s of the log in 120 s, after an absence of 20 s. The load
-/// exceeds the capacity, and a liar with a faster link has `flood_behaviour`.
-fn is_overloaded_log_reached(flood_behaviour: &str) -> bool {
+/// Returns the highest percentage of the log of 5 s earlier that a server has in the 120 s after an
+/// absence of 20 s. The load exceeds the capacity, and a liar with a faster link has `flood_behaviour`.
+fn measure_reached_percent(flood_behaviour: &str) -> u64 {
     let options = format!(
         "{COMMON_ARGUMENTS} --servers 7 --uplink-mbit 2 --rate 1500 --warm-up-seconds 4 \
          --absent-percent 15 --absent-seconds 20 --byzantine-link-factor 10 \
@@ -238,16 +244,25 @@ fn is_overloaded_log_reached(flood_behaviour: &str) -> bool {
     let server = scenario.absent_servers.iter().next().unwrap();
     let mut simulation = Simulation::new(scenario).unwrap();
     simulation.run_for(Duration::from_secs(24)).unwrap();
-    (0..120 / MAX_LATENCY.as_secs()).any(|_| {
+    let mut max_percent = 0;
+    for _ in 0..120 / MAX_LATENCY.as_secs() {
         let log_size = simulation.get_checker().get_latest_checkpoint().unwrap().log_size;
         simulation.run_for(MAX_LATENCY).unwrap();
-        simulation.get_view(server).unwrap().get_served_size() >= log_size
-    })
+        let served_size = simulation.get_view(server).unwrap().get_served_size();
+        max_percent = max_percent.max(100 * served_size.0 / log_size.0);
+        if max_percent >= 100 {
+            break;
+        }
+    }
+    max_percent
 }
 
 #[test]
 #[should_panic(expected = "known issue K12")]
 fn a_returning_server_reaches_an_overloaded_log_while_a_liar_floods() {
-    assert!(is_overloaded_log_reached("flood-within-rules"), "control: the lag exceeds 5 s");
-    assert!(is_overloaded_log_reached("flood"), "known issue K12: the lag exceeds 5 s");
+    let percent = measure_reached_percent("flood-within-rules");
+    assert!(percent >= 100, "control: {percent}% of the log");
+    let percent = measure_reached_percent("flood");
+    assert!(percent >= 70, "regression of K12: {percent}% of the log");
+    assert!(percent >= 100, "known issue K12: {percent}% of the log");
 }

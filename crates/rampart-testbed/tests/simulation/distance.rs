@@ -188,19 +188,20 @@ fn a_distant_server_returns_while_every_quorum_contains_twins() -> TestResult {
 /// With 32 outstanding requests, this server fetched rounds only as fast as its floor rose.
 #[test]
 fn a_distant_server_fetches_twins_faster_than_a_small_committee_adds_rounds() -> TestResult {
-    return_beside_equivocators(21, "400 ms")
+    return_beside_equivocators(21, 8, "400 ms")
 }
 
 #[test]
 #[should_panic(expected = "known issue seed-05")]
 fn a_distant_server_is_current_within_18_seconds_of_its_return_beside_equivocators() {
-    return_beside_equivocators(31, "known issue seed-05").unwrap();
+    return_beside_equivocators(31, 40, "regression of seed-05").unwrap();
+    return_beside_equivocators(31, 8, "known issue seed-05").unwrap();
 }
 
-fn return_beside_equivocators(seed: u64, case: &str) -> TestResult {
+fn return_beside_equivocators(seed: u64, wait_seconds: u64, case: &str) -> TestResult {
     let scenario = Scenario { seed, ..create_nearby_scenario(7, 2, &[Behaviour::Equivocate]) };
     let mut simulation = return_after_absence(scenario, 400)?;
-    simulation.run_for(Duration::from_secs(8))?;
+    simulation.run_for(Duration::from_secs(wait_seconds))?;
     assert_participation(&mut simulation, case)
 }
 
@@ -225,6 +226,11 @@ fn a_server_with_a_round_trip_of_3_seconds_participates_after_an_absence() {
         let scenario = create_slow_fsync_scenario(0);
         let mut simulation = return_after_absence(scenario, round_trip_ms).unwrap();
         simulation.run_for(Duration::from_secs(50)).unwrap();
+        let age = simulation.get_time() - get_view(&simulation, DISTANT_SERVER.0).fresh_at.unwrap();
+        assert!(
+            age < 4 * MAX_DELAY,
+            "regression of K13: the latest committed vertex is {age:?} old"
+        );
         assert_participation(&mut simulation, case).unwrap();
     }
 }
@@ -295,6 +301,7 @@ fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     simulation.run_for(Duration::from_secs(12)).unwrap();
     // Without the liar, a round takes half a round trip.
     let round_count = (get_view(&simulation, 1).consensus.round - first_round.0).0;
+    assert!(round_count > 15, "regression of K23: {round_count} rounds in 20 round trips");
     assert!(round_count > 30, "known issue K23: {round_count} rounds in 20 round trips");
 }
 
@@ -461,11 +468,6 @@ fn events_commit_in_under_5_seconds_after_a_partial_cut_of_six_servers() -> Test
 #[test]
 #[should_panic(expected = "known issue fixtest22-01")]
 fn events_commit_in_under_5_seconds_after_a_partial_cut_of_five_to_seven_servers() {
-    for (server_count, gc_depth) in [(5, 200), (7, 200)] {
-        let latency = measure_latency_after_partial_cut(server_count, gc_depth).unwrap();
-        assert!(
-            latency < MAX_DELAY,
-            "known issue fixtest22-01: {server_count} servers, gc_depth {gc_depth}: {latency:?}"
-        );
-    }
+    let latencies = [5, 7].map(|count| measure_latency_after_partial_cut(count, 200).unwrap());
+    assert_known_delay("fixtest22-01", latencies.into_iter().max().unwrap(), MAX_DELAY, 30);
 }

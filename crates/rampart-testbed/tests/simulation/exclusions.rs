@@ -72,6 +72,7 @@ fn assert_short_pause(case: &str, inject_fault: fn(&mut Simulation)) {
     let pause = measure_pause(control);
     assert!(pause < MAX_LATENCY, "control: commits pause for {pause:?}");
     let pause = measure_pause(start_with_exclusion(4, 200).unwrap());
+    assert!(pause < 4 * MAX_LATENCY, "regression: commits pause for {pause:?}");
     assert!(pause < MAX_LATENCY, "{case}: commits pause for {pause:?}");
 }
 
@@ -128,6 +129,8 @@ fn late_vertices_are_committed_with_a_twin_limit_of_zero() {
         let effect = LinkEffect::Delay(Duration::from_millis(800));
         simulation.add_rule(LinkRule::new(build_set([0]), build_set(1..4), effect));
         simulation.run_for(Duration::from_secs(30)).unwrap();
+        let age = simulation.get_time() - get_view(&simulation, 1).fresh_at.unwrap();
+        assert!(age < MAX_LATENCY, "regression of seed-01: a timely server is {age:?} behind");
         let age = simulation.get_time() - get_view(&simulation, 0).fresh_at.unwrap();
         assert!(age < MAX_LATENCY, "{case}: the latest committed vertex is {age:?} old");
     }

@@ -1,46 +1,78 @@
 //! Open bugs in which commits take over 5 s, or submissions are refused, although a quorum runs.
 //!
 //! Most were measured on 400 or 1,000 servers. These tests show their mechanisms in a small
-//! committee with scaled resources, each after a control that passes.
+//! committee with scaled resources, each after a control that passes. The bounds against a
+//! regression are about 1.5 times the simulated values.
 
-use crate::bandwidth::{MAX_LATENCY, run_model};
+use crate::bandwidth::{MAX_LATENCY, assert_refused_percent, run_model};
 use crate::support::*;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL};
 use rampart_types::Parameters;
+use std::time::Duration;
 
 /// The batch sizes of 400 servers at the peak load.
 const PEAK_ARGUMENTS: &str =
     "--servers 31 --uplink-mbit 15 --rate 2250 --burst-factor 2 --seconds 8";
 
-/// Asserts a p99 under 5 s with `control_arguments`.
-fn assert_control_latency(arguments: &str, control_arguments: &str) {
-    let report = run_model(&format!("{arguments} {control_arguments}"));
-    assert!(report.admitted_count > 0 && report.quantiles[1] < MAX_LATENCY, "control: {report:?}");
+/// The results beyond which an expected failure is a regression.
+struct RegressionBounds {
+    p99_seconds: u64,
+    refused_percent: u64,
+    control_refused_percent: u64,
+}
+
+impl RegressionBounds {
+    fn new(p99_seconds: u64, refused_percent: u64) -> Self {
+        Self { p99_seconds, refused_percent, control_refused_percent: 0 }
+    }
+}
+
+/// Returns the p99 with `arguments`, and asserts that at most `max_refused_percent` are refused.
+fn measure_p99(arguments: &str, max_refused_percent: u64) -> Duration {
+    let report = run_model(arguments);
+    assert_refused_percent(&report, max_refused_percent);
+    report.quantiles[1]
+}
+
+/// Asserts a p99 under 5 s, and that at most `max_refused_percent` are refused.
+fn assert_latency(arguments: &str, max_refused_percent: u64) {
+    let p99 = measure_p99(arguments, max_refused_percent);
+    assert!(p99 < MAX_LATENCY, "{arguments}: p99 is {p99:?}");
 }
 
 /// Asserts a p99 under 5 s with `control_arguments`, and then with `issue_arguments`.
-fn assert_latency(issue_id: &str, arguments: &str, control_arguments: &str, issue_arguments: &str) {
-    assert_control_latency(arguments, control_arguments);
-    let report = run_model(&format!("{arguments} {issue_arguments}"));
-    assert!(report.quantiles[1] < MAX_LATENCY, "known issue {issue_id}: {report:?}");
+fn assert_known_latency(
+    issue_id: &str,
+    arguments: &str,
+    control_arguments: &str,
+    issue_arguments: &str,
+    bounds: RegressionBounds,
+) {
+    assert_latency(&format!("{arguments} {control_arguments}"), bounds.control_refused_percent);
+    let p99 = measure_p99(&format!("{arguments} {issue_arguments}"), bounds.refused_percent);
+    assert_known_delay(issue_id, p99, MAX_LATENCY, bounds.p99_seconds);
 }
 
-/// Asserts a p99 under 5 s for each of `seeds`, first with crashed servers and then with `attack`.
-fn assert_latency_of_seeds(arguments: &str, attack: &str, seeds: impl IntoIterator<Item = u64>) {
+/// Asserts a p99 under 5 s for each of `seeds`: first with crashed servers and no refusal, and then
+/// with `attack` and at most `max_refused_percent`.
+fn assert_latency_of_seeds(
+    arguments: &str,
+    attack: &str,
+    seeds: impl IntoIterator<Item = u64>,
+    max_refused_percent: u64,
+) {
     for seed in seeds {
-        assert_control_latency(arguments, &format!("--crashed-percent 33 --seed {seed}"));
-        let report = run_model(&format!("{arguments} {attack} --seed {seed}"));
-        assert!(report.admitted_count > 0, "seed {seed}: {report:?}");
-        assert!(report.quantiles[1] < MAX_LATENCY, "seed {seed}: {report:?}");
+        assert_latency(&format!("{arguments} --crashed-percent 33 --seed {seed}"), 0);
+        assert_latency(&format!("{arguments} {attack} --seed {seed}"), max_refused_percent);
     }
 }
 
 /// Compares `behaviours` with the crash of the same number of servers, at the peak load.
-fn assert_attack_latency(issue_id: &str, machine_packet_rate: u32, behaviours: &str) {
-    let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate {machine_packet_rate}");
+fn assert_attack_latency(issue_id: &str, behaviours: &str, bounds: RegressionBounds) {
+    let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate 1400");
     let attack = format!("--behaviour {behaviours}");
-    assert_latency(issue_id, &arguments, "--crashed-percent 33", &attack);
+    assert_known_latency(issue_id, &arguments, "--crashed-percent 33", &attack, bounds);
 }
 
 /// Returns the round intervals until an event of server 1 is saved, while the messages of server 0
@@ -64,6 +96,7 @@ fn commits_take_under_25_rounds_with_a_slow_server_beside_a_liar_that_acknowledg
     let round_count = measure_rounds_beside_slow_server(&[]).unwrap();
     assert!(round_count < 25.0, "control: {round_count} round intervals");
     let round_count = measure_rounds_beside_slow_server(&[Behaviour::NoAcks]).unwrap();
+    assert!(round_count < 190.0, "regression of K14: {round_count} round intervals");
     assert!(round_count < 25.0, "known issue K14: {round_count} round intervals");
 }
 
@@ -72,19 +105,33 @@ fn commits_take_under_25_rounds_with_a_slow_server_beside_a_liar_that_acknowledg
 fn commits_take_under_5_seconds_while_liars_with_faster_links_flood() {
     let arguments = "--rate 900 --seconds 10 --byzantine-link-factor 10";
     let attack = "--behaviour flood,flood-forwards,bad-shares";
-    assert_latency("K24", arguments, "--crashed-percent 33", attack);
+    assert_known_latency(
+        "K24",
+        arguments,
+        "--crashed-percent 33",
+        attack,
+        RegressionBounds::new(19, 75),
+    );
 }
 
 #[test]
 #[should_panic(expected = "known issue K25")]
 fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
-    assert_attack_latency("K25", 1400, "wide-vertices,no-acks,drop-retries");
+    assert_attack_latency(
+        "K25",
+        "wide-vertices,no-acks,drop-retries",
+        RegressionBounds::new(8, 25),
+    );
 }
 
 #[test]
 #[should_panic(expected = "known issue K26")]
 fn commits_take_under_5_seconds_while_liars_equivocate_in_turn_and_acknowledge_nothing() {
-    assert_attack_latency("K26", 1400, "equivocate-in-turn,no-acks,drop-retries");
+    assert_attack_latency(
+        "K26",
+        "equivocate-in-turn,no-acks,drop-retries",
+        RegressionBounds::new(14, 70),
+    );
 }
 
 /// The uplink falls with the square of the committee size, from 200 Mbit/s at 400 servers.
@@ -94,14 +141,16 @@ const EQUIVOCATION_ATTACK: &str = "--behaviour equivocate-in-turn";
 
 #[test]
 fn commits_take_under_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
-    assert_latency_of_seeds(EQUIVOCATION_ARGUMENTS, EQUIVOCATION_ATTACK, 0..4);
+    // Seed 2 refuses 7 of 54 events.
+    assert_latency_of_seeds(EQUIVOCATION_ARGUMENTS, EQUIVOCATION_ATTACK, 0..4, 15);
 }
 
 #[test]
 #[should_panic(expected = "known issue K26")]
 fn no_seed_takes_over_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
     let arguments = format!("{EQUIVOCATION_ARGUMENTS} --seed 26");
-    assert_latency("K26", &arguments, "--crashed-percent 33", EQUIVOCATION_ATTACK);
+    let bounds = RegressionBounds::new(15, 15);
+    assert_known_latency("K26", &arguments, "--crashed-percent 33", EQUIVOCATION_ATTACK, bounds);
 }
 
 const WITHHOLDING_ARGUMENTS: &str = "--servers 28 --uplink-mbit 0.9 --rate 5 --seconds 15";
@@ -110,18 +159,19 @@ const WITHHOLDING_ATTACK: &str = "--behaviour withhold-from-some --onset-round 2
 /// With these seeds, duplicate replies fill a downlink unless its meter detects them.
 #[test]
 fn commits_take_under_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
-    assert_latency_of_seeds(WITHHOLDING_ARGUMENTS, WITHHOLDING_ATTACK, [3, 25, 33, 39]);
+    assert_latency_of_seeds(WITHHOLDING_ARGUMENTS, WITHHOLDING_ATTACK, [3, 25, 33, 39], 0);
 }
 
 /// About a tenth of all seeds exceed the limit, so the test runs until the first of them.
 #[test]
 #[should_panic(expected = "known issue model-01")]
 fn no_seed_takes_over_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
-    assert_control_latency(WITHHOLDING_ARGUMENTS, "--crashed-percent 33 --seed 4");
+    assert_latency(&format!("{WITHHOLDING_ARGUMENTS} --crashed-percent 33 --seed 4"), 0);
     for seed in 4..100 {
-        let report =
-            run_model(&format!("{WITHHOLDING_ARGUMENTS} {WITHHOLDING_ATTACK} --seed {seed}"));
-        assert!(report.quantiles[1] < MAX_LATENCY, "known issue model-01: {report:?}");
+        let p99 =
+            measure_p99(&format!("{WITHHOLDING_ARGUMENTS} {WITHHOLDING_ATTACK} --seed {seed}"), 5);
+        // The slowest of the seeds below 30 takes 14.7 s.
+        assert_known_delay("model-01", p99, MAX_LATENCY, 18);
     }
 }
 
@@ -133,24 +183,28 @@ fn a_new_hot_server_refuses_nothing_while_liars_forward_fresh_events() {
     let report = run_model(arguments);
     assert!(report.admitted_count > 0 && report.refused_count == 0, "control: {report:?}");
     let report = run_model(&format!("{arguments} --liar-load-factor 5"));
+    assert_refused_percent(&report, 18);
+    assert!(report.quantiles[1] < MAX_LATENCY, "regression of K28: {report:?}");
     assert!(report.refused_count == 0, "known issue K28: {report:?}");
 }
 
 #[test]
 #[should_panic(expected = "known issue K29")]
 fn the_first_second_at_15_times_the_cpu_capacity_commits_in_5_seconds() {
-    assert_latency("K29", "--warm-up-rate 100 --rate 5000", "", "--cpu-percent 3");
+    let bounds = RegressionBounds { control_refused_percent: 50, ..RegressionBounds::new(13, 90) };
+    assert_known_latency("K29", "--warm-up-rate 100 --rate 5000", "", "--cpu-percent 3", bounds);
 }
 
 /// Each server counts on the others as relays. In the control, their uplinks leave little for that.
 #[test]
 #[should_panic(expected = "known issue fix-api-03")]
 fn maximal_bursts_on_all_servers_commit_in_5_seconds() {
-    assert_latency(
+    assert_known_latency(
         "fix-api-03",
         "--maximal-bursts --rate 20 --seconds 1",
         "--servers 4 --uplink-mbit 20",
         "--servers 31 --uplink-mbit 15",
+        RegressionBounds { control_refused_percent: 1, ..RegressionBounds::new(16, 1) },
     );
 }
 
@@ -159,10 +213,11 @@ fn maximal_bursts_on_all_servers_commit_in_5_seconds() {
 #[test]
 #[should_panic(expected = "known issue K30")]
 fn commits_take_under_5_seconds_with_the_resources_for_each_peer_of_1000_servers() {
-    assert_latency(
+    assert_known_latency(
         "K30",
         "--servers 31 --seconds 8",
         "--uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
         "--uplink-mbit 6 --rate 930 --machine-packet-rate 800",
+        RegressionBounds::new(11, 6),
     );
 }

@@ -1,7 +1,8 @@
 //! Byzantine authors that send their batches to a part of the honest servers, and slow honest
 //! servers whose acknowledgements never count (B3, B5, B6).
 
-use crate::{bandwidth::run_model, support::*};
+use crate::bandwidth::{assert_refused_percent, run_model};
+use crate::support::*;
 use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LatencyReport, LinkEffect, LinkRule, ROUND_INTERVAL};
@@ -71,7 +72,8 @@ fn commits_take_under_3_seconds_while_two_honest_servers_get_old_batches() {
         let report = run_attack(&format!(
             "batch-for-two,delay-acks,delay-batches --seconds 9 --seed {seed}"
         ));
-        assert!(report.worst_server_p99 < Duration::from_secs(3), "known issue X2: {report:?}");
+        assert_refused_percent(&report, 0);
+        assert_known_delay("X2", report.worst_server_p99, Duration::from_secs(3), 4);
     }
 }
 

@@ -223,6 +223,7 @@ fn a_low_link_rate_is_raised_only_within_the_uplink_and_while_f_plus_1_peers_exc
 fn two_low_link_rates_and_a_crash_cause_no_refusal_of_a_load_that_pins_can_order() {
     for (low_count, case) in [(1, "control"), (2, "known issue fixtest5-02")] {
         let refused_count = count_refused_beside_low_link_rates(low_count, 25_000_000).unwrap();
+        assert!(refused_count < 385, "regression: {refused_count} of 400 events were refused");
         assert_eq!(refused_count, 0, "{case}: refused events");
     }
 }

@@ -1,7 +1,8 @@
 //! Liars that control their measured round trip lengthen no wait for another source (S2).
 
+use crate::bandwidth::{assert_refused_percent, run_model};
 use crate::puppet::{ScriptedLiars, collect_ids};
-use crate::{bandwidth::run_model, support::*};
+use crate::support::*;
 use rampart_core::protocol::ConsensusMessage;
 use rampart_testbed::byzantine::build_envelope;
 use rampart_testbed::simulator::ROUND_INTERVAL;
@@ -52,6 +53,7 @@ fn false_round_trips_delay_no_vertex_twin_batch_or_forward() {
             "--servers 19 --uplink-mbit 9.5 --rate 1000 --onset-round 24 \
              --behaviour false-round-trips,ignore-requests,{behaviour}"
         ));
+        assert_refused_percent(&report, 0);
         assert!(report.quantiles[3] < Duration::from_secs(5), "{behaviour}: {report:?}");
     }
 }

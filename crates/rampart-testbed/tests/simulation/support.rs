@@ -6,7 +6,7 @@ use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{ProcessView, SentMessage, Simulation, Violation};
 use rampart_testbed::simulator::{ROUND_INTERVAL, Scenario};
 use rampart_types::{Committee, EventId, Round, ServerIndex, ServerSet, Vertex};
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 /// Prints a violation's message, and not its fields, when a test returns it.
 pub struct Failure(Violation);
@@ -24,6 +24,22 @@ impl fmt::Debug for Failure {
 }
 
 pub type TestResult<T = ()> = Result<T, Failure>;
+
+/// Fails as the known issue `issue_id` if `duration` reaches `limit`. From `regression_seconds` on it
+/// fails with another message, which no `should_panic` expects.
+#[track_caller]
+pub fn assert_known_delay(
+    issue_id: &str,
+    duration: Duration,
+    limit: Duration,
+    regression_seconds: u64,
+) {
+    assert!(
+        duration < Duration::from_secs(regression_seconds),
+        "regression of {issue_id}: {duration:?}; expected under {regression_seconds} s"
+    );
+    assert!(duration < limit, "known issue {issue_id}: {duration:?}; expected under {limit:?}");
+}
 
 pub fn build_set(indexes: impl IntoIterator<Item = u16>) -> ServerSet {
     indexes.into_iter().map(ServerIndex).collect()

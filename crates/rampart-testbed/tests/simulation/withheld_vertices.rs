@@ -1,6 +1,7 @@
 //! Latency in the wide-area model while liars send their vertices to only some honest servers (V7).
 
-use crate::bandwidth::run_model;
+use crate::bandwidth::{MAX_LATENCY, assert_refused_percent, run_model};
+use crate::support::assert_known_delay;
 use std::time::Duration;
 
 const COMMON_ARGUMENTS: &str = "--uplink-mbit 200 --rate 50 --poll-delay-ms 20";
@@ -9,6 +10,7 @@ const COMMON_ARGUMENTS: &str = "--uplink-mbit 200 --rate 50 --poll-delay-ms 20";
 fn liars_that_omit_half_of_the_servers_in_each_round_are_avoided() {
     let arguments = "--servers 31 --seconds 15 --behaviour withhold-in-turn --seed 3";
     let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments}"));
+    assert_refused_percent(&report, 0);
     assert!(report.quantiles[1] < Duration::from_millis(2500), "{report:?}");
 }
 
@@ -32,7 +34,9 @@ fn slots_are_decided_directly_from_the_first_round_while_liars_cut_off_f_servers
     for seed in [3, 87] {
         let arguments = "--servers 61 --seconds 5 --behaviour withhold-from-some";
         let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments} --seed {seed}"));
-        assert!(report.counters["indirect_decision_count"] == 0, "known issue X3: {report:?}");
+        let decision_count = report.counters["indirect_decision_count"];
+        assert!(decision_count <= 2 * 41, "regression of X3: {report:?}");
+        assert!(decision_count == 0, "known issue X3: {report:?}");
     }
 }
 
@@ -56,6 +60,7 @@ fn events_at_relays_that_become_avoided_are_retried_at_once() {
             "--servers 31 --uplink-mbit 15 --rate 1500 --seconds 6 --onset-round 24 \
              --behaviour future-vertices --seed {seed}"
         ));
+        assert_refused_percent(&report, 0);
         assert!(report.quantiles[2] < Duration::from_millis(2800), "{report:?}");
     }
 }
@@ -68,7 +73,7 @@ const SOLE_HOLDER_ARGUMENTS: &str = "--servers 31 --uplink-mbit 0.75 --rate 5 --
 fn commits_continue_while_liars_reveal_their_vertices_to_one_server() {
     for seed in 1..5 {
         let report = run_model(&format!("{SOLE_HOLDER_ARGUMENTS} --seed {seed}"));
-        assert!(report.admitted_count > 0, "{report:?}");
+        assert_refused_percent(&report, 0);
         assert!(report.quantiles[1] < Duration::from_secs(20), "{report:?}");
     }
 }
@@ -76,10 +81,12 @@ fn commits_continue_while_liars_reveal_their_vertices_to_one_server() {
 #[test]
 #[should_panic(expected = "known issue K23")]
 fn commits_take_under_5_seconds_while_liars_reveal_their_vertices_to_one_server() {
-    for seed in 1..10 {
+    let latencies = (1..10).map(|seed| {
         let report = run_model(&format!("{SOLE_HOLDER_ARGUMENTS} --seed {seed}"));
-        assert!(report.quantiles[1] < Duration::from_secs(5), "known issue K23: {report:?}");
-    }
+        assert_refused_percent(&report, 0);
+        report.quantiles[1]
+    });
+    assert_known_delay("K23", latencies.max().unwrap(), MAX_LATENCY, 16);
 }
 
 /// Below 32 servers there are no version checks, so the honest vertices reference the twins.
@@ -91,7 +98,7 @@ const REFERENCED_TWIN_ARGUMENTS: &str = "--servers 31 --uplink-mbit 0.6 --rate 5
 fn commits_resume_after_every_honest_server_has_referenced_its_own_wide_twins() {
     for seed in 0..3 {
         let report = run_model(&format!("{REFERENCED_TWIN_ARGUMENTS} --seed {seed}"));
-        assert!(report.admitted_count > 0, "{report:?}");
+        assert_refused_percent(&report, 40);
         assert!(report.quantiles[3] < Duration::from_secs(20), "{report:?}");
     }
 }
@@ -100,7 +107,8 @@ fn commits_resume_after_every_honest_server_has_referenced_its_own_wide_twins() 
 #[should_panic(expected = "known issue X7")]
 fn commits_take_under_5_seconds_after_every_honest_server_has_referenced_its_own_wide_twins() {
     let report = run_model(REFERENCED_TWIN_ARGUMENTS);
-    assert!(report.quantiles[1] < Duration::from_secs(5), "known issue X7: {report:?}");
+    assert_refused_percent(&report, 40);
+    assert_known_delay("X7", report.quantiles[1], MAX_LATENCY, 20);
 }
 
 #[test]
@@ -109,6 +117,7 @@ fn commits_take_under_5_seconds_when_every_honest_server_gets_its_own_wide_twins
         "--servers 61 --uplink-mbit 8 --rate 100 --seconds 4 --warm-up-seconds 3 --onset-round 10 \
          --behaviour equivocate-per-server,wide-vertices",
     );
+    assert_refused_percent(&report, 0);
     assert!(report.quantiles[3] < Duration::from_secs(5), "{report:?}");
 }
 
@@ -118,6 +127,7 @@ fn version_checks_keep_wide_twins_out_of_the_honest_vertices() {
         "--servers 100 --uplink-mbit 12.5 --rate 50 --warm-up-seconds 3 --seconds 2 --onset-round 10 \
          --behaviour equivocate-per-server,wide-vertices",
     );
+    assert_refused_percent(&report, 0);
     assert!(report.quantiles[3] < Duration::from_secs(5), "{report:?}");
     // Without the checks, fetching the twins takes 17,000 requests.
     assert!(report.counters["repair_request_count"] < 6000, "{report:?}");

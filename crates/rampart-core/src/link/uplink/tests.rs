@@ -467,5 +467,6 @@ fn the_vertices_of_the_longest_granted_rounds_stay_within_any_valid_uplink() {
     let byte_count =
         driver.writes.iter().map(|write| write.segments.len() * VERTEX_BYTES).sum::<usize>();
     let bytes_per_second = byte_count as f64 / driver.now.as_secs_f64();
+    assert!(bytes_per_second <= 1.1e6, "regression of daemon/07: {bytes_per_second} B/s");
     assert!(bytes_per_second <= 90_000.0, "known issue daemon/07: {bytes_per_second} B/s");
 }

@@ -291,6 +291,7 @@ fn copies_of_an_event_that_all_servers_admit_count_toward_the_quota_of_its_accou
         sample.count_against(quotas, (Aged, true), now, now);
     }
     let admitted_count = count_admitted(quotas, &event, now);
+    assert!(admitted_count <= 62, "regression of api/15: {admitted_count} events");
     assert!(admitted_count == 0, "known issue api/15: {admitted_count} more events were admitted");
 }
 
@@ -381,6 +382,7 @@ fn a_reboot_renews_no_burst() {
     debts.write_file(directory.path()).unwrap();
     AccountDebts::read_file(directory.path(), now).unwrap().add_to_quotas(&mut restarted);
     let admitted_count = count_admitted(&mut restarted, &event, now);
+    assert!(admitted_count <= 63, "regression of history/02: {admitted_count} events");
     assert!(admitted_count <= 1, "known issue history/02: {admitted_count} events were admitted");
 }
 
@@ -419,6 +421,7 @@ fn a_lost_old_or_corrupt_debt_file_renews_no_burst_beside_the_other_one() {
 #[should_panic(expected = "known issue core4-02")]
 fn the_loss_of_both_debt_files_renews_no_burst() {
     let admitted_count = count_admitted_after_damage(|home, _| fs::remove_dir_all(home).unwrap());
+    assert!(admitted_count <= 63, "regression of core4-02: {admitted_count} events");
     assert!(admitted_count <= 1, "known issue core4-02: {admitted_count} events were admitted");
 }
 
@@ -452,5 +455,6 @@ fn a_sampled_expired_event_counts_with_its_own_size() {
         }
     };
     let admitted_count = count_admitted(&mut quotas, &build_event(account, 16 << 10), now);
+    assert!(admitted_count >= 62, "regression of fixtest6-02: {admitted_count} events");
     assert!(admitted_count == 63, "known issue fixtest6-02: {admitted_count} events were admitted");
 }
