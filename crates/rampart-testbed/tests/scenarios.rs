@@ -21,6 +21,21 @@ fn run_scenario(name: &str) {
     assert!(output.status.success(), "{stdout}\n{stderr}");
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn emulated_links_name_the_missing_permission() {
+    // The limit belongs to the new user namespace.
+    let script = r#"echo 0 > /proc/sys/user/max_user_namespaces && exec "$0" scenario "$1""#;
+    let output = Command::new("unshare")
+        .args(["--map-root-user", "sh", "-c", script, env!("CARGO_BIN_EXE_rampart-testbed")])
+        .arg(get_scenario_directory().join("lossy-links.toml"))
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(stderr.contains("need permission to create user namespaces"), "{stderr}");
+}
+
 macro_rules! define_scenario_tests {
     ($($(#[$attribute:meta])* $test:ident: $name:literal,)*) => {
         $(

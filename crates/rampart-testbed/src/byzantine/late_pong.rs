@@ -1,4 +1,4 @@
-//! The attack of [`Behaviour::FalseRoundTrips`] in a process, whose pings a proxy delays.
+//! The attack of [`Behaviour::FalseRoundTrips`] in a process, whose pings an emulated link delays.
 
 use super::forgery::invent_vertex;
 use super::{Behaviour, LiarPlan, LyingConsensus, build_envelope, split_write};

@@ -5,5 +5,6 @@ pub mod checker;
 pub mod history;
 pub mod hosts;
 pub mod load;
+mod network;
 pub mod report;
 pub mod scenario;

@@ -2,10 +2,13 @@
 
 mod costs;
 mod latency;
+mod network;
 mod reads;
 
 pub use costs::Costs;
 pub use latency::{INFINITE_LATENCY_MS, Percentiles};
+pub(super) use network::NetworkMeter;
+pub use network::{NetworkReport, QueueReport};
 
 use crate::cluster::checker::{MergedHistory, Violation, find_violations};
 use crate::cluster::history::{ReadSummary, TimeMs};
@@ -49,6 +52,8 @@ pub struct Report {
     pub generator: GeneratorLoad,
     /// The reads of the whole run, if it has a public server.
     pub reads: Option<ReadSummary>,
+    /// The traffic of a scenario with emulated links.
+    pub network: Option<NetworkReport>,
     pub time_series: Vec<SecondReport>,
 }
 
@@ -211,6 +216,7 @@ impl Report {
             interrupted_history_count: history.interrupted_history_count,
             generator: GeneratorLoad::new(history),
             reads: history.reads.iter().copied().reduce(ReadSummary::merge),
+            network: None,
             time_series: tallies.build_time_series(history),
         }
     }
@@ -309,9 +315,9 @@ impl fmt::Display for Report {
             ),
             ("Violations", self.violation_count.to_string()),
         ];
-        for (name, value) in
-            rows.into_iter().chain(self.reads.map(|reads| ("Reads", reads.to_string())))
-        {
+        let reads = self.reads.map(|reads| ("Reads", reads.to_string()));
+        let network = self.network.iter().flat_map(NetworkReport::list_rows);
+        for (name, value) in rows.into_iter().chain(reads).chain(network) {
             writeln!(formatter, "{name:<13}{value}")?;
         }
         for Violation { promise, detail } in &self.violations {

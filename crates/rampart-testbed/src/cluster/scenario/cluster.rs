@@ -1,17 +1,18 @@
 //! The processes and links of a scenario.
 
 use super::{
+    cpu_limiter::CpuLimiter,
     disk::copy_directory,
     file::{LiarSection, Scenario},
-    proxy::Network,
 };
+use crate::cluster::network::Network;
 use crate::{launch::build_liar_command, server_list::ServerList, settings::override_parameters};
 use anyhow::{Context, Result, bail};
 use rampart::cluster::{
     Cluster, FederationSpec, LOG_FILE_NAME, PortRange, ServerProcess, Signal, create_federation,
     find_free_ports,
 };
-use rampart_server::Home;
+use rampart_server::{Config, Home};
 use rampart_types::ServerIndex;
 use std::{
     collections::BTreeMap,
@@ -21,27 +22,27 @@ use std::{
     time::Duration,
 };
 
-/// A cluster on loopback. Dropping it kills its processes.
+/// A cluster on one machine. Dropping it kills its processes.
 pub(super) struct ScenarioCluster {
     pub cluster: Cluster,
-    pub network: Network,
+    pub network: Option<Network>,
     pub processes: BTreeMap<ServerIndex, ServerProcess>,
+    cpu_limiters: BTreeMap<ServerIndex, CpuLimiter>,
     twins: Vec<ServerProcess>,
     program: PathBuf,
     behaviours: BTreeMap<ServerIndex, LiarSection>,
-    /// Two ports for each server, two for each twin, and one for each ordered pair.
+    /// Two ports for each server, and two for each twin.
     ports: PortRange,
 }
 
 impl ScenarioCluster {
     /// Creates the federation of `scenario` in `directory`, and starts no server.
-    pub async fn create(scenario: &Scenario, directory: &Path, program: PathBuf) -> Result<Self> {
+    pub fn create(scenario: &Scenario, directory: &Path, program: PathBuf) -> Result<Self> {
         let section = &scenario.cluster;
         let (server_count, servers) =
             (section.server_count, ServerList::list_all(section.server_count));
-        let proxy_count =
-            if scenario.has_network_faults() { server_count * server_count } else { 0 };
-        let ports = find_free_ports(4 * server_count + proxy_count)?;
+        let ports = find_free_ports(4 * server_count)?;
+        let start_network = |options| Network::start(options, server_count, ports.base_port);
         let mut spec = FederationSpec::for_loopback(
             server_count,
             ports.base_port,
@@ -54,25 +55,32 @@ impl ScenarioCluster {
             .liars
             .iter()
             .flat_map(|liar| liar.servers.iter().map(|server| (server, liar.clone())));
-        let mut this = Self {
+        let this = Self {
             cluster: create_federation(directory, &spec)?,
-            network: Network::new(&servers),
+            network: scenario.network.as_ref().map(start_network).transpose()?,
+            cpu_limiters: BTreeMap::new(),
             processes: BTreeMap::new(),
             twins: Vec::new(),
             program,
             behaviours: behaviours.collect(),
             ports,
         };
-        for dialer in servers.iter().filter(|_| proxy_count > 0) {
-            let mut config = this.get_home(dialer).read_config()?;
-            for peer in servers.iter().filter(|peer| *peer != dialer) {
-                let address =
-                    this.get_address((4 + dialer.as_usize()) * server_count + peer.as_usize());
-                let peer_address = this.get_address(2 * peer.as_usize());
-                this.network.add_proxy(dialer, address, peer, peer_address).await?;
-                config.peers[peer.as_usize()] = address.into();
+        if let Some(network) = &this.network {
+            for server in servers.iter() {
+                let mut config = this.get_home(server).read_config()?;
+                config.peer_listen_address = network.get_listen_address(server);
+                config.peers = servers
+                    .iter()
+                    .map(|peer| network.get_dial_address(server, peer).into())
+                    .collect();
+                this.get_home(server).write_config(&config)?;
             }
-            this.get_home(dialer).write_config(&config)?;
+        }
+        for (server, liar) in &this.behaviours {
+            let home = this.get_home(*server);
+            let mut table = toml::Table::try_from(home.read_config()?)?;
+            table.extend(liar.config.clone());
+            home.write_config(&Config::from_toml(&table.to_string())?)?;
         }
         Ok(this)
     }
@@ -83,6 +91,22 @@ impl ScenarioCluster {
 
     pub fn get_process(&mut self, server: ServerIndex) -> Result<&mut ServerProcess> {
         self.processes.get_mut(&server).with_context(|| format!("server {server} is not running"))
+    }
+
+    /// Sends `signal` to `server`, and lifts its CPU limit, which would send signals of its own.
+    pub fn send_signal(&mut self, server: ServerIndex, signal: Signal) -> Result<()> {
+        self.limit_cpu(server, None)?;
+        self.get_process(server)?.send_signal(signal)
+    }
+
+    /// Replaces the limit on the CPU time of `server`.
+    pub fn limit_cpu(&mut self, server: ServerIndex, cores: Option<f64>) -> Result<()> {
+        self.cpu_limiters.remove(&server);
+        if let Some(cores) = cores {
+            let limiter = CpuLimiter::start(self.get_process(server)?.get_pid(), cores)?;
+            self.cpu_limiters.insert(server, limiter);
+        }
+        Ok(())
     }
 
     pub fn start_server(&mut self, server: ServerIndex) -> Result<()> {
@@ -112,9 +136,8 @@ impl ScenarioCluster {
         source: &Path,
         destination: &Path,
     ) -> Result<()> {
-        let process = self.get_process(server)?;
-        process.send_signal(Signal::STOP)?;
-        copy_directory(source, destination).and(process.send_signal(Signal::CONT))
+        self.send_signal(server, Signal::STOP)?;
+        copy_directory(source, destination).and(self.send_signal(server, Signal::CONT))
     }
 
     /// Returns what `server` has written to its standard error.
@@ -171,6 +194,7 @@ impl ScenarioCluster {
 
 impl Drop for ScenarioCluster {
     fn drop(&mut self) {
+        self.cpu_limiters.clear();
         for process in self.processes.values_mut().chain(&mut self.twins) {
             if let Err(error) = process.kill() {
                 eprintln!("error: {error:#}");

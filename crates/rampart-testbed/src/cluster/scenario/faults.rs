@@ -3,6 +3,7 @@
 use super::{cluster::ScenarioCluster, disk, file::Step};
 use crate::cluster::history::{Fault, Record};
 use crate::cluster::load::Recorder;
+use crate::cluster::network::Direction;
 use crate::server_list::ServerList;
 use anyhow::{Result, ensure};
 use rampart::cluster::{LOG_FILE_NAME, Signal, stop_servers};
@@ -47,6 +48,9 @@ impl FaultInjector {
             Step::StartTwin { servers } => {
                 servers.iter().try_for_each(|server| self.cluster.start_twin(server))
             }
+            Step::LimitCpu { servers, cores } => {
+                servers.iter().try_for_each(|server| self.cluster.limit_cpu(server, *cores))
+            }
             Step::WipeDisk { servers } => {
                 self.change_disks(servers, true, |data| Ok(fs::remove_dir_all(data)?))
             }
@@ -79,6 +83,8 @@ impl FaultInjector {
 
     fn change_network(&mut self, step: &Step) {
         let all_servers = ServerList::list_all(self.cluster.cluster.servers.len());
+        let network = self.cluster.network.as_ref().expect("a network step implies a network");
+        let links = network.links.clone();
         match step {
             Step::Partition { sides, one_way } => {
                 let largest_index = (0..sides.len()).max_by_key(|index| sides[*index].0.len());
@@ -90,30 +96,29 @@ impl FaultInjector {
                         side_index.is_some() && side_index != largest_index,
                     );
                 }
-                self.cluster.network.partition_sides(sides, *one_way);
+                links.partition_sides(sides, *one_way);
             }
             Step::DegradeLinks { servers, delay_ms, loss_fraction, bytes_per_second } => {
                 for server in servers.iter() {
                     self.set_cause(server, Cause::Bandwidth, bytes_per_second.is_some());
                     let delay = Duration::from_millis(*delay_ms);
-                    self.cluster.network.degrade_links(
-                        server,
-                        delay,
-                        *loss_fraction,
-                        *bytes_per_second,
-                    );
+                    links.degrade_links(server, delay, *loss_fraction);
+                    links.set_rate(server, Direction::Uplink, *bytes_per_second);
+                    links.set_rate(server, Direction::Downlink, *bytes_per_second);
+                }
+            }
+            Step::SetRates { servers, uplink_bytes_per_second, downlink_bytes_per_second } => {
+                for server in servers.iter() {
+                    links.set_rate(server, Direction::Uplink, *uplink_bytes_per_second);
+                    links.set_rate(server, Direction::Downlink, *downlink_bytes_per_second);
                 }
             }
             Step::DelayLink { sender, receiver, delay_ms } => {
                 let delay = Duration::from_millis(*delay_ms);
-                self.cluster.network.delay_link(
-                    ServerIndex(*sender),
-                    ServerIndex(*receiver),
-                    delay,
-                );
+                links.delay_link(ServerIndex(*sender), ServerIndex(*receiver), delay);
             }
             Step::Heal {} => {
-                self.cluster.network.heal_links();
+                links.heal_links();
                 for server in all_servers.iter() {
                     self.set_cause(server, Cause::Partition, false);
                     self.set_cause(server, Cause::Bandwidth, false);
@@ -129,7 +134,7 @@ impl FaultInjector {
             self.set_cause(server, Cause::Stopped, true);
             self.set_cause(server, Cause::Paused, false);
             self.set_cause(server, Cause::FullDisk, false);
-            self.cluster.get_process(server)?.send_signal(signal)?;
+            self.cluster.send_signal(server, signal)?;
         }
         let processes = servers.iter().filter_map(|server| self.cluster.processes.remove(&server));
         stop_servers(&mut processes.collect::<Vec<_>>())
@@ -146,7 +151,7 @@ impl FaultInjector {
     fn signal_servers(&mut self, servers: &ServerList, signal: Signal) -> Result<()> {
         for server in servers.iter() {
             self.set_cause(server, Cause::Paused, signal == Signal::STOP);
-            self.cluster.get_process(server)?.send_signal(signal)?;
+            self.cluster.send_signal(server, signal)?;
         }
         Ok(())
     }

@@ -2,16 +2,15 @@
 
 use crate::cluster::checker::PromiseLimits;
 use crate::cluster::load::{ClientOptions, RateOptions};
+use crate::cluster::network::{NetworkOptions, validate_loss_fraction};
 use crate::launch::validate_behaviours;
 use crate::server_list::ServerList;
 use crate::workload::Shape;
 use anyhow::{Context, Result, ensure};
 use rampart_types::{MAX_SERVER_COUNT, ServerIndex, api::ServerState};
 use serde::Deserialize;
-use std::path::Path;
+use std::{num::NonZeroU64, path::Path};
 
-/// The limit on the number of servers with network faults, whose proxy has a port for each ordered pair.
-const MAX_PROXIED_SERVER_COUNT: usize = 64;
 /// The latency that P4 promises.
 const DEFAULT_LATENCY_LIMIT_MS: u64 = 5000;
 /// The limit on each time in a scenario: one hour.
@@ -24,6 +23,8 @@ pub(super) struct Scenario {
     pub steps: Vec<Step>,
     pub cluster: ClusterSection,
     pub load: LoadSection,
+    /// Present if the file has this section or a step that changes a link.
+    pub network: Option<NetworkOptions>,
     #[serde(default)]
     pub liars: Vec<LiarSection>,
     #[serde(default)]
@@ -63,6 +64,9 @@ pub(super) struct LiarSection {
     pub servers: ServerList,
     pub behaviour: String,
     pub onset_round: Option<u64>,
+    /// Keys of `config.toml` that differ from those of the honest servers.
+    #[serde(default)]
+    pub config: toml::Table,
 }
 
 /// One step. Steps run in order, and each starts when the previous one has finished.
@@ -99,6 +103,11 @@ pub(super) enum Step {
     /// Starts a second process with the same key, on a copy of the data.
     StartTwin {
         servers: ServerList,
+    },
+    /// Limits the CPU time of each of `servers`, or lifts the limit without `cores`.
+    LimitCpu {
+        servers: ServerList,
+        cores: Option<f64>,
     },
 
     WipeDisk {
@@ -137,7 +146,13 @@ pub(super) enum Step {
         delay_ms: u64,
         #[serde(default)]
         loss_fraction: f64,
-        bytes_per_second: Option<u64>,
+        bytes_per_second: Option<NonZeroU64>,
+    },
+    /// Replaces the rates of the `[network]` section for `servers`, which stay live.
+    SetRates {
+        servers: ServerList,
+        uplink_bytes_per_second: Option<NonZeroU64>,
+        downlink_bytes_per_second: Option<NonZeroU64>,
     },
     /// Delays what `sender` sends to `receiver`, and not the reverse.
     DelayLink {
@@ -208,6 +223,9 @@ impl Scenario {
             let mut scenario: Self = toml::from_str(&text)?;
             scenario.limits.latency_limit_ms.get_or_insert(DEFAULT_LATENCY_LIMIT_MS);
             scenario.limits.refusal_limit_percent.get_or_insert(0.0);
+            if scenario.has_network_faults() {
+                scenario.network.get_or_insert_default();
+            }
             scenario.validate()?;
             anyhow::Ok(scenario)
         };
@@ -226,27 +244,30 @@ impl Scenario {
         twins.flatten().collect()
     }
 
-    pub fn has_network_faults(&self) -> bool {
+    fn has_network_faults(&self) -> bool {
         flatten_steps(&self.steps).iter().any(|step| {
             matches!(
                 step,
-                Step::Partition { .. } | Step::DegradeLinks { .. } | Step::DelayLink { .. }
+                Step::Partition { .. }
+                    | Step::DegradeLinks { .. }
+                    | Step::SetRates { .. }
+                    | Step::DelayLink { .. }
+                    | Step::Heal {}
             )
         })
     }
 
     fn validate(&self) -> Result<()> {
         let (server_count, load) = (self.cluster.server_count, &self.load);
-        let max_server_count =
-            if self.has_network_faults() { MAX_PROXIED_SERVER_COUNT } else { MAX_SERVER_COUNT };
         ensure!(
-            (1..=max_server_count).contains(&server_count),
-            "server_count is {server_count}; expected 1 to {max_server_count}"
+            (1..=MAX_SERVER_COUNT).contains(&server_count),
+            "server_count is {server_count}; expected 1 to {MAX_SERVER_COUNT}"
         );
         let duration =
             RateOptions { rate: load.rate, seconds: load.seconds }.validate(&load.shape)?;
         validate_duration(duration.as_millis() as u64)?;
         load.clients.validate()?;
+        self.network.iter().try_for_each(NetworkOptions::validate)?;
         load.origins.iter().try_for_each(|origins| origins.validate(server_count))?;
         for section in &self.liars {
             section.servers.validate(server_count)?;
@@ -292,12 +313,16 @@ impl Step {
                 );
                 members.validate(server_count)
             }
-            DegradeLinks { servers, delay_ms, loss_fraction, bytes_per_second } => {
+            LimitCpu { servers, cores } => {
+                let cores = cores.unwrap_or(1.0);
                 ensure!(
-                    (0.0..1.0).contains(loss_fraction),
-                    "loss_fraction must be at least 0 and below 1"
+                    (0.001..=1000.0).contains(&cores),
+                    "cores is {cores}; expected 0.001 to 1000"
                 );
-                ensure!(*bytes_per_second != Some(0), "bytes_per_second must be positive");
+                servers.validate(server_count)
+            }
+            DegradeLinks { servers, delay_ms, loss_fraction, .. } => {
+                validate_loss_fraction(*loss_fraction)?;
                 validate_duration(*delay_ms).and(servers.validate(server_count))
             }
             DelayLink { sender, receiver, delay_ms } => {
@@ -315,6 +340,7 @@ impl Step {
             | Pause { servers }
             | Resume { servers }
             | StartTwin { servers }
+            | SetRates { servers, .. }
             | WipeDisk { servers }
             | SaveDisk { servers }
             | RestoreDisk { servers }

@@ -1,16 +1,17 @@
 //! `rampart-testbed scenario`: load and a fault schedule on real processes, recorded and checked.
 
 mod cluster;
+mod cpu_limiter;
 mod disk;
 mod faults;
 mod file;
-mod proxy;
 mod runner;
 
 use crate::cluster::checker::{CheckOptions, MergedHistory};
 use crate::cluster::history::TimeMs;
 use crate::cluster::load::{Detail, Load, LoadPlan, Workload, build_runtime};
-use crate::cluster::report::Report;
+use crate::cluster::network::enter_namespace;
+use crate::cluster::report::{NetworkMeter, Report};
 use crate::server_list::ServerList;
 use crate::workload::draw_seed;
 use anyhow::{Context, Result, bail, ensure};
@@ -56,6 +57,9 @@ pub struct ScenarioArguments {
 /// Runs the scenario, prints the report, and fails if an expectation or a promise is broken.
 pub fn run_scenario(arguments: ScenarioArguments) -> Result<()> {
     let scenario = Scenario::read(&arguments.file)?;
+    if scenario.network.is_some() {
+        enter_namespace()?;
+    }
     let program = arguments.program.map_or_else(std::env::current_exe, Ok)?;
     let mut temporary_directory = tempfile::Builder::new().prefix("rampart-scenario-").tempdir()?;
     let directory = arguments.dir.clone().unwrap_or(temporary_directory.path().to_owned());
@@ -96,7 +100,7 @@ async fn execute_scenario(
     let all_servers = ServerList::list_all(scenario.cluster.server_count);
     let honest_servers =
         all_servers.subtract(&scenario.list_liars()).subtract(&scenario.list_twins());
-    let mut cluster = ScenarioCluster::create(scenario, directory, program).await?;
+    let mut cluster = ScenarioCluster::create(scenario, directory, program)?;
     all_servers.iter().try_for_each(|server| cluster.start_server(server))?;
     let records: Vec<_> = honest_servers
         .iter()
@@ -129,11 +133,18 @@ async fn execute_scenario(
     let clock = session.recorder.clock;
     let mut runner =
         Runner { faults: FaultInjector::new(cluster, session.recorder.clone()), session };
+    let excluded_servers = all_servers.subtract(&honest_servers);
+    let mut meter = NetworkMeter::new(honest_servers.clone(), excluded_servers.clone());
+    let mut take_network_report = |cluster: &ScenarioCluster| {
+        cluster.network.as_ref().map(|network| meter.take_report(network)).transpose()
+    };
     clock.sleep_until(0).await;
+    take_network_report(&runner.faults.cluster)?;
     runner.run_steps(&scenario.steps).await?;
     clock.sleep_until((section.seconds * 1e3) as TimeMs).await;
     // The recovery that follows has buffers of its own, which are not growth under the fault.
     let memory_period_ms = Some(clock.get_time() as u64);
+    let network = take_network_report(&runner.faults.cluster)?;
 
     // Whatever the faults were, every honest server that runs must recover unaided.
     let running_servers: ServerList = runner.faults.cluster.processes.keys().copied().collect();
@@ -151,7 +162,6 @@ async fn execute_scenario(
     runner.faults.cluster.check_processes()?;
     runner.faults.cluster.check_bans(&honest_servers)?;
     history.header.duration_ms = duration_ms;
-    let excluded_servers = all_servers.subtract(&honest_servers);
     let options = CheckOptions {
         excluded_servers,
         crashed_servers,
@@ -159,5 +169,5 @@ async fn execute_scenario(
         limits: scenario.limits,
         ..CheckOptions::default()
     };
-    Ok(Report::new(&MergedHistory::new(vec![history], options)?, None))
+    Ok(Report { network, ..Report::new(&MergedHistory::new(vec![history], options)?, None) })
 }
