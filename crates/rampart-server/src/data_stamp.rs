@@ -49,7 +49,7 @@ struct Stamp {
 
 /// The stamps of one home.
 #[derive(Clone)]
-pub struct DataStamp {
+pub struct RollbackDetector {
     home: Home,
     /// The series of the home's stamp.
     series_id: Option<Digest>,
@@ -66,7 +66,7 @@ pub struct DataStamp {
     pub is_copy: bool,
 }
 
-impl DataStamp {
+impl RollbackDetector {
     /// Compares the stamps of `home`, whose `data/` is locked. Unless that is a
     /// copy, renews them, so that every earlier snapshot is detected.
     pub fn open(home: &Home) -> Self {
@@ -75,6 +75,11 @@ impl DataStamp {
             stamp.renew_files();
         }
         stamp
+    }
+
+    /// Returns whether `data/` is known to be no older than what this server has signed.
+    pub fn is_confirmed(&self) -> bool {
+        !self.is_copy
     }
 
     fn read(home: &Home) -> Self {
@@ -300,7 +305,7 @@ mod tests {
     fn is_copy(home: &Home) -> bool {
         // Creation times have the resolution of the kernel's tick.
         std::thread::sleep(Duration::from_millis(20));
-        DataStamp::open(home).is_copy
+        RollbackDetector::open(home).is_copy
     }
 
     #[test]
@@ -321,21 +326,21 @@ mod tests {
             fs::copy(original.get_directory().join(name), copy.get_directory().join(name)).unwrap();
         }
         assert!(is_copy(&copy) && is_copy(&copy));
-        DataStamp::open(&copy).renew_files();
+        RollbackDetector::open(&copy).renew_files();
         assert!(!is_copy(&copy));
     }
 
     #[test]
     fn the_id_of_data_outlasts_a_restart_but_no_rollback() {
         let (_directory, home) = create_home();
-        let id = DataStamp::open(&home).read_or_create_id().unwrap();
-        assert_eq!(DataStamp::open(&home).read_original_id(), Some(id));
+        let id = RollbackDetector::open(&home).read_or_create_id().unwrap();
+        assert_eq!(RollbackDetector::open(&home).read_original_id(), Some(id));
         write_stamp(&home.get_data_directory().join(STAMP_FILE_NAME), Stamp::default()).unwrap();
-        let stamp = DataStamp::open(&home);
+        let stamp = RollbackDetector::open(&home);
         assert_eq!((stamp.read_original_id(), stamp.read_stored_id()), (None, Some(id)));
         let new_id = stamp.read_or_create_id().unwrap();
         assert_ne!(new_id, id);
-        assert_eq!(DataStamp::open(&home).read_original_id(), Some(new_id));
+        assert_eq!(RollbackDetector::open(&home).read_original_id(), Some(new_id));
     }
 
     #[test]
@@ -355,7 +360,10 @@ mod tests {
         assert!(!is_copy(&home) && !is_copy(&home));
         fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
         assert!(is_copy(&home));
-        assert_eq!(DataStamp::open(&home).get_disk_copy(Epoch(0)), Some(DiskCopy::Suspected));
+        assert_eq!(
+            RollbackDetector::open(&home).get_disk_copy(Epoch(0)),
+            Some(DiskCopy::Suspected)
+        );
         fs::remove_file(home.get_data_directory().join(STAMP_FILE_NAME)).unwrap();
         assert!(!is_copy(&home));
     }
@@ -364,7 +372,7 @@ mod tests {
     fn data_beside_a_home_that_is_rebuilt_for_each_start_is_suspected_only_once() {
         let (_directory, home) = create_home();
         for start_index in 0..5 {
-            let mut stamp = DataStamp::open(&home);
+            let mut stamp = RollbackDetector::open(&home);
             let expected = (start_index == 1).then_some(DiskCopy::Suspected);
             assert_eq!(stamp.get_disk_copy(Epoch(0)), expected, "start {start_index}");
             stamp.renew_files();
@@ -378,7 +386,7 @@ mod tests {
     fn is_snapshot_of_next_run_detected(home: &Home) -> bool {
         let path = home.get_data_directory().join(STAMP_FILE_NAME);
         let snapshot_path = home.get_directory().join("snapshot");
-        DataStamp::open(home).renew_files();
+        RollbackDetector::open(home).renew_files();
         fs::hard_link(&path, &snapshot_path).unwrap();
         assert!(!is_copy(home) && !is_copy(home));
         fs::rename(snapshot_path, &path).unwrap();
@@ -421,14 +429,17 @@ mod tests {
         let snapshot_path = directory.path().join("snapshot");
         // The second snapshot is from a run after a copy of the whole home.
         for _ in 0..2 {
-            DataStamp::open(&home).renew_files();
+            RollbackDetector::open(&home).renew_files();
             fs::hard_link(&inner_path, &snapshot_path).unwrap();
             let backup = fs::read(&outer_path).unwrap();
             assert!(!is_copy(&home));
             fs::rename(&snapshot_path, &inner_path).unwrap();
             restore_file(&outer_path, &backup);
             assert!(is_copy(&home));
-            assert_eq!(DataStamp::open(&home).get_disk_copy(Epoch(0)), Some(DiskCopy::Suspected));
+            assert_eq!(
+                RollbackDetector::open(&home).get_disk_copy(Epoch(0)),
+                Some(DiskCopy::Suspected)
+            );
             restore_file(&inner_path, &fs::read(&inner_path).unwrap());
         }
     }
@@ -445,7 +456,7 @@ mod tests {
             }
             for start_index in 0..4 {
                 restore_file(&path, &backup);
-                let mut stamp = DataStamp::open(&home);
+                let mut stamp = RollbackDetector::open(&home);
                 let expected = (start_index == 0).then_some(DiskCopy::Suspected);
                 assert_eq!(stamp.get_disk_copy(Epoch(0)), expected, "start {start_index}");
                 stamp.renew_files();
@@ -465,12 +476,12 @@ mod tests {
         let backup = fs::read(&path).unwrap();
         let install_stamp = || restore_file(&path, &backup);
         install_stamp();
-        DataStamp::open(&home).renew_files();
+        RollbackDetector::open(&home).renew_files();
         install_stamp();
         assert!(!is_copy(&home));
         intermediate_run(&home, &install_stamp);
         install_stamp();
-        let disk_copy = DataStamp::open(&home).get_disk_copy(Epoch(0));
+        let disk_copy = RollbackDetector::open(&home).get_disk_copy(Epoch(0));
         assert_ne!(disk_copy, Some(DiskCopy::Detected));
         assert_eq!(disk_copy, None, "known issue fixtest10-01: the home is suspected again");
     }
@@ -489,7 +500,7 @@ mod tests {
             let path = home.get_data_directory().join(STAMP_FILE_NAME);
             restore_file(&path, &fs::read(&path).unwrap());
             install_stamp();
-            DataStamp::open(home).renew_files();
+            RollbackDetector::open(home).renew_files();
         });
     }
 
@@ -499,7 +510,7 @@ mod tests {
         let (_directory, home) = create_home();
         assert!(is_snapshot_of_next_run_detected(&home));
         assert_eq!(
-            DataStamp::open(&home).get_disk_copy(Epoch(0)),
+            RollbackDetector::open(&home).get_disk_copy(Epoch(0)),
             Some(DiskCopy::Detected),
             "known issue ops4-03: suspected copies confirm each other once all servers have replied"
         );
@@ -533,13 +544,13 @@ mod tests {
         let (path, snapshot_path) =
             (home.get_data_directory().join(STAMP_FILE_NAME), directory.path().join("snapshot"));
         assert!(!is_copy(&home) && !is_copy(&home));
-        let id = DataStamp::open(&home).read_or_create_id().unwrap();
+        let id = RollbackDetector::open(&home).read_or_create_id().unwrap();
         fs::rename(&path, &snapshot_path).unwrap();
         fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
         assert!(!is_copy(&home));
         fs::rename(snapshot_path, &path).unwrap();
         assert!(is_copy(&home));
-        let mut stamp = DataStamp::open(&home);
+        let mut stamp = RollbackDetector::open(&home);
         assert_eq!((stamp.read_original_id(), stamp.read_stored_id()), (None, Some(id)));
         stamp.renew_files();
         assert!(!is_copy(&home));
@@ -549,11 +560,12 @@ mod tests {
     fn a_snapshot_of_data_from_before_a_stop_is_a_copy() {
         let (directory, home) = create_home();
         let path = home.get_data_directory().join(STAMP_FILE_NAME);
-        let (stamp, snapshot_path) = (DataStamp::open(&home), directory.path().join("snapshot"));
+        let (stamp, snapshot_path) =
+            (RollbackDetector::open(&home), directory.path().join("snapshot"));
         fs::hard_link(&path, &snapshot_path).unwrap();
         stamp.renew_at_stop();
         fs::rename(snapshot_path, &path).unwrap();
-        DataStamp::open(&home).renew_at_stop();
+        RollbackDetector::open(&home).renew_at_stop();
         assert!(is_copy(&home));
     }
 

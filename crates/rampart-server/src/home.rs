@@ -10,7 +10,7 @@
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
-use crate::data_stamp::DataStamp;
+use crate::data_stamp::RollbackDetector;
 use crate::{Config, EpochState, data_owner, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::protocol::WalRecord;
@@ -44,7 +44,7 @@ impl Home {
         let context = || format!("cannot create a home in {}", home.directory.display());
         FileDisk::open(&home.get_data_directory())
             .and_then(|disk| initialize_data_directory(&disk))
-            .and_then(|()| DataStamp::create(&home))
+            .and_then(|()| RollbackDetector::create(&home))
             .with_context(context)?;
         create_directory(&home.get_keys_directory(), 0o700).with_context(context)?;
         home.write_config(config)?;

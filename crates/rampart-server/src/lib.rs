@@ -28,7 +28,7 @@ mod version;
 
 pub use clock::read_clock;
 pub use config::*;
-pub use data_stamp::{DataStamp, STAMP_FILE_NAME};
+pub use data_stamp::{RollbackDetector, STAMP_FILE_NAME};
 pub use epoch_state::{EpochState, PlanSummary};
 pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};

@@ -1,7 +1,7 @@
 //! Starts and stops one server.
 
 use crate::api::{ApiListeners, bind_unix_listener, build_stream_runtime};
-use crate::data_stamp::DataStamp;
+use crate::data_stamp::RollbackDetector;
 use crate::drivers::Drivers;
 use crate::health::{Health, monitor_disk_space, monitor_health};
 use crate::logging::LogOutput;
@@ -83,7 +83,7 @@ struct OpenedHome {
     context: Context,
     secrets: ServerSecrets,
     storage: Storage,
-    stamp: DataStamp,
+    stamp: RollbackDetector,
     api_descriptor_count: usize,
 }
 
@@ -164,7 +164,7 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
     let storage = home.open_server_storage(&federation, &secrets, config)?;
-    let stamp = DataStamp::open(home);
+    let stamp = RollbackDetector::open(home);
     Ok(OpenedHome { context, secrets, storage, stamp, api_descriptor_count })
 }
 

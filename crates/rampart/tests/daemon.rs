@@ -6,7 +6,7 @@ mod support;
 use rampart::cluster::{
     LOG_FILE_NAME, ServerProcess, Signal, calibrate_day_iterations, find_free_ports,
 };
-use rampart_server::{DataStamp, Home, PEER_PROTOCOL_VERSION, STAMP_FILE_NAME};
+use rampart_server::{Home, PEER_PROTOCOL_VERSION, RollbackDetector, STAMP_FILE_NAME};
 use rampart_types::api::{CauseCode, JsonEvent, ServerState};
 use rampart_types::{EventKind, Nonce, Position, crypto::AccountSigner};
 use rustix::fs::{CWD, Mode, OFlags, fcntl_setfl, mkfifoat};
@@ -174,7 +174,7 @@ fn is_copy_after_an_empty_start(restore_volume: impl FnOnce(&Path, &Path)) -> bo
     server.assert_clean_termination();
     fs::remove_dir_all(&data_path).unwrap();
     restore_volume(&volume_path, &data_path);
-    DataStamp::open(&home).is_copy
+    RollbackDetector::open(&home).is_copy
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::Cluster;
 use anyhow::{Context, Result};
-use rampart_server::{DataStamp, Home, STAMP_FILE_NAME};
+use rampart_server::{Home, RollbackDetector, STAMP_FILE_NAME};
 use rampart_storage::{FileDisk, atomic_file::replace_file};
 
 /// The file that exists while only some of the homes are accepted.
@@ -16,7 +16,7 @@ pub fn accept_copied_cluster(cluster: &Cluster) -> Result<bool> {
     let (copies, others): (Vec<_>, Vec<_>) = (cluster.servers.iter())
         .map(|server| Home::new(&server.home))
         .filter(|home| !has_lost_data(home))
-        .partition(DataStamp::is_home_copied);
+        .partition(RollbackDetector::is_home_copied);
     if !marker_path.exists() && (copies.is_empty() || !others.is_empty()) {
         return Ok(false);
     }
@@ -26,7 +26,7 @@ pub fn accept_copied_cluster(cluster: &Cluster) -> Result<bool> {
         let path = home.get_data_directory();
         let _lock = FileDisk::open(&path)
             .with_context(|| format!("cannot lock {}; stop its server", path.display()))?;
-        DataStamp::open(home).renew_files();
+        RollbackDetector::open(home).renew_files();
     }
     std::fs::remove_file(&marker_path)
         .with_context(|| format!("cannot remove {}", marker_path.display()))?;

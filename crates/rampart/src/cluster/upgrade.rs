@@ -2,10 +2,10 @@
 
 use super::Cluster;
 use crate::output::print_diagnostic;
-use crate::resume::Resume;
+use crate::resume::{Resume, has_intact_disk};
 use anyhow::{Context, Result, ensure};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
-use rampart_server::{DataStamp, EpochState, Home};
+use rampart_server::{EpochState, Home};
 use rampart_storage::atomic_file::create_directory;
 use rampart_storage::{AccountFile, FileDisk, LogStore, Storage, open_log_read_only};
 use rampart_types::{
@@ -69,7 +69,8 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     }
     copy_longest_log(planner, &homes)?;
     homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
-    check_intact_count(&federation, homes.par_iter().filter(|it| has_intact_disk(it)).count())?;
+    let intact_homes = homes.par_iter().filter(|home| has_intact_disk(home).unwrap_or(false));
+    check_intact_count(&federation, intact_homes.count())?;
     resume.create_plan(planner)?;
     complete_resume(&resume, &homes)?;
     remove_directory().map(|()| true)
@@ -85,14 +86,6 @@ fn check_intact_count(federation: &Federation, intact_count: usize) -> Result<()
         federation.committee.get_size()
     );
     Ok(())
-}
-
-/// Unlike an export, this counts a signer of an interrupted upgrade by release 0.2.0 as intact.
-fn has_intact_disk(home: &Home) -> bool {
-    open_storage(home).is_ok_and(|storage| {
-        let (_, is_recovering) = storage.wal_contents.get_signing_state();
-        !is_recovering && !DataStamp::open(home).is_copy
-    })
 }
 
 fn has_data_files(home: &Home) -> bool {

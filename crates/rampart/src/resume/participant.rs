@@ -7,7 +7,7 @@ use rampart_core::Context;
 use rampart_core::consensus::{CommitReplay, DagExcerpt};
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::WalContents;
-use rampart_server::{DataStamp, EpochState, Home, PlanSummary};
+use rampart_server::{EpochState, Home, PlanSummary, RollbackDetector};
 use rampart_storage::{LogStore, Wal, atomic_file::replace_file};
 use rampart_types::{
     CertifiedState, Checkpoint, CommitCertificate, Epoch, Federation, Position, Round,
@@ -28,7 +28,7 @@ pub(super) struct Participant {
     signed_plan: Option<Plan>,
     /// The highest epoch for which `epoch.json` or the write-ahead log ends signing in earlier ones.
     recorded_epoch: Epoch,
-    pub stamp: DataStamp,
+    pub stamp: RollbackDetector,
     wal: Wal,
     wal_contents: WalContents,
 }
@@ -86,7 +86,7 @@ impl Participant {
             detached_certificate: detached_state.map(|state| state.certificate),
             signed_plan,
             recorded_epoch,
-            stamp: DataStamp::open(home),
+            stamp: RollbackDetector::open(home),
             wal: storage.wal,
             wal_contents: storage.wal_contents,
         };
@@ -140,16 +140,19 @@ impl Participant {
 
     /// Returns whether this server may have signed commits that `own` lacks.
     pub fn has_lost_disk(&self, own: &OwnReplay) -> bool {
+        // Entering an epoch discards the records of the log's epoch, and the mark of a loss.
+        self.has_incomplete_disk(own) || self.epochs.epoch > self.get_log_epoch()
+    }
+
+    fn has_incomplete_disk(&self, own: &OwnReplay) -> bool {
         let (signing_floor, is_recovering) = self.wal_contents.get_signing_state();
         // A recovered server lacks what it signed before, until its log has passed those rounds.
         let gc_round = self.get_head().map(|head| head.gc_round).unwrap_or_default();
         is_recovering
             || gc_round < signing_floor
-            || self.stamp.is_copy
+            || !self.stamp.is_confirmed()
             || self.wal.has_lost_batches()
             || own.detached_round.is_some()
-            // Entering an epoch discards the records of the log's epoch, and the mark of a loss.
-            || self.epochs.epoch > self.get_log_epoch()
     }
 
     /// Returns whether the write-ahead log is known to be empty, stale or damaged.
@@ -278,6 +281,12 @@ impl Participant {
     }
 }
 
+/// Returns whether `data/` of `home` holds all that its stopped server has signed in its epoch.
+pub(crate) fn has_intact_disk(home: &Home) -> Result<bool> {
+    let (participant, _store) = Participant::open(home)?;
+    Ok(!participant.has_incomplete_disk(&participant.replay_commits(|_| Ok(()))?))
+}
+
 pub(super) fn apply_excerpts<'a>(
     replay: &mut CommitReplay,
     excerpts: impl IntoIterator<Item = &'a DagExcerpt>,
@@ -293,7 +302,7 @@ fn summarize_plan(plan: &Plan) -> PlanSummary {
 }
 
 /// Fails if the server could not open the files that `user_id` creates in its home.
-fn check_owner(home: &Home, user_id: u32) -> Result<()> {
+pub(crate) fn check_owner(home: &Home, user_id: u32) -> Result<()> {
     let paths = [home.get_data_directory(), home.get_secrets_path()];
     let Some((path, metadata)) = paths.iter().find_map(|it| Some((it, it.metadata().ok()?))) else {
         return Ok(());
