@@ -4,6 +4,7 @@
 use crate::{decode_and_reencode, peer_session::record_messages, prefix_selector};
 use bytes::Bytes;
 use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message, WalRecord};
+use rampart_server::Stamp;
 use rampart_storage::{AccountFile, encode_account_file};
 use rampart_types::day_proof::{DayProof, DayProver};
 use rampart_types::{AccountKey, CertifiedState, Day, Digest, ImportedAccounts, Round, encode};
@@ -17,8 +18,15 @@ pub fn check_input(input: &[u8]) -> bool {
         [1, bytes @ ..] => decode_and_reencode::<CertifiedState>(bytes).is_some(),
         [2, bytes @ ..] => check_day_proof(bytes),
         [3, account_count, bytes @ ..] => check_account_file(*account_count, bytes),
+        [4, bytes @ ..] => check_stamp(bytes),
         _ => false,
     }
+}
+
+fn check_stamp(bytes: &[u8]) -> bool {
+    let Some(stamp) = Stamp::decode_file(bytes) else { return false };
+    assert_eq!(Stamp::decode_file(&stamp.encode_file()), Some(stamp));
+    true
 }
 
 fn compute_day_proof(day: Day, seed: Digest) -> DayProof {
@@ -56,6 +64,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     let mut seeds = vec![
         prefix_selector(2, encode(&compute_day_proof(Day(1), Digest::default()))),
         prefix_selector(3, prefix_selector(ACCOUNT_COUNT, account_file)),
+        prefix_selector(4, Stamp::default().encode_file()),
     ];
     seeds.extend(record_messages().into_iter().filter_map(|message| match message {
         Message::Consensus(ConsensusMessage::Vertex(vertex)) => {

@@ -101,6 +101,11 @@ pub struct Config {
     /// leave unordered batches on disk; set it where write bandwidth is the limit. See
     /// `journal/payload-written-once.md`.
     pub write_payload_once: Option<bool>,
+    /// Declares that `data/` is never restored from a backup or snapshot, so that a rebuilt or
+    /// read-only home needs no `rampart confirm-intact`. It is off because old data then passes for
+    /// intact, which can void receipts; set it in a container that keeps only `data/`. See
+    /// `journal/old-disks.md`.
+    pub confirm_intact: Option<bool>,
     pub log_format: Option<LogFormat>,
     pub log_level: Option<LogLevel>,
 }
@@ -167,6 +172,7 @@ impl Config {
             api_account_bytes_per_second: None,
             api_quota_exempt_body_bytes: None,
             write_payload_once: None,
+            confirm_intact: None,
             log_format: None,
             log_level: None,
         }
@@ -296,7 +302,7 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 21] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 22] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     ("api_listen_address", "", "Where clients connect, over plain HTTP."),
@@ -359,6 +365,11 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 21] = [
         "write_payload_once",
         "false",
         "Halves disk writes under load, but slows reads of old entries.",
+    ),
+    (
+        "confirm_intact",
+        "false",
+        "For a rebuilt or read-only home: data/ is never restored. If it is, receipts can be void.",
     ),
     ("log_format", "\"text\"", "\"text\" or \"json\", on standard error."),
     ("log_level", "\"info\"", "\"error\", \"warn\", \"info\", \"debug\" or \"trace\"."),

@@ -10,8 +10,7 @@
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
-use crate::data_stamp::RollbackDetector;
-use crate::{Config, EpochState, data_owner, files};
+use crate::{Config, EpochState, RollbackDetector, data_owner, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::protocol::WalRecord;
 use rampart_storage::atomic_file::{create_directory, replace_file};
@@ -44,8 +43,8 @@ impl Home {
         let context = || format!("cannot create a home in {}", home.directory.display());
         FileDisk::open(&home.get_data_directory())
             .and_then(|disk| initialize_data_directory(&disk))
-            .and_then(|()| RollbackDetector::create(&home))
             .with_context(context)?;
+        RollbackDetector::read(&home).start_series()?;
         create_directory(&home.get_keys_directory(), 0o700).with_context(context)?;
         home.write_config(config)?;
         Ok(home)
@@ -96,6 +95,12 @@ impl Home {
         self.directory.join("data")
     }
 
+    /// Returns whether `data/` holds a file. An unmounted or new volume does not.
+    pub fn has_data_files(&self) -> bool {
+        std::fs::read_dir(self.get_data_directory())
+            .is_ok_and(|entries| entries.flatten().any(|entry| entry.path().is_file()))
+    }
+
     /// Reads and validates `config.toml`.
     pub fn read_config(&self) -> Result<Config> {
         parse_file(&self.get_config_path(), |text| Ok(Config::from_toml(text)?))
@@ -139,6 +144,7 @@ impl Home {
         let disk = Arc::new(FileDisk::open(&path).with_context(context)?);
         let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
         data_owner::check_owner(&*disk, federation, own_index).with_context(context)?;
+        RollbackDetector::write_first_stamp(self).with_context(context)?;
         let is_used = path.join("format").exists();
         let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
         // The write-ahead log stays in the epoch of signing while the server follows another one.

@@ -1,11 +1,11 @@
 //! Starts and stops one server.
 
 use crate::api::{ApiListeners, bind_unix_listener, build_stream_runtime};
-use crate::data_stamp::RollbackDetector;
 use crate::drivers::Drivers;
 use crate::health::{Health, monitor_disk_space, monitor_health};
 use crate::logging::LogOutput;
 use crate::network::{LinkSettings, Network, NetworkSetup};
+use crate::rollback_detector::{RollbackDetector, StampRenewer};
 use crate::{
     Config, ConsensusMachine, Extensions, Home, LedgerMachine, ServerHandle, generate_seed,
     get_version, read_clock, supervision,
@@ -83,7 +83,7 @@ struct OpenedHome {
     context: Context,
     secrets: ServerSecrets,
     storage: Storage,
-    stamp: RollbackDetector,
+    detector: RollbackDetector,
     api_descriptor_count: usize,
 }
 
@@ -99,7 +99,7 @@ async fn serve_until_signal(
         let (home, config) = (home.clone(), config.clone());
         move || open_home(&home, &config)
     });
-    let OpenedHome { mut context, secrets, storage, stamp, api_descriptor_count } = tokio::select! {
+    let OpenedHome { mut context, secrets, storage, detector, api_descriptor_count } = tokio::select! {
         result = opening => result??,
         () = &mut stop_signal => return Ok(()),
     };
@@ -122,7 +122,8 @@ async fn serve_until_signal(
     let health = Health::new(log_output.stall_detector.clone());
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
     let signer = ServerSigner::new(handle.get_federation(), &secrets)?;
-    let disk_copy = stamp.get_disk_copy(handle.get_federation().epoch);
+    let disk_copy = detector.get_disk_copy();
+    let renewer = StampRenewer::new(detector, handle.clone());
     let (drivers, threads) =
         start_threads(&handle, &secrets, storage, disk_copy, peer_listener, extensions)?;
     let result = tokio::select! {
@@ -130,7 +131,7 @@ async fn serve_until_signal(
             result.context("the API has failed")
         }
         _ = join5(
-            stamp.clone().renew_regularly(handle.clone()),
+            renewer.clone().renew_regularly(),
             crate::data_owner::write_owner_once_current(handle.clone(), home.get_data_directory()),
             monitor_health(handle.clone()),
             monitor_disk_space(handle.clone(), home.get_data_directory()),
@@ -138,11 +139,12 @@ async fn serve_until_signal(
         ) => unreachable!("the monitors never return"),
         () = stop_signal => Ok(()),
     };
+    let renew_stamps = renewer.prepare_last_renewal();
     drivers.stop();
     // A panic has aborted the process or, with unwinding, was caught by `spawn_thread`.
     let joining = spawn_blocking(move || {
         threads.into_iter().for_each(|thread| drop(thread.join()));
-        stamp.renew_at_stop();
+        renew_stamps();
     });
     if timeout(STOP_TIMEOUT, joining).await.is_err() {
         tracing::warn!("a thread is still blocked after {STOP_TIMEOUT:?}; stopping without it");
@@ -164,8 +166,11 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
     let secrets = home.read_secrets()?;
     let context = build_context(federation.clone(), &secrets)?;
     let storage = home.open_server_storage(&federation, &secrets, config)?;
-    let stamp = RollbackDetector::open(home);
-    Ok(OpenedHome { context, secrets, storage, stamp, api_descriptor_count })
+    let detector = RollbackDetector::open(home);
+    if let Some(doubt) = detector.get_doubt() {
+        tracing::warn!("data/ is unconfirmed, because {doubt}");
+    }
+    Ok(OpenedHome { context, secrets, storage, detector, api_descriptor_count })
 }
 
 pub(crate) fn create_signer(

@@ -1,7 +1,9 @@
 //! Argument parsing and dispatch.
 
 use crate::ceremony;
-use crate::commands::{audit, cluster, demo, keygen, sign, status, submit, tail, verify};
+use crate::commands::{
+    audit, cluster, confirm_intact, demo, keygen, sign, status, submit, tail, verify,
+};
 use crate::output::Output;
 use crate::resume;
 use crate::signal::schedule_exit;
@@ -46,6 +48,8 @@ enum Command {
         #[arg(long)]
         home: PathBuf,
     },
+    /// State that a moved or upgraded data/ is no backup. On a backup, this can void receipts
+    ConfirmIntact(confirm_intact::ConfirmIntactArguments),
     /// Make an account key
     Keygen(keygen::KeygenArguments),
     /// Print a signed event as JSON
@@ -99,6 +103,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Genesis(command) => ceremony::run_genesis(command, output)?,
         Command::Resume(command) => resume::run_resume(command, output)?,
         Command::Run { home } => run_daemon(&Home::new(home), output)?,
+        Command::ConfirmIntact(arguments) => confirm_intact::run_confirm_intact(arguments, output)?,
         Command::Keygen(arguments) => keygen::run_keygen(&arguments, output)?,
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,
         Command::Submit(arguments) => return block_on(submit::run_submit(arguments, output)),

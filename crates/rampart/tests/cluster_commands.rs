@@ -348,8 +348,14 @@ fn create_copied_cluster() -> (Workspace, impl Sized) {
 }
 
 #[test]
-fn a_copy_of_a_stopped_cluster_starts() {
+fn a_copy_of_a_stopped_cluster_starts_only_after_its_confirmation() {
     let (workspace, _ports) = create_copied_cluster();
+    for _ in 0..2 {
+        let result = workspace.run_command("cluster up --dir dev --detach");
+        result.expect_failure(1, "run `rampart confirm-intact --dir ");
+    }
+    let result = workspace.run_command("confirm-intact --dir dev --json");
+    assert_eq!(result.expect_json(0)["confirmed_count"], 4);
     workspace.run_command("cluster up --dir dev --detach").expect_success();
     assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
 }
@@ -360,6 +366,7 @@ fn a_copy_of_a_cluster_with_an_empty_data_directory_starts() {
     let data_directory = workspace.0.path().join("dev/server-3/data");
     fs::remove_dir_all(&data_directory).unwrap();
     fs::create_dir(&data_directory).unwrap();
+    workspace.run_command("confirm-intact --dir dev").expect_success();
     workspace.run_command("cluster up --dir dev --detach").expect_success();
     assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
 }
@@ -370,8 +377,9 @@ fn a_copy_of_a_cluster_with_a_wiped_server_starts_after_a_failed_call() {
     let get_data_directory = |index| workspace.0.path().join(format!("dev/server-{index}/data"));
     fs::remove_dir_all(get_data_directory(3)).unwrap();
     let lock = rampart_storage::FileDisk::open(&get_data_directory(1)).unwrap();
-    workspace.run_command("cluster up --dir dev --detach").expect_failure(1, "cannot lock");
+    workspace.run_command("confirm-intact --dir dev").expect_failure(1, "cannot lock");
     drop(lock);
+    workspace.run_command("confirm-intact --dir dev").expect_success();
     workspace.run_command("cluster up --dir dev --detach").expect_success();
     assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
 }

@@ -6,7 +6,7 @@ mod support;
 use rampart::cluster::{
     LOG_FILE_NAME, ServerProcess, Signal, calibrate_day_iterations, find_free_ports,
 };
-use rampart_server::{Home, PEER_PROTOCOL_VERSION, RollbackDetector, STAMP_FILE_NAME};
+use rampart_server::{Doubt, Home, PEER_PROTOCOL_VERSION, RollbackDetector};
 use rampart_types::api::{CauseCode, JsonEvent, ServerState};
 use rampart_types::{EventKind, Nonce, Position, crypto::AccountSigner};
 use rustix::fs::{CWD, Mode, OFlags, fcntl_setfl, mkfifoat};
@@ -157,38 +157,36 @@ fn a_server_marks_an_adopted_data_directory_once_it_has_recovered() {
     wait_until("the directory is marked", || directory.join("owner").exists());
 }
 
-/// Starts an unstamped home once on an empty `data/`. Then `restore_volume` puts back the unstamped
-/// volume, given its path and that of `data/`. Returns whether the server takes it for a copy.
-fn is_copy_after_an_empty_start(restore_volume: impl FnOnce(&Path, &Path)) -> bool {
+/// Starts a moved home once on an empty `data/`. Then `restore_volume` puts back the
+/// volume, given its path and that of `data/`. Returns the doubt about it.
+fn find_doubt_after_an_empty_start(restore_volume: impl FnOnce(&Path, &Path)) -> Option<Doubt> {
     let mut cluster = TestCluster::start(1, 0);
     cluster.kill(0);
     let home = Home::new(cluster.get_home(0));
     let (data_path, volume_path) =
         (home.get_data_directory(), cluster.get_directory().join("volume"));
-    for directory in [home.get_directory(), &data_path] {
-        fs::remove_file(directory.join(STAMP_FILE_NAME)).unwrap();
-    }
+    RollbackDetector::confirm_intact(&home).unwrap();
     fs::rename(&data_path, &volume_path).unwrap();
     let mut server = CustomServer::replace(&mut cluster, 0, |_| {});
     Probe::new(&cluster, 0).wait_for_cause(CauseCode::RecoveringDisk);
     server.assert_clean_termination();
     fs::remove_dir_all(&data_path).unwrap();
     restore_volume(&volume_path, &data_path);
-    RollbackDetector::open(&home).is_copy
+    RollbackDetector::read(&home).get_doubt()
 }
 
 #[test]
-#[should_panic(expected = "known issue ops7-01")]
 fn a_first_start_without_the_data_volume_does_not_make_that_volume_a_copy() {
-    let is_copy = is_copy_after_an_empty_start(|volume, data| fs::rename(volume, data).unwrap());
-    assert!(!is_copy, "known issue ops7-01: the empty start has stamped the home");
+    let doubt = find_doubt_after_an_empty_start(|volume, data| fs::rename(volume, data).unwrap());
+    assert_eq!(doubt, None);
 }
 
 #[test]
-fn an_unstamped_backup_is_detected_after_a_start_on_an_empty_disk() {
-    assert!(is_copy_after_an_empty_start(|volume, data| {
+fn a_backup_is_detected_after_a_start_on_an_empty_disk() {
+    let doubt = find_doubt_after_an_empty_start(|volume, data| {
         assert!(Command::new("cp").arg("-a").args([volume, data]).status().unwrap().success());
-    }));
+    });
+    assert_eq!(doubt, Some(Doubt::Copied));
 }
 
 /// Tests the mechanism, because the delay itself depends on the kernel and on the host's load.

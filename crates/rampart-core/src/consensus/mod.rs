@@ -31,12 +31,12 @@ pub use checkpoint::MAX_UNEXECUTED_COMMITS;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 pub use common::{
     Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
-    ConsensusStatus, PayloadPurpose, ResumeCause, RoundSummary, VerificationJob,
-    VerificationResult,
+    ConsensusStatus, PayloadPurpose, RECOVERY_GRACE_PERIOD, ResumeCause, RoundSummary,
+    VerificationJob, VerificationResult,
 };
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;
 pub use mempool::MAX_QUEUED_BYTES;
-pub use recovery::{DiskCopy, RECOVERY_GRACE_PERIOD};
+pub use recovery::DiskCopy;
 pub use replay::{CommitReplay, DagExcerpt, TooManyVersions};
 pub use synchronizer::PENDING_WINDOW_ROUNDS;

@@ -102,9 +102,10 @@ impl Diagnosis<'_> {
                            a quorum of peers has reported what it may have signed";
             self.add_cause(CauseCode::RecoveringDisk, message);
         } else if status.is_unconfirmed_copy {
-            let message = "data/ is a copy, and may be old; this server signs nothing until peers \
-                           that are no copies have confirmed it; if the server was only moved, \
-                           see \"Moving a server\" in docs/operations.md";
+            let message = "data/ may be an old copy, so this server signs nothing until its peers \
+                           confirm it; if it was only moved or upgraded, stop the server and run \
+                           `rampart confirm-intact --home HOME`; on a restored backup or snapshot \
+                           that can void receipts";
             self.add_cause(CauseCode::RecoveringDisk, message);
         } else if self.handle.may_lack_batches(self.handle.get_view().certificate.as_deref()) {
             let message = format!(
@@ -133,7 +134,8 @@ impl Diagnosis<'_> {
                 let servers: Vec<_> = servers.iter().map(|server| server.to_string()).collect();
                 let message = format!(
                     "servers {} report lost or old disks, and the federation tolerates {}, so \
-                     commits have stopped",
+                     commits have stopped; for a data/ that was only moved, run `rampart \
+                     confirm-intact`",
                     format_list(&servers),
                     federation.committee.get_max_faulty()
                 );
@@ -235,6 +237,14 @@ impl Diagnosis<'_> {
                 )
             }
             _ if self.messages.contains_key(&CauseCode::RecoveringDisk) => return,
+            _ if handle.get_consensus_status().is_waiting_for_absent_peers => {
+                let message = format!(
+                    "no quorum signs yet, so this server waits up to {} s for absent servers, \
+                     which may have a longer log",
+                    rampart_core::consensus::RECOVERY_GRACE_PERIOD.as_secs()
+                );
+                (CauseCode::Starting, message)
+            }
             // Freshness lapses a commit latency before the last commit is as old as the bound.
             _ if commit_age > bound / 2 => {
                 let seconds = commit_age.as_secs();

@@ -26,6 +26,9 @@ use std::{convert::Infallible, fmt::Display, sync::Arc, time::Duration};
 const POLL_DURATION: Duration = Duration::from_micros(20);
 /// Consecutive polls without input, output or a future deadline that count as a busy loop.
 const MAX_IDLE_POLL_COUNT: u32 = 2000;
+/// The wait for absent servers at the first start, when no disk can be old. The default, which
+/// restarts have, would outlast the faults of a short scenario with a silent liar.
+const FOUNDING_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Simulation {
     /// Starts a server's process, unless it runs already or a fault keeps it down.
@@ -90,9 +93,13 @@ impl Simulation {
         let served = head.as_ref().map(|head| head.certificate.checkpoint);
         let (consensus_seed, ledger_seed) = self.random.random();
         let now = clock.origin;
+        let mut consensus_config = config.clone();
+        if state.incarnation == 0 {
+            consensus_config.recovery_grace_period = FOUNDING_GRACE_PERIOD;
+        }
         let consensus = Consensus::new(
             context.clone(),
-            config.clone(),
+            consensus_config,
             wal_contents,
             head,
             consensus_seed,

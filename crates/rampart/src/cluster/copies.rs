@@ -1,45 +1,28 @@
-//! Starts a development cluster whose whole directory was copied or moved.
+//! Refuses to start a development cluster that may be a restored backup.
 
 use super::Cluster;
-use anyhow::{Context, Result};
-use rampart_server::{Home, RollbackDetector, STAMP_FILE_NAME};
-use rampart_storage::{FileDisk, atomic_file::replace_file};
+use anyhow::{Result, bail};
+use rampart_server::{Doubt, Home, RollbackDetector};
 
-/// The file that exists while only some of the homes are accepted.
-const MARKER_FILE_NAME: &str = ".rampart-copy";
-
-/// Makes the homes of the stopped `cluster` originals if all that have data are copies, and
-/// returns whether it did. No server could confirm them, and their one operator has chosen this
-/// directory. A second call completes an interrupted one.
-pub fn accept_copied_cluster(cluster: &Cluster) -> Result<bool> {
-    let marker_path = cluster.genesis.with_file_name(MARKER_FILE_NAME);
-    let (copies, others): (Vec<_>, Vec<_>) = (cluster.servers.iter())
-        .map(|server| Home::new(&server.home))
-        .filter(|home| !has_lost_data(home))
-        .partition(RollbackDetector::is_home_copied);
-    if !marker_path.exists() && (copies.is_empty() || !others.is_empty()) {
-        return Ok(false);
+/// Fails if some homes of `cluster` hold unconfirmed data, and too few others could confirm it.
+/// Homes without stamps confirm each other, because `cluster up` starts all servers.
+pub fn check_copied_homes(cluster: &Cluster) -> Result<()> {
+    let homes = cluster.servers.iter().map(|server| Home::new(&server.home));
+    let (copies, originals): (Vec<_>, Vec<_>) = (homes.filter(Home::has_data_files))
+        .map(|home| (RollbackDetector::read(&home).get_doubt(), home))
+        .partition(|(doubt, _)| doubt.is_some_and(|doubt| doubt != Doubt::Unstamped));
+    if let Some((Some(doubt), home)) = copies.first()
+        && originals.len() < cluster.load_federation()?.committee.get_weak_quorum()
+    {
+        bail!(
+            "{} of {} homes may hold old data ({}: {doubt}); if the cluster was only moved or \
+             copied, run `rampart confirm-intact --dir {}`; on a restored backup that voids every \
+             later receipt",
+            copies.len(),
+            cluster.servers.len(),
+            home.get_directory().display(),
+            cluster.genesis.with_file_name("").display()
+        );
     }
-    replace_file(&marker_path, &b""[..])
-        .with_context(|| format!("cannot write {}", marker_path.display()))?;
-    for home in &copies {
-        let path = home.get_data_directory();
-        let _lock = FileDisk::open(&path)
-            .with_context(|| format!("cannot lock {}; stop its server", path.display()))?;
-        RollbackDetector::open(home).renew_files();
-    }
-    std::fs::remove_file(&marker_path)
-        .with_context(|| format!("cannot remove {}", marker_path.display()))?;
-    Ok(true)
-}
-
-/// Returns whether `data/` of `home` is missing or empty, or has lost its stamp while the home has
-/// one. Its server then signs only after its peers have answered.
-fn has_lost_data(home: &Home) -> bool {
-    let data_directory = home.get_data_directory();
-    let [has_data_stamp, has_home_stamp] =
-        [&data_directory, home.get_directory()].map(|it| it.join(STAMP_FILE_NAME).exists());
-    !data_directory.exists()
-        || data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_none())
-        || (has_home_stamp && !has_data_stamp)
+    Ok(())
 }

@@ -10,7 +10,7 @@ mod spec;
 mod supervisor;
 mod upgrade;
 
-pub use copies::accept_copied_cluster;
+pub use copies::check_copied_homes;
 pub use create::*;
 pub use manifest::*;
 pub use memory::check_cluster_memory;

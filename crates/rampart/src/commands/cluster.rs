@@ -3,8 +3,8 @@
 use crate::{
     cluster::{
         Cluster, FederationSpec, MANIFEST_FILE_NAME, MAX_TEST_ACCOUNT_COUNT, PortRange, Supervisor,
-        accept_copied_cluster, check_cluster_memory, create_federation, find_free_ports,
-        probe_port, upgrade_cluster,
+        check_cluster_memory, check_copied_homes, create_federation, find_free_ports, probe_port,
+        upgrade_cluster,
     },
     output::Output,
     signal::ShutdownSignals,
@@ -114,9 +114,7 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     let (cluster, _ports) = if directory.join(MANIFEST_FILE_NAME).exists() {
         let cluster = Cluster::read(directory)?;
         check_restart_arguments(arguments, &cluster)?;
-        if accept_copied_cluster(&cluster)? {
-            print_note("The cluster is a copy, and continues the log from where it was copied.")?;
-        }
+        check_copied_homes(&cluster)?;
         if upgrade_cluster(&cluster).context("cannot upgrade the cluster from release 0.1.0")? {
             print_note("Upgraded the cluster from release 0.1.0.")?;
         }

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod cluster;
+pub mod confirm_intact;
 mod connection;
 pub mod demo;
 pub mod keygen;

@@ -7,7 +7,7 @@ mod participant;
 mod signatures;
 mod steps;
 
-pub(crate) use participant::has_intact_disk;
+pub(crate) use participant::{check_owner, has_intact_disk};
 pub use steps::{Resume, StepReport, follow_epoch};
 
 use crate::output::Output;

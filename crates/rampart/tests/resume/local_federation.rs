@@ -11,7 +11,7 @@ use rampart_core::ledger::{
 };
 use rampart_core::protocol::{Envelope, Message};
 use rampart_core::{Context, LinkEvent, Machine, Timestamp};
-use rampart_server::{Home, build_context};
+use rampart_server::{Home, RollbackDetector, build_context};
 use rampart_storage::{
     FileDisk, LogMaintenance, LogReader, Storage, StorageConfig, Wal, open_storage,
 };
@@ -46,6 +46,8 @@ struct Process {
     consensus_inputs: Vec<ConsensusInput>,
     ledger_inputs: Vec<LedgerInput>,
     is_admitting: bool,
+    /// Renews the stamps once the server signs.
+    detector: Option<RollbackDetector>,
 }
 
 /// Four homes. Their servers run only during a call, and are killed at its end.
@@ -348,6 +350,7 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
         consensus_inputs: Vec::new(),
         ledger_inputs: Vec::new(),
         is_admitting: false,
+        detector: Some(RollbackDetector::read(home)).filter(|it| !it.is_confirmed()),
     })
 }
 
@@ -397,6 +400,9 @@ impl Process {
                 ConsensusOutput::Status(status) => {
                     assert!(status.banned_peers.is_empty(), "an honest server is banned");
                     self.is_admitting = status.admission == Admission::Open;
+                    if let Some(mut detector) = self.detector.take_if(|_| self.is_admitting) {
+                        detector.renew_files();
+                    }
                 }
             }
         }

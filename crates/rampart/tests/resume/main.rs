@@ -96,13 +96,13 @@ impl TestCluster {
     /// Restores the copy so that the server cannot detect it, as a snapshot of the machine does.
     fn restore_data(&mut self, index: usize) {
         self.restore_copied_files(index);
-        self.delete_stamps(index);
+        // The home's stamp would prove the rollback.
+        fs::remove_file(self.get_home(index).join(rampart_server::STAMP_FILE_NAME)).unwrap();
+        self.confirm_intact(index).expect_success();
     }
 
-    fn delete_stamps(&self, index: usize) {
-        for directory in [self.get_home(index), self.get_home(index).join("data")] {
-            fs::remove_file(directory.join(rampart_server::STAMP_FILE_NAME)).unwrap();
-        }
+    fn confirm_intact(&self, index: usize) -> CommandResult {
+        self.run_command(&format!("confirm-intact --home server-{index}"))
     }
 
     /// Kills a server and replaces its data directory with the copy.

@@ -53,9 +53,10 @@ fn detected_copies_count_as_lost_disks() {
 #[should_panic(expected = "known issue K2")]
 fn old_copies_that_resume_without_the_newest_server_keep_its_receipts() {
     let federation = restore_two_copies();
-    // A copy without a stamp is as undetectable as a snapshot of the machine.
+    // A falsely confirmed copy is as undetectable as a snapshot of the machine.
     for home in &federation.homes[2..] {
-        fs::remove_file(home.get_data_directory().join(STAMP_FILE_NAME)).unwrap();
+        fs::remove_file(home.get_directory().join(STAMP_FILE_NAME)).unwrap();
+        rampart_server::RollbackDetector::confirm_intact(home).unwrap();
     }
     federation.run_steps(EXPORT, 0, &[1, 2, 3]);
     let planned = federation.try_step(PLAN, 0, 1).map(|report| report.checkpoint.unwrap());

@@ -58,7 +58,8 @@ impl TestCluster {
         cluster
     }
 
-    /// Extracts the stopped cluster in an archive of `tests/fixtures`, and gives it free ports.
+    /// Extracts the stopped cluster in an archive of `tests/fixtures`, confirms it as intact, and gives
+    /// it free ports.
     pub fn extract(archive_name: &str) -> Self {
         cores::reserve_cores();
         let archive =
@@ -85,6 +86,7 @@ impl TestCluster {
             config.api_listen_address = format_address(2 * server.index.0 + 1).parse().unwrap();
             config.peers.clone_from(&peers);
             home.write_config(&config).unwrap();
+            rampart_server::RollbackDetector::confirm_intact(&home).unwrap();
             server.api_url = format!("http://{}", config.api_listen_address);
         }
         cluster.write().unwrap();

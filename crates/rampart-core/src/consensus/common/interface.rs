@@ -11,6 +11,11 @@ use rampart_types::{
 };
 use std::time::Duration;
 
+/// The default of [`ConsensusConfig::recovery_grace_period`]. It covers the longest pause between
+/// two dials of 400 servers, 6 s, and a link and a reply at a round trip of 800 ms. A restart of all
+/// servers beside an absent one pauses commits for this long. See `journal/old-disks.md`.
+pub const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(10);
+
 /// Local settings. They affect speed and never agreement.
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
@@ -41,6 +46,8 @@ pub struct ConsensusConfig {
     /// uses, at most 100. The simulator lowers it to reach the rules behind those limits. At 0, a
     /// late server's vertices may get no edge. See `journal/twins.md`.
     pub twin_limit_percent: usize,
+    /// How long servers that start together wait for further replies after the first `q - 1`.
+    pub recovery_grace_period: Duration,
 }
 
 impl ConsensusConfig {
@@ -63,6 +70,7 @@ impl ConsensusConfig {
             retained_batch_bytes: 16 << 20,
             write_ahead_bytes: 512 << 10,
             twin_limit_percent: 100,
+            recovery_grace_period: RECOVERY_GRACE_PERIOD,
         }
     }
 
@@ -200,6 +208,8 @@ pub struct ConsensusStatus {
     pub is_recovering: bool,
     /// Whether the disk is a copy that peers have yet to confirm, so that the server signs nothing.
     pub is_unconfirmed_copy: bool,
+    /// Whether [`ConsensusConfig::recovery_grace_period`] is running.
+    pub is_waiting_for_absent_peers: bool,
     /// The vertices that a disk loss may have taken are at or below this round.
     pub signing_floor: Round,
     pub resume_cause: Option<ResumeCause>,

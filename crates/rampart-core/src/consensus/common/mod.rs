@@ -9,7 +9,8 @@ mod view;
 pub use effects::Effects;
 pub use interface::{
     Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
-    ConsensusStatus, ForwardHeader, PayloadPurpose, ResumeCause, RoundSummary,
+    ConsensusStatus, ForwardHeader, PayloadPurpose, RECOVERY_GRACE_PERIOD, ResumeCause,
+    RoundSummary,
 };
 pub use timing::{LONG_STALL_TIMEOUT_COUNT, Timing};
 pub use verification_job::{VerificationJob, VerificationResult};

@@ -45,6 +45,7 @@ impl Consensus {
             admission,
             is_recovering: self.recovery.is_recovering(),
             is_unconfirmed_copy: self.recovery.is_unconfirmed_copy(),
+            is_waiting_for_absent_peers: self.recovery.get_deadline().is_some(),
             signing_floor: self.recovery.get_signing_floor(),
             resume_cause: self.recovery.find_resume_cause(&self.view),
             round: dag.get_quorum_round(),

@@ -2,4 +2,4 @@
 
 mod signing_guard;
 
-pub use signing_guard::{DiskCopy, RECOVERY_GRACE_PERIOD, Recovery};
+pub use signing_guard::{DiskCopy, Recovery};

@@ -8,9 +8,6 @@ use crate::protocol::{
 use rampart_types::{CertifiedState, Epoch, Federation, Round, ServerIndex, ServerSet, VertexId};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// How long servers that start together wait for further replies after the first `q - 1`. A link
-/// and a reply take five round trips, so this covers a round trip of 400 ms.
-pub const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A lost disk is reported in every stall timeout. After this many, a report is no cause of a resume.
 const LOSS_REPORT_TIMEOUT_COUNT: u32 = 4;
 
@@ -25,11 +22,12 @@ enum Phase {
     Signing,
 }
 
-/// What is known of a disk that is a copy, and so may be old although it looks intact.
+/// What is known of a disk that may be an old copy, although it looks intact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskCopy {
-    /// An installation or a rebuilt home explains the evidence too.
+    /// Nothing has recorded whether it is one, as after an upgrade from a release without stamps.
     Suspected,
+    /// It is not the disk that the server has last recorded.
     Detected,
 }
 
@@ -329,7 +327,8 @@ impl Recovery {
         let has_enough_replies = confirmed_count == committee.get_size()
             || confirmed_count - self.copy_reporters.len() >= committee.get_quorum();
         if has_enough_replies && !lacks_originals {
-            let deadline = grace_deadline.unwrap_or(view.now + RECOVERY_GRACE_PERIOD);
+            let grace_period = view.timing.get_config().recovery_grace_period;
+            let deadline = grace_deadline.unwrap_or(view.now + grace_period);
             let grace_deadline = self.disk_copy.is_none().then_some(deadline);
             let signing_peers = self.reported_rounds.iter().filter(|(peer, round)| {
                 // A copy also holds vertices above the rounds that older copies report.
