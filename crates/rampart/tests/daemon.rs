@@ -189,6 +189,21 @@ fn a_backup_is_detected_after_a_start_on_an_empty_disk() {
     assert_eq!(doubt, Some(Doubt::Copied));
 }
 
+#[test]
+fn a_snapshot_of_data_from_before_a_stop_is_detected() {
+    let mut cluster = TestCluster::start(1, 0);
+    let mut server = CustomServer::replace(&mut cluster, 0, |_| {});
+    Probe::new(&cluster, 0).wait_for_state(ServerState::Current);
+    let home = Home::new(cluster.get_home(0));
+    let [path, snapshot_path] =
+        ["data/stamp.json", "snapshot"].map(|it| home.get_directory().join(it));
+    // A hard link keeps the creation time, as a volume snapshot does.
+    fs::hard_link(&path, &snapshot_path).unwrap();
+    server.assert_clean_termination();
+    fs::rename(snapshot_path, path).unwrap();
+    assert_eq!(RollbackDetector::read(&home).get_doubt(), Some(Doubt::RolledBack));
+}
+
 /// Tests the mechanism, because the delay itself depends on the kernel and on the host's load.
 #[test]
 #[should_panic(expected = "known issue fixtest24-01")]

@@ -16,7 +16,7 @@ use rampart_core::ledger::{
     ServedBlock,
 };
 use rampart_core::link::UplinkScheduler;
-use rampart_core::protocol::{LedgerReport, LedgerRequest, PendingWrite};
+use rampart_core::protocol::{LedgerReport, LedgerRequest, PendingWrite, WalRecord};
 use rampart_storage::{AccountFile, OpenError, Storage, StorageConfig, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
 use rand::RngExt;
@@ -26,7 +26,7 @@ use std::{convert::Infallible, fmt::Display, sync::Arc, time::Duration};
 const POLL_DURATION: Duration = Duration::from_micros(20);
 /// Consecutive polls without input, output or a future deadline that count as a busy loop.
 const MAX_IDLE_POLL_COUNT: u32 = 2000;
-/// The wait for absent servers at the first start, when no disk can be old. The default, which
+/// The wait for absent servers before a server's first round. The default, which
 /// restarts have, would outlast the faults of a short scenario with a silent liar.
 const FOUNDING_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
@@ -94,7 +94,7 @@ impl Simulation {
         let (consensus_seed, ledger_seed) = self.random.random();
         let now = clock.origin;
         let mut consensus_config = config.clone();
-        if state.incarnation == 0 {
+        if !wal_contents.records.iter().any(|it| matches!(it, WalRecord::Vertex { .. })) {
             consensus_config.recovery_grace_period = FOUNDING_GRACE_PERIOD;
         }
         let consensus = Consensus::new(

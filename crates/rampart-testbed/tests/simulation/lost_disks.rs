@@ -44,6 +44,34 @@ fn old_copies_and_an_absent_server_wait_for_a_distant_server_and_do_not_fork() -
 }
 
 #[test]
+fn old_copies_do_not_fork_if_the_newer_server_starts_8_seconds_later() -> TestResult {
+    let mut simulation = start_simulation(create_scenario(4))?;
+    simulation.crash_server(ServerIndex(2), CrashKind::Kill);
+    roll_back_disks(&mut simulation, build_set(0..2))?;
+    simulation.crash_server(ServerIndex(3), CrashKind::Kill);
+    simulation.start_server(ServerIndex(2))?;
+    simulation.run_for(Duration::from_secs(8))?;
+    simulation.start_server(ServerIndex(3))?;
+    expect_stop(&mut simulation, build_set(0..2))
+}
+
+#[test]
+fn a_restart_of_all_servers_waits_for_the_grace_period_only_beside_absent_ones() -> TestResult {
+    for (started_count, wait) in [(13, Duration::ZERO), (9, RECOVERY_GRACE_PERIOD)] {
+        let mut simulation = start_simulation(create_scenario(13))?;
+        save_event(&mut simulation, 0)?;
+        (0..13).for_each(|index| simulation.crash_server(ServerIndex(index), CrashKind::Kill));
+        let started_at = simulation.get_time();
+        (0..started_count).try_for_each(|index| simulation.start_server(ServerIndex(index)))?;
+        save_event(&mut simulation, 0)?;
+        let duration = simulation.get_time() - started_at;
+        println!("{started_count} of 13 servers save an event after {duration:?}");
+        assert!((wait..wait + Duration::from_secs(5)).contains(&duration));
+    }
+    Ok(())
+}
+
+#[test]
 fn more_than_f_wiped_servers_stop_commits_with_a_cause_and_start_no_second_log() -> TestResult {
     for lost in [build_set(0..2), build_set(0..4)] {
         let mut simulation = start_simulation(create_scenario(4))?;

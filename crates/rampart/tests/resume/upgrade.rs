@@ -4,8 +4,10 @@
 use crate::previous_release::{convert_plan, convert_signer};
 use crate::support::{TestCluster, wait_until};
 use rampart::cluster::upgrade_cluster;
+use rampart_core::protocol::{WalRecord, WalWrite};
 use rampart_server::Home;
 use rampart_storage::FileDisk;
+use rampart_types::Round;
 use serde_json::Value;
 use std::fs;
 
@@ -202,6 +204,19 @@ fn cluster_up_refuses_an_upgrade_if_a_quorum_has_logs_but_lost_disks() {
                 fs::remove_file(entry.path()).unwrap();
             }
         }
+    }
+    let error = upgrade_cluster(cluster.get_cluster()).unwrap_err().to_string();
+    assert!(error.contains("only 1 of 6 homes"), "{error}");
+}
+
+#[test]
+fn cluster_up_refuses_an_upgrade_if_a_quorum_has_only_just_recovered() {
+    let cluster = TestCluster::extract("legacy-wave-4.tar.xz");
+    for home in (0..5).map(|index| Home::new(cluster.get_home(index))) {
+        let (secrets, config) = (home.read_secrets().unwrap(), home.read_config().unwrap());
+        let storage = home.open_storage(&home.read_federation().unwrap(), &secrets, &config);
+        let records = vec![WalRecord::SigningState { floor: Round(10_000), is_recovering: false }];
+        storage.unwrap().wal.write(&WalWrite { records, prune_round: None }).unwrap();
     }
     let error = upgrade_cluster(cluster.get_cluster()).unwrap_err().to_string();
     assert!(error.contains("only 1 of 6 homes"), "{error}");
