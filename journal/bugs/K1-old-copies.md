@@ -10,3 +10,4 @@
 - **Test:** `data_stamp::tests`, `disk_copies::` and `restored_files_sign_nothing_until_the_newer_server_answers`; expected to fail: `a_server_on_a_snapshot_of_its_machine_waits_for_the_newer_peer`. The tests that need a fork now delete the stamps after a restore.
 - **The first case, rerun:** three of four servers on restored copies no longer fork. Once the fourth is reachable, all hold its log and report `too_many_lost_disks`, which the checker counts as lost liveness.
 - **Cost:** two small synced files at each start and every minute. Two or more moved servers can wait for an absent one until an operator deletes their stamps.
+- **Narrowed in 0.4.0** by [one rule for stamps](../old-disks.md#one-rule-for-stamps) and a wait of 10 s. Rollbacks that keep both stamps remain.

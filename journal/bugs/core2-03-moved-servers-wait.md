@@ -1,4 +1,4 @@
-# core2-03: servers that were moved together stopped commits (partly open)
+# core2-03: servers that were moved together stopped commits
 
 - **Found by:** an independent test of the core, by a model.
 - **How it showed:** two of four homes were copied to new disks, as the manual said, and one server was absent. The two never signed.
@@ -8,3 +8,4 @@
 - **Founders** who copy their homes before the first start wait for an absent founder too, unlike with 0.2.0. Their inputs are those of [U5](U5-backup-before-first-start.md), in which signing began a second log. `docs/founding.md` has the step.
 - **Tests:** `moved_homes::servers_that_are_moved_as_documented_commit_beside_an_absent_one`; expected to fail: `disk_copies::two_moved_servers_that_keep_their_stamps_sign_beside_an_absent_one`.
 - **Cost:** one more command in a move.
+- **Closed in 0.4.0** by [one rule for stamps](../old-disks.md#one-rule-for-stamps). Test: `servers_that_are_moved_as_documented_commit_beside_an_absent_one`.

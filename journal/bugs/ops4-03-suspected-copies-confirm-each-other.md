@@ -1,4 +1,4 @@
-# ops4-03: a quorum of snapshots in rebuilt homes continues an old log (open)
+# ops4-03: a quorum of snapshots in rebuilt homes continues an old log
 
 - **Found by:** an independent test of the operator's tools, by a model.
 - **How it showed:** one of one, or three of four servers got snapshots of `data/` in homes without `stamp.json`, and all servers started. About 50 positions got a second receipt, without a warning. The manual denied that.
@@ -8,3 +8,4 @@
 - **Manual:** it states the case, and says to copy the files out of the snapshots, which makes them detected copies.
 - **Test:** expected to fail: `a_snapshot_of_data_in_a_home_without_a_stamp_needs_peers_that_are_no_copies`.
 - **Cost:** none.
+- **Closed in 0.4.0** by [one rule for stamps](../old-disks.md#one-rule-for-stamps). Test: `a_quorum_of_rebuilt_homes_commits_only_if_their_configurations_confirm_the_data`.

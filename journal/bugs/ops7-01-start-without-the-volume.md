@@ -1,4 +1,4 @@
-# ops7-01: one start without the data volume makes the intact `data/` a copy (open)
+# ops7-01: one start without the data volume makes the intact `data/` a copy
 
 - **Found by:** an independent test of the operator's tools, by a model.
 - **How it showed:** the first start after an upgrade, a move or the founding found an empty `data/` on a quorum. With the untouched volumes back, `too_many_lost_disks` remained.
@@ -7,3 +7,4 @@
   An unstamped old backup and the unstamped intact volume look the same.
 - **Remedy:** the operators delete both stamps, as in a move.
 - **Test:** `a_first_start_without_the_data_volume_does_not_make_that_volume_a_copy`, expected to fail.
+- **Closed in 0.4.0** by [one rule for stamps](../old-disks.md#one-rule-for-stamps). Test: `a_start_without_the_volume_changes_no_verdict_on_that_volume`.
