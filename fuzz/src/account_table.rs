@@ -5,7 +5,7 @@ use rampart_storage::{AccountFile, encode_account_file};
 use rampart_types::crypto::AccountSigner;
 
 pub fn check_input(input: &[u8]) -> bool {
-    let Ok(accounts) = read_accounts(input) else { return false };
+    let Ok(accounts) = read_accounts(input).map(|table| table.accounts) else { return false };
     let (bytes, description) = encode_account_file(accounts.clone()).unwrap();
     let file = AccountFile::from_bytes(bytes, &description).unwrap();
     assert!(accounts.iter().all(|(key, age)| file.get_age(key).unwrap() == Some(*age)));

@@ -1,7 +1,7 @@
 //! Creating plans: `rampart genesis plan`, `retry`, `check-accounts` and `calibrate`.
 
 use super::{
-    account_csv::read_accounts,
+    account_csv::{TableSummary, read_accounts},
     directory::CeremonyDirectory,
     report::{describe_faults, describe_plan, list_faults},
 };
@@ -15,6 +15,7 @@ use rampart_types::{
     Digest, ImportedAccounts, Parameters,
     crypto::ceremony::{CEREMONY_VERSION, Ceremony, CeremonyError, Descriptor, Plan, Signed},
 };
+use serde::Serialize;
 use serde_json::json;
 use std::{
     path::{Path, PathBuf},
@@ -73,6 +74,15 @@ pub struct RetryArguments {
     exclude_all_absent: bool,
 }
 
+/// The result of an import, as the commands print it.
+#[derive(Serialize)]
+struct AccountImport {
+    #[serde(flatten)]
+    accounts: ImportedAccounts,
+    #[serde(flatten)]
+    summary: TableSummary,
+}
+
 impl DayArguments {
     fn calibrate_iterations(&self) -> u64 {
         calibrate_day_iterations(Duration::from_secs(self.day_seconds) / SLOWDOWN_ALLOWANCE)
@@ -88,8 +98,10 @@ pub(super) fn run_plan(arguments: PlanArguments, output: Output) -> Result<()> {
             .unwrap_or_else(|| arguments.day.calibrate_iterations()),
         ..Parameters::default()
     };
-    let (account_file, accounts) =
+    let (account_file, import) =
         arguments.accounts.as_deref().map(import_accounts).transpose()?.unzip();
+    let accounts = import.as_ref().map(|import| import.accounts.clone());
+    let summary_text = import.as_ref().map(|import| format!("{}\n", import.summary));
     let nonce = Digest(generate_seed()?);
     let plan = Plan { version: CEREMONY_VERSION, nonce, parameters, accounts, participants };
     let directory =
@@ -99,8 +111,9 @@ pub(super) fn run_plan(arguments: PlanArguments, output: Output) -> Result<()> {
         &json!({
             "plan_id": ceremony.get_id(),
             "participant_count": ceremony.get_committee().get_size(),
+            "accounts": import,
         }),
-        describe_next_step(&directory),
+        summary_text.unwrap_or_default() + &describe_next_step(&directory),
     )
 }
 
@@ -147,9 +160,10 @@ pub(super) fn run_retry(arguments: RetryArguments, output: Output) -> Result<()>
 }
 
 pub(super) fn run_check_accounts(path: &Path, output: Output) -> Result<()> {
-    let (_, accounts) = import_accounts(path)?;
-    let text = format!("Accounts: {}, with digest {}", accounts.count, accounts.digest);
-    output.print_result(&accounts, text)
+    let (_, import) = import_accounts(path)?;
+    let AccountImport { accounts, summary } = &import;
+    let text = format!("{summary}\nAccounts: {}, with digest {}", accounts.count, accounts.digest);
+    output.print_result(&import, text)
 }
 
 pub(super) fn run_calibrate(arguments: DayArguments, output: Output) -> Result<()> {
@@ -170,9 +184,12 @@ fn read_descriptor(path: &Path) -> Result<Signed<Descriptor>> {
     Ok(descriptor)
 }
 
-fn import_accounts(path: &Path) -> Result<(Bytes, ImportedAccounts)> {
-    let import =
-        || Ok::<_, anyhow::Error>(encode_account_file(read_accounts(std::fs::File::open(path)?)?)?);
+fn import_accounts(path: &Path) -> Result<(Bytes, AccountImport)> {
+    let import = || {
+        let table = read_accounts(std::fs::File::open(path)?)?;
+        let (account_file, accounts) = encode_account_file(table.accounts)?;
+        anyhow::Ok((account_file, AccountImport { accounts, summary: table.summary }))
+    };
     import().with_context(|| format!("cannot import accounts from {}", path.display()))
 }
 

@@ -22,23 +22,26 @@ fn spreadsheet_dialects_give_the_same_accounts() {
         "Members, 2027\r\rage\tname\tpublic_key\r0\tZoë\t0x$0\r1200\t\t$1\r",
         "account,account_key,age_days,\n\"a\nb\",'$0, 0\u{a0},\nc,\"=\"\"$1\"\"\",\"1200\",,\n",
         "$1,1200\naccount_key,age_days\n$0,0\naccount_key,age_days\n",
+        "key,age,note\n$0,0\n$1,1200,founder",
+        "key,age,score\n$0,0,120\n$1,1200,7",
+        "age,score,key,note\n0,120,$0\n1200,7,$1,5",
     ];
     for text in templates.map(expand_keys) {
         let utf16_text = format!("\u{feff}{}", text.trim_start_matches('\u{feff}'));
         let utf16_bytes: Vec<_> = utf16_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
         for bytes in [text.as_bytes(), &utf16_bytes] {
-            assert_eq!(read_accounts(bytes).unwrap(), expected, "{text}");
+            assert_eq!(read_accounts(bytes).unwrap().accounts, expected, "{text}");
         }
     }
     let windows_1252 =
         [expand_keys("key,age,name\n$0,0,\n$1,1200,Zo").as_bytes(), &[0xeb]].concat();
-    assert_eq!(read_accounts(&windows_1252[..]).unwrap(), expected);
+    assert_eq!(read_accounts(&windows_1252[..]).unwrap().accounts, expected);
 }
 
 #[test]
 fn accounts_past_the_header_search_are_read() {
     let rows: String = (0..2000).map(|index| format!("{},{index}\n", get_key(index))).collect();
-    let accounts = read_accounts(format!("key,age\n{rows}").as_bytes()).unwrap();
+    let accounts = read_accounts(format!("key,age\n{rows}").as_bytes()).unwrap().accounts;
     assert_eq!(accounts.len(), 2000);
     assert!(accounts.iter().all(|(key, age)| *key == get_key(u64::from(*age))));
 }
@@ -63,9 +66,39 @@ fn ambiguous_and_invalid_tables_are_rejected_with_the_cause() {
         ("name|key|age\n\"Bob|$0|1200\n\"Cat|$1|2", "row 2: a quoted field"),
         ("key,age,note\n$0,1,200,", "row 2: the row has 4 fields"),
         ("key,name,score,age,note\n$0,Doe, Jo,5,120,", "row 2: the row has 6 fields"),
+        ("$0,365\nx$1,1095\nkey,age", "row 2: account_key is"),
+        ("$0,365\nunknown,\nkey,age\n$1,1", "row 2: account_key is \"unknown\""),
+        ("1.2E+63,5\nkey,age\n$1,1", "Delete the row if it is a title"),
+        (",5\nkey,age\n$1,1", "row 1: account_key is \"\""),
+        ("$0;5\nkey,age\n$1,1", "row 1: account_key is"),
+        ("key,age,note\n$0,365\n$1,1,095", "row 3: the row has 3 fields"),
+        ("key,age,note\n$0,365\n$1,2,5", "row 3: the row has 3 fields"),
+        ("key,age,note\n$0,365,founder\n$1,1,200", "row 3: \"1,200\" can be one age"),
+        ("key,score,age,note\n$0,,365\n$1,1,200,30", "row 3: the row has 4 fields"),
+        ("key,name,age,score\n$0,Jo,365,7\n$1,5,120", "row 3: the row has 3 fields"),
+        ("key,age,note\n$0,1,\"open\nf$1,2,x", "row 2: a quoted field"),
+        ("key;age\n$0;12'5", "age_days is \"12'5\""),
+        ("key,Age (лет)\n$0,5", "no header row"),
         (&small_order, "has small order"),
     ] {
         let error = read_accounts(expand_keys(template).as_bytes()).unwrap_err();
         assert!(format!("{error:#}").contains(expected), "{template}: {error:#}");
     }
+}
+
+#[test]
+fn age_before_a_numeric_column_is_not_a_digit_group() {
+    for template in ["key,age,score\n$0,5,120\n$1,730,12", "key,age,score\n$0,5,120\n$1,730,"] {
+        let table = read_accounts(expand_keys(template).as_bytes()).unwrap();
+        assert!(table.accounts.contains(&(get_key(0), 5)), "{template}");
+    }
+}
+
+#[test]
+fn summary_names_the_columns_the_skipped_rows_and_the_ages() {
+    let template = "Members\u{1b}\naccount;Public key;Age\nJo;$0;30\n;;\nAl;$1;4\n";
+    let table = read_accounts(expand_keys(template).as_bytes()).unwrap();
+    let expected = "Keys: column 2 \"Public key\"\nAges: column 3 \"Age\", from 4 to 30 days\n\
+                    Skipped rows: 2\n  row 1 \"Members\\u{1b}\"\n  row 4 \";;\"";
+    assert_eq!(table.summary.to_string(), expected);
 }
