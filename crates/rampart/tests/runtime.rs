@@ -68,7 +68,7 @@ fn swapped_peer_addresses_are_a_named_cause() {
         cluster.restart(index);
     }
     let cause = Probe::new(&cluster, 0).wait_for_cause(CauseCode::PeerIdentityMismatch);
-    assert!(cause.message.ends_with("lacks the key of server 1"), "{cause}");
+    assert!(cause.message.ends_with("peers[1] lacks the key of server 1"), "{cause}");
 }
 
 #[test]

@@ -161,7 +161,6 @@ impl Diagnosis<'_> {
         let (mut protocols, mut identities, mut epochs) = (Vec::new(), Vec::new(), Vec::new());
         for peer in self.handle.list_peers() {
             let index = peer.index;
-            let address = &self.handle.get_config().peers[index.as_usize()];
             match peer.mismatch {
                 Some(PeerMismatch::Protocol(version)) => {
                     protocols.push(format!("server {index} has {version}"));
@@ -173,7 +172,8 @@ impl Diagnosis<'_> {
                     epochs.push(format!("server {index} is in {epoch}"));
                 }
                 Some(PeerMismatch::Key) => {
-                    identities.push(format!("{address} lacks the key of server {index}"));
+                    // The status is public, so it names no address.
+                    identities.push(format!("peers[{index}] lacks the key of server {index}"));
                 }
                 None => {}
             }
