@@ -160,6 +160,25 @@ impl MetricWriter<'_> {
             ("repair_requests", "Requests for missing data", counters.repair_request_count),
             ("forwarded_events", "Events given to peers", counters.forwarded_event_count),
             ("forward_retries", "Forwards sent elsewhere", counters.forward_retry_count),
+            (
+                "returned_forwards",
+                "Own forwards that a relay refused",
+                counters.returned_forward_count,
+            ),
+            ("relayed_bytes", "Accepted forwards of peers", counters.relayed_bytes),
+            ("unfit_forwards", "Forwards refused for a full batch", counters.unfit_forward_count),
+            ("excess_forwards", "Forwards refused above a share", counters.excess_forward_count),
+            (
+                "overloaded_rounds",
+                "Rounds that refused submissions",
+                counters.overloaded_round_count,
+            ),
+            (
+                "stall_overloaded_rounds",
+                "Those after a stall",
+                counters.stall_overloaded_round_count,
+            ),
+            ("congested_rounds", "Rounds with late own batches", counters.congested_round_count),
             ("reproposed_batches", "Batches proposed again", counters.reproposed_batch_count),
             ("supplied_coins", "Coins that a peer combined", counters.supplied_coin_count),
             (

@@ -215,11 +215,15 @@ impl EventLoop {
     fn write_links(&mut self) -> bool {
         let mut written_bytes = 0;
         while written_bytes < MAX_WRITTEN_BYTES_PER_PASS {
-            let LinkContext { uplink, inbound, write_buffer, now, .. } = &mut self.context;
+            let LinkContext { uplink, inbound, write_buffer, counters, now, .. } =
+                &mut self.context;
             match uplink.poll_turn(*now) {
                 Some(Turn::Write { peer, segments }) => {
                     write_buffer.clear();
-                    segments.iter().for_each(|segment| write_segment(write_buffer, segment));
+                    for segment in segments {
+                        write_segment(write_buffer, segment);
+                        counters.count_sent_bytes(segment.message.class, segment.range.len());
+                    }
                     written_bytes += write_buffer.len();
                     self.peers_to_write.remove(peer);
                     self.update_link(peer, Link::write);

@@ -4,6 +4,7 @@ use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
 use super::read_limiter::ReadLimiter;
+use super::tcp_info::read_retransmitted_bytes;
 use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
 use bytes::Bytes;
@@ -23,6 +24,9 @@ const MAX_FRAMES_PER_TURN: usize = 64;
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 /// A peer cannot demand keepalives more often than this.
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+/// The time between two reads of a link's retransmissions while it has none. Otherwise each write
+/// reads them, which costs about a tenth of the write.
+const RETRANSMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The reason that a link closes.
 #[derive(Debug, thiserror::Error)]
@@ -76,7 +80,7 @@ impl LinkContext {
 
     /// Queues a request for its turn, and gives any other message to its machine.
     fn receive_message(&mut self, sender: ServerIndex, message: Message, byte_count: usize) {
-        self.counters.received_messages.inc();
+        self.counters.count_received_message(&message, byte_count);
         let Some(class) = message.get_reply_class() else {
             return self.inbound.push_message(sender, message, byte_count);
         };
@@ -133,6 +137,9 @@ pub(super) struct Link {
     pub unanswered_ping: Option<(u64, Timestamp)>,
     unsent_pong: Option<u64>,
     round_trip_samples: [Duration; ROUND_TRIP_SAMPLE_COUNT],
+    /// The retransmitted bytes that have been counted.
+    retransmitted_bytes: u64,
+    retransmission_check_at: Timestamp,
 }
 
 impl Link {
@@ -158,6 +165,8 @@ impl Link {
             unanswered_ping: None,
             unsent_pong: None,
             round_trip_samples: [Duration::MAX; ROUND_TRIP_SAMPLE_COUNT],
+            retransmitted_bytes: 0,
+            retransmission_check_at: Timestamp::ZERO,
         }
     }
 
@@ -169,7 +178,23 @@ impl Link {
     /// Sends the frames in `context.write_buffer` together with the link's own.
     pub fn write(&mut self, context: &mut LinkContext) -> Result<(), LinkError> {
         self.encrypt_frames(context)?;
+        self.count_retransmissions(context)?;
         self.flush(context)
+    }
+
+    fn count_retransmissions(&mut self, context: &mut LinkContext) -> io::Result<()> {
+        if context.now < self.retransmission_check_at {
+            return Ok(());
+        }
+        let total_bytes = read_retransmitted_bytes(&self.socket)?;
+        let byte_count =
+            total_bytes - std::mem::replace(&mut self.retransmitted_bytes, total_bytes);
+        if byte_count == 0 {
+            self.retransmission_check_at = context.now + RETRANSMISSION_CHECK_INTERVAL;
+        } else {
+            context.counters.retransmitted_bytes.inc_by(byte_count);
+        }
+        Ok(())
     }
 
     /// Writes encrypted data until none is left or the socket is full.
@@ -220,13 +245,13 @@ impl Link {
             if !context.inbound.has_capacity(self.peer)
                 || !context.limiter.allows_operation(self.peer, context.now)
             {
-                return Ok(self.throttle_reads(step_index > 0));
+                return Ok(self.throttle_reads(context, step_index > 0));
             }
             match self.decoder.pop_frame(context.settings.max_message_bytes)? {
                 Some(frame) => self.handle_frame(frame, context),
                 None if !self.is_readable => return Ok(ReadOutcome::Drained),
                 None if !context.limiter.allows_bytes(self.peer, context.now) => {
-                    return Ok(self.throttle_reads(step_index > 0));
+                    return Ok(self.throttle_reads(context, step_index > 0));
                 }
                 None if std::mem::replace(&mut has_read, true) => break,
                 None => self.read_socket(context)?,
@@ -236,7 +261,8 @@ impl Link {
     }
 
     /// A peer that is not read is not silent.
-    fn throttle_reads(&mut self, has_progressed: bool) -> ReadOutcome {
+    fn throttle_reads(&mut self, context: &LinkContext, has_progressed: bool) -> ReadOutcome {
+        context.counters.throttled_reads.inc();
         self.silence = Duration::ZERO;
         ReadOutcome::Throttled { has_progressed }
     }

@@ -5,6 +5,7 @@
 //! so that it can choose the order of writes and read many sockets in one wake-up.
 
 mod connector;
+mod counters;
 mod dial;
 mod event_loop;
 mod frame;
@@ -14,11 +15,13 @@ mod link;
 mod peer_table;
 mod read_limiter;
 mod settings;
+mod tcp_info;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod unauthenticated;
 
+pub(crate) use counters::NetworkCounters;
 pub(crate) use inbound::{Inboxes, QueuedInput};
 pub(crate) use peer_table::PeerTable;
 pub use peer_table::{PeerMismatch, PeerStatus};
@@ -29,48 +32,11 @@ use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use event_loop::EventLoop;
 use handshake::{Connection, Identity};
-use prometheus_client::metrics::counter::Counter;
 use rampart_core::link::OutgoingMessage;
 use rampart_core::protocol::{DataRequest, Envelope, LedgerMessage, Message, TrafficClass};
 use rampart_types::{Federation, ServerIndex, ServerSet, encode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
-
-/// Totals over all links.
-#[derive(Clone)]
-pub(crate) struct NetworkCounters {
-    pub sent_bytes: Counter,
-    pub received_bytes: Counter,
-    pub sent_messages: Counter,
-    pub received_messages: Counter,
-    pub dropped_messages: Counter,
-    pub refused_requests: Counter,
-    pub writes: Counter,
-    pub reads: Counter,
-    pub connections: Counter,
-    pub failed_handshakes: Counter,
-}
-
-impl NetworkCounters {
-    /// Creates each counter with `add`, which receives its name and description.
-    pub fn new(mut add: impl FnMut(&'static str, &'static str) -> Counter) -> Self {
-        Self {
-            sent_bytes: add("peer_sent_bytes", "Bytes sent to peers, with TLS overhead"),
-            received_bytes: add("peer_received_bytes", "Bytes from peers, with TLS overhead"),
-            sent_messages: add("peer_sent_messages", "Messages queued for connected peers"),
-            received_messages: add("peer_received_messages", "Messages from peers"),
-            dropped_messages: add("peer_dropped_messages", "Messages dropped for slow peers"),
-            refused_requests: add("peer_refused_requests", "Requests above a peer's queue limit"),
-            writes: add("peer_writes", "Write system calls on peer links"),
-            reads: add("peer_reads", "Read system calls on peer links"),
-            connections: add("peer_connections", "Links established"),
-            failed_handshakes: add(
-                "peer_failed_handshakes",
-                "Connections that did not authenticate",
-            ),
-        }
-    }
-}
 
 /// Everything that the links need from the rest of the server.
 pub(crate) struct NetworkSetup {

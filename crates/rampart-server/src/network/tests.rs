@@ -66,7 +66,7 @@ impl Fixture {
                 &ConsensusConfig::for_committee(committee),
             ),
             peers: Arc::new(PeerTable::new(committee)),
-            counters: NetworkCounters::new(|_, _| Counter::default()),
+            counters: NetworkCounters::new(|_, _| Default::default()),
             inboxes: Inboxes::default(),
         }
     }

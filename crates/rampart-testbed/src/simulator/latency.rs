@@ -46,7 +46,7 @@ pub struct LatencyReport {
 }
 
 type CounterReader = fn(&ConsensusCounters) -> u64;
-const COUNTERS: [(&str, CounterReader); 11] = [
+const COUNTERS: [(&str, CounterReader); 18] = [
     ("supplied_coin_count", |counters| counters.supplied_coin_count),
     ("proposed_vertex_count", |counters| counters.proposed_vertex_count),
     ("proposed_vertex_bytes", |counters| counters.proposed_vertex_bytes),
@@ -56,6 +56,13 @@ const COUNTERS: [(&str, CounterReader); 11] = [
     ("repair_request_count", |counters| counters.repair_request_count),
     ("forwarded_event_count", |counters| counters.forwarded_event_count),
     ("forward_retry_count", |counters| counters.forward_retry_count),
+    ("returned_forward_count", |counters| counters.returned_forward_count),
+    ("relayed_bytes", |counters| counters.relayed_bytes),
+    ("unfit_forward_count", |counters| counters.unfit_forward_count),
+    ("excess_forward_count", |counters| counters.excess_forward_count),
+    ("overloaded_round_count", |counters| counters.overloaded_round_count),
+    ("stall_overloaded_round_count", |counters| counters.stall_overloaded_round_count),
+    ("congested_round_count", |counters| counters.congested_round_count),
     ("unverified_batch_count", |counters| counters.unverified_batch_count),
     ("reproposed_batch_count", |counters| counters.reproposed_batch_count),
 ];

@@ -193,6 +193,19 @@ pub struct ConsensusCounters {
     pub repair_request_count: u64,
     pub forwarded_event_count: u64,
     pub forward_retry_count: u64,
+    /// Own forwards that a relay has refused.
+    pub returned_forward_count: u64,
+    /// The size of the peers' forwards that this server has accepted.
+    pub relayed_bytes: u64,
+    /// Peers' forwards that did not fit the next batch.
+    pub unfit_forward_count: u64,
+    /// Peers' forwards that were refused because their origin had exceeded its share.
+    pub excess_forward_count: u64,
+    /// Proposals while submissions were refused, and those among them during a stall or its backlog.
+    pub overloaded_round_count: u64,
+    pub stall_overloaded_round_count: u64,
+    /// Proposals while own batches got their quorum late, or a window halved the author rate.
+    pub congested_round_count: u64,
     pub reproposed_batch_count: u64,
     /// Batches that were stored on `f + 1` acknowledgements, without a check of their signatures.
     pub unverified_batch_count: u64,

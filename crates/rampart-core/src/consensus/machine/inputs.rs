@@ -118,7 +118,13 @@ impl Consensus {
                 self.handle_forward(sender, forward_id, age_ms, events)
             }
             ConsensusMessage::ForwardRefused { forward_id } => {
-                self.forwarder.handle_refusal(&self.view, &mut self.mempool, (sender, forward_id))
+                let Self { view, effects, .. } = self;
+                self.forwarder.handle_refusal(
+                    view,
+                    effects,
+                    &mut self.mempool,
+                    (sender, forward_id),
+                )
             }
             ConsensusMessage::RecoveryRequest { nonce } => {
                 self.recovery.answer_request(&self.view, &mut self.effects, sender, nonce)

@@ -5,7 +5,8 @@
 //! still commit in time. It grows faster in an overload, which tells the two apart.
 
 use super::{batch_controller::BatchController, recent_bytes::RecentBytes};
-use crate::{Timestamp, consensus::common::View};
+use crate::Timestamp;
+use crate::consensus::common::{ConsensusCounters, View};
 use rampart_types::{MAX_EVENT_BYTES, api::MAX_BULK_REQUEST_BYTES};
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ pub(super) struct AdmissionLimit {
     allowance_bytes: f64,
     /// Set by a pause that no queue can bridge, until most of its backlog has drained.
     is_draining: bool,
+    /// Whether such a pause or its backlog halves the limit.
+    is_stalled: bool,
     /// The end of the period after a refusal, in which no burst adds to the limit.
     overloaded_until: Timestamp,
     /// The end of [`BURST_DURATION`] after the queue first exceeded the limit.
@@ -92,6 +95,14 @@ impl AdmissionLimit {
         self.is_overloaded
     }
 
+    /// Adds the state at a proposal to `counters`.
+    pub fn count_round(&self, controller: &BatchController, counters: &mut ConsensusCounters) {
+        counters.overloaded_round_count += u64::from(self.is_overloaded);
+        counters.stall_overloaded_round_count += u64::from(self.is_overloaded && self.is_stalled);
+        counters.congested_round_count +=
+            u64::from(controller.is_congested() || controller.are_acknowledgements_late());
+    }
+
     /// Computes the limits, and compares `waiting` with them.
     pub fn update_limit(
         &mut self,
@@ -111,7 +122,8 @@ impl AdmissionLimit {
             || self.is_draining && waiting.delayed as f64 > base_bytes / 2.0;
         let is_late = view.timing.is_stalled(view.now)
             && pause + queue_delay + controller.get_commit_delay() > MAX_COMMIT_DELAY;
-        let limit = match self.is_draining || is_late {
+        self.is_stalled = self.is_draining || is_late;
+        let limit = match self.is_stalled {
             true => base_bytes / 2.0,
             false => base_bytes + self.allowance_bytes,
         };
@@ -124,7 +136,7 @@ impl AdmissionLimit {
             self.overloaded_until = view.now + MAX_COMMIT_DELAY;
         }
 
-        let may_burst = !(self.is_draining || is_late || controller.is_congested());
+        let may_burst = !(self.is_stalled || controller.is_congested());
         let burst_bytes = if may_burst { self.compute_burst_bytes(view, controller) } else { 0 };
         self.free_burst_bytes =
             burst_bytes.max(2 * self.limit_bytes).saturating_sub(waiting.delayed);

@@ -296,6 +296,7 @@ impl Mempool {
         self.adjust_batch_limits(view);
         let proposed = self.select_batch(view, effects, round);
         self.controller.observe_proposal(view.now);
+        self.admission.count_round(&self.controller, &mut effects.counters);
         proposed
     }
 

@@ -186,8 +186,15 @@ impl Forwarder {
     }
 
     /// Takes back the events that `relay` has no capacity for.
-    pub fn handle_refusal(&mut self, view: &View, mempool: &mut Mempool, key: ForwardKey) {
+    pub fn handle_refusal(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        mempool: &mut Mempool,
+        key: ForwardKey,
+    ) {
         let Some(forward) = self.forwards.remove(&key) else { return };
+        effects.counters.returned_forward_count += 1;
         self.take_back(view, mempool, key.0, forward);
     }
 

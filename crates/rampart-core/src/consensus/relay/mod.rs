@@ -39,7 +39,9 @@ impl Relay {
         // No honest origin sends more.
         let max_bytes = (view.context.federation.get_max_batch_bytes() / FORWARDS_PER_ROUND)
             .max(MAX_EVENT_BYTES);
+        let mut is_excess = may_propose;
         let try_accept = |is_reserved| {
+            is_excess = false;
             size <= max_bytes && mempool.try_reserve_relayed(view, header, is_reserved)
         };
         let is_accepted = may_propose
@@ -50,7 +52,11 @@ impl Relay {
                 (origin, size),
                 try_accept,
             );
-        if !is_accepted {
+        if is_accepted {
+            effects.counters.relayed_bytes += size as u64;
+        } else {
+            effects.counters.excess_forward_count += u64::from(is_excess);
+            effects.counters.unfit_forward_count += u64::from(!is_excess);
             effects.send(origin, ConsensusMessage::ForwardRefused { forward_id });
         }
         is_accepted

@@ -146,7 +146,7 @@ impl Load {
             seed: plan.seed,
             start_unix_ms: plan.start_unix_ms.unwrap_or(Clock::get_unix_ms() + START_DELAY_MS),
             duration_ms: plan.duration.as_millis() as u64,
-            counter_names: observer::COUNTER_NAMES.map(str::to_owned).to_vec(),
+            counter_names: observer::COUNTER_NAMES.iter().map(ToString::to_string).collect(),
             observed_servers: observed_servers.iter().collect(),
         };
         session.recorder = Recorder::start(header, *detail, plan.history_path.as_deref())?;

@@ -7,8 +7,9 @@ use rampart_client::{ClientError, ErrorCause, StreamMessage};
 use rampart_types::{Position, ServerIndex, api::ServerState};
 use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
-/// The counters that a report sums, without the prefix `rampart_` and the suffix `_total`.
-pub(super) const COUNTER_NAMES: [&str; 10] = [
+/// The counters that a report sums, without the prefix `rampart_` and the suffix `_total`. One that
+/// the measured program lacks counts as 0.
+pub(super) const COUNTER_NAMES: &[&str] = &[
     "direct_commits",
     "direct_skips",
     "indirect_decisions",
@@ -19,6 +20,27 @@ pub(super) const COUNTER_NAMES: [&str; 10] = [
     "duplicate_events",
     "downloaded_entries",
     "peer_dropped_messages",
+    "returned_forwards",
+    "relayed_bytes",
+    "unfit_forwards",
+    "excess_forwards",
+    "overloaded_rounds",
+    "stall_overloaded_rounds",
+    "congested_rounds",
+    "peer_retransmitted_bytes",
+    "peer_throttled_reads",
+    "peer_refused_requests",
+    "peer_sent_control_bytes",
+    "peer_sent_batch_bytes",
+    "peer_sent_repair_bytes",
+    "peer_sent_urgent_bytes",
+    "peer_sent_history_bytes",
+    "peer_sent_spare_bytes",
+    "peer_received_vertex_bytes",
+    "peer_received_batch_bytes",
+    "peer_received_forward_bytes",
+    "peer_received_request_bytes",
+    "peer_received_history_bytes",
 ];
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// The polls of different servers spread over this interval.
@@ -138,6 +160,6 @@ fn parse_metrics(text: &str, server: ServerIndex, time_ms: TimeMs) -> Result<Met
         vertex_count: get_integer("proposed_vertices")?,
         vertex_bytes: get_integer("proposed_vertex_bytes")?,
         equivocator_count: get_integer("equivocators")?,
-        counters: COUNTER_NAMES.into_iter().map(get_integer).collect::<Result<_>>()?,
+        counters: COUNTER_NAMES.iter().map(|name| get_integer(name).unwrap_or(0)).collect(),
     })
 }

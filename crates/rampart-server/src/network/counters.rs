@@ -1,0 +1,85 @@
+//! The metrics of all links together.
+
+use prometheus_client::metrics::counter::Counter;
+use rampart_core::protocol::{ConsensusMessage, Message, TrafficClass};
+
+/// The names and descriptions of the sent bytes, in the order of [`TrafficClass`].
+const SENT_CLASSES: [(&str, &str); 6] = [
+    ("peer_sent_control_bytes", "Own vertices, shares, requests and forwards"),
+    ("peer_sent_batch_bytes", "Own batches"),
+    ("peer_sent_repair_bytes", "Requested vertices, certificates and proofs"),
+    ("peer_sent_urgent_bytes", "Requested batches that a quorum acknowledges"),
+    ("peer_sent_history_bytes", "Requested entries and day proofs"),
+    ("peer_sent_spare_bytes", "Other requested batches"),
+];
+
+/// Totals over all links.
+#[derive(Clone)]
+pub(crate) struct NetworkCounters {
+    pub sent_bytes: Counter,
+    pub received_bytes: Counter,
+    pub retransmitted_bytes: Counter,
+    pub sent_messages: Counter,
+    pub received_messages: Counter,
+    pub dropped_messages: Counter,
+    pub refused_requests: Counter,
+    pub writes: Counter,
+    pub reads: Counter,
+    pub throttled_reads: Counter,
+    pub connections: Counter,
+    pub failed_handshakes: Counter,
+    sent_class_bytes: [Counter; SENT_CLASSES.len()],
+    received_vertex_bytes: Counter,
+    received_batch_bytes: Counter,
+    received_forward_bytes: Counter,
+    received_request_bytes: Counter,
+    received_history_bytes: Counter,
+}
+
+impl NetworkCounters {
+    /// Creates each counter with `add`, which receives its name and description.
+    pub fn new(mut add: impl FnMut(&'static str, &'static str) -> Counter) -> Self {
+        Self {
+            sent_bytes: add("peer_sent_bytes", "Bytes sent to peers, with TLS overhead"),
+            received_bytes: add("peer_received_bytes", "Bytes from peers, with TLS overhead"),
+            retransmitted_bytes: add("peer_retransmitted_bytes", "Bytes that TCP sent again"),
+            sent_messages: add("peer_sent_messages", "Messages queued for connected peers"),
+            received_messages: add("peer_received_messages", "Messages from peers"),
+            dropped_messages: add("peer_dropped_messages", "Messages dropped for slow peers"),
+            refused_requests: add("peer_refused_requests", "Requests above a peer's queue limit"),
+            writes: add("peer_writes", "Write system calls on peer links"),
+            reads: add("peer_reads", "Read system calls on peer links"),
+            throttled_reads: add("peer_throttled_reads", "Reads postponed by a peer's limits"),
+            connections: add("peer_connections", "Links established"),
+            failed_handshakes: add(
+                "peer_failed_handshakes",
+                "Connections that did not authenticate",
+            ),
+            sent_class_bytes: SENT_CLASSES.map(|(name, description)| add(name, description)),
+            received_vertex_bytes: add("peer_received_vertex_bytes", "Vertices from peers"),
+            received_batch_bytes: add("peer_received_batch_bytes", "Batches from peers"),
+            received_forward_bytes: add("peer_received_forward_bytes", "Forwards from peers"),
+            received_request_bytes: add("peer_received_request_bytes", "Requests from peers"),
+            received_history_bytes: add("peer_received_history_bytes", "Entries and day proofs"),
+        }
+    }
+
+    /// Counts `byte_count` written bytes of a message of `class`.
+    pub(super) fn count_sent_bytes(&self, class: TrafficClass, byte_count: usize) {
+        self.sent_class_bytes[class as usize].inc_by(byte_count as u64);
+    }
+
+    /// Counts `message`, whose encoding has `byte_count` bytes.
+    pub(super) fn count_received_message(&self, message: &Message, byte_count: usize) {
+        self.received_messages.inc();
+        let counter = match message {
+            Message::Consensus(ConsensusMessage::Vertex(_)) => &self.received_vertex_bytes,
+            Message::Consensus(ConsensusMessage::Batch(_)) => &self.received_batch_bytes,
+            Message::Consensus(ConsensusMessage::Forward { .. }) => &self.received_forward_bytes,
+            _ if message.get_reply_class().is_some() => &self.received_request_bytes,
+            _ if message.is_bulk() => &self.received_history_bytes,
+            _ => return,
+        };
+        counter.inc_by(byte_count as u64);
+    }
+}
