@@ -24,7 +24,7 @@ from cluster import (
 )
 
 ACCOUNT_COUNT = 100_000
-API_THREAD_NAME = "rampart"
+API_THREAD_NAME = "api"
 BINARY_PAGE_HEADERS = {"Accept": "application/vnd.rampart.entries.v1"}
 
 

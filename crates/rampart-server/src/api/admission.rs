@@ -35,6 +35,14 @@ pub(super) struct Submission {
     /// The end of the request's `wait_ms`.
     pub deadline: tokio::time::Instant,
     pub claim: Claim,
+    /// Whether the reserve of light senders covers it, so that no overload refuses it.
+    pub uses_reserve: bool,
+}
+
+impl Submission {
+    pub fn count_bytes(&self) -> usize {
+        self.events.iter().map(|event| event.as_bytes().len()).sum()
+    }
 }
 
 /// Decides between a job that takes a queued submission and a request that withdraws it.
@@ -233,11 +241,11 @@ fn register_events(
                 }
             };
             let is_new = pending.get_event(&event.get_id()).is_none();
-            let has_room = *submitted_bytes < status.max_submitted_bytes;
+            let has_room = submission.uses_reserve || *submitted_bytes < status.max_submitted_bytes;
             let is_congested = status.is_queue_half_full || pending.is_half_full();
             if is_new && admission == Admission::Unavailable {
                 waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
-            } else if is_new && (pending.is_full() || !has_room) {
+            } else if is_new && !(has_room && pending.has_room(submission.uses_reserve)) {
                 waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
             } else if is_new
                 && let Err(error) = quotas.admit_event(&event, age, is_congested, timestamp)

@@ -126,7 +126,8 @@ impl OutcomeReceiver {
     ) -> Result<Self, ErrorReply> {
         let receiver = Self::new(events.len() as u16, lease.clone(), deadline);
         let (outcomes, claim) = (receiver.channel.create_sender(), receiver.claim.clone());
-        let submission = Submission { events, outcomes, lease, deadline, claim };
+        let submission =
+            Submission { events, outcomes, lease, deadline, claim, uses_reserve: false };
         api.submissions.send(submission).map_err(|_| ErrorCode::Unavailable)?;
         Ok(receiver)
     }

@@ -1,7 +1,7 @@
 //! A queue that serves all connections at equal cost (weighted fair queueing).
 
 use super::shares::{ConnectionId, ConnectionMap};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An item's virtual finish time, and its sequence number.
 type ItemKey = (u64, u64);
@@ -10,6 +10,8 @@ type ItemKey = (u64, u64);
 pub(super) struct FairQueue<T> {
     items: BTreeMap<ItemKey, QueuedItem<T>>,
     backlogs: ConnectionMap<Backlog>,
+    /// Orders `backlogs` by length. It exists from a call of `pop_from_longest` until the queue is empty.
+    length_index: Option<BTreeSet<(Backlog, ConnectionId)>>,
     /// The cost that a connection with a permanent backlog has been served.
     virtual_time: u64,
     arrival_count: u64,
@@ -17,6 +19,7 @@ pub(super) struct FairQueue<T> {
 }
 
 /// The queued items of one connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Backlog {
     cost: u64,
     last_key: ItemKey,
@@ -33,7 +36,14 @@ struct QueuedItem<T> {
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (items, backlogs) = Default::default();
-        Self { items, backlogs, virtual_time: 0, arrival_count: 0, total_cost: 0 }
+        Self {
+            items,
+            backlogs,
+            length_index: None,
+            virtual_time: 0,
+            arrival_count: 0,
+            total_cost: 0,
+        }
     }
 }
 
@@ -45,7 +55,7 @@ impl<T> FairQueue<T> {
 
     pub fn push(&mut self, connection_id: ConnectionId, cost: usize, value: T) {
         let empty_backlog = Backlog { cost: 0, last_key: (self.virtual_time, 0) };
-        let backlog = self.backlogs.entry(connection_id).or_insert(empty_backlog);
+        let mut backlog = self.backlogs.get(&connection_id).copied().unwrap_or(empty_backlog);
         let (cost, previous_key) = (cost.max(1) as u64, backlog.last_key);
         self.arrival_count += 1;
         self.total_cost += cost;
@@ -53,6 +63,7 @@ impl<T> FairQueue<T> {
         backlog.last_key = (previous_key.0 + cost, self.arrival_count);
         self.items
             .insert(backlog.last_key, QueuedItem { value, connection_id, cost, previous_key });
+        self.store_backlog(connection_id, backlog);
     }
 
     /// Removes the item that is served next.
@@ -60,26 +71,40 @@ impl<T> FairQueue<T> {
         let ((finish_time, _), item) = self.items.pop_first()?;
         let fair_time = self.virtual_time + item.cost.div_ceil(self.backlogs.len() as u64);
         self.virtual_time = fair_time.min(finish_time);
-        Some(self.complete_removal(item))
+        let backlog = self.backlogs[&item.connection_id];
+        Some(self.complete_removal(item, backlog))
     }
 
     /// Removes the newest item of the connection with the most queued cost.
     pub fn pop_from_longest(&mut self) -> Option<T> {
-        let backlog =
-            self.backlogs.values_mut().max_by_key(|backlog| (backlog.cost, backlog.last_key))?;
+        let build_index = || self.backlogs.iter().map(|(id, backlog)| (*backlog, *id)).collect();
+        let (backlog, _) = *self.length_index.get_or_insert_with(build_index).last()?;
         let item = self.items.remove(&backlog.last_key).expect("a backlog's last item is queued");
-        backlog.last_key = item.previous_key;
-        Some(self.complete_removal(item))
+        let backlog = Backlog { last_key: item.previous_key, ..backlog };
+        Some(self.complete_removal(item, backlog))
     }
 
-    fn complete_removal(&mut self, item: QueuedItem<T>) -> T {
-        let backlog = self.backlogs.get_mut(&item.connection_id).expect("each item has a backlog");
+    fn complete_removal(&mut self, item: QueuedItem<T>, mut backlog: Backlog) -> T {
         self.total_cost -= item.cost;
         backlog.cost -= item.cost;
-        if backlog.cost == 0 {
-            self.backlogs.remove(&item.connection_id);
-        }
+        self.store_backlog(item.connection_id, backlog);
+        self.length_index.take_if(|index| index.is_empty());
         item.value
+    }
+
+    /// Replaces the backlog of the connection `id`, or removes it if `backlog` is empty.
+    fn store_backlog(&mut self, id: ConnectionId, backlog: Backlog) {
+        let previous_backlog = match backlog.cost {
+            0 => self.backlogs.remove(&id),
+            _ => self.backlogs.insert(id, backlog),
+        };
+        let Some(index) = &mut self.length_index else { return };
+        if let Some(previous_backlog) = previous_backlog {
+            index.remove(&(previous_backlog, id));
+        }
+        if backlog.cost > 0 {
+            index.insert((backlog, id));
+        }
     }
 }
 

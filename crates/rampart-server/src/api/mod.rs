@@ -1,6 +1,7 @@
 //! The HTTP API. `docs/api.md` specifies it.
 //!
-//! Its tasks never verify a signature or read the disk. They share one thread on a small machine.
+//! Its tasks never verify a signature or read the disk. The calling thread accepts connections,
+//! dispatches checks and resolves pending events. Requests run on threads of their own.
 
 mod admission;
 mod chunk_cache;
@@ -18,6 +19,7 @@ mod reads;
 mod reply;
 mod request;
 mod route;
+mod sender_usage;
 mod service;
 mod shares;
 mod signature_check;
@@ -32,6 +34,7 @@ pub use transport::{ApiListeners, bind_unix_listener, build_stream_runtime};
 
 use crate::ServerHandle;
 use crate::pool::{Priority, WorkerPool};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
@@ -49,6 +52,7 @@ struct Api {
     limits: limits::ApiLimits,
     shares: Arc<ShareTable>,
     quotas: Arc<Mutex<quotas::Quotas>>,
+    sender_usage: Mutex<sender_usage::SenderUsage>,
     signature_checker: signature_check::SignatureChecker,
     metrics: metrics::ApiMetrics,
     pending: Mutex<pending::PendingTable>,
@@ -85,6 +89,7 @@ pub async fn serve(
     let api = Arc::new(Api {
         shares: ShareTable::new(limits.max_connection_count, |class| limits.get_share_limit(class)),
         quotas: Arc::new(Mutex::new(quotas::Quotas::new(config, server_count))),
+        sender_usage: Mutex::default(),
         signature_checker: signature_check::SignatureChecker::new(),
         metrics: metrics::ApiMetrics::register(&handle),
         pending: Mutex::new(pending::PendingTable::new(limits.max_pending_event_count)),
@@ -105,11 +110,12 @@ pub async fn serve(
     tokio::spawn(async move {
         submission_queue::admit_submissions(&admission_api, submission_receiver).await
     });
-    tokio::join!(
+    tokio::try_join!(
         transport::accept_connections(listeners, &api, stream_runtime),
-        admission::resolve_pending_events(&api, api.handle.subscribe_blocks()),
-        quotas::measure_log(&api, api.handle.subscribe_blocks(), debt_file_pool, Arc::new(home)),
-    );
+        admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
+        quotas::measure_log(&api, api.handle.subscribe_blocks(), debt_file_pool, Arc::new(home))
+            .map(Ok),
+    )?;
     Ok(())
 }
 

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 /// The limit on the bytes of all pending events.
 const MAX_PENDING_BYTES: usize = 128 << 20;
+/// Each limit divided by this is reserved for light senders.
+const RESERVE_DIVISOR: usize = 64;
 /// A retry of an event that has been pending this long goes to consensus again.
 const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(10);
 /// The time after its last submission for which an event stays pending without a waiter.
@@ -96,8 +98,15 @@ impl PendingTable {
         self.events.len()
     }
 
+    /// Returns whether only the reserve of light senders is left.
     pub fn is_full(&self) -> bool {
-        self.events.len() >= self.max_event_count || self.byte_count >= MAX_PENDING_BYTES
+        !self.has_room(false)
+    }
+
+    pub fn has_room(&self, uses_reserve: bool) -> bool {
+        let get_limit = |limit| if uses_reserve { limit } else { limit - limit / RESERVE_DIVISOR };
+        self.events.len() < get_limit(self.max_event_count)
+            && self.byte_count < get_limit(MAX_PENDING_BYTES)
     }
 
     pub fn is_half_full(&self) -> bool {

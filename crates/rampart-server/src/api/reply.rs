@@ -31,6 +31,12 @@ const PREFLIGHT_HEADERS: Headers = &[
 const STREAM_HEADERS: Headers = &[("X-Accel-Buffering", "no")];
 const TRANSIENT_ERROR_HEADERS: Headers = &[("Retry-After", "1")];
 
+/// The value of a header.
+pub(super) enum HeaderContent {
+    Text(&'static str),
+    Number(u64),
+}
+
 /// A reply of either HTTP version.
 pub(super) struct Reply {
     pub status: StatusCode,
@@ -64,18 +70,18 @@ impl Reply {
     pub const MAX_HEADER_COUNT: usize = 10;
 
     /// Calls `visit` with the name and the value of each header.
-    pub fn visit_headers(&self, mut visit: impl FnMut(&'static str, &str)) {
-        let mut number = itoa::Buffer::new();
+    pub fn visit_headers(&self, mut visit: impl FnMut(&'static str, HeaderContent)) {
+        use HeaderContent::{Number, Text};
         if self.status != StatusCode::NO_CONTENT {
-            visit("Content-Type", self.media_type);
+            visit("Content-Type", Text(self.media_type));
             if let Some(length) = self.body.get_length() {
-                visit("Content-Length", number.format(length));
+                visit("Content-Length", Number(length as u64));
             }
         }
-        visit("Rampart-Position", number.format(self.label.committed_position.0));
-        visit("Rampart-Day", number.format(self.label.day.0));
-        visit("Rampart-State", self.label.state.as_str());
-        self.headers.iter().chain(COMMON_HEADERS).for_each(|(name, value)| visit(name, value));
+        visit("Rampart-Position", Number(self.label.committed_position.0));
+        visit("Rampart-Day", Number(self.label.day.0.into()));
+        visit("Rampart-State", Text(self.label.state.as_str()));
+        self.headers.iter().chain(COMMON_HEADERS).for_each(|(name, text)| visit(name, Text(text)));
     }
 }
 

@@ -11,7 +11,7 @@ use std::{fmt::Display, io, ops::RangeInclusive, str::FromStr, sync::Arc, time::
 use tokio::time::{Instant, timeout_at};
 
 /// The time in which a body must end.
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The growth that shows that an upload has not stalled.
 const BODY_PROGRESS_BYTES: usize = 1024;
 /// The memory of a header beside its name and value.
@@ -25,6 +25,8 @@ pub(super) struct RequestHead {
     pub is_bulk: bool,
     /// Whether `Accept` names binary pages.
     pub accepts_binary_entries: bool,
+    /// The value of `Content-Length`, or 0. The transport has validated it.
+    pub content_length: u64,
     pub last_event_id: Option<Box<[u8]>>,
     /// The memory that the transport may hold for the target and all headers.
     pub byte_count: usize,
@@ -41,9 +43,6 @@ pub(super) struct Request {
 
 /// The unread body of a request.
 pub(super) trait RequestBody {
-    /// Returns the number of bytes that the client has announced.
-    fn get_min_length(&self) -> u64;
-
     /// Appends the next part to `bytes`. Returns `false` at the end of the body.
     fn append_part(&mut self, bytes: &mut Vec<u8>)
     -> impl Future<Output = io::Result<bool>> + Send;
@@ -57,6 +56,7 @@ impl RequestHead {
             uri,
             is_bulk: false,
             accepts_binary_entries: false,
+            content_length: 0,
             last_event_id: None,
         }
     }
@@ -65,6 +65,9 @@ impl RequestHead {
         self.byte_count += HEADER_BYTES + name.len() + value.len();
         if name.eq_ignore_ascii_case("content-type") {
             self.is_bulk |= has_list_item(value, BULK_EVENTS_MEDIA_TYPE);
+        } else if name.eq_ignore_ascii_case("content-length") {
+            let length = str::from_utf8(value).ok().and_then(|digits| digits.parse().ok());
+            self.content_length = length.unwrap_or(0);
         } else if name.eq_ignore_ascii_case("accept") {
             self.accepts_binary_entries |= has_list_item(value, BINARY_ENTRIES_MEDIA_TYPE);
         } else if name.eq_ignore_ascii_case("last-event-id") && !value.is_empty() {
@@ -126,6 +129,7 @@ pub(super) fn has_list_item(value: &[u8], item: &str) -> bool {
 pub(super) async fn read_body(
     lease: &Lease,
     body: &mut impl RequestBody,
+    content_length: u64,
     max_bytes: usize,
 ) -> Result<Vec<u8>, ErrorReply> {
     let check_length = |length: u64| match length > max_bytes as u64 {
@@ -136,7 +140,7 @@ pub(super) async fn read_body(
         false => Ok(()),
     };
     let convert_error = |error| build_request_error(format!("request body is incomplete: {error}"));
-    check_length(body.get_min_length())?;
+    check_length(content_length)?;
     let (mut bytes, mut progressed_at, mut progressed_bytes) = (Vec::new(), Instant::now(), 0);
     let deadline = progressed_at + BODY_TIMEOUT;
     loop {
@@ -165,10 +169,6 @@ mod tests {
     }
 
     impl RequestBody for SlowBody {
-        fn get_min_length(&self) -> u64 {
-            0
-        }
-
         async fn append_part(&mut self, bytes: &mut Vec<u8>) -> io::Result<bool> {
             tokio::time::sleep(Duration::from_secs(1)).await;
             bytes.resize(bytes.len() + self.part_bytes, 0);
@@ -181,7 +181,7 @@ mod tests {
         let lease = create_test_lease(RequestClass::Write);
         for part_bytes in [1, 2000] {
             let started_at = Instant::now();
-            let result = read_body(&lease, &mut SlowBody { part_bytes }, 1 << 20).await;
+            let result = read_body(&lease, &mut SlowBody { part_bytes }, 0, 1 << 20).await;
             assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::RequestTimeout));
             assert_eq!(started_at.elapsed(), BODY_TIMEOUT);
         }

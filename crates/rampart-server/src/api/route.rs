@@ -4,8 +4,8 @@ use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
 use super::{Api, dashboard, events, metrics, reads, status, stream};
-use http::Method;
-use rampart_types::api::{ErrorCode, ErrorReply};
+use http::{Method, Uri};
+use rampart_types::api::{ErrorCode, ErrorReply, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -40,8 +40,8 @@ pub(super) enum Route {
 struct NoParameters {}
 
 impl Route {
-    pub fn select(head: &RequestHead) -> Self {
-        match (Self::select_by_path(head.uri.path()), &head.method) {
+    pub fn select(method: &Method, uri: &Uri) -> Self {
+        match (Self::select_by_path(uri.path()), method) {
             (_, &Method::OPTIONS) => Self::Preflight,
             (Self::UnknownPath, _) => Self::UnknownPath,
             (Self::Submission, &Method::POST) => Self::Submission,
@@ -81,6 +81,15 @@ impl Route {
             self,
             Event | Checkpoint | CheckpointStream | Day | Account | Status | Diagnostics | Genesis
         )
+    }
+
+    /// Returns the size limit of the request's body, or `None` if the route takes no body.
+    pub fn get_max_body_bytes(self, head: &RequestHead) -> Option<usize> {
+        match self {
+            Self::Submission if head.is_bulk => Some(MAX_BULK_REQUEST_BYTES),
+            Self::Submission => Some(MAX_JSON_REQUEST_BYTES),
+            _ => None,
+        }
     }
 
     pub fn select_class(self, api: &Api, head: &RequestHead) -> RequestClass {

@@ -7,7 +7,7 @@ use super::reply::{self, Reply};
 use super::request::{self, Request, RequestBody, RequestHead};
 use super::route::{self, Route};
 use super::shares::{ConnectionId, Lease, RequestClass};
-use rampart_types::api::{ErrorReply, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES};
+use rampart_types::api::ErrorReply;
 use std::sync::Arc;
 
 /// The memory of a request's task and of a short reply.
@@ -19,11 +19,34 @@ pub(super) fn admit_request(
     connection_id: ConnectionId,
     head: RequestHead,
 ) -> Result<Request, ErrorReply> {
-    let route = Route::select(&head);
+    let route = Route::select(&head.method, &head.uri);
     let class = route.select_class(api, &head);
     let amount = if class == RequestClass::Stream { 1 } else { REQUEST_BYTES + head.byte_count };
     let lease = api.shares.acquire_lease(class, connection_id, amount)?;
     Ok(Request { head, route, lease, body: Ok(Vec::new()) })
+}
+
+/// Like [`admit_request`], but a submission queues for a connection of its class.
+pub(super) async fn wait_for_admission(
+    api: &Api,
+    connection_id: ConnectionId,
+    head: RequestHead,
+) -> Result<Request, ErrorReply> {
+    let route @ Route::Submission = Route::select(&head.method, &head.uri) else {
+        return admit_request(api, connection_id, head);
+    };
+    let amount = REQUEST_BYTES + head.byte_count;
+    let lease = api.shares.wait_for_write_lease(connection_id, amount).await?;
+    Ok(Request { head, route, lease, body: Ok(Vec::new()) })
+}
+
+/// Returns a lease for the replies to `refusal_count` requests that were not admitted.
+pub(super) fn acquire_refusal_lease(
+    api: &Api,
+    connection_id: ConnectionId,
+    refusal_count: usize,
+) -> Result<Arc<Lease>, ErrorReply> {
+    api.shares.acquire_lease(RequestClass::Refusal, connection_id, refusal_count * REQUEST_BYTES)
 }
 
 /// Returns the reply to a request that was not admitted. An error aborts the request, because its
@@ -33,16 +56,15 @@ pub(super) fn build_refusal(
     connection_id: ConnectionId,
     error: ErrorReply,
 ) -> Result<(Reply, Arc<Lease>), ErrorReply> {
-    let lease = api.shares.acquire_lease(RequestClass::Refusal, connection_id, REQUEST_BYTES)?;
+    let lease = acquire_refusal_lease(api, connection_id, 1)?;
     Ok((reply::build_error(api.handle.get_label(), error), lease))
 }
 
 /// Reads `body` into `request` if its route takes one.
 pub(super) async fn receive_body(request: &mut Request, body: &mut impl RequestBody) {
-    if let Route::Submission = request.route {
-        let max_bytes =
-            if request.head.is_bulk { MAX_BULK_REQUEST_BYTES } else { MAX_JSON_REQUEST_BYTES };
-        request.body = request::read_body(&request.lease, body, max_bytes).await;
+    if let Some(max_bytes) = request.route.get_max_body_bytes(&request.head) {
+        request.body =
+            request::read_body(&request.lease, body, request.head.content_length, max_bytes).await;
     }
 }
 

@@ -10,12 +10,16 @@
 //!
 //! Only dropping a lease releases its amount, so work that outlives its connection stays charged.
 
+mod lease;
+mod wait_queue;
+
+pub(super) use lease::Lease;
+
 use parking_lot::Mutex;
 use rampart_types::api::{ErrorCode, ErrorReply};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -134,23 +138,12 @@ struct TableState {
     idle_connections: BTreeSet<(Instant, ConnectionId)>,
     /// The accepted sockets that wait for another one to close.
     waiting_socket_count: usize,
+    lease_waiters: VecDeque<wait_queue::LeaseWaiter>,
     last_id: ConnectionId,
 }
 
 /// The shares of all classes, and the open connections.
 pub(super) struct ShareTable(Mutex<TableState>);
-
-/// What one request holds of its class's share, until the last byte of its reply is written.
-pub(super) struct Lease {
-    table: Arc<ShareTable>,
-    pub class: RequestClass,
-    pub connection_id: ConnectionId,
-    /// The tier that has admitted the request.
-    tier: Tier,
-    /// Indexed by [`Tier`].
-    amounts: [AtomicUsize; 2],
-    has_page: AtomicBool,
-}
 
 impl RequestClass {
     pub const ALL: [Self; 7] = [
@@ -190,6 +183,7 @@ impl ShareTable {
             connections: HashMap::default(),
             idle_connections: BTreeSet::new(),
             waiting_socket_count: 0,
+            lease_waiters: VecDeque::new(),
             last_id: ConnectionId(0),
         })))
     }
@@ -277,17 +271,7 @@ impl ShareTable {
         connection_id: ConnectionId,
         amount: usize,
     ) -> Result<Arc<Lease>, ErrorReply> {
-        let state = &mut *self.0.lock();
-        let tier = state.reserve_with_overflow(class, connection_id, amount)?;
-        if class != RequestClass::Refusal
-            && let Some(connection) = state.connections.get_mut(&connection_id)
-        {
-            connection.lease_count += 1;
-            state.idle_connections.remove(&(connection.idle_since, connection_id));
-        }
-        let (table, mut amounts, has_page) = (self.clone(), [0.into(), 0.into()], false.into());
-        amounts[tier as usize] = amount.into();
-        Ok(Arc::new(Lease { table, class, connection_id, tier, amounts, has_page }))
+        self.0.lock().create_lease(self, class, connection_id, amount)
     }
 
     pub fn get_connection_count(&self) -> usize {
@@ -558,75 +542,6 @@ impl TableState {
             && let Some((_, id)) = share.find_largest_holder(Some(other_id))
         {
             self.evict_holder(tier, class, id);
-        }
-    }
-}
-
-impl Lease {
-    /// Adds `amount` to the lease.
-    pub fn reserve(&self, amount: usize) -> Result<(), ErrorReply> {
-        let (state, class, id) = (&mut *self.table.0.lock(), self.class, self.connection_id);
-        let tier = match self.tier {
-            Tier::Main => state.reserve_with_overflow(class, id, amount)?,
-            Tier::Overflow => state.reserve(self.tier, class, id, amount).map(|()| self.tier)?,
-        };
-        self.amounts[tier as usize].fetch_add(amount, Relaxed);
-        Ok(())
-    }
-
-    /// Awaits a `part` of the request's body, which last made progress at `progressed_at`. Meanwhile
-    /// a new request may replace this one, if the class has no other connection left.
-    pub async fn wait_for_upload<T>(
-        &self,
-        progressed_at: Instant,
-        part: impl Future<Output = T>,
-    ) -> T {
-        let key = (progressed_at, self.connection_id);
-        self.table.0.lock().get_share(self.tier, self.class).uploads.insert(key);
-        let _guard = scopeguard::guard((), |()| {
-            self.table.0.lock().get_share(self.tier, self.class).uploads.remove(&key);
-        });
-        part.await
-    }
-
-    /// Counts the request among those that read or send a page, until the lease ends.
-    pub fn start_page(&self) {
-        let is_new = !self.has_page.swap(true, Relaxed);
-        self.table.0.lock().get_share(self.tier, self.class).page_count += usize::from(is_new);
-    }
-
-    /// Returns the number of requests of this class that read or send a page.
-    pub fn get_page_count(&self) -> usize {
-        self.table.0.lock().get_share(self.tier, self.class).page_count
-    }
-
-    /// Returns an amount that [`Self::reserve`] grants now.
-    pub fn get_available_amount(&self) -> usize {
-        self.table
-            .0
-            .lock()
-            .get_share(self.tier, self.class)
-            .get_available_amount(self.connection_id)
-    }
-}
-
-impl Drop for Lease {
-    fn drop(&mut self) {
-        let (state, id) = (&mut *self.table.0.lock(), self.connection_id);
-        state.get_share(self.tier, self.class).page_count -= usize::from(*self.has_page.get_mut());
-        for (shares, amount) in std::iter::zip(&mut state.shares, &mut self.amounts) {
-            shares[self.class as usize].release_amount(id, *amount.get_mut());
-        }
-        let Some(connection) = state.connections.get_mut(&id) else { return };
-        if self.class == RequestClass::Refusal {
-            return;
-        }
-        connection.lease_count -= 1;
-        if connection.lease_count == 0 {
-            if state.waiting_socket_count == 0 {
-                connection.idle_since = Instant::now();
-            }
-            state.idle_connections.insert((connection.idle_since, id));
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Pools submissions into check jobs, and decides on arrival which ones are refused for overload.
 //!
 //! The queues are fair among connections. A full queue refuses submissions of the connection that
-//! has the most events in it.
+//! has the most events in it. Light senders bypass both the queue and the refusal, within a reserve.
 
 use super::Api;
 use super::admission::{Submission, is_overloaded, process_submissions};
 use super::fair_queue::FairQueue;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// The shortest time between two check jobs. Signatures of concurrent requests are then verified
 /// in one batch, while a request to an idle server does not wait.
@@ -41,6 +41,8 @@ struct JobQueue {
     submissions: FairQueue<(Submission, u64)>,
     /// When each queued submission arrived, oldest first.
     arrival_times: BTreeMap<u64, Instant>,
+    /// Those that use the reserve of light senders. They precede `submissions`.
+    reserved_submissions: VecDeque<Submission>,
     permits: Arc<Semaphore>,
     /// Whether a job only answers, and so is useless once its request has ended.
     drops_abandoned: bool,
@@ -53,6 +55,7 @@ impl JobQueue {
         Self {
             submissions: FairQueue::default(),
             arrival_times: BTreeMap::new(),
+            reserved_submissions: VecDeque::new(),
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_JOB_COUNT)),
             drops_abandoned: false,
             pooling_interval,
@@ -85,10 +88,13 @@ impl JobQueue {
             .any(|(count, delay)| self.get_event_count() > *count && now > *since + *delay)
     }
 
-    /// Waits until a job may start, and removes its submissions. Cancellation loses none.
-    /// A job that `is_exclusive` counts as a small one.
-    async fn take_job(&mut self, is_exclusive: bool) -> (Vec<Submission>, OwnedSemaphorePermit) {
-        if self.get_event_count() == 0 {
+    fn is_empty(&self) -> bool {
+        self.get_event_count() == 0 && self.reserved_submissions.is_empty()
+    }
+
+    /// Waits until a job may start. A job that `is_exclusive` counts as a small one.
+    async fn wait_for_permit(&self, is_exclusive: bool) -> OwnedSemaphorePermit {
+        if self.is_empty() {
             std::future::pending::<()>().await;
         }
         if self.get_event_count() < JOB_EVENT_COUNT && Instant::now() < self.next_job_at {
@@ -97,12 +103,20 @@ impl JobQueue {
         let is_small = is_exclusive || self.get_event_count() < JOB_EVENT_COUNT;
         let permit_count = if is_small { SMALL_JOB_PERMIT_COUNT } else { 1 };
         let permit = self.permits.clone().acquire_many_owned(permit_count).await;
-        let permit = permit.expect("it is never closed");
+        permit.expect("it is never closed")
+    }
+
+    fn pop_submission(&mut self) -> Option<Submission> {
+        (self.reserved_submissions.pop_front())
+            .or_else(|| self.submissions.pop_first().map(|item| self.complete_removal(item)))
+    }
+
+    /// Removes the submissions of the next job.
+    fn take_job(&mut self) -> Vec<Submission> {
         let (mut submissions, mut event_count) = (Vec::new(), 0);
         while event_count < JOB_EVENT_COUNT
-            && let Some(item) = self.submissions.pop_first()
+            && let Some(submission) = self.pop_submission()
         {
-            let submission = self.complete_removal(item);
             let is_useless = self.drops_abandoned && submission.outcomes.is_closed();
             if !is_useless && submission.claim.try_acquire() {
                 event_count += submission.events.len();
@@ -112,8 +126,15 @@ impl JobQueue {
         if event_count < JOB_EVENT_COUNT {
             self.next_job_at = Instant::now() + self.pooling_interval;
         }
-        (submissions, permit)
+        submissions
     }
+}
+
+/// The submissions that are checked together.
+struct Job {
+    submissions: Vec<Submission>,
+    is_refusing: bool,
+    permit: OwnedSemaphorePermit,
 }
 
 /// All submissions that wait for a job.
@@ -137,6 +158,9 @@ impl SubmissionQueues {
     }
 
     fn push(&mut self, submission: Submission, is_overloaded: bool, now: Instant) {
+        if submission.uses_reserve {
+            return self.verifications.reserved_submissions.push_back(submission);
+        }
         if is_overloaded {
             self.short_queue_until = now + SHORT_QUEUE_DURATION;
             return self.refusals.push(submission, now);
@@ -153,6 +177,42 @@ impl SubmissionQueues {
             self.refusals.push(queue.complete_removal(item), now);
         }
     }
+
+    /// Returns the next job, or `None` once `receiver` closes. `classify_submission` may set
+    /// `uses_reserve`, and returns whether the server is overloaded.
+    ///
+    /// A job that may start has priority over receiving, so no rate of arrivals can delay it.
+    async fn wait_for_job(
+        &mut self,
+        receiver: &mut mpsc::UnboundedReceiver<Submission>,
+        classify_submission: impl Fn(&mut Submission) -> bool,
+    ) -> Option<Job> {
+        loop {
+            let is_queue_short = Instant::now() < self.short_queue_until;
+            let is_idle = self.verifications.is_empty() && self.refusals.is_empty();
+            let (mut first_submission, mut job_start) = (None, None);
+            tokio::select! {
+                biased;
+                permit = self.verifications.wait_for_permit(is_queue_short) => {
+                    job_start = Some((permit, false))
+                }
+                permit = self.refusals.wait_for_permit(false) => job_start = Some((permit, true)),
+                submission = receiver.recv(), if is_idle => first_submission = Some(submission?),
+                // Awaiting `receiver` would wake this thread for each submission.
+                () = sleep(MIN_POOLING_INTERVAL), if !is_idle => {}
+            }
+            let (arrival_count, now) = (receiver.len(), Instant::now());
+            let arrivals = (0..arrival_count).map_while(|_| receiver.try_recv().ok());
+            for mut submission in first_submission.into_iter().chain(arrivals) {
+                let is_overloaded = classify_submission(&mut submission);
+                self.push(submission, is_overloaded, now);
+            }
+            if let Some((permit, is_refusing)) = job_start {
+                let queue = if is_refusing { &mut self.refusals } else { &mut self.verifications };
+                return Some(Job { submissions: queue.take_job(), is_refusing, permit });
+            }
+        }
+    }
 }
 
 /// Runs the checks of submissions until `receiver` closes.
@@ -161,20 +221,20 @@ pub(super) async fn admit_submissions(
     mut receiver: mpsc::UnboundedReceiver<Submission>,
 ) {
     let mut queues = SubmissionQueues::new(MIN_POOLING_INTERVAL);
-    loop {
-        let is_queue_short = Instant::now() < queues.short_queue_until;
-        // Receiving first lets a job take all that has arrived. Budgets bound that amount.
-        let ((submissions, permit), is_refusing) = tokio::select! {
-            biased;
-            submission = receiver.recv() => {
-                let Some(submission) = submission else { return };
-                queues.push(submission, is_overloaded(api), Instant::now());
-                continue;
-            }
-            job = queues.refusals.take_job(false) => (job, true),
-            job = queues.verifications.take_job(is_queue_short) => (job, false),
-        };
+    let classify_submission = |submission: &mut Submission| {
+        let byte_count = submission.count_bytes();
+        submission.uses_reserve =
+            api.sender_usage.lock().record_submission(&submission.lease, byte_count);
+        is_overloaded(api)
+    };
+    while let Some(job) = queues.wait_for_job(&mut receiver, classify_submission).await {
+        let Job { submissions, is_refusing, permit } = job;
         let status = api.handle.get_consensus_status();
+        if !is_refusing {
+            let unreserved = submissions.iter().filter(|submission| !submission.uses_reserve);
+            let byte_count = unreserved.map(Submission::count_bytes).sum();
+            api.sender_usage.lock().refill_reserves(byte_count, status.admission_limit_bytes);
+        }
         let round_interval = status.round_interval;
         queues.short_queue_count = (status.admission_limit_bytes / LIMIT_BYTES_PER_WAITING_EVENT)
             .clamp(1, JOB_EVENT_COUNT);
@@ -206,6 +266,7 @@ mod tests {
             lease: create_test_lease(Write),
             deadline: Instant::now(),
             claim: Default::default(),
+            uses_reserve: false,
         }
     }
 
@@ -217,8 +278,33 @@ mod tests {
         assert!(!queue.is_backlogged(later));
         queue.push(build_submission(1), now);
         assert!(queue.is_backlogged(later) && !queue.is_backlogged(now));
-        assert_eq!(queue.take_job(false).await.0.len(), 2);
+        assert_eq!(queue.take_job().len(), 2);
         assert!(!queue.is_backlogged(later));
+    }
+
+    #[tokio::test]
+    async fn a_job_starts_although_submissions_arrive_without_a_pause() {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let received_count = std::cell::Cell::new(0);
+        let send_submission = || assert!(sender.send(build_submission(1)).is_ok());
+        let replace_submission = |_: &mut Submission| {
+            received_count.update(|count| count + 1);
+            assert!(received_count.get() < 10, "receiving starves the job");
+            send_submission();
+            false
+        };
+        send_submission();
+        let mut queues = SubmissionQueues::new(Duration::ZERO);
+        let job = queues.wait_for_job(&mut receiver, replace_submission).await.unwrap();
+        assert_eq!((job.submissions.len(), job.is_refusing), (received_count.get(), false));
+    }
+
+    #[test]
+    fn a_submission_that_uses_the_reserve_is_verified_first_in_an_overload() {
+        let (mut queues, now) = (SubmissionQueues::new(Duration::ZERO), Instant::now());
+        queues.push(build_submission(1), false, now);
+        queues.push(Submission { uses_reserve: true, ..build_submission(2) }, true, now);
+        assert!(queues.verifications.take_job().iter().map(|it| it.events.len()).eq([2, 1]));
     }
 
     #[test]
@@ -266,12 +352,13 @@ mod tests {
         use futures::FutureExt;
         let (mut queue, now) = (JobQueue::new(Duration::ZERO), Instant::now());
         queue.push(build_submission(1), now);
-        let _running_job = queue.take_job(false).await;
+        let _running_job = (queue.wait_for_permit(false).await, queue.take_job());
         queue.push(build_submission(1), now);
-        assert!(queue.take_job(false).now_or_never().is_none());
+        assert!(queue.wait_for_permit(false).now_or_never().is_none());
         queue.push(build_submission(JOB_EVENT_COUNT), now);
-        assert!(queue.take_job(true).now_or_never().is_none());
-        assert_eq!(queue.take_job(false).await.0.len(), 2);
+        assert!(queue.wait_for_permit(true).now_or_never().is_none());
+        assert!(queue.wait_for_permit(false).now_or_never().is_some());
+        assert_eq!(queue.take_job().len(), 2);
     }
 
     #[tokio::test]
@@ -282,8 +369,8 @@ mod tests {
         queues.push(withdrawn, false, now);
         queues.push(build_submission(2), false, now);
         queues.push(build_submission(3), true, now);
-        let submissions = queues.verifications.take_job(false).await.0;
+        let submissions = queues.verifications.take_job();
         assert!(submissions.iter().map(|submission| submission.events.len()).eq([2]));
-        assert!(queues.refusals.take_job(false).await.0.is_empty());
+        assert!(queues.refusals.take_job().is_empty());
     }
 }

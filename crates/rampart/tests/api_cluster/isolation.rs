@@ -1,6 +1,7 @@
 //! Clients that take all they can of memory, connections or CPU time, beside ordinary clients.
 
 use crate::http::read_head;
+use crate::http2_frames::*;
 use crate::support::{PROGRAM, wait_until};
 use crate::{MAX_WAIT, TestCluster};
 use rampart::cluster::ServerProcess;
@@ -13,44 +14,12 @@ use std::io::{BufReader, Read, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{net::TcpStream, process::Command, sync::Arc, time::Instant};
 
-const DATA_FRAME: u8 = 0;
-const HEADERS_FRAME: u8 = 1;
-const RESET_FRAME: u8 = 3;
-const SETTINGS_FRAME: u8 = 4;
-const PING_FRAME: u8 = 6;
-const UNKNOWN_FRAME: u8 = 0xf0;
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-
 /// Kills its process when it is dropped.
 struct ProcessGuard(ServerProcess);
 
 impl Drop for ProcessGuard {
     fn drop(&mut self) {
         self.0.kill().unwrap();
-    }
-}
-
-fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
-    let length = (payload.len() as u32).to_be_bytes();
-    [&length[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
-}
-
-fn encode_http2_request(path: &str, stream_id: u32) -> Vec<u8> {
-    let header_block = [&[0x82, 0x86, 4, path.len() as u8], path.as_bytes(), b"\x01\x01x"].concat();
-    encode_frame(HEADERS_FRAME, 5, stream_id, &header_block)
-}
-
-/// Returns the payload of the next frame of `kind`, or `None` if the connection ends.
-fn read_until_frame(mut stream: &TcpStream, kind: u8) -> Option<Vec<u8>> {
-    loop {
-        let mut header = [0; 9];
-        stream.read_exact(&mut header).ok()?;
-        let mut payload =
-            vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
-        stream.read_exact(&mut payload).ok()?;
-        if header[3] == kind {
-            return Some(payload);
-        }
     }
 }
 
@@ -166,9 +135,7 @@ async fn the_unread_body_of_an_http2_request_takes_no_memory() {
 #[test]
 fn oversized_http2_headers_get_a_labelled_error() {
     let cluster = TestCluster::start(1, 0);
-    // A field of 127 bytes that enters the HPACK table, and 150 references to it.
-    let field = [&[0x40, 1, b'x', 126][..], &[b'x'; 126], &[0xbe; 150]].concat();
-    let header_block = [&encode_http2_request("/livez", 1)[9..], &field].concat();
+    let header_block = encode_oversized_header_block();
     let frames =
         [encode_frame(SETTINGS_FRAME, 0, 0, &[]), encode_frame(HEADERS_FRAME, 5, 1, &header_block)];
     let mut stream = cluster.open_connection(0);

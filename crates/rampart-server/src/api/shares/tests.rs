@@ -1,6 +1,7 @@
 use super::{RequestClass::*, *};
 use crate::api::limits::ApiLimits;
 use futures::FutureExt;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{future::pending, sync::LazyLock};
 use tokio::sync::oneshot::error::TryRecvError;
 

@@ -5,7 +5,7 @@
 
 use super::http1_reader::{HeadError, Http1Reader};
 use super::{HEADER_TIMEOUT, Socket, WRITE_TIMEOUT};
-use crate::api::reply::{self, Reply, ReplyBody};
+use crate::api::reply::{self, HeaderContent, Reply, ReplyBody};
 use crate::api::request::RequestHead;
 use crate::api::shares::{ConnectionId, RequestClass};
 use crate::api::{Api, service};
@@ -66,7 +66,7 @@ async fn serve_request(
     has_stream: &AtomicBool,
 ) -> io::Result<bool> {
     let has_body = head.method != Method::HEAD;
-    let (reply, _lease) = match service::admit_request(api, id, head) {
+    let (reply, _lease) = match service::wait_for_admission(api, id, head).await {
         Ok(mut request) => {
             if request.lease.class == RequestClass::Stream {
                 has_stream.store(true, Ordering::Relaxed);
@@ -125,7 +125,12 @@ fn encode_head(reply: &Reply, is_persistent: bool, is_chunked: bool) -> Vec<u8> 
     };
     let reason = reply.status.canonical_reason().unwrap_or_default();
     append_line(&["HTTP/1.1 ", reply.status.as_str(), " ", reason]);
-    reply.visit_headers(|name, value| append_line(&[name, ": ", value]));
+    reply.visit_headers(|name, value| match value {
+        HeaderContent::Text(text) => append_line(&[name, ": ", text]),
+        HeaderContent::Number(number) => {
+            append_line(&[name, ": ", itoa::Buffer::new().format(number)])
+        }
+    });
     if is_chunked {
         append_line(&["Transfer-Encoding: chunked"]);
     }

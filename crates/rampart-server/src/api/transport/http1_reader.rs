@@ -165,10 +165,6 @@ impl<S: Socket> Http1Reader<S> {
 }
 
 impl<S: Socket> RequestBody for Http1Reader<S> {
-    fn get_min_length(&self) -> u64 {
-        self.framing.remaining_bytes
-    }
-
     async fn append_part(&mut self, bytes: &mut Vec<u8>) -> io::Result<bool> {
         if std::mem::take(&mut self.framing.expects_continue) {
             self.socket.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;

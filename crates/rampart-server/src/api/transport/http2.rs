@@ -1,34 +1,47 @@
-//! Serves a connection of cleartext HTTP/2 with `hyper`.
+//! Serves a connection of cleartext HTTP/2 with `h2`, and refuses the excess of its submissions.
 
+use super::connection_threads::{count_submission, is_saturated, wait_for_read_turn};
 use super::http1::build_head_refusal;
 use super::http1_reader::HeadError;
-use super::http2_executor::{Http2Executor, StreamCharges};
+use super::http2_charges::{ConnectionCharge, StreamCharges};
 use super::http2_slots::{ConnectionSlots, MAX_CONNECTION_COUNT};
-use super::http2_socket::{MonitoredSocket, SocketMonitor};
+use super::http2_socket::{Http2Socket, ReadBudget, ReadStop};
+use super::http2_stream::{Http2Stream, RefusalTemplate, ReplyPart};
 use super::{MAX_BUFFER_BYTES, Socket, WRITE_TIMEOUT};
-use crate::api::reply::{Reply, ReplyBody};
-use crate::api::request::{RequestBody, RequestHead};
-use crate::api::shares::{ConnectionId, Lease, ShareTable};
-use crate::api::{Api, route::Route, service};
+use crate::api::request::RequestHead;
+use crate::api::shares::{ClientId, ConnectionId, ShareTable};
+use crate::api::{Api, reply, route::Route, service};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{Either, ready};
-use http::{HeaderName, HeaderValue, Method, Response, Uri};
-use hyper::body::{Body, Frame, Incoming};
-use hyper::server::conn::http2::Builder;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
+use futures::future::{Fuse, FusedFuture};
+use h2::RecvStream;
+use h2::server::{Builder, Connection};
+use http::Uri;
 use rampart_types::api::{ErrorCode, ErrorReply, MAX_WAIT_MS};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
-use std::{convert::Infallible, future::poll_fn, io, pin::Pin};
+use std::{future::poll_fn, pin::pin};
 
 const MAX_STREAM_COUNT: u32 = 16_384;
 /// Covers a 200 Mbit/s upload with a round trip of 300 ms.
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// Holds the largest request.
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// What all connections together read before their requests run and charge it to their leases.
 const SHARED_READ_BYTES: usize = MAX_CONNECTION_COUNT * MAX_BUFFER_BYTES;
+/// A connection yields after the read that completes this many requests. Their state then fits the
+/// CPU's second-level cache.
+const MAX_REQUESTS_PER_POLL: usize = 128;
+/// The same for all connections together, which bounds the wait for the next poll.
+const SHARED_REQUEST_COUNT: usize = 2 * MAX_CONNECTION_COUNT;
+/// On a saturated thread, a connection is backlogged after this many submissions without a pause
+/// in its input.
+const BACKLOG_SUBMISSION_COUNT: usize = 8;
+/// A backlogged connection gets one in this many submissions admitted. A refusal costs about a fifth
+/// of a saved event, so a higher value would leave the thread under 80% of its capacity. Flow control
+/// delays whatever the thread can neither admit nor refuse.
+const SUBMISSIONS_PER_ADMISSION: usize = 2;
 /// Up to this size, oversized headers get a labelled reply. Beyond it, `h2` refuses them.
 const MAX_DECODED_HEADER_BYTES: u32 = 64 << 10;
 /// The silence after GOAWAY that closes a connection. A request that has crossed it may wait.
@@ -40,62 +53,162 @@ pub(super) struct Http2Server {
     charges: Arc<StreamCharges>,
 }
 
+/// Admits or refuses the requests of one connection.
+struct RequestDispatcher<'a> {
+    api: &'a Arc<Api>,
+    id: ConnectionId,
+    client_id: ClientId,
+    charge: ConnectionCharge,
+    /// The submissions since the socket last had no input.
+    backlog_count: usize,
+    /// The latest refusal of the current poll.
+    refusal: Option<(ErrorReply, RefusalTemplate)>,
+    saturation_error: ErrorReply,
+}
+
 impl Http2Server {
     pub fn new(shares: Arc<ShareTable>) -> Self {
         Self { slots: ConnectionSlots::new(shares.clone()), charges: StreamCharges::new(shares) }
+    }
+
+    fn compute_budget(&self) -> ReadBudget {
+        let open_count = self.slots.get_open_count();
+        let request_count = MAX_REQUESTS_PER_POLL.min(SHARED_REQUEST_COUNT / open_count);
+        ReadBudget { byte_count: SHARED_READ_BYTES / open_count, request_count }
     }
 
     /// Serves `socket`, from which `prefix` has been read.
     pub async fn serve_connection(
         &self,
         api: &Arc<Api>,
-        id: ConnectionId,
+        (id, client_id): (ConnectionId, ClientId),
         socket: impl Socket,
         prefix: Bytes,
     ) -> anyhow::Result<()> {
         let Some(_slot) = self.slots.acquire_slot(id, Instant::now()).await else {
             anyhow::bail!("all HTTP/2 connections are in use");
         };
-        let monitor = SocketMonitor::new();
-        let socket = MonitoredSocket::new(socket, prefix, monitor.clone());
-        let executor = Http2Executor::new(self.charges.clone(), id);
-        let mut connection = Builder::new(executor.clone())
+        let message = "this connection sends submissions faster than the server can process them";
+        let mut dispatcher = RequestDispatcher {
+            api,
+            id,
+            client_id,
+            charge: ConnectionCharge::new(self.charges.clone(), id),
+            backlog_count: 0,
+            refusal: None,
+            saturation_error: ErrorReply::new(ErrorCode::Overloaded, message),
+        };
+        let (socket, monitor) = Http2Socket::create_pair(socket, prefix);
+        let mut connection = Builder::new()
             .max_concurrent_streams(MAX_STREAM_COUNT)
             // After a pause of this process, many requests arrive already cancelled. The default
             // of 20 would close the connection, and with it every open submission.
             .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .initial_window_size(STREAM_WINDOW_BYTES)
             .max_header_list_size(MAX_DECODED_HEADER_BYTES)
-            .max_send_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(
-                TokioIo::new(socket),
-                service_fn(|request| handle_request(api, id, request)),
-            );
+            .max_send_buffer_size(MAX_BUFFER_BYTES)
+            .handshake(socket)
+            .await?;
+        let mut read_turn = pin!(Fuse::terminated());
         for silence_timeout in [WRITE_TIMEOUT, SHUTDOWN_TIMEOUT] {
             let poll_connection = poll_fn(|context| {
-                monitor.set_read_budget(SHARED_READ_BYTES / self.slots.get_open_count());
-                connection.poll_unpin(context)
+                // Replies are written also while the connection waits for its turn to read.
+                let may_read =
+                    read_turn.is_terminated() || read_turn.poll_unpin(context).is_ready();
+                let budget = if may_read { self.compute_budget() } else { ReadBudget::default() };
+                monitor.start_poll(budget, context)?;
+                let result = dispatcher.poll_requests(&mut connection, context)?;
+                let read_stop = monitor.finish_poll(context)?;
+                if may_read && read_stop.is_some() && dispatcher.is_backlogged() {
+                    read_turn.set(wait_for_read_turn().fuse());
+                    let _ = read_turn.poll_unpin(context);
+                } else if may_read && read_stop == Some(ReadStop::Suspended) {
+                    context.waker().wake_by_ref();
+                }
+                if read_stop == Some(ReadStop::Drained) {
+                    dispatcher.backlog_count = 0;
+                }
+                result.map(anyhow::Ok)
             });
             tokio::select! {
                 biased;
-                result = executor.run_connection(poll_connection) => return Ok(result?),
+                result = poll_connection => return result,
                 () = monitor.wait_for_silence(silence_timeout) => {}
             }
-            Pin::new(&mut connection).graceful_shutdown();
+            connection.graceful_shutdown();
         }
         Ok(())
     }
 }
 
-/// Answers `request`. An error resets its stream. Only an admitted request takes the memory of a
-/// handler.
-fn handle_request(
-    api: &Arc<Api>,
-    id: ConnectionId,
-    request: http::Request<Incoming>,
-) -> impl Future<Output = Result<Response<Leased<ReplyBody>>, ErrorReply>> + use<> {
-    let (parts, body) = request.into_parts();
-    let has_body = parts.method != Method::HEAD;
+impl RequestDispatcher<'_> {
+    /// Dispatches the requests of `connection` until it ends, or is closed for its charge.
+    fn poll_requests(
+        &mut self,
+        connection: &mut Connection<Http2Socket<impl Socket>, ReplyPart>,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), h2::Error>> {
+        if !self.charge.try_start_poll() {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let mut dispatcher = scopeguard::guard(self, |dispatcher| dispatcher.refusal = None);
+        while let Some((request, responder)) =
+            ready!(connection.poll_accept(context)).transpose()?
+            && let Some(charge) = dispatcher.charge.try_add_stream()
+        {
+            let stream = Http2Stream::new(responder, request.method(), charge);
+            dispatcher.dispatch_request(request, stream);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn is_backlogged(&self) -> bool {
+        self.backlog_count > BACKLOG_SUBMISSION_COUNT && is_saturated()
+    }
+
+    /// Counts a submission, and returns whether it is refused before it is parsed.
+    fn should_shed_submission(&mut self) -> bool {
+        count_submission();
+        self.backlog_count += 1;
+        self.is_backlogged()
+            && !self.backlog_count.is_multiple_of(SUBMISSIONS_PER_ADMISSION)
+            // One refusal in this poll stands for the others, which saves a contended lock.
+            && (self.refusal.is_some()
+                || !self.api.sender_usage.lock().is_light_client(self.client_id))
+    }
+
+    /// Only an admitted request takes the memory of a handler.
+    fn dispatch_request(&mut self, request: http::Request<RecvStream>, stream: Http2Stream) {
+        let (parts, body) = request.into_parts();
+        let is_submission = matches!(Route::select(&parts.method, &parts.uri), Route::Submission);
+        let admission_error;
+        let error = if is_submission && self.should_shed_submission() {
+            &self.saturation_error
+        } else {
+            let Some(head) = convert_head(parts) else {
+                let reply = build_head_refusal(self.api, HeadError::TooLarge);
+                let mut template = RefusalTemplate::new(reply);
+                return stream.refuse_request(body, &mut template, self.api, self.id);
+            };
+            admission_error = match service::admit_request(self.api, self.id, head) {
+                Ok(request) => return stream.spawn_handler(self.api.clone(), request, body),
+                Err(error) => error,
+            };
+            &admission_error
+        };
+        self.refusal.take_if(|(previous_error, _)| previous_error != error);
+        let (_, template) = self.refusal.get_or_insert_with(|| {
+            let reply = reply::build_error(self.api.handle.get_label(), error.clone());
+            (error.clone(), RefusalTemplate::new(reply))
+        });
+        stream.refuse_request(body, template, self.api, self.id);
+    }
+}
+
+/// Returns `None` if the headers exceed [`MAX_BUFFER_BYTES`].
+fn convert_head(parts: http::request::Parts) -> Option<RequestHead> {
     // A slice of the decoded target would keep a whole read buffer in memory.
     let target = parts.uri.path_and_query().and_then(|it| Uri::try_from(it.as_str()).ok());
     let mut head = RequestHead::new(parts.method, target.unwrap_or_default());
@@ -105,84 +218,5 @@ fn handle_request(
         head.add_header(name.as_str(), value.as_bytes());
         header_bytes += name.as_str().len() + value.len();
     }
-    let convert = move |(reply, lease)| convert_reply(reply, lease, has_body);
-    if header_bytes > MAX_BUFFER_BYTES {
-        let refusal = service::build_refusal(api, id, ErrorCode::TooLarge.into());
-        let refusal =
-            refusal.map(|(_, lease)| (build_head_refusal(api, HeadError::TooLarge), lease));
-        return Either::Right(ready(refusal.map(convert)));
-    }
-    match service::admit_request(api, id, head) {
-        Ok(mut request) => {
-            // `h2` buffers the unread data of a body until that body is dropped.
-            let body = matches!(request.route, Route::Submission).then_some(body);
-            let api = api.clone();
-            Either::Left(Box::pin(async move {
-                if let Some(mut body) = body {
-                    service::receive_body(&mut request, &mut body).await;
-                }
-                Ok(convert((service::answer_request(&api, &mut request).await, request.lease)))
-            }))
-        }
-        Err(error) => Either::Right(ready(service::build_refusal(api, id, error).map(convert))),
-    }
-}
-
-fn convert_reply(reply: Reply, lease: Arc<Lease>, has_body: bool) -> Response<Leased<ReplyBody>> {
-    let mut headers = http::HeaderMap::with_capacity(Reply::MAX_HEADER_COUNT);
-    reply.visit_headers(|name, value| {
-        let name = HeaderName::try_from(name).expect("a valid header name");
-        headers.insert(name, HeaderValue::try_from(value).expect("a valid header value"));
-    });
-    let content = if has_body { reply.body } else { ReplyBody::Whole(Bytes::new()) };
-    let mut response = Response::new(Leased { content, lease });
-    (*response.status_mut(), *response.headers_mut()) = (reply.status, headers);
-    response
-}
-
-impl RequestBody for Incoming {
-    fn get_min_length(&self) -> u64 {
-        self.size_hint().lower()
-    }
-
-    async fn append_part(&mut self, bytes: &mut Vec<u8>) -> io::Result<bool> {
-        let frame = poll_fn(|context| Pin::new(&mut *self).poll_frame(context)).await;
-        let Some(frame) = frame.transpose().map_err(io::Error::other)? else { return Ok(false) };
-        bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-        Ok(true)
-    }
-}
-
-/// A reply's body, or a part of it, with the lease that covers its memory.
-struct Leased<T> {
-    content: T,
-    lease: Arc<Lease>,
-}
-
-impl AsRef<[u8]> for Leased<Bytes> {
-    fn as_ref(&self) -> &[u8] {
-        &self.content
-    }
-}
-
-/// Each frame keeps the lease, because a connection may buffer it long after the body has ended.
-impl Body for Leased<ReplyBody> {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let content = match &mut self.content {
-            ReplyBody::Whole(bytes) => Some(std::mem::take(bytes)).filter(|it| !it.is_empty()),
-            ReplyBody::Streamed(parts) => std::task::ready!(parts.as_mut().poll_next(context)),
-        };
-        let add_lease = |content| Bytes::from_owner(Leased { content, lease: self.lease.clone() });
-        Poll::Ready(content.map(|content| Ok(Frame::data(add_lease(content)))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.content.get_length() == Some(0)
-    }
+    (header_bytes <= MAX_BUFFER_BYTES).then_some(head)
 }

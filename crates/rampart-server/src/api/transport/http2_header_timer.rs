@@ -1,4 +1,4 @@
-//! Applies [`HEADER_TIMEOUT`] to the header blocks of HTTP/2, which `hyper` reports only when complete.
+//! Applies [`HEADER_TIMEOUT`] to the header blocks of HTTP/2, which `h2` reports only when complete.
 
 use super::{HEADER_TIMEOUT, HTTP2_PREFACE};
 use std::{pin::Pin, task::Context};
@@ -33,20 +33,25 @@ impl HeaderTimer {
         }
     }
 
-    pub fn observe_input(&mut self, mut input: &[u8]) {
+    /// Returns the number of header blocks that start in `input`.
+    pub fn observe_input(&mut self, mut input: &[u8]) -> usize {
+        let mut block_count = 0;
         loop {
             let skipped_bytes = self.remaining_bytes.min(input.len());
             self.remaining_bytes -= skipped_bytes;
             if self.remaining_bytes == 0 && self.has_end_flag {
                 (self.is_in_block, self.has_end_flag, self.timer) = (false, false, None);
             }
-            let Some((byte, remainder)) = input[skipped_bytes..].split_first() else { return };
+            let Some((byte, remainder)) = input[skipped_bytes..].split_first() else {
+                return block_count;
+            };
             input = remainder;
             self.frame_header[self.frame_header_length] = *byte;
             self.frame_header_length = (self.frame_header_length + 1) % FRAME_HEADER_BYTES;
             if self.frame_header_length == 0 {
                 let [high, middle, low, kind, flags, ..] = self.frame_header;
                 self.remaining_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
+                block_count += usize::from(kind == HEADERS_FRAME);
                 self.is_in_block = matches!(kind, HEADERS_FRAME | CONTINUATION_FRAME);
                 self.has_end_flag = flags & END_HEADERS_FLAG != 0;
                 self.timer.take_if(|_| !self.is_in_block);

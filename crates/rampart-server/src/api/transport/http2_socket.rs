@@ -1,31 +1,91 @@
-//! The socket of an HTTP/2 connection, which limits what `h2` can read and buffer.
+//! The socket of an HTTP/2 connection. It limits what `h2` can read and buffer, and joins its writes.
 
 use super::{Socket, http2_header_timer::HeaderTimer};
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::{pin::Pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep_until};
 
-/// The state that a socket shares with the task of its connection.
-pub(super) struct SocketMonitor {
-    /// When a byte was last read or written.
-    active_at: Mutex<Instant>,
-    /// The bytes that may still be read before the connection's task yields.
-    read_budget: AtomicUsize,
+/// `h2` flushes after the body of each reply. This buffer holds 13 receipts for one system call.
+const OUTPUT_BUFFER_BYTES: usize = 32 << 10;
+
+/// A socket that `h2` shares with the task of its connection. It reads nothing while writes are
+/// blocked, so a client that does not read cannot make replies accumulate.
+pub(super) struct Http2Socket<S>(Arc<Mutex<SocketState<S>>>);
+
+/// What may still be read before the connection's task yields.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReadBudget {
+    pub byte_count: usize,
+    pub request_count: usize,
 }
 
-impl SocketMonitor {
-    pub fn new() -> Arc<Self> {
-        Arc::new(Self { active_at: Instant::now().into(), read_budget: 0.into() })
+/// Why the latest read has returned nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadStop {
+    /// The socket has no input, and wakes the task when it has.
+    Drained,
+    /// The budget or a blocked write has suspended reading, so no input wakes the task.
+    Suspended,
+}
+
+struct SocketState<S> {
+    socket: S,
+    /// The bytes that were read to select the HTTP version.
+    prefix: Bytes,
+    header_timer: HeaderTimer,
+    /// When a byte was last read or written.
+    active_at: Instant,
+    budget: ReadBudget,
+    read_stop: Option<ReadStop>,
+    /// Has no allocation between two polls, unless writes are blocked.
+    output: Vec<u8>,
+    /// Whether the latest write has blocked.
+    is_write_blocked: bool,
+}
+
+impl<S: Socket> Http2Socket<S> {
+    /// Returns two handles of `socket`, from which `prefix` has been read.
+    pub fn create_pair(socket: S, prefix: Bytes) -> (Self, Self) {
+        let mut header_timer = HeaderTimer::new();
+        header_timer.observe_input(&prefix);
+        let state = Arc::new(Mutex::new(SocketState {
+            socket,
+            prefix,
+            header_timer,
+            active_at: Instant::now(),
+            budget: ReadBudget::default(),
+            read_stop: None,
+            output: Vec::new(),
+            is_write_blocked: false,
+        }));
+        (Self(state.clone()), Self(state))
     }
 
-    pub fn set_read_budget(&self, byte_count: usize) {
-        self.read_budget.store(byte_count, Relaxed);
+    /// Allows reads until they reach `budget`. After a blocked write, that requires a client that has
+    /// read since, and the reads end with the first new request.
+    pub fn start_poll(&self, budget: ReadBudget, context: &mut Context<'_>) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.budget = budget;
+        if state.is_write_blocked {
+            let is_unblocked = state.poll_write_output(context)?.is_ready();
+            state.budget.request_count = budget.request_count.min(is_unblocked.into());
+        }
+        Ok(())
+    }
+
+    /// Writes the output of this poll. Returns why reading has stopped, or `None` if it has not begun
+    /// or a write has blocked.
+    pub fn finish_poll(&self, context: &mut Context<'_>) -> io::Result<Option<ReadStop>> {
+        let mut state = self.0.lock();
+        if !state.is_write_blocked && state.poll_write_output(context)?.is_ready() {
+            state.output = Vec::new();
+        }
+        Ok(state.read_stop.take().filter(|_| !state.is_write_blocked))
     }
 
     /// Waits until no byte has been read or written for `duration`, counted from now at the earliest.
@@ -33,59 +93,60 @@ impl SocketMonitor {
         let mut deadline = Instant::now() + duration;
         while Instant::now() < deadline {
             sleep_until(deadline).await;
-            deadline = *self.active_at.lock() + duration;
+            deadline = self.0.lock().active_at + duration;
         }
     }
 }
 
-/// A socket that records its progress. It reads nothing while writes are blocked,
-/// so a client that does not read cannot make replies accumulate.
-pub(super) struct MonitoredSocket<S> {
-    socket: S,
-    /// The bytes that were read to select the HTTP version.
-    prefix: Bytes,
-    monitor: Arc<SocketMonitor>,
-    header_timer: HeaderTimer,
-}
-
-impl<S> MonitoredSocket<S> {
-    pub fn new(socket: S, prefix: Bytes, monitor: Arc<SocketMonitor>) -> Self {
-        let mut header_timer = HeaderTimer::new();
-        header_timer.observe_input(&prefix);
-        Self { socket, prefix, monitor, header_timer }
-    }
-}
-
-impl<S: Socket> AsyncRead for MonitoredSocket<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.prefix.has_remaining() {
-            let length = self.prefix.len().min(buffer.remaining());
-            buffer.put_slice(&self.prefix.split_to(length));
-            return Poll::Ready(Ok(()));
+impl<S: Socket> SocketState<S> {
+    fn poll_write_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.output.is_empty() {
+            let result = Pin::new(&mut self.socket).poll_write(context, &self.output)?;
+            self.is_write_blocked = result.is_pending();
+            match ready!(result) {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                length => drop(self.output.drain(..length)),
+            }
+            self.active_at = Instant::now();
         }
-        std::task::ready!(self.socket.poll_write_ready(context))?;
-        let (budget, old_length) = (self.monitor.read_budget.load(Relaxed), buffer.filled().len());
-        if budget == 0 {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let result = Pin::new(&mut self.socket).poll_read(context, buffer);
-        if result.is_pending() && self.header_timer.has_expired(context) {
-            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-        }
-        std::task::ready!(result)?;
-        self.header_timer.observe_input(&buffer.filled()[old_length..]);
-        self.monitor.set_read_budget(budget.saturating_sub(buffer.filled().len() - old_length));
-        *self.monitor.active_at.lock() = Instant::now();
         Poll::Ready(Ok(()))
     }
 }
 
-impl<S: Socket> AsyncWrite for MonitoredSocket<S> {
+impl<S: Socket> AsyncRead for Http2Socket<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let SocketState { socket, prefix, header_timer, active_at, budget, read_stop, .. } =
+            &mut *self.0.lock();
+        if prefix.has_remaining() {
+            buffer.put_slice(&prefix.split_to(prefix.len().min(buffer.remaining())));
+            return Poll::Ready(Ok(()));
+        }
+        if budget.byte_count == 0 || budget.request_count == 0 {
+            *read_stop = Some(ReadStop::Suspended);
+            return Poll::Pending;
+        }
+        let old_length = buffer.filled().len();
+        if Pin::new(socket).poll_read(context, buffer)?.is_pending() {
+            *read_stop = Some(ReadStop::Drained);
+            return match header_timer.has_expired(context) {
+                true => Poll::Ready(Err(io::ErrorKind::TimedOut.into())),
+                false => Poll::Pending,
+            };
+        }
+        let input = &buffer.filled()[old_length..];
+        budget.request_count =
+            budget.request_count.saturating_sub(header_timer.observe_input(input));
+        budget.byte_count = budget.byte_count.saturating_sub(input.len());
+        *active_at = Instant::now();
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: Socket> AsyncWrite for Http2Socket<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -95,27 +156,36 @@ impl<S: Socket> AsyncWrite for MonitoredSocket<S> {
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.socket).poll_write_vectored(context, buffers);
-        if result.is_ready() {
-            *self.monitor.active_at.lock() = Instant::now();
+        let mut state = self.0.lock();
+        if state.output.len() == OUTPUT_BUFFER_BYTES {
+            ready!(state.poll_write_output(context))?;
         }
-        result
+        let (old_length, output) = (state.output.len(), &mut state.output);
+        output.reserve_exact(OUTPUT_BUFFER_BYTES - old_length);
+        for buffer in buffers {
+            output
+                .extend_from_slice(&buffer[..buffer.len().min(OUTPUT_BUFFER_BYTES - output.len())]);
+        }
+        Poll::Ready(Ok(output.len() - old_length))
     }
 
     fn is_write_vectored(&self) -> bool {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+    /// [`Self::finish_poll`] writes the output.
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut state = self.0.lock();
+        ready!(state.poll_write_output(context))?;
+        Pin::new(&mut state.socket).poll_shutdown(context)
     }
 }
 
@@ -129,16 +199,17 @@ mod tests {
     #[tokio::test]
     async fn a_request_restarts_the_silence_and_reads_stop_at_the_budget() {
         const TIMEOUT: Duration = Duration::from_secs(90);
-        let ((socket, mut client), monitor) = (UnixStream::pair().unwrap(), SocketMonitor::new());
+        let (socket, mut client) = UnixStream::pair().unwrap();
         client.write_all(&[0; 100]).await.unwrap();
         socket.readable().await.unwrap();
         socket.writable().await.unwrap();
-        let mut socket = MonitoredSocket::new(socket, Bytes::new(), monitor.clone());
+        let (mut socket, monitor) = Http2Socket::create_pair(socket, Bytes::new());
         tokio::time::pause();
         let mut silence = Box::pin(monitor.wait_for_silence(TIMEOUT));
         assert!((&mut silence).now_or_never().is_none());
         advance(TIMEOUT * 9 / 10).await;
-        monitor.set_read_budget(10);
+        let context = &mut Context::from_waker(std::task::Waker::noop());
+        monitor.start_poll(ReadBudget { byte_count: 10, request_count: 1 }, context).unwrap();
         assert_eq!(socket.read(&mut [0; 10]).await.unwrap(), 10);
         assert!(socket.read(&mut [0; 10]).now_or_never().is_none());
         let requested_at = Instant::now();

@@ -2,14 +2,14 @@
 
 use super::http1_reader::Http1Reader;
 use super::http2::Http2Server;
-use super::{HEADER_TIMEOUT, HTTP2_PREFACE, Socket, http1, stream_threads};
+use super::{HEADER_TIMEOUT, HTTP2_PREFACE, Socket, connection_threads, http1, stream_threads};
 use crate::api::{Api, shares::ClientId, shares::ConnectionId};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use tokio::net::{TcpListener, TcpStream, UnixListener};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout, timeout_at};
@@ -33,6 +33,7 @@ struct HttpServer {
     api: Arc<Api>,
     sockets: Arc<Semaphore>,
     http2: Http2Server,
+    connection_runtimes: Vec<Handle>,
     stream_runtime: Handle,
 }
 
@@ -41,30 +42,33 @@ pub(in crate::api) async fn accept_connections(
     listeners: ApiListeners,
     api: &Arc<Api>,
     stream_runtime: Handle,
-) {
-    let sockets = Arc::new(Semaphore::new(api.limits.get_max_socket_count()));
-    let http2 = Http2Server::new(api.shares.clone());
-    let server = Arc::new(HttpServer { api: api.clone(), sockets, http2, stream_runtime });
+) -> io::Result<()> {
+    let server = Arc::new(HttpServer {
+        api: api.clone(),
+        sockets: Arc::new(Semaphore::new(api.limits.get_max_socket_count())),
+        http2: Http2Server::new(api.shares.clone()),
+        connection_runtimes: connection_threads::start_threads(api.worker_count)?,
+        stream_runtime,
+    });
     let accept_tcp = async {
         loop {
             let result = listeners.tcp.accept().await;
-            server
-                .start_connection(
-                    result.map(|(socket, address)| (configure_tcp(socket), address.ip())),
-                )
-                .await;
+            let result =
+                result.and_then(|(socket, address)| Ok((socket.into_std()?, address.ip())));
+            let register_socket = |socket| TcpStream::from_std(socket).map(configure_tcp);
+            server.start_connection(result, register_socket).await;
         }
     };
     let accept_unix = async {
         while let Some(listener) = &listeners.unix {
+            let result = listener.accept().await.and_then(|(socket, _)| socket.into_std());
             // A local proxy uses both listeners.
-            let result = listener.accept().await;
-            server
-                .start_connection(result.map(|(socket, _)| (socket, Ipv4Addr::LOCALHOST.into())))
-                .await;
+            let result = result.map(|socket| (socket, Ipv4Addr::LOCALHOST.into()));
+            server.start_connection(result, UnixStream::from_std).await;
         }
     };
     tokio::join!(accept_tcp, accept_unix);
+    Ok(())
 }
 
 /// An error concerns that socket alone, and shows again at its first use.
@@ -78,7 +82,12 @@ fn configure_tcp(socket: TcpStream) -> TcpStream {
 }
 
 impl HttpServer {
-    async fn start_connection(self: &Arc<Self>, result: io::Result<(impl Socket, IpAddr)>) {
+    /// Moves an accepted socket to a connection thread, on which it calls `register_socket`.
+    async fn start_connection<T: Send + 'static, S: Socket>(
+        self: &Arc<Self>,
+        result: io::Result<(T, IpAddr)>,
+        register_socket: fn(T) -> io::Result<S>,
+    ) {
         let (socket, client_id) = match result {
             Ok((socket, address)) => (socket, ClientId::from_address(address)),
             Err(error) => {
@@ -91,17 +100,20 @@ impl HttpServer {
         let (server, has_stream) = (self.clone(), Arc::new(AtomicBool::new(false)));
         let stream_flag = has_stream.clone();
         let connection = async move {
-            tokio::select! {
-                biased;
-                _ = close_signal => {}
-                // An error concerns that client alone.
-                _ = server.serve_connection(socket, id, &stream_flag) => {}
+            // An error concerns that client alone.
+            if let Ok(socket) = register_socket(socket) {
+                tokio::select! {
+                    biased;
+                    _ = close_signal => {}
+                    _ = server.serve_connection(socket, (id, client_id), &stream_flag) => {}
+                }
             }
             server.api.shares.remove_connection(id);
             drop(permit);
         };
         let has_stream = move || has_stream.load(Ordering::Relaxed);
-        tokio::spawn(stream_threads::run_connection(
+        let runtime = &self.connection_runtimes[id.0 as usize % self.connection_runtimes.len()];
+        runtime.spawn(stream_threads::run_connection(
             Box::pin(connection),
             has_stream,
             self.stream_runtime.clone(),
@@ -127,14 +139,20 @@ impl HttpServer {
     async fn serve_connection(
         &self,
         socket: impl Socket,
-        id: ConnectionId,
+        (id, client_id): (ConnectionId, ClientId),
         has_stream: &AtomicBool,
     ) -> anyhow::Result<()> {
         let mut reader = Http1Reader::new(socket);
         let header_deadline = tokio::time::Instant::now() + HEADER_TIMEOUT;
         if timeout_at(header_deadline, reader.starts_with(HTTP2_PREFACE)).await?? {
             let (socket, prefix) = reader.into_parts();
-            return Box::pin(self.http2.serve_connection(&self.api, id, socket, prefix)).await;
+            return Box::pin(self.http2.serve_connection(
+                &self.api,
+                (id, client_id),
+                socket,
+                prefix,
+            ))
+            .await;
         }
         Ok(http1::serve_connection(&self.api, id, reader, header_deadline, has_stream).await?)
     }

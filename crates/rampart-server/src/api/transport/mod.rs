@@ -1,12 +1,14 @@
 //! Sockets and the two versions of HTTP. The rest of the API sees only requests and replies.
 
+mod connection_threads;
 mod http1;
 mod http1_reader;
 mod http2;
-mod http2_executor;
+mod http2_charges;
 mod http2_header_timer;
 mod http2_slots;
 mod http2_socket;
+mod http2_stream;
 mod listener;
 mod stream_threads;
 mod unix_listener;
@@ -16,10 +18,8 @@ pub(super) use listener::accept_connections;
 pub use stream_threads::build_stream_runtime;
 pub use unix_listener::bind_unix_listener;
 
-use std::task::{Context, Poll};
-use std::{io, time::Duration};
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, UnixStream};
 
 /// The time that a client gets to send a request's headers, and so the idle timeout of HTTP/1.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,18 +30,6 @@ const MAX_BUFFER_BYTES: usize = 16 << 10;
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// A connected TCP or Unix socket.
-trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {
-    fn poll_write_ready(&self, context: &mut Context<'_>) -> Poll<io::Result<()>>;
-}
+trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 
-impl Socket for TcpStream {
-    fn poll_write_ready(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        TcpStream::poll_write_ready(self, context)
-    }
-}
-
-impl Socket for UnixStream {
-    fn poll_write_ready(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        UnixStream::poll_write_ready(self, context)
-    }
-}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for T {}

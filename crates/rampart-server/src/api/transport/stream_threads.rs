@@ -3,16 +3,18 @@
 //! A stream sends at most a socket buffer in each turn of an event loop. Beside thousands of short
 //! requests a turn takes 50 ms or more, and a subscriber got a tenth of the peak feed.
 
-use crate::server::count_api_threads;
 use std::{future::poll_fn, io, pin::Pin, task::Poll, thread};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Starts the threads of streams. Drop the result before the API's runtime stops: the sockets and
-/// timers of a moved connection stay registered with that runtime, and its timers then panic.
+const CORES_PER_THREAD: usize = 4;
+const MAX_THREAD_COUNT: usize = 4;
+
+/// Starts the threads of streams. The socket of a moved connection stays registered with its first thread.
 pub fn build_stream_runtime() -> io::Result<Runtime> {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(count_api_threads(core_count)).thread_name("api-stream").enable_time();
+    let thread_count = (core_count / CORES_PER_THREAD).clamp(1, MAX_THREAD_COUNT);
+    builder.worker_threads(thread_count).thread_name("api-stream").enable_time();
     builder.build()
 }
 
