@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 /// The version of the hello, the frames and the messages. Only equal versions form a link.
-pub const PEER_PROTOCOL_VERSION: u32 = 7;
+pub const PEER_PROTOCOL_VERSION: u32 = 8;
 
 /// Returns `RELEASE+SOURCE_DIGEST (commit COMMIT, peer protocol N)`. Only a release build from a
 /// Git checkout names the commit.

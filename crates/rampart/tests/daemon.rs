@@ -424,8 +424,9 @@ fn a_server_whose_key_a_second_process_has_used_reports_it_and_refuses_submissio
     wait_until("a peer has the proof", || {
         !Probe::new(&cluster, 1).fetch_status().body.equivocators.is_empty()
     });
-    drop(second_process);
     let probe = Probe::new(&cluster, 0);
+    probe.wait_for_cause(CauseCode::DuplicateProcess);
+    drop(second_process);
     probe.wait_for_cause(CauseCode::Excluded);
     wait_until("the cause is logged", || cluster.read_log(0).contains("cause=\"excluded\""));
     run_rampart(directory, "keygen --output key.json --test-account 0").expect_success();
@@ -436,6 +437,12 @@ fn a_server_whose_key_a_second_process_has_used_reports_it_and_refuses_submissio
     let refusal = run_rampart(directory, &arguments).expect_json(3);
     assert_eq!(refusal["code"], "unavailable");
     assert!(refusal["message"].as_str().unwrap().contains("excluded for"), "{refusal}");
+    wait_until("the reports of the second process expire", || {
+        let codes: Vec<_> = probe.fetch_status().body.causes.iter().map(|it| it.code).collect();
+        let has_duplicate = codes.contains(&CauseCode::DuplicateProcess);
+        assert!(!(has_duplicate && codes.contains(&CauseCode::TooFewPeers)), "{codes:?}");
+        !has_duplicate
+    });
 }
 
 #[test]

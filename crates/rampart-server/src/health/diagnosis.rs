@@ -158,6 +158,11 @@ impl Diagnosis<'_> {
     }
 
     fn check_peers(&mut self) {
+        if self.handle.0.peers.has_duplicate_process() {
+            let message = "a second process has this server's keys, and the two take the links to \
+                           peers from each other; stop one of them";
+            self.add_cause(CauseCode::DuplicateProcess, message);
+        }
         let (mut protocols, mut identities, mut epochs) = (Vec::new(), Vec::new(), Vec::new());
         for peer in self.handle.list_peers() {
             let index = peer.index;
@@ -225,6 +230,7 @@ impl Diagnosis<'_> {
         let commit_age = self.now.saturating_sub(served_at.unwrap_or(started_at));
         let (code, message) = match (state, handle.get_ledger_status().catch_up_target) {
             (ServerState::Current, _) => return,
+            _ if self.messages.contains_key(&CauseCode::DuplicateProcess) => return,
             _ if view.staleness.is_none() && self.now < started_at + bound => {
                 (CauseCode::Starting, "this server connects to its peers and joins them".into())
             }

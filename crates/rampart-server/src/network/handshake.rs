@@ -1,6 +1,6 @@
 //! Turns a TCP connection into an authenticated one: TLS, and then one hello in each direction.
 
-use super::{NetworkSetup, PeerMismatch, tls};
+use super::{NetworkSetup, PeerMismatch, PeerTable, tls};
 use crate::PEER_PROTOCOL_VERSION;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{Epoch, Federation, FederationId, ServerIndex, encode};
@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-const HELLO_BYTES: usize = 60;
+const HELLO_BYTES: usize = 68;
 /// The kernel takes no more data while this much is unsent, so a slow link's backlog stays in the
 /// send queue, where other messages can overtake payload.
 #[cfg(target_os = "linux")]
@@ -24,6 +24,9 @@ struct Hello {
     epoch: Epoch,
     /// Random for each process.
     incarnation: u64,
+    /// The recipient's incarnation before its latest one at the sender, or 0. A process that finds
+    /// its own here shares its key with another.
+    replaced_incarnation: u64,
     /// Increases with each hello of a process.
     sequence_number: u64,
     keepalive_interval_ms: u32,
@@ -104,6 +107,9 @@ pub(super) struct Identity {
     incarnation: u64,
     hello_count: AtomicU64,
     keepalive_interval: Duration,
+    peers: Arc<PeerTable>,
+    /// Outlasts the pauses between the dials of two processes that take a link from each other.
+    duplicate_report_duration: Duration,
 }
 
 impl Identity {
@@ -117,6 +123,8 @@ impl Identity {
             incarnation: getrandom::u64()?,
             hello_count: AtomicU64::new(0),
             keepalive_interval: setup.settings.keepalive_interval,
+            peers: setup.peers.clone(),
+            duplicate_report_duration: setup.settings.max_dial_backoff * 5,
         })
     }
 
@@ -175,6 +183,7 @@ impl Identity {
             federation_id: self.federation.id,
             epoch: self.federation.epoch,
             incarnation: self.incarnation,
+            replaced_incarnation: self.peers.get_replaced_incarnation(peer),
             sequence_number: self.hello_count.fetch_add(1, Relaxed),
             keepalive_interval_ms: self.keepalive_interval.as_millis() as u32,
         };
@@ -192,6 +201,10 @@ impl Identity {
         }
         if hello.epoch != self.federation.epoch {
             return Err(HandshakeError::Epoch { peer, epoch: hello.epoch });
+        }
+        self.peers.record_incarnation(peer, hello.incarnation);
+        if hello.replaced_incarnation == self.incarnation {
+            self.peers.record_duplicate_report(peer, self.duplicate_report_duration);
         }
         Ok((own_hello, hello))
     }

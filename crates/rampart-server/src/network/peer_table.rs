@@ -1,5 +1,7 @@
 //! The state of each link that other threads read.
 
+use crate::read_clock;
+use rampart_core::Timestamp;
 use rampart_types::{Committee, ServerIndex, ServerSet};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -40,6 +42,10 @@ struct PeerState {
     /// The number of timeouts since the last lasting link.
     timeout_count: AtomicU32,
     mismatch: parking_lot::Mutex<Option<PeerMismatch>>,
+    /// The peer's latest incarnation, and the one before it.
+    incarnations: parking_lot::Mutex<[u64; 2]>,
+    /// Until when its report of a second process with this server's key counts.
+    duplicate_report_deadline: parking_lot::Mutex<Timestamp>,
     link_lost: Notify,
 }
 
@@ -72,6 +78,28 @@ impl PeerTable {
     /// Returns the number of peers whose links have recently delivered data.
     pub fn get_responsive_count(&self) -> usize {
         self.responsive_count.load(Relaxed)
+    }
+
+    /// Returns whether an honest peer has recently linked to another process with this server's key.
+    pub fn has_duplicate_process(&self) -> bool {
+        let now = read_clock();
+        let reporters = self.peers.iter().filter(|it| now < *it.duplicate_report_deadline.lock());
+        reporters.count() >= self.committee.get_weak_quorum()
+    }
+
+    pub(super) fn record_duplicate_report(&self, peer: ServerIndex, duration: Duration) {
+        *self.peers[peer.as_usize()].duplicate_report_deadline.lock() = read_clock() + duration;
+    }
+
+    pub(super) fn record_incarnation(&self, peer: ServerIndex, incarnation: u64) {
+        let mut incarnations = self.peers[peer.as_usize()].incarnations.lock();
+        if incarnations[0] != incarnation {
+            *incarnations = [incarnation, incarnations[0]];
+        }
+    }
+
+    pub(super) fn get_replaced_incarnation(&self, peer: ServerIndex) -> u64 {
+        self.peers[peer.as_usize()].incarnations.lock()[1]
     }
 
     pub(super) fn has_link(&self, peer: ServerIndex) -> bool {
@@ -155,6 +183,15 @@ impl PeerTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_duplicate_process_needs_recent_reports_of_more_than_f_peers() {
+        let peers = PeerTable::new(Committee::new(4).unwrap());
+        for (peer, seconds, expected) in [(1, 3600, false), (2, 0, false), (2, 3600, true)] {
+            peers.record_duplicate_report(ServerIndex(peer), Duration::from_secs(seconds));
+            assert_eq!(peers.has_duplicate_process(), expected);
+        }
+    }
 
     #[test]
     fn a_peer_with_a_live_link_has_no_mismatch() {

@@ -66,6 +66,8 @@ define_cause_codes! {
     ThreadStalled = "thread_stalled", Error;
     /// This server's key has signed two vertices of one round, and its peers exclude it.
     Excluded = "excluded", Error;
+    /// A second process with this server's keys takes its links.
+    DuplicateProcess = "duplicate_process", Error;
     /// Some peers run another version of the peer protocol.
     PeerProtocolMismatch = "peer_protocol_mismatch", Warning;
     /// Some peer addresses answer with another key or another genesis file.
