@@ -529,6 +529,9 @@ components:
         day_min_duration_ms: { $ref: "#/components/schemas/Count" }
         post_min_age: { $ref: "#/components/schemas/Count" }
         moderation_min_age: { $ref: "#/components/schemas/Count" }
+        segment_bytes: { $ref: "#/components/schemas/Count" }
+        stripe_entry_count: { $ref: "#/components/schemas/Count" }
+        min_member_count: { $ref: "#/components/schemas/Count" }
     Member:
       type: object
       required: [name, identity_key, certificate_key, proof_of_possession, coin_key]

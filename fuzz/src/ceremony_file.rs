@@ -3,7 +3,7 @@
 
 use crate::{prefix_selector, vectors::GENESIS};
 use rampart_types::crypto::ceremony::{
-    CEREMONY_VERSION, Ceremony, CeremonyError, Dealing, Descriptor, Message, Plan, Review, Signed,
+    Ceremony, CeremonyError, Dealing, Descriptor, Message, Plan, Review, Signed,
 };
 use rampart_types::crypto::{FederationVerifier, OperatorSecrets};
 use rampart_types::{Digest, Federation, Parameters, ServerIndex};
@@ -29,9 +29,9 @@ static TRANSCRIPT: LazyLock<Transcript> = LazyLock::new(|| {
         Descriptor::sign(format!("name-{index}"), format!("host:{index}"), secrets).unwrap()
     };
     let plan = Plan {
-        version: CEREMONY_VERSION,
+        version: rampart_types::GENESIS_VERSION,
         nonce: Digest::default(),
-        parameters: Parameters::default(),
+        parameters: Parameters::default().to_map(),
         accounts: None,
         participants: secrets.iter().enumerate().map(sign_descriptor).collect(),
     };

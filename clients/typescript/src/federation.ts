@@ -3,7 +3,8 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { ByteWriter, computeHash } from "./bytes.js";
 import { parseObject, TEXT, U8, U64 } from "./codec.js";
 import { requireCondition } from "./errors.js";
-import { type Certificate, CHECKPOINT, GENESIS, type Genesis, type Quorum, SERVERS } from "./formats.js";
+import { type Certificate, CHECKPOINT, type Quorum, SERVERS } from "./formats.js";
+import { type Genesis, selectGenesisCodec } from "./genesis.js";
 import { runSteps, type Steps } from "./steps.js";
 
 type PublicKey = InstanceType<typeof bls12_381.G2.Point>;
@@ -29,11 +30,11 @@ export class Federation {
   constructor(genesis: unknown) {
     const fields = Object.entries(parseObject(genesis, "genesis"));
     const unlabelled = fields.filter(([name]) => !LABEL_FIELD_NAMES.includes(name));
-    this.genesis = GENESIS.parse(Object.fromEntries(unlabelled), "genesis");
-    const { version, servers } = this.genesis;
-    requireCondition(version === 1, "malformed", `genesis version is ${version}; expected 1`);
+    const codec = selectGenesisCodec(genesis);
+    this.genesis = codec.parse(Object.fromEntries(unlabelled), "genesis");
+    const { servers } = this.genesis;
     requireCondition(servers.length > 0, "malformed", "genesis lists no servers");
-    this.id = computeHash((writer) => GENESIS.encode(writer.writeAscii("rampart/federation/v1"), this.genesis));
+    this.id = computeHash((writer) => codec.encode(writer.writeAscii("rampart/federation/v1"), this.genesis));
     this.committeeDigest = computeHash((writer) => SERVERS.encode(writer.writeAscii("rampart/committee/v1"), servers));
     this.maxFaultyCount = Math.floor((servers.length - 1) / 3);
   }

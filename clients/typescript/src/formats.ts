@@ -22,24 +22,6 @@ export const SERVERS = defineList(
   }),
 );
 
-export const GENESIS = defineStruct({
-  version: U32,
-  parameters: defineStruct({
-    wave_length: U64,
-    leader_slot_count: U64,
-    gc_depth: U64,
-    round_payload_bytes: U64,
-    replay_window: U64,
-    day_iterations: U64,
-    day_min_duration_ms: U64,
-    post_min_age: U32,
-    moderation_min_age: U32,
-  }),
-  servers: SERVERS,
-  coin_public_key: BLS_KEY,
-  accounts: defineOption(defineStruct({ digest: BYTES_32, count: U64 })),
-});
-
 const EVENT_KINDS = ["registration", "vote", "post", "moderation"] as const;
 const HEADER_FIELDS = {
   version: U8,
@@ -84,7 +66,6 @@ export const PAGE_HEADER = defineStruct({
   entries_length: U32,
 });
 
-export type Genesis = ValueOf<typeof GENESIS>;
 export type EventKind = (typeof EVENT_KINDS)[number];
 export type Verdict = (typeof VERDICTS)[number];
 /** A signed event: the body of `POST /v1/events`. `body` is hex. */

@@ -149,7 +149,8 @@ impl Home {
         let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
         // The write-ahead log stays in the epoch of signing while the server follows another one.
         let epoch = self.read_epoch_state(federation.id)?.epoch;
-        let federation = Federation { epoch, genesis: federation.genesis.clone(), ..*federation };
+        let mut federation = federation.clone();
+        federation.epoch = epoch;
         let storage =
             open_storage(disk, &federation, accounts, &secret.0, config.build_storage_config())
                 .with_context(context)?;

@@ -7,6 +7,5 @@ mod launch;
 pub mod memory_disk;
 pub mod opaque;
 pub mod server_list;
-mod settings;
 pub mod simulator;
 pub mod workload;

@@ -41,7 +41,7 @@ macro_rules! define_counter {
 }
 
 define_counter!(
-    /// A server's index in the genesis file.
+    /// A server's index among the members of one configuration.
     ServerIndex, u16
 );
 define_counter!(
@@ -63,6 +63,10 @@ define_counter!(
 define_counter!(
     /// Identifies one DAG of a federation. It is 0 at the founding, and each resume raises it.
     Epoch, u64
+);
+define_counter!(
+    /// A configuration's sequence number. That of the genesis is 0.
+    ConfigurationNumber, u32
 );
 
 impl ServerIndex {
@@ -154,6 +158,10 @@ define_byte_array!(
 define_byte_array!(
     /// A server's Ed25519 public key, for vertices and TLS.
     IdentityKey, 32
+);
+define_byte_array!(
+    /// A member's first identity key. It names the member in every configuration.
+    MemberId, 32
 );
 define_byte_array!(
     /// An Ed25519 signature.

@@ -36,8 +36,8 @@ fn build_vertex() -> Vertex {
     Vertex::new(build_vertex_body(1, 9), |_| Signature([8; 64]))
 }
 
-fn build_federation() -> Federation {
-    let build_member = |index: u8| Member {
+fn build_federation(version: u32) -> Federation {
+    let build_member = |index: u8| GenesisServer {
         name: format!("server-{index}"),
         identity_key: IdentityKey([index; 32]),
         certificate_key: BlsPublicKey([index; 96]),
@@ -54,10 +54,13 @@ fn build_federation() -> Federation {
         day_min_duration_ms: 3000,
         post_min_age: 3,
         moderation_min_age: 90,
+        segment_bytes: 1 << 20,
+        stripe_entry_count: 64,
+        min_member_count: Some(3),
     };
     Federation::new(Genesis {
-        version: GENESIS_VERSION,
-        parameters,
+        version,
+        parameters: if version == 1 { parameters.to_version_1_map() } else { parameters.to_map() },
         servers: (0..4).map(build_member).collect(),
         coin_public_key: BlsPublicKey([30; 96]),
         accounts: Some(ImportedAccounts { digest: Digest([31; 32]), count: 32 }),
@@ -80,7 +83,8 @@ fn encodings_are_pinned() {
         ("event_leaf", entries[0].compute_leaf_hash()),
         ("day_end_leaf", entries[1].compute_leaf_hash()),
         ("checkpoint", hash(&checkpoint)),
-        ("federation_id", Digest(build_federation().id.0)),
+        ("federation_id", Digest(build_federation(1).id.0)),
+        ("version_2_federation_id", Digest(build_federation(2).id.0)),
         ("first_day_seed", day_proof::compute_first_seed(&FEDERATION_ID)),
         ("next_day_seed", day_proof::compute_next_seed(&FEDERATION_ID, &build_day_end())),
     ];
@@ -207,7 +211,7 @@ proptest! {
     fn mutated_vertex_is_rejected_or_has_another_digest(
         bytes in generate_mutations(encode(&build_vertex())),
     ) {
-        let (original, federation) = (build_vertex(), build_federation());
+        let (original, federation) = (build_vertex(), build_federation(2));
         prop_assert_eq!(original.validate(&federation), Ok(()));
         match borsh::from_slice::<Vertex>(&bytes) {
             Ok(vertex) => {

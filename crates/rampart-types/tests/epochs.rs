@@ -9,9 +9,9 @@ use support::*;
 #[test]
 fn vertices_and_coins_are_valid_in_one_epoch_and_certificates_in_all() {
     let test = TestFederation::new(4);
-    let federation = Federation::new(test.federation.genesis.clone()).unwrap();
-    let next_verifier =
-        FederationVerifier::new(Arc::new(Federation { epoch: Epoch(1), ..federation })).unwrap();
+    let mut federation = Federation::clone(&test.federation);
+    federation.epoch = Epoch(1);
+    let next_verifier = FederationVerifier::new(Arc::new(federation)).unwrap();
 
     let vertex = Vertex::new(build_vertex_body(1, 9), |digest| test.signers[1].sign_vertex(digest));
     assert_eq!(test.verifier.find_invalid_vertices(&[&vertex]), [0; 0]);

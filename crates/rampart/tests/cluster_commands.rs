@@ -193,7 +193,7 @@ fn detached_cluster_restarts_with_its_log() {
     assert_eq!(manifest, serde_json::to_value(&cluster).unwrap());
     let url = &cluster.servers[3].api_url;
     assert_eq!(*url, format!("http://127.0.0.1:{}", ports.base_port + 7));
-    let parameters = cluster.load_federation().unwrap().genesis.parameters;
+    let parameters = cluster.load_federation().unwrap().get_parameters().clone();
     assert_eq!((parameters.day_min_duration_ms, parameters.gc_depth), (600_000, 30));
     assert_eq!(fs::metadata(cluster.servers[0].home.join("accounts.bin")).unwrap().nlink(), 5);
     workspace.run_command("keygen --output key --test-account 9").expect_success();

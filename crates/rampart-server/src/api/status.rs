@@ -104,7 +104,7 @@ fn build_diagnostics(api: &Api) -> Reply {
         api.handle.list_peers().into_iter().map(|peer| (peer.index, peer)).collect();
     let servers = federation.committee.iter().map(|index| ServerDiagnostics {
         index,
-        name: federation.genesis.servers[index.as_usize()].name.clone(),
+        name: federation.get_member(index).name.clone(),
         is_connected: peers.get(&index).is_none_or(|peer| peer.is_connected),
         mismatched_protocol_version: match peers.get(&index).and_then(|peer| peer.mismatch) {
             Some(PeerMismatch::Protocol(version)) => Some(version),

@@ -490,7 +490,7 @@ async fn a_member_with_another_genesis_file_is_refused() {
     let fixture = Fixture::new(2);
     let server = fixture.start_server(0);
     let mut genesis = fixture.federation.genesis.clone();
-    genesis.parameters.gc_depth += 1;
+    genesis.parameters = Parameters { gc_depth: 41, ..Parameters::default() }.to_map();
     let federation = Arc::new(Federation::new(genesis).unwrap());
     let error =
         fixture.dial(&NetworkSetup { federation, ..fixture.build_setup(1) }).await.err().unwrap();

@@ -61,7 +61,7 @@ pub(super) fn build_tls_configs(
 pub(super) fn find_member(federation: &Federation, raw_key: &[u8]) -> Result<ServerIndex, Error> {
     let find = || {
         let key = IdentityKey(raw_key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?);
-        let mut members = federation.committee.iter().zip(&federation.genesis.servers);
+        let mut members = federation.configuration.iter_members();
         members.find(|(_, member)| member.identity_key == key).map(|(index, _)| index)
     };
     find().ok_or(CertificateError::UnknownIssuer.into())

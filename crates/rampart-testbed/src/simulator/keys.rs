@@ -11,7 +11,8 @@ use rampart_types::crypto::{
 };
 use rampart_types::{
     BlsPublicKey, Digest, Event, EventHeader, EventKind, Federation, GENESIS_VERSION, Genesis,
-    IdentityKey, Member, Nonce, Position, Round, Signature, SignatureShare, Statement,
+    GenesisServer, IdentityKey, Nonce, Parameters, Position, Round, Signature, SignatureShare,
+    Statement,
 };
 use rand::RngExt;
 use std::{collections::HashMap, sync::Arc};
@@ -54,13 +55,27 @@ pub struct Keys {
     model: Option<ModelKeys>,
 }
 
+/// Returns `genesis` in version 1 if that can express `parameters`. Coins depend on the federation
+/// ID, so a seed then keeps the schedule in which it was recorded.
+fn select_lowest_version(genesis: Genesis, parameters: &Parameters) -> Genesis {
+    let version_1_map = parameters.to_version_1_map();
+    match Parameters::from_map(&version_1_map).as_ref() == Ok(parameters) {
+        true => Genesis { version: 1, parameters: version_1_map, ..genesis },
+        false => genesis,
+    }
+}
+
 impl Keys {
     /// Derives the keys of `scenario` from its seed.
     pub fn generate(scenario: &Scenario) -> Self {
         let random = &mut create_random(scenario.seed, 1);
         let record = |inner| Arc::new(RecordingSigner { inner, statements: Mutex::default() });
-        let create_federation =
-            |genesis| Arc::new(Federation::new(genesis).expect("scenario parameters are valid"));
+        let create_federation = |genesis| {
+            Arc::new(
+                Federation::new(select_lowest_version(genesis, &scenario.parameters))
+                    .expect("scenario parameters are valid"),
+            )
+        };
         if scenario.uses_real_cryptography {
             let server_count = scenario.committee.get_size();
             let (genesis, secrets) =
@@ -73,7 +88,7 @@ impl Keys {
             let signers = signers.collect();
             return Self { federation, verifier: Arc::new(verifier), signers, model: None };
         }
-        let create_member = |index| Member {
+        let create_member = |index| GenesisServer {
             name: format!("server-{index}"),
             identity_key: IdentityKey(random.random()),
             certificate_key: BlsPublicKey(random.random()),
@@ -82,7 +97,7 @@ impl Keys {
         };
         let federation = create_federation(Genesis {
             version: GENESIS_VERSION,
-            parameters: scenario.parameters.clone(),
+            parameters: scenario.parameters.to_map(),
             servers: scenario.committee.iter().map(create_member).collect(),
             coin_public_key: Default::default(),
             accounts: None,

@@ -5,7 +5,7 @@ use rampart_storage::{
     open_log_read_only, open_storage,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Federation, GENESIS_VERSION, Genesis, Member, Parameters};
+use rampart_types::{Federation, GENESIS_VERSION, Genesis, GenesisServer, Parameters};
 use std::sync::Arc;
 
 pub const SECRET: [u8; 32] = [7; 32];
@@ -17,7 +17,7 @@ pub const MIN_SHARED_PAYLOAD_BYTES: usize = 9000;
 
 /// Storage checks no signature, so the keys are not curve points.
 pub fn build_federation(replay_window: u64) -> Federation {
-    let member = Member {
+    let member = GenesisServer {
         name: "server".to_owned(),
         identity_key: Default::default(),
         certificate_key: Default::default(),
@@ -26,7 +26,8 @@ pub fn build_federation(replay_window: u64) -> Federation {
     };
     let genesis = Genesis {
         version: GENESIS_VERSION,
-        parameters: Parameters { replay_window, day_iterations: 1000, ..Parameters::default() },
+        parameters: Parameters { replay_window, day_iterations: 1000, ..Parameters::default() }
+            .to_map(),
         servers: vec![member],
         coin_public_key: Default::default(),
         accounts: None,

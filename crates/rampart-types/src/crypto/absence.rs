@@ -28,7 +28,7 @@ impl AbsenceStatement {
     /// Returns whether server `server_index` of `federation` has signed this statement for `ids`.
     pub fn is_valid(&self, federation: &Federation, ids: &[EventId]) -> bool {
         let message = build_message(&federation.id, self.log_size, ids);
-        federation.genesis.servers.get(self.server_index.as_usize()).is_some_and(|member| {
+        federation.configuration.members.get(self.server_index.as_usize()).is_some_and(|member| {
             SignedMessage::new(member.identity_key.0, self.signature, message).is_valid(ABSENCE_TAG)
         })
     }

@@ -33,5 +33,6 @@ pub fn deal_federation(
         .map(|(index, secrets)| secrets.derive_member(format!("server-{index}")))
         .collect();
     let coin_public_key = evaluate_key(0).derive_public_key();
+    let parameters = parameters.to_map();
     (Genesis { version: GENESIS_VERSION, parameters, servers, coin_public_key, accounts }, secrets)
 }

@@ -130,7 +130,7 @@ pub fn verify_share(
     statement: &Statement,
     share: &SignatureShare,
 ) -> bool {
-    let key = &federation.genesis.servers[signer.as_usize()].certificate_key;
+    let key = &federation.get_member(signer).certificate_key;
     bls::verify_share(share, &statement.build_message(&federation.id), key)
 }
 

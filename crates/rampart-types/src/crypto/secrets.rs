@@ -1,7 +1,7 @@
 //! A server's secret keys, as stored in its home.
 
 use super::{bls, ed25519::SigningKey};
-use crate::{BlsPublicKey, IdentityKey, Member};
+use crate::{BlsPublicKey, GenesisServer, IdentityKey};
 use blst::min_sig::SecretKey;
 use commonware_codec::EncodeFixed;
 use commonware_cryptography::bls12381::primitives::group::Scalar;
@@ -113,8 +113,8 @@ impl ServerSecrets {
     }
 
     /// Returns the public keys as they appear in genesis.
-    pub fn derive_member(&self, name: String) -> Member {
-        Member {
+    pub fn derive_member(&self, name: String) -> GenesisServer {
+        GenesisServer {
             name,
             identity_key: self.operator.derive_identity_key(),
             certificate_key: self.operator.certificate_key.derive_public_key(),

@@ -37,7 +37,7 @@ impl ServerSigner {
     pub fn new(federation: &Federation, secrets: &ServerSecrets) -> Result<Self, MembershipError> {
         let identity_key = secrets.operator.derive_signing_key();
         let public_key = IdentityKey(identity_key.get_public_key());
-        let mut members = federation.committee.iter().zip(&federation.genesis.servers);
+        let mut members = federation.configuration.iter_members();
         let (server_index, member) = members
             .find(|(_, member)| member.identity_key == public_key)
             .ok_or(MembershipError::UnknownIdentity(public_key))?;
@@ -46,14 +46,16 @@ impl ServerSigner {
             return Err(MembershipError::CertificateKeyMismatch(server_index));
         }
         let coin_share = secrets.coin_share.clone();
-        if coin_share.derive_public_key() != member.coin_key {
+        if coin_share.derive_public_key()
+            != federation.coin_keys.member_keys[server_index.as_usize()]
+        {
             return Err(MembershipError::CoinShareMismatch(server_index));
         }
-        let (federation_id, epoch) = (federation.id, federation.epoch);
+        let (federation_id, epoch) = (federation.id, federation.get_signed_epoch());
         Ok(Self { federation_id, epoch, server_index, identity_key, certificate_key, coin_share })
     }
 
-    /// Returns the member's index in genesis.
+    /// Returns the member's index in the configuration.
     pub fn get_server_index(&self) -> ServerIndex {
         self.server_index
     }

@@ -16,7 +16,7 @@ use blst::{
 };
 use std::sync::Arc;
 
-/// Verifies signatures against the keys in genesis.
+/// Verifies signatures against the keys of one configuration.
 pub struct FederationVerifier {
     federation: Arc<Federation>,
     certificate_keys: Vec<PublicKey>,
@@ -28,14 +28,13 @@ impl FederationVerifier {
     /// Decodes the certificate keys and the coin's public key, and trusts them.
     /// [`super::verify_genesis_keys`] makes the expensive checks.
     pub fn new(federation: Arc<Federation>) -> Result<Self, GenesisKeyError> {
-        let genesis = &federation.genesis;
-        let certificate_keys = (federation.committee.iter().zip(&genesis.servers))
+        let certificate_keys = (federation.configuration.iter_members())
             .map(|(server, member)| {
                 PublicKey::uncompress(&member.certificate_key.0)
                     .map_err(|_| GenesisKeyError::CertificateKey(server))
             })
             .collect::<Result<Vec<_>, _>>()?;
-        let coin_public_key = PublicKey::key_validate(&genesis.coin_public_key.0)
+        let coin_public_key = PublicKey::key_validate(&federation.coin_keys.public_key.0)
             .map_err(|_| GenesisKeyError::CoinPublicKey)?;
         let certificate_key_sum = certificate_keys.add();
         Ok(Self { federation, certificate_keys, certificate_key_sum, coin_public_key })
@@ -75,11 +74,11 @@ impl FederationVerifier {
 impl Verifier for FederationVerifier {
     fn find_invalid_vertices(&self, vertices: &[&Vertex]) -> Vec<usize> {
         let items = vertices.iter().map(|vertex| {
-            let author = &self.federation.genesis.servers[vertex.author.as_usize()];
+            let author = self.federation.get_member(vertex.author);
             let message = build_digest_message(
                 VERTEX_TAG,
                 &self.federation.id,
-                self.federation.epoch,
+                self.federation.get_signed_epoch(),
                 vertex.get_digest(),
             );
             SignedMessage::new(author.identity_key.0, *vertex.get_signature(), message)
@@ -114,20 +113,26 @@ impl Verifier for FederationVerifier {
             self.collect_senders(shares, self.federation.committee.get_weak_quorum());
         let signatures = bls::decode_shares(shares)?;
         let signature = interpolate_signature(&senders, &signatures);
-        let message =
-            build_coin_message(&self.federation.id, self.federation.epoch, certifying_round);
+        let message = build_coin_message(
+            &self.federation.id,
+            self.federation.get_signed_epoch(),
+            certifying_round,
+        );
         if bls::verify_signature(&signature, &message, &self.coin_public_key) {
             return Ok(BlsSignature(signature.compress()));
         }
         let keys = bls::decode_each(shares, |sender, _| {
-            PublicKey::uncompress(&self.federation.genesis.servers[sender.as_usize()].coin_key.0)
+            PublicKey::uncompress(&self.federation.coin_keys.member_keys[sender.as_usize()].0)
         })?;
         Err(bls::isolate_invalid_shares(&message, &senders, &signatures, &keys))
     }
 
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
-        let message =
-            build_coin_message(&self.federation.id, self.federation.epoch, certifying_round);
+        let message = build_coin_message(
+            &self.federation.id,
+            self.federation.get_signed_epoch(),
+            certifying_round,
+        );
         // The coin is a hash of the encoding, so only the canonical one is valid.
         Signature::uncompress(&signature.0).is_ok_and(|point| {
             point.compress() == signature.0

@@ -19,6 +19,9 @@ const PARAMETERS: Parameters = Parameters {
     day_min_duration_ms: 86_400_000,
     post_min_age: 3,
     moderation_min_age: 90,
+    segment_bytes: 256 << 20,
+    stripe_entry_count: 4096,
+    min_member_count: None,
 };
 
 /// Returns the name and contents of each file.

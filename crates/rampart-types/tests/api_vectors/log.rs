@@ -20,7 +20,8 @@ impl TestLog {
     pub fn new(parameters: Parameters, key_seed: u64) -> Self {
         let mut rng = rand_chacha::ChaCha20Rng::seed_from_u64(key_seed);
         let accounts = ImportedAccounts { digest: Digest([7; 32]), count: 2 };
-        let (genesis, secrets) = deal_federation(6, parameters, Some(accounts), &mut rng);
+        let (genesis, secrets) = deal_federation(6, parameters.clone(), Some(accounts), &mut rng);
+        let genesis = Genesis { version: 1, parameters: parameters.to_version_1_map(), ..genesis };
         let federation = Arc::new(Federation::new(genesis).unwrap());
         let signers =
             secrets.iter().map(|secrets| ServerSigner::new(&federation, secrets).unwrap());

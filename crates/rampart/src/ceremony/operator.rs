@@ -46,7 +46,7 @@ pub(super) fn run_deal(arguments: OperatorArguments, output: Output) -> Result<(
     directory.read_accounts()?;
     let path = directory.publish_message(DEALINGS, index, &ceremony.deal(&secrets)?)?;
 
-    let parameters = &ceremony.get_plan().parameters;
+    let parameters = ceremony.get_parameters();
     let daily_steps =
         calibrate_day_iterations(Duration::from_millis(parameters.day_min_duration_ms));
     let chain_percent = 100.0 * parameters.day_iterations as f64 / daily_steps as f64;

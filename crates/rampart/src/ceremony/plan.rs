@@ -5,15 +5,18 @@ use super::{
     directory::CeremonyDirectory,
     report::{describe_faults, describe_plan, list_faults},
 };
-use crate::{cluster::calibrate_day_iterations, output::Output};
+use crate::{
+    cluster::{calibrate_day_iterations, override_parameters, parse_setting},
+    output::Output,
+};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use rampart_server::{files, generate_seed};
 use rampart_storage::encode_account_file;
 use rampart_types::{
-    Digest, ImportedAccounts, Parameters,
-    crypto::ceremony::{CEREMONY_VERSION, Ceremony, CeremonyError, Descriptor, Plan, Signed},
+    Digest, GENESIS_VERSION, ImportedAccounts, Parameters,
+    crypto::ceremony::{Ceremony, CeremonyError, Descriptor, Plan, Signed},
 };
 use serde::Serialize;
 use serde_json::json;
@@ -54,6 +57,9 @@ pub struct PlanArguments {
     /// Sequential SHA-256 steps in a day proof [default: the result of `genesis calibrate`]
     #[arg(long)]
     day_iterations: Option<u64>,
+    /// Set a genesis parameter; may be repeated
+    #[arg(long = "parameter", value_name = "KEY=VALUE", value_parser = parse_setting)]
+    parameter_overrides: Vec<(String, toml::Value)>,
 }
 
 /// The arguments of `rampart genesis retry`.
@@ -98,12 +104,13 @@ pub(super) fn run_plan(arguments: PlanArguments, output: Output) -> Result<()> {
             .unwrap_or_else(|| arguments.day.calibrate_iterations()),
         ..Parameters::default()
     };
+    let parameters = override_parameters(&parameters, arguments.parameter_overrides)?.to_map();
     let (account_file, import) =
         arguments.accounts.as_deref().map(import_accounts).transpose()?.unzip();
     let accounts = import.as_ref().map(|import| import.accounts.clone());
     let summary_text = import.as_ref().map(|import| format!("{}\n", import.summary));
     let nonce = Digest(generate_seed()?);
-    let plan = Plan { version: CEREMONY_VERSION, nonce, parameters, accounts, participants };
+    let plan = Plan { version: GENESIS_VERSION, nonce, parameters, accounts, participants };
     let directory =
         CeremonyDirectory::create(arguments.directory, Ceremony::new(plan)?, account_file)?;
     let ceremony = &directory.ceremony;

@@ -4,6 +4,7 @@ use super::directory::{CeremonyDirectory, write_public_json};
 use crate::{cluster::read_federation, output::Output};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
+use rampart_types::Parameters;
 use rampart_types::crypto::{
     ceremony::{Ceremony, CeremonyError, Faults, validate_name},
     verify_genesis_keys,
@@ -76,14 +77,20 @@ pub(super) fn describe_plan(ceremony: &Ceremony) -> String {
     let accounts = plan.accounts.as_ref().map_or("none".to_owned(), |accounts| {
         format!("{}, with digest {}", accounts.count, accounts.digest)
     });
+    let parameters = ceremony.get_parameters();
+    let defaults = Parameters::default().to_map();
+    let other_parameters: String = (plan.parameters.iter())
+        .filter(|(name, value)| !name.starts_with("day_") && defaults.get(*name) != Some(value))
+        .map(|(name, value)| format!("\nParameter: {name} = {value}"))
+        .collect();
     format!(
         "Plan ID: {}\nServers: {}, of which {} may fail\nAccounts: {accounts}\n\
-         Day: at least {} s and {} iterations",
+         Day: at least {} s and {} iterations{other_parameters}",
         ceremony.get_id(),
         committee.get_size(),
         committee.get_max_faulty(),
-        plan.parameters.day_min_duration_ms as f64 / 1000.0,
-        plan.parameters.day_iterations,
+        parameters.day_min_duration_ms as f64 / 1000.0,
+        parameters.day_iterations,
     )
 }
 

@@ -142,6 +142,7 @@ impl FederationSpec {
         let (server_count, account_count) = (self.addresses.len(), self.test_account_count);
         validate_server_count(server_count)?;
         self.parameters.validate()?;
+        self.parameters.check_member_count(server_count)?;
         ensure!(
             account_count <= MAX_TEST_ACCOUNT_COUNT,
             "test account count is {account_count}; expected at most {MAX_TEST_ACCOUNT_COUNT}"

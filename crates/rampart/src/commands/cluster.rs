@@ -3,8 +3,8 @@
 use crate::{
     cluster::{
         Cluster, FederationSpec, MANIFEST_FILE_NAME, MAX_TEST_ACCOUNT_COUNT, PortRange, Supervisor,
-        check_cluster_memory, check_copied_homes, create_federation, find_free_ports, probe_port,
-        upgrade_cluster,
+        check_cluster_memory, check_copied_homes, create_federation, find_free_ports,
+        override_parameters, parse_setting, probe_port, upgrade_cluster,
     },
     output::Output,
     signal::ShutdownSignals,
@@ -12,7 +12,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, value_parser};
 use rampart_server::Home;
-use rampart_types::{Federation, MAX_SERVER_COUNT};
+use rampart_types::MAX_SERVER_COUNT;
 use std::{
     fmt::Write,
     fs::{self, File},
@@ -63,6 +63,12 @@ pub struct UpArguments {
     #[arg(long = "accounts", value_name = "K")]
     #[arg(value_parser = value_parser!(u64).range(..=MAX_TEST_ACCOUNT_COUNT))]
     account_count: Option<u64>,
+    /// Set a genesis parameter; may be repeated
+    #[arg(long = "parameter", value_name = "KEY=VALUE", value_parser = parse_setting)]
+    parameter_overrides: Vec<(String, toml::Value)>,
+    /// Set a key of every config.toml; may be repeated
+    #[arg(long = "config", value_name = "KEY=VALUE", value_parser = parse_setting)]
+    config_overrides: Vec<(String, toml::Value)>,
     /// Return once all servers are current, and leave them running
     #[arg(long = "detach")]
     is_detached: bool,
@@ -184,9 +190,6 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     let Some(server_count) = arguments.server_count.map(|count| count as usize) else {
         bail!("--servers is required: {} holds no cluster", arguments.directory.display());
     };
-    let gc_depth =
-        arguments.tuning.gc_depth.unwrap_or(rampart_types::Parameters::default().gc_depth);
-    check_cluster_memory(server_count, gc_depth)?;
     let (base_port, ports) = match arguments.base_port {
         Some(base_port) => (base_port, None),
         None => find_free_ports(2 * server_count).map(|ports| (ports.base_port, Some(ports)))?,
@@ -202,33 +205,39 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     spec.test_account_count = arguments.account_count.unwrap_or(0);
 
     let (tuning, parameters) = (&arguments.tuning, &mut spec.parameters);
-    parameters.gc_depth = gc_depth;
+    parameters.gc_depth = tuning.gc_depth.unwrap_or(parameters.gc_depth);
     parameters.leader_slot_count = tuning.leader_slot_count.unwrap_or(parameters.leader_slot_count);
     parameters.day_iterations = tuning.day_iterations.unwrap_or(parameters.day_iterations);
-    parameters.validate()?;
-    if let Some(round_interval_ms) = tuning.round_interval_ms {
+    *parameters = override_parameters(parameters, arguments.parameter_overrides.clone())?;
+    check_cluster_memory(server_count, parameters.gc_depth)?;
+    let config_overrides: toml::Table = arguments.config_overrides.iter().cloned().collect();
+    let interval_override = config_overrides.get("round_interval_ms");
+    let interval_override = interval_override.and_then(|value| value.clone().try_into().ok());
+    if let Some(round_interval_ms) = interval_override.or(tuning.round_interval_ms) {
         spec.set_round_interval_ms(round_interval_ms);
     }
     if let Some(rate) = tuning.upload_bytes_per_second {
         let rate = i64::try_from(rate).context("--upload-bytes-per-second is too large")?;
         spec.set_config("upload_bytes_per_second", rate);
     }
+    spec.config_overrides.extend(config_overrides);
     Ok((create_federation(&arguments.directory, &spec)?, ports))
 }
 
 /// Refuses each given option that differs from the existing cluster.
 fn check_restart_arguments(arguments: &UpArguments, cluster: &Cluster) -> Result<()> {
-    let Federation { genesis, committee, .. } = cluster.load_federation()?;
+    let federation = cluster.load_federation()?;
+    let genesis = &federation.genesis;
     let (server_count, listed_count) = (genesis.servers.len(), cluster.servers.len());
     ensure!(
         listed_count == server_count,
         "{MANIFEST_FILE_NAME} lists {listed_count} servers, but the genesis file has {server_count}"
     );
     let config = Home::new(&cluster.servers[0].home).read_config()?;
-    let (tuning, parameters) = (&arguments.tuning, &genesis.parameters);
+    let (tuning, parameters) = (&arguments.tuning, federation.get_parameters());
     let base_port = config.peer_listen_address.port();
     let account_count = genesis.accounts.as_ref().map_or(0, |accounts| accounts.count);
-    let consensus = config.build_consensus_config(committee);
+    let consensus = config.build_consensus_config(federation.committee);
     let round_interval_ms = consensus.round_interval.as_millis() as u32;
     let upload_rate = consensus.upload_bytes_per_second;
     let to_seconds = |duration_ms| duration_ms as f64 / 1000.0;
@@ -244,7 +253,16 @@ fn check_restart_arguments(arguments: &UpArguments, cluster: &Cluster) -> Result
         find_conflict("leader-slots", tuning.leader_slot_count, parameters.leader_slot_count),
         find_conflict("day-iterations", tuning.day_iterations, parameters.day_iterations),
     ];
-    let conflicts: Vec<_> = conflicts.into_iter().flatten().collect();
+    let mut conflicts: Vec<_> = conflicts.into_iter().flatten().collect();
+    for (option_name, overrides, existing) in [
+        ("parameter", &arguments.parameter_overrides, toml::Table::try_from(parameters)?),
+        ("config", &arguments.config_overrides, toml::Table::try_from(&config)?),
+    ] {
+        conflicts.extend(overrides.iter().filter_map(|(key, given)| match existing.get(key) {
+            Some(value) => find_conflict(&format!("{option_name} {key} ="), Some(given), value),
+            None => Some(format!("no --{option_name} {key}")),
+        }));
+    }
     ensure!(
         conflicts.is_empty(),
         "the cluster in {} has {}; omit the option to restart it, or choose another --dir",

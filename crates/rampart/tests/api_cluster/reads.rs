@@ -30,7 +30,7 @@ async fn altered_receipts_of_a_real_cluster_are_each_rejected_with_their_reason(
         assert_eq!(verifier.verify_receipt(&altered).unwrap_err().get_reason(), reason);
     }
     let mut other_genesis = cluster.federation.genesis.clone();
-    other_genesis.parameters.post_min_age += 1;
+    other_genesis.parameters.insert("post_min_age".into(), "1234".parse().unwrap());
     let other_verifier =
         ReceiptVerifier::new(Arc::new(Federation::new(other_genesis).unwrap())).unwrap();
     assert_eq!(other_verifier.verify_receipt(&receipt).unwrap_err().get_reason(), "id");

@@ -1,9 +1,9 @@
 //! `hosts prepare`.
 
 use super::{HostDirectory, Layout, layout::LAYOUT_FILE_NAME};
-use crate::settings::{override_parameters, parse_setting};
 use anyhow::{Context, Result, ensure};
 use rampart::cluster::{Cluster, FederationSpec, ServerAddresses, create_federation};
+use rampart::cluster::{override_parameters, parse_setting};
 use rampart_server::{Home, files::read_text};
 use rampart_types::{Digest, Parameters};
 use std::{

@@ -6,8 +6,9 @@ use super::{
     file::{LiarSection, Scenario},
 };
 use crate::cluster::network::Network;
-use crate::{launch::build_liar_command, server_list::ServerList, settings::override_parameters};
+use crate::{launch::build_liar_command, server_list::ServerList};
 use anyhow::{Context, Result, bail};
+use rampart::cluster::override_parameters;
 use rampart::cluster::{
     Cluster, FederationSpec, LOG_FILE_NAME, PortRange, ServerProcess, Signal, create_federation,
     find_free_ports,

@@ -2,7 +2,9 @@
 
 use super::{CEREMONY_VERSION, Message, Signed};
 use crate::crypto::{OperatorSecrets, bls, is_strong_key};
-use crate::{BlsPublicKey, BlsSignature, FederationId, IdentityKey, Member, build_server_message};
+use crate::{
+    BlsPublicKey, BlsSignature, FederationId, GenesisServer, IdentityKey, build_server_message,
+};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
@@ -62,8 +64,8 @@ impl Descriptor {
         Ok(Signed::new(descriptor, &NO_PLAN_ID, secrets))
     }
 
-    pub(super) fn to_member(&self, coin_key: BlsPublicKey) -> Member {
-        Member {
+    pub(super) fn to_member(&self, coin_key: BlsPublicKey) -> GenesisServer {
+        GenesisServer {
             name: self.name.clone(),
             identity_key: self.identity_key,
             certificate_key: self.certificate_key,

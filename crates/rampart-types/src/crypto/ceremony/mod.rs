@@ -28,7 +28,7 @@ use crate::{GenesisError, IdentityKey, ServerIndex};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
-/// The format version of plans, descriptors, dealings and reviews.
+/// The format version of descriptors, dealings and reviews.
 pub const CEREMONY_VERSION: u32 = 1;
 
 /// The reason that a participant keeps a ceremony from completing.

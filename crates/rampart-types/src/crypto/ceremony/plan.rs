@@ -1,24 +1,24 @@
 //! The participants and parameters of one ceremony.
 
-use super::{CEREMONY_VERSION, CeremonyError, Descriptor, DescriptorError, Signed};
+use super::{CeremonyError, Descriptor, DescriptorError, Signed};
 use crate::crypto::OperatorSecrets;
+use crate::parameters::encode_founding_parameters;
 use crate::{
-    Committee, Digest, FederationId, GenesisError, ImportedAccounts, MAX_SERVER_COUNT, Parameters,
-    ServerIndex, ServerSet, encode,
+    Committee, Digest, FederationId, GENESIS_VERSION, ImportedAccounts, MAX_SERVER_COUNT,
+    ParameterError, ParameterMap, Parameters, ServerIndex, ServerSet, encode,
 };
-use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Everything in the future genesis except the coin keys.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    /// Equals [`CEREMONY_VERSION`].
+    /// The version of the future genesis.
     pub version: u32,
     /// Distinguishes ceremonies that have the same participants and parameters.
     pub nonce: Digest,
-    pub parameters: Parameters,
+    pub parameters: ParameterMap,
     pub accounts: Option<ImportedAccounts>,
     /// The future servers, in index order.
     pub participants: Vec<Signed<Descriptor>>,
@@ -27,7 +27,7 @@ pub struct Plan {
 /// The reason that a plan is invalid.
 #[derive(Debug, thiserror::Error)]
 pub enum PlanError {
-    #[error("plan version is {0}, but this release reads version {CEREMONY_VERSION}")]
+    #[error("plan version is {0}, but this release reads versions 1 to {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("the plan has {0} participants; expected 1 to {MAX_SERVER_COUNT}")]
     ParticipantCount(usize),
@@ -36,7 +36,7 @@ pub enum PlanError {
     #[error("the descriptor of participant {name:?} is invalid: {cause}")]
     Descriptor { name: String, cause: DescriptorError },
     #[error(transparent)]
-    Parameters(#[from] GenesisError),
+    Parameters(#[from] ParameterError),
 }
 
 /// A plan whose structure and parameters are valid.
@@ -50,12 +50,12 @@ pub struct Ceremony {
 impl Ceremony {
     /// Validates `plan`, except for the signatures that [`Self::verify_descriptors`] checks.
     pub fn new(plan: Plan) -> Result<Self, PlanError> {
-        if plan.version != CEREMONY_VERSION {
+        if !(1..=GENESIS_VERSION).contains(&plan.version) {
             return Err(PlanError::UnsupportedVersion(plan.version));
         }
         let count = plan.participants.len();
         let committee = Committee::new(count).ok_or(PlanError::ParticipantCount(count))?;
-        plan.parameters.validate()?;
+        let parameters = encode_founding_parameters(plan.version, &plan.parameters, count)?;
         let mut owners = BTreeMap::new();
         for Signed { content, .. } in &plan.participants {
             for (field, value) in [
@@ -70,8 +70,13 @@ impl Ceremony {
                 }
             }
         }
-        let id = FederationId(Digest::compute_sha256(&[b"rampart/plan/v1", &encode(&plan)]).0);
-        Ok(Self { plan, id, committee })
+        let digest = Digest::compute_sha256(&[
+            b"rampart/plan/v1",
+            &encode(&(plan.version, plan.nonce)),
+            &parameters,
+            &encode(&(&plan.accounts, &plan.participants)),
+        ]);
+        Ok(Self { plan, id: FederationId(digest.0), committee })
     }
 
     /// Checks every descriptor. Takes about 2 ms a participant.
@@ -85,6 +90,11 @@ impl Ceremony {
     /// Returns the plan.
     pub fn get_plan(&self) -> &Plan {
         &self.plan
+    }
+
+    /// Returns the plan's parameters.
+    pub fn get_parameters(&self) -> Parameters {
+        Parameters::from_map(&self.plan.parameters).expect("the plan was validated")
     }
 
     /// Returns the hash of the plan, which every dealing and review covers.

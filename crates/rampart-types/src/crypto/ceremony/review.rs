@@ -8,7 +8,7 @@ use crate::crypto::{
     OperatorSecrets, ServerSecrets, lagrange::get_evaluation_point, secrets::BlsSecretKey,
     verify_genesis_keys,
 };
-use crate::{BlsPublicKey, BlsSignature, Federation, GENESIS_VERSION, Genesis, ServerIndex};
+use crate::{BlsPublicKey, BlsSignature, Federation, Genesis, ServerIndex};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
@@ -137,7 +137,7 @@ impl<'a> Dealings<'a> {
         }
         ensure_no_faults(faults)?;
         Ok(Genesis {
-            version: GENESIS_VERSION,
+            version: self.ceremony.plan.version,
             parameters: self.ceremony.plan.parameters.clone(),
             servers,
             coin_public_key: BlsPublicKey(self.commitment_sum.evaluate(0).compress()),

@@ -25,9 +25,9 @@ impl Attempt {
             Descriptor::sign(format!("name-{index}"), format!("host:{index}"), secrets).unwrap()
         };
         let plan = Plan {
-            version: CEREMONY_VERSION,
+            version: crate::GENESIS_VERSION,
             nonce: Digest::default(),
-            parameters: Parameters::default(),
+            parameters: Parameters::default().to_map(),
             accounts: None,
             participants: secrets.iter().enumerate().map(sign_descriptor).collect(),
         };

@@ -1,0 +1,208 @@
+//! The protocol parameters: as files list them, and as this release interprets them.
+
+use crate::{AccountKey, MAX_JSON_INTEGER, MAX_SERVER_COUNT, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
+
+/// The largest supported `gc_depth`.
+pub const MAX_GC_DEPTH: u64 = 1000;
+/// The parameters of a genesis or plan of version 1.
+const VERSION_1_NAMES: [&str; 9] = [
+    "wave_length",
+    "leader_slot_count",
+    "gc_depth",
+    "round_payload_bytes",
+    "replay_window",
+    "day_iterations",
+    "day_min_duration_ms",
+    "post_min_age",
+    "moderation_min_age",
+];
+
+/// The value of a parameter. Its JSON type selects the variant.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected an unsigned integer, a boolean or a list of keys")]
+pub enum ParameterValue {
+    Integer(u64),
+    Boolean(bool),
+    Keys(Vec<AccountKey>),
+}
+
+/// Parameters by name. Digests cover this form, so a verifier needs to know no name, and a new
+/// parameter changes no existing digest.
+pub type ParameterMap = BTreeMap<String, ParameterValue>;
+
+/// The reason that parameters are invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParameterError {
+    #[error("parameter {name} is {value}; expected {} to {}", range.start(), range.end())]
+    Range { name: &'static str, value: u64, range: RangeInclusive<u64> },
+    #[error("parameter stripe_entry_count is {0}; expected a power of two")]
+    StripeEntryCount(u64),
+    #[error("parameters are invalid: {0}")]
+    Field(String),
+    #[error("parameter {0:?} does not exist in version 1")]
+    NotInVersion1(String),
+}
+
+/// The protocol parameters on which all servers agree.
+///
+/// A field that version 1 lacks has a `serde` default: the value in every federation whose genesis
+/// does not name it. That value must never change. [`Default`] gives the values of new federations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// Rounds from a leader slot to its certifying round, both included. 4 selects short waves,
+    /// which commit three rounds earlier than those of 6; see `journal/short-waves.md`.
+    pub wave_length: u64,
+    /// The leaders of a commit with short waves, and otherwise the leader slots of a round.
+    pub leader_slot_count: u64,
+    /// Rounds that a commit looks back from the previous commit.
+    pub gc_depth: u64,
+    /// Mean batch bytes in a round, divided equally among all authors.
+    pub round_payload_bytes: u64,
+    /// The largest distance from an event's position to its expiry position.
+    pub replay_window: u64,
+    /// Sequential SHA-256 steps in a day proof.
+    pub day_iterations: u64,
+    /// The time that a server counts on its monotonic clock before it signs a day's end.
+    pub day_min_duration_ms: u64,
+    /// The account age in days from which posts are accepted.
+    pub post_min_age: u32,
+    /// The account age in days from which moderation is accepted.
+    pub moderation_min_age: u32,
+    /// A segment ends with the first stripe at which its binary entries reach this size.
+    #[serde(default = "get_constant::<{ 256 << 20 }>")]
+    pub segment_bytes: u64,
+    /// The positions in a stripe, which is one Merkle subtree.
+    #[serde(default = "get_constant::<4096>")]
+    pub stripe_entry_count: u64,
+    /// No change may leave fewer members. `None` selects nine tenths of the founders, rounded up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_member_count: Option<u64>,
+}
+
+fn get_constant<const VALUE: u64>() -> u64 {
+    VALUE
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            wave_length: 4,
+            leader_slot_count: 1,
+            gc_depth: 40,
+            round_payload_bytes: 6_400_000,
+            replay_window: 3_600_000,
+            day_iterations: 400_000_000_000,
+            day_min_duration_ms: 86_400_000,
+            post_min_age: 3,
+            moderation_min_age: 90,
+            segment_bytes: 256 << 20,
+            stripe_entry_count: 4096,
+            min_member_count: None,
+        }
+    }
+}
+
+impl Parameters {
+    /// Interprets and validates `map`.
+    pub fn from_map(map: &ParameterMap) -> Result<Self, ParameterError> {
+        let parameters: Self = serde_path_to_error::deserialize(serde_json::json!(map))
+            .map_err(|error| ParameterError::Field(error.to_string()))?;
+        parameters.validate()?;
+        Ok(parameters)
+    }
+
+    /// Returns every parameter that is set.
+    pub fn to_map(&self) -> ParameterMap {
+        serde_json::from_value(serde_json::json!(self)).expect("each field is a ParameterValue")
+    }
+
+    /// Returns only the parameters that a genesis of version 1 has.
+    pub fn to_version_1_map(&self) -> ParameterMap {
+        let mut map = self.to_map();
+        map.retain(|name, _| VERSION_1_NAMES.contains(&name.as_str()));
+        map
+    }
+
+    /// Returns whether an acknowledgement in an edge of `depth` is an endorsement (B6).
+    pub fn is_endorsement_depth(&self, depth: u16) -> bool {
+        u64::from(depth) >= self.gc_depth * 3 / 4
+    }
+
+    /// Checks that every parameter is within its supported range.
+    pub fn validate(&self) -> Result<(), ParameterError> {
+        let limits = [
+            ("wave_length", self.wave_length, 4..=8),
+            ("leader_slot_count", self.leader_slot_count, 1..=16),
+            ("gc_depth", self.gc_depth, 12..=MAX_GC_DEPTH),
+            ("round_payload_bytes", self.round_payload_bytes, 1 << 12..=1 << 24),
+            ("replay_window", self.replay_window, 1..=100_000_000),
+            ("day_iterations", self.day_iterations, 1..=MAX_JSON_INTEGER),
+            ("day_min_duration_ms", self.day_min_duration_ms, 1..=365 * 86_400_000),
+            // A segment and one more stripe of the largest entries stay below 2 GiB.
+            ("segment_bytes", self.segment_bytes, 1 << 10..=1 << 30),
+            ("stripe_entry_count", self.stripe_entry_count, 1..=1 << 14),
+        ];
+        limits.into_iter().try_for_each(|(name, value, range)| check_range(name, value, range))?;
+        if !self.stripe_entry_count.is_power_of_two() {
+            return Err(ParameterError::StripeEntryCount(self.stripe_entry_count));
+        }
+        self.check_member_count(MAX_SERVER_COUNT)
+    }
+
+    /// Checks that a federation of `member_count` members satisfies `min_member_count`.
+    pub fn check_member_count(&self, member_count: usize) -> Result<(), ParameterError> {
+        let range = 1..=member_count as u64;
+        self.min_member_count.map_or(Ok(()), |count| check_range("min_member_count", count, range))
+    }
+}
+
+fn check_range(
+    name: &'static str,
+    value: u64,
+    range: RangeInclusive<u64>,
+) -> Result<(), ParameterError> {
+    if range.contains(&value) { Ok(()) } else { Err(ParameterError::Range { name, value, range }) }
+}
+
+/// Validates the parameters of a genesis or plan of `version` with `member_count` members, and
+/// returns the bytes that its ID covers.
+pub(crate) fn encode_founding_parameters(
+    version: u32,
+    map: &ParameterMap,
+    member_count: usize,
+) -> Result<Vec<u8>, ParameterError> {
+    let parameters = Parameters::from_map(map)?;
+    parameters.check_member_count(member_count)?;
+    if version > 1 {
+        return Ok(encode(map));
+    }
+    if let Some(name) = map.keys().find(|name| !VERSION_1_NAMES.contains(&name.as_str())) {
+        return Err(ParameterError::NotInVersion1(name.clone()));
+    }
+    Ok(encode(&(
+        [parameters.wave_length, parameters.leader_slot_count, parameters.gc_depth],
+        [parameters.round_payload_bytes, parameters.replay_window],
+        [parameters.day_iterations, parameters.day_min_duration_ms],
+        [parameters.post_min_age, parameters.moderation_min_age],
+    )))
+}
+
+/// Writes the JSON form.
+impl fmt::Display for ParameterValue {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        serde_json::json!(self).fmt(formatter)
+    }
+}
+
+/// Parses the JSON form.
+impl FromStr for ParameterValue {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(text)
+            .map_err(|_| "expected an unsigned integer, true, false or a JSON list of keys")
+    }
+}
