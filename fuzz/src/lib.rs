@@ -9,6 +9,7 @@ pub mod api_reply;
 pub mod batch;
 pub mod ceremony_file;
 pub mod data_directory;
+pub mod evidence;
 pub mod peer_message;
 pub mod peer_session;
 pub mod receipt;
@@ -49,6 +50,7 @@ pub const TARGETS: &[Target] = list_targets!(
     batch,
     ceremony_file,
     data_directory,
+    evidence,
     peer_message,
     peer_session,
     receipt,

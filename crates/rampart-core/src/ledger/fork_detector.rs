@@ -14,13 +14,31 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Each message costs reads or signature checks, so a link gets this many at once.
 const MAX_MESSAGE_BURST: u32 = 8;
 /// The time in which a link gains one further message.
-const MESSAGE_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const MESSAGE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Limits the rate of one kind of message on each link.
+#[derive(Default)]
+pub(super) struct MessageLimiter {
+    /// When each link has its whole burst again.
+    refilled_at: BTreeMap<ServerIndex, Timestamp>,
+}
+
+impl MessageLimiter {
+    /// Counts a message of `peer`, and returns whether it is within the rate limit.
+    pub fn admit_message(&mut self, peer: ServerIndex, now: Timestamp) -> bool {
+        let refilled_at = self.refilled_at.entry(peer).or_default();
+        let is_admitted = *refilled_at < now + MESSAGE_INTERVAL * MAX_MESSAGE_BURST;
+        if is_admitted {
+            *refilled_at = now.max(*refilled_at) + MESSAGE_INTERVAL;
+        }
+        is_admitted
+    }
+}
 
 pub(super) struct ForkDetector {
     context: Context,
     connected_peers: ServerSet,
-    /// When each link has its whole burst again.
-    refilled_at: BTreeMap<ServerIndex, Timestamp>,
+    pub limiter: MessageLimiter,
     proof: Option<ForkProof>,
     last_recipient: ServerIndex,
     next_repeat_at: Timestamp,
@@ -30,7 +48,7 @@ impl ForkDetector {
     pub fn new(context: Context) -> Self {
         Self {
             connected_peers: ServerSet::EMPTY,
-            refilled_at: BTreeMap::new(),
+            limiter: MessageLimiter::default(),
             proof: None,
             last_recipient: context.own_index,
             next_repeat_at: Timestamp::ZERO,
@@ -40,6 +58,10 @@ impl ForkDetector {
 
     pub fn is_fork_proven(&self) -> bool {
         self.proof.is_some()
+    }
+
+    pub fn get_connected_peers(&self) -> ServerSet {
+        self.connected_peers
     }
 
     pub fn handle_link(
@@ -52,7 +74,7 @@ impl ForkDetector {
         match event {
             LinkEvent::Connected => {
                 self.connected_peers.insert(peer);
-                self.refilled_at.remove(&peer);
+                self.limiter.refilled_at.remove(&peer);
                 self.send_state(log, ServerSet::from_iter([peer]), effects);
             }
             LinkEvent::Disconnected => self.connected_peers.remove(peer),
@@ -89,16 +111,6 @@ impl ForkDetector {
                 self.send_state(log, ServerSet::from_iter([peer]), effects);
             }
         }
-    }
-
-    /// Counts a root or a proof of `peer`, and returns whether it is within the rate limit.
-    pub fn admit_message(&mut self, peer: ServerIndex, now: Timestamp) -> bool {
-        let refilled_at = self.refilled_at.entry(peer).or_default();
-        let is_admitted = *refilled_at < now + MESSAGE_INTERVAL * MAX_MESSAGE_BURST;
-        if is_admitted {
-            *refilled_at = now.max(*refilled_at) + MESSAGE_INTERVAL;
-        }
-        is_admitted
     }
 
     /// Fails if `certificate` and the head are out of order. Otherwise answers with a proof of this

@@ -3,7 +3,7 @@
 use super::{CertifiedBlock, HaltReason, LedgerJob, LedgerJobResult};
 use crate::protocol::{Envelope, LedgerMessage, LedgerReport, LedgerRequest};
 use crate::{LinkEvent, Timestamp};
-use rampart_types::{Day, Position, ServerIndex};
+use rampart_types::{Checkpoint, CommitCertificate, Day, Position, ServerIndex};
 use std::{sync::Arc, time::Duration};
 
 /// Local settings. They affect speed and never agreement.
@@ -51,6 +51,8 @@ pub enum LedgerInput {
     Link { peer: ServerIndex, event: LinkEvent },
     /// A request of consensus.
     Request(LedgerRequest),
+    /// A verified certificate that a client has presented (R7).
+    Evidence(Box<CommitCertificate>),
     /// The result of [`LedgerJob::run`]. Jobs may complete in any order, and none may be dropped.
     JobCompleted(LedgerJobResult),
 }
@@ -124,5 +126,7 @@ pub struct LedgerStatus {
     pub catch_up_target: Option<Position>,
     /// Whether commits wait for the replay set to be read from the log.
     pub is_rebuilding_replay_set: bool,
+    /// The checkpoint of a presented certificate that is durable, until the log reaches it.
+    pub unreached_checkpoint: Option<Checkpoint>,
     pub counters: LedgerCounters,
 }

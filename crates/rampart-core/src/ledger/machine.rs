@@ -2,6 +2,7 @@
 
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
+use super::evidence::EvidenceTracker;
 use super::fork_detector::ForkDetector;
 use super::job::WorkResult;
 use super::log::Log;
@@ -13,7 +14,7 @@ use super::{
 use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::day_proof::DayProver;
-use rampart_types::{Day, ServerIndex};
+use rampart_types::{Checkpoint, Day, ServerIndex, ServerSet};
 use std::time::Duration;
 
 /// The longest time between two `Status` outputs. Corruption that the API's readers have found
@@ -34,12 +35,13 @@ pub struct Ledger {
     catch_up: CatchUp,
     repair: Repair,
     fork_detector: ForkDetector,
+    evidence: EvidenceTracker,
     serving: Serving,
     effects: Effects,
     is_halted: bool,
     next_status_at: Timestamp,
     /// The fields of the last status whose change is reported at once.
-    reported_state: (Day, Day, bool, bool),
+    reported_state: (Day, Day, bool, bool, Option<Checkpoint>),
 }
 
 impl Ledger {
@@ -65,7 +67,9 @@ impl Ledger {
         let day_iterations = federation.get_parameters().day_iterations;
         let max_job_count = config.max_verification_job_count;
         let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
+        let mut effects = Effects { now, deadline: now, ..Effects::default() };
         let mut ledger = Self {
+            evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
             log,
             current_day,
             day_shares: DayShares::new(context.clone(), config.request_timeout, day),
@@ -78,7 +82,7 @@ impl Ledger {
             fork_detector: ForkDetector::new(context.clone()),
             serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
-            effects: Effects { now, deadline: now, ..Effects::default() },
+            effects,
             is_halted: false,
             next_status_at: now,
             reported_state: Default::default(),
@@ -98,10 +102,14 @@ impl Ledger {
                 self.sources.handle_link(peer, event);
                 if event == LinkEvent::Connected && !is_forked {
                     self.day_shares.handle_connection(peer, effects);
+                    self.evidence.send_pending(ServerSet::from_iter([peer]), effects);
                 }
                 self.fork_detector.handle_link(&self.log, peer, event, effects);
             }
-            LedgerInput::Request(_) if is_forked => {}
+            LedgerInput::Request(_) | LedgerInput::Evidence(_) if is_forked => {}
+            LedgerInput::Evidence(certificate) => {
+                self.evidence.handle_certificate(&self.log, *certificate, effects)?;
+            }
             LedgerInput::Request(LedgerRequest::Execute(commit)) => self.log.enqueue_commit(commit),
             LedgerInput::Request(LedgerRequest::Certify(certificate)) => {
                 self.log.certify(&certificate)?;
@@ -151,13 +159,14 @@ impl Ledger {
         let is_forked = self.fork_detector.is_fork_proven();
         match message {
             LedgerMessage::DayShare { .. }
+            | LedgerMessage::Evidence(_)
             | LedgerMessage::PrefixProof(_)
             | LedgerMessage::ForkProof(_)
                 if is_forked => {}
             LedgerMessage::LogRoot(_)
             | LedgerMessage::PrefixProof(_)
             | LedgerMessage::ForkProof(_)
-                if !self.fork_detector.admit_message(sender, effects.now) => {}
+                if !self.fork_detector.limiter.admit_message(sender, effects.now) => {}
             LedgerMessage::DayShare { day, share, is_reply_requested } => {
                 self.day_shares.handle_share(sender, day, share, is_reply_requested, effects);
             }
@@ -187,6 +196,9 @@ impl Ledger {
                 self.fork_detector.handle_prefix_proof(&self.log, sender, *proof)?;
             }
             LedgerMessage::ForkProof(proof) => self.fork_detector.check_fork_proof(*proof)?,
+            LedgerMessage::Evidence(certificate) => {
+                self.evidence.handle_message(&self.log, sender, *certificate, effects)?;
+            }
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 if let DataRequest::UnverifiedEntries(range) = request {
                     self.repair.handle_refusal(sender, range, effects.now);
@@ -212,6 +224,14 @@ impl Ledger {
         self.catch_up.advance_log(log, sources, effects)?;
         log.reattach_blocks()?;
         log.start_sync(effects);
+        if !self.fork_detector.is_fork_proven() {
+            self.evidence.poll(
+                log,
+                self.fork_detector.get_connected_peers(),
+                record_writer,
+                effects,
+            )?;
+        }
         self.repair.poll(log, sources, effects)?;
         log.rebuild_replay_set(effects)?;
         log.execute_commits(effects)?;
@@ -256,6 +276,7 @@ impl Ledger {
             verified_day: self.progress_recorder.get_stored_verified_day(),
             catch_up_target: self.catch_up.get_target_size(),
             is_rebuilding_replay_set: self.log.is_rebuilding_replay_set(),
+            unreached_checkpoint: self.evidence.get_unreached_checkpoint(&self.record_writer),
             counters: self.effects.counters,
         };
         let state = (
@@ -263,6 +284,7 @@ impl Ledger {
             status.verified_day,
             status.catch_up_target.is_some(),
             status.is_rebuilding_replay_set,
+            status.unreached_checkpoint,
         );
         if state != self.reported_state || self.effects.now >= self.next_status_at {
             self.reported_state = state;

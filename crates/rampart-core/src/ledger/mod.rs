@@ -5,6 +5,7 @@ mod application;
 mod day;
 mod effects;
 mod epoch_start;
+mod evidence;
 mod executor;
 mod fork_detector;
 mod halt;
@@ -19,6 +20,7 @@ mod sync;
 
 pub use application::*;
 pub use epoch_start::EpochStart;
+pub use evidence::{assess_evidence, read_stored_evidence};
 pub use executor::*;
 pub use halt::HaltReason;
 pub use interface::*;

@@ -37,6 +37,14 @@ impl ForkProof {
             .then_some((checkpoints[1].commit_index, position))
     }
 
+    /// Returns the two certificates.
+    pub fn get_certificates(&self) -> [&CommitCertificate; 2] {
+        match self {
+            Self::Order(certificates) => certificates.each_ref(),
+            Self::Root(proofs) => proofs.each_ref().map(|proof| &proof.certificate),
+        }
+    }
+
     /// Returns whether the certificates and the consistency proofs are valid.
     pub fn is_authentic(&self, verifier: &dyn Verifier) -> bool {
         match self {

@@ -52,4 +52,7 @@ pub enum LedgerReport {
     Downloaded { event_ids: Vec<EventId>, log_size: Position },
     /// The certificate that this server's vertices carry from now on. `None` once the day has ended.
     DayCertificate(Option<Box<DayCertificate>>),
+    /// A certified checkpoint that a client has presented. Consensus signs no checkpoint until it
+    /// has been reported as `Executed`, or the log is `Certified` up to its index (R7).
+    Evidence(Checkpoint),
 }

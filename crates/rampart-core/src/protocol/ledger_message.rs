@@ -82,6 +82,8 @@ pub enum LedgerMessage {
     /// Answers [`DataRequest::UnverifiedEntries`] with a non-empty prefix of `range`. Unless
     /// `is_intact`, some of the entries may be corrupt.
     UnverifiedEntries { range: PositionRange, entries: Payload, is_intact: bool },
+    /// A client's certificate that the sender's log has not reached (R7).
+    Evidence(Box<CommitCertificate>),
 }
 
 impl LedgerMessage {

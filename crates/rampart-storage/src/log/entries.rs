@@ -163,6 +163,7 @@ pub(super) fn format_day_record_name(key: DayRecordKey) -> String {
     match key {
         DayRecordKey::Progress => "day-progress".to_owned(),
         DayRecordKey::Halt => "halt".to_owned(),
+        DayRecordKey::Evidence => "evidence".to_owned(),
         DayRecordKey::ReplayKeys(index) => format!("replay-keys-{index}"),
         DayRecordKey::Proof(day) => format!("day-proof-{day}"),
     }

@@ -7,12 +7,12 @@ use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{EventKind, Position};
 use std::time::Duration;
 
-const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
+pub const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
 
 /// Returns a federation whose servers 1 to 3 are running, and a stopped one with the same keys and
 /// first commit. Server 0 of the first is stopped, and has the log of the second. Each branch
 /// continues with the given number of commits and of votes in each.
-fn create_branches(branches: [(usize, usize); 2]) -> (TestFederation, TestFederation) {
+pub fn create_branches(branches: [(usize, usize); 2]) -> (TestFederation, TestFederation) {
     let [mut federation, mut other] = [(); 2].map(|()| TestFederation::start(4, 4));
     [&mut federation, &mut other].into_iter().for_each(|branch| branch.commit_votes(1, 3));
     // The next events of the two branches have different nonces.
@@ -25,7 +25,7 @@ fn create_branches(branches: [(usize, usize); 2]) -> (TestFederation, TestFedera
 }
 
 #[track_caller]
-fn expect_fork_halt(federation: &mut TestFederation, servers: impl IntoIterator<Item = usize>) {
+pub fn expect_fork_halt(federation: &mut TestFederation, servers: impl IntoIterator<Item = usize>) {
     federation.network.run_for(Duration::from_secs(5));
     for server in servers {
         let halt_reason = &federation.network.get_process(server).halt_reason;

@@ -6,6 +6,7 @@ mod congestion;
 mod day_proofs;
 mod days;
 mod epochs;
+mod evidence;
 mod execution;
 mod federation;
 mod halting;

@@ -296,7 +296,7 @@ impl Network {
                 process.served_blocks.push(served);
             }
             LedgerOutput::Status(status) => process.status = *status,
-            LedgerOutput::Report(LedgerReport::Downloaded { .. }) => {}
+            LedgerOutput::Report(LedgerReport::Downloaded { .. } | LedgerReport::Evidence(_)) => {}
             LedgerOutput::Halted(reason) => process.halt_reason = Some(reason),
         }
     }

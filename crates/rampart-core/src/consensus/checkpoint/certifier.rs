@@ -61,6 +61,9 @@ pub struct Certifier {
     next_signer_reset_at: Timestamp,
     /// The highest verified certificate.
     highest: Option<CommitCertificate>,
+    /// A client's certified checkpoint that the ledger has neither computed nor passed. Any own
+    /// checkpoint may contradict it, so none is signed (R7).
+    awaited: Option<Checkpoint>,
     /// When a peer's certificate last raised `highest`.
     received_at: Timestamp,
     /// When the ledger last executed a commit.
@@ -139,8 +142,25 @@ impl Certifier {
             .collect()
     }
 
+    /// Signs nothing until the ledger has computed `checkpoint`, or has stored its index.
+    pub fn await_checkpoint(&mut self, checkpoint: Checkpoint) {
+        let executed = self.executed.get(&checkpoint.commit_index);
+        if checkpoint.commit_index > self.certified_index
+            && executed.is_none_or(|commit| commit.checkpoint != checkpoint)
+        {
+            self.awaited = Some(checkpoint);
+        }
+    }
+
+    /// Notes that the log is durable up to `index`. The ledger halts before that if the log
+    /// contradicts the awaited checkpoint.
+    pub fn observe_stored(&mut self, index: CommitIndex) {
+        self.awaited.take_if(|awaited| awaited.commit_index <= index);
+    }
+
     /// Takes the ledger's checkpoint of the next commit.
     pub fn add_checkpoint(&mut self, view: &View, checkpoint: Checkpoint) {
+        self.awaited.take_if(|awaited| *awaited == checkpoint);
         self.executed_at = view.now;
         self.executed_index = self.executed_index.max(checkpoint.commit_index);
         let commit = ExecutedCommit {
@@ -219,6 +239,9 @@ impl Certifier {
     /// That group commit starts at once, unless two of them would not fit a round. The share then
     /// waits for that of the next vertex.
     pub fn sign_checkpoints(&mut self, view: &View, effects: &mut Effects) {
+        if self.awaited.is_some() {
+            return;
+        }
         let round_duration = view.timing.get_round_duration();
         let is_disk_slow = self.write_duration * 2 > round_duration;
         let write_delay = if is_disk_slow { round_duration * 2 } else { Duration::ZERO };

@@ -30,6 +30,9 @@ impl Consensus {
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.certifier.add_checkpoint(&self.view, checkpoint)
             }
+            ConsensusInput::Ledger(LedgerReport::Evidence(checkpoint)) => {
+                self.certifier.await_checkpoint(checkpoint)
+            }
             ConsensusInput::Ledger(LedgerReport::Certified(state)) => {
                 self.advance_to_stored(&state)
             }
@@ -213,6 +216,7 @@ impl Consensus {
     /// still fetch the rounds above it.
     pub(super) fn advance_to_stored(&mut self, state: &CertifiedState) {
         self.certifier.advance_to(&state.certificate);
+        self.certifier.observe_stored(state.certificate.checkpoint.commit_index);
         self.recovery.observe_head(state);
         if self.recovery.is_suspended() {
             return;

@@ -1,6 +1,7 @@
 //! Checkpoint shares of a server that has sent an invalid one.
 
 use super::*;
+use crate::consensus::checkpoint::Certifier;
 
 #[test]
 fn an_overdue_certificate_uses_the_share_of_a_repaired_server_after_the_reset_interval() {
@@ -46,4 +47,27 @@ fn replies_without_a_newer_certificate_are_charged_a_sixteenth_of_a_slow_link() 
         request_count += effects.take_outputs().len();
     }
     assert_eq!(request_count, 10);
+}
+
+#[test]
+fn no_checkpoint_is_signed_until_a_presented_one_is_computed_or_stored() {
+    let fixture = Fixture::new();
+    let [first, second] =
+        [1, 2].map(|it| fixture.certify_commit(it, Round(0)).certificate.checkpoint);
+    for presented in [second, Checkpoint { day: Day(1), ..second }] {
+        let Consensus { view, effects, certifier, .. } = &mut fixture.start_server(Vec::new());
+        let mut count_shares = |certifier: &mut Certifier| {
+            certifier.sign_checkpoints(view, effects);
+            certifier.start_write(view.now);
+            certifier.complete_write(view, effects);
+            certifier.build_reply(CommitIndex(0)).len()
+        };
+        certifier.await_checkpoint(presented);
+        certifier.add_checkpoint(view, first);
+        assert_eq!(count_shares(certifier), 0);
+        certifier.add_checkpoint(view, second);
+        assert_eq!(count_shares(certifier), if presented == second { 2 } else { 0 });
+        certifier.observe_stored(second.commit_index);
+        assert_eq!(count_shares(certifier), 2);
+    }
 }
