@@ -135,6 +135,28 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/ConsistencyReply" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/evidence:
+    post:
+      operationId: presentEvidence
+      summary: Compare a certificate with the log, which halts a server that contradicts it
+      requestBody:
+        required: true
+        description: At most 64 KiB, with exactly one commit certificate at any depth
+        content:
+          application/json:
+            schema:
+              anyOf:
+                - { $ref: "#/components/schemas/Certificate" }
+                - { $ref: "#/components/schemas/Receipt" }
+                - { $ref: "#/components/schemas/ReceiptReply" }
+                - { $ref: "#/components/schemas/CheckpointReply" }
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/EvidenceReply" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/proofs/absence:
     get:
       operationId: getAbsenceStatement
@@ -429,6 +451,12 @@ components:
         old_size: { $ref: "#/components/schemas/Count" }
         new_size: { $ref: "#/components/schemas/Count" }
         proof: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+    EvidenceReply:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [outcome]
+      properties:
+        outcome: { enum: [consistent, outdated, pending, conflicting] }
     AbsenceStatement:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]

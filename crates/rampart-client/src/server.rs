@@ -232,6 +232,21 @@ impl ServerClient {
         Ok(MessageStream::new(self.clone(), response))
     }
 
+    /// Asks the server to compare `certificate` with its log. It halts if they contradict each other.
+    pub async fn present_evidence(
+        &self,
+        certificate: &CommitCertificate,
+    ) -> Reply<rampart_types::api::EvidenceReply> {
+        let body = serde_json::to_vec(certificate).expect("a certificate has a JSON form");
+        let request = self.http.post(format!("{}/v1/evidence", self.url)).body(body);
+        let fetch_reply = async {
+            let (label, response) = send(request.timeout(self.request_timeout)).await?;
+            let body = parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES).await?)?;
+            Ok::<_, ErrorCause>(Labelled { label, body })
+        };
+        self.attribute_error(fetch_reply.await)
+    }
+
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Reply<T> {
         self.get_limited_json(path, MAX_SMALL_REPLY_BYTES).await
     }

@@ -40,7 +40,7 @@ pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<()> {
     create_private_file(path, content).with_context(|| format!("cannot create {}", path.display()))
 }
 
-fn decode_text(bytes: &[u8]) -> Result<String> {
+pub(crate) fn decode_text(bytes: &[u8]) -> Result<String> {
     let decode_utf16 = |bytes: &[u8], decode_unit: fn([u8; 2]) -> u16| {
         let (units, remainder) = bytes.as_chunks();
         ensure!(remainder.is_empty(), "UTF-16 text has an odd number of bytes");

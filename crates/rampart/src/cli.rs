@@ -2,7 +2,7 @@
 
 use crate::ceremony;
 use crate::commands::{
-    audit, cluster, confirm_intact, demo, keygen, sign, status, submit, tail, verify,
+    audit, cluster, confirm_intact, demo, keygen, present, sign, status, submit, tail, verify,
 };
 use crate::output::Output;
 use crate::resume;
@@ -58,6 +58,8 @@ enum Command {
     Submit(submit::SubmitArguments),
     /// Check a receipt offline
     Verify(verify::VerifyArguments),
+    /// Show receipts to a server, which halts if its log contradicts one; exit with 3 if void, 4 if pending
+    Present(present::PresentArguments),
     /// Print a server's status
     Status(status::StatusArguments),
     /// Print the verified feed; with --json, as JSON Lines
@@ -108,6 +110,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,
         Command::Submit(arguments) => return block_on(submit::run_submit(arguments, output)),
         Command::Verify(arguments) => verify::run_verify(&arguments, output)?,
+        Command::Present(arguments) => return block_on(present::run_present(arguments, output)),
         Command::Status(arguments) => block_on(status::run_status(&arguments, output))?,
         Command::Tail(arguments) => block_on(tail::run_tail(&arguments, output))?,
         Command::Audit(arguments) => audit::run_audit(arguments, output)?,

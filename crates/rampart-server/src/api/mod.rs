@@ -7,6 +7,7 @@ mod admission;
 mod chunk_cache;
 mod dashboard;
 mod events;
+mod evidence;
 mod fair_queue;
 mod limits;
 mod live_window;

@@ -3,9 +3,12 @@
 use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
-use super::{Api, dashboard, events, metrics, reads, status, stream};
+use super::{Api, dashboard, events, evidence, metrics, reads, status, stream};
 use http::{Method, Uri};
-use rampart_types::api::{ErrorCode, ErrorReply, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES};
+use rampart_types::api::{
+    ErrorCode, ErrorReply, MAX_BULK_REQUEST_BYTES, MAX_EVIDENCE_REQUEST_BYTES,
+    MAX_JSON_REQUEST_BYTES,
+};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -13,6 +16,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy)]
 pub(super) enum Route {
     Submission,
+    Evidence,
     Event,
     Entries,
     EntryStream,
@@ -44,8 +48,8 @@ impl Route {
         match (Self::select_by_path(uri.path()), method) {
             (_, &Method::OPTIONS) => Self::Preflight,
             (Self::UnknownPath, _) => Self::UnknownPath,
-            (Self::Submission, &Method::POST) => Self::Submission,
-            (Self::Submission, _) => Self::WrongMethod,
+            (route @ (Self::Submission | Self::Evidence), &Method::POST) => route,
+            (Self::Submission | Self::Evidence, _) => Self::WrongMethod,
             (route, &Method::GET | &Method::HEAD) => route,
             _ => Self::WrongMethod,
         }
@@ -57,6 +61,7 @@ impl Route {
             ("/v1/events", id) if !id.is_empty() => Self::Event,
             ("/v1/accounts", key) if !key.is_empty() => Self::Account,
             ("/v1/days", day) if !day.is_empty() => Self::Day,
+            ("/v1", "evidence") => Self::Evidence,
             ("/v1", "entries") => Self::Entries,
             ("/v1", "stream") => Self::EntryStream,
             ("/v1", "checkpoint") => Self::Checkpoint,
@@ -79,7 +84,15 @@ impl Route {
         use Route::*;
         matches!(
             self,
-            Event | Checkpoint | CheckpointStream | Day | Account | Status | Diagnostics | Genesis
+            Evidence
+                | Event
+                | Checkpoint
+                | CheckpointStream
+                | Day
+                | Account
+                | Status
+                | Diagnostics
+                | Genesis
         )
     }
 
@@ -88,6 +101,7 @@ impl Route {
         match self {
             Self::Submission if head.is_bulk => Some(MAX_BULK_REQUEST_BYTES),
             Self::Submission => Some(MAX_JSON_REQUEST_BYTES),
+            Self::Evidence => Some(MAX_EVIDENCE_REQUEST_BYTES),
             _ => None,
         }
     }
@@ -97,7 +111,9 @@ impl Route {
             Self::Submission => RequestClass::Write,
             Self::EntryStream | Self::CheckpointStream => RequestClass::Stream,
             Self::Entries if reads::is_live_page(api, head) => RequestClass::LivePage,
-            Self::Entries | Self::Day | Self::Diagnostics | Self::Genesis => RequestClass::History,
+            Self::Entries | Self::Day | Self::Diagnostics | Self::Genesis | Self::Evidence => {
+                RequestClass::History
+            }
             Self::Status | Self::Liveness | Self::Readiness | Self::Metrics => RequestClass::Health,
             // A browser's submission waits for its preflight.
             Self::Preflight if head.uri.path() == "/v1/events" => RequestClass::Write,
@@ -113,6 +129,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
     }
     match request.route {
         Route::Submission => events::submit_events(api, request).await,
+        Route::Evidence => evidence::present_evidence(api, request).await,
         Route::Event => events::get_event(api, request).await,
         Route::Entries => reads::get_entries(api, request).await,
         Route::EntryStream => stream::stream_entries(api, request),
@@ -134,7 +151,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::UnknownPath => Err(ErrorReply::new(ErrorCode::NotFound, "the API has no such path")),
         Route::WrongMethod => {
             let headers: Headers = match Route::select_by_path(request.head.uri.path()) {
-                Route::Submission => &[("Allow", "POST, OPTIONS")],
+                Route::Submission | Route::Evidence => &[("Allow", "POST, OPTIONS")],
                 _ => &[("Allow", "GET, HEAD, OPTIONS")],
             };
             let error = ErrorCode::MethodNotAllowed.into();

@@ -28,6 +28,7 @@ pub(super) fn diagnose_server(
     } else {
         diagnosis.check_consensus();
         diagnosis.check_resume();
+        diagnosis.check_evidence();
         diagnosis.check_peers();
         diagnosis.check_day();
         diagnosis.explain_state(state);
@@ -155,6 +156,17 @@ impl Diagnosis<'_> {
             ),
         };
         self.add_cause(code, format!("{message}; see `rampart resume --help` and docs/resume.md"));
+    }
+
+    fn check_evidence(&mut self) {
+        let Some(checkpoint) = self.handle.get_ledger_status().unreached_checkpoint else { return };
+        let message = format!(
+            "a client has the certificate of commit {} with entries up to position {}; this server \
+             signs no checkpoint until its log has reached it; if no server has those entries, the \
+             federation was rolled back, see docs/resume.md",
+            checkpoint.commit_index, checkpoint.log_size
+        );
+        self.add_cause(CauseCode::UnreachedCertificate, message);
     }
 
     fn check_peers(&mut self) {

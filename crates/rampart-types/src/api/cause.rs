@@ -68,6 +68,8 @@ define_cause_codes! {
     Excluded = "excluded", Error;
     /// A second process with this server's keys takes its links.
     DuplicateProcess = "duplicate_process", Error;
+    /// The log has not reached a certificate that a client has presented.
+    UnreachedCertificate = "unreached_certificate", Warning;
     /// Some peers run another version of the peer protocol.
     PeerProtocolMismatch = "peer_protocol_mismatch", Warning;
     /// Some peer addresses answer with another key or another genesis file.

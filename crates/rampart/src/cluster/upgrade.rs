@@ -77,6 +77,7 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
     let intact_homes = homes.par_iter().filter(|home| has_intact_disk(home).unwrap_or(false));
     check_intact_count(&federation, intact_homes.count())?;
+    resume.has_checked_disks = true;
     resume.create_plan(planner)?;
     complete_resume(&resume, &homes)?;
     remove_directory().map(|()| true)

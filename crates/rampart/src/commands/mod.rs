@@ -6,6 +6,7 @@ pub mod confirm_intact;
 mod connection;
 pub mod demo;
 pub mod keygen;
+pub mod present;
 pub mod sign;
 pub mod status;
 pub mod submit;

@@ -17,10 +17,11 @@ pub(super) struct ExportSummary {
     pub server: ServerIndex,
     pub head: Option<Checkpoint>,
     pub detached_checkpoint: Option<Checkpoint>,
+    pub evidence: Vec<Checkpoint>,
     pub last_index: CommitIndex,
     pub has_lost_disk: bool,
     pub used_epoch: Epoch,
-    data_id: Option<Digest>,
+    data_id: Digest,
     /// Valid if `head` is present.
     head_quorum: Option<QuorumSignature>,
 }
@@ -45,6 +46,7 @@ impl Exports {
                 head_quorum: head.as_ref().map(|it| it.quorum.clone()),
                 head: verify(head),
                 detached_checkpoint: verify(history.detached_certificate),
+                evidence: history.evidence.into_iter().map(Some).filter_map(verify).collect(),
                 last_index,
                 has_lost_disk: history.has_lost_disk,
                 used_epoch: history.used_epoch,
@@ -81,9 +83,9 @@ impl Exports {
             let mut checkpoints = export.detached_checkpoint.into_iter().chain(export.head);
             let kept_checkpoint =
                 checkpoints.find(|it| matches!(log.extends_checkpoint(*it), Ok(true)));
-            Some(PlanSource { data_id: export.data_id?, kept_checkpoint })
+            PlanSource { data_id: export.data_id, kept_checkpoint }
         };
-        self.summaries.iter().filter_map(build_source).collect()
+        self.summaries.iter().map(build_source).collect()
     }
 
     /// Returns the quorum signature of `checkpoint`, if an exporter's log ends with it.

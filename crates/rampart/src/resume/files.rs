@@ -1,5 +1,6 @@
 //! The files of a resume. All are public, and none is trusted.
 
+use super::certificates::MAX_EVIDENCE_COUNT;
 use crate::output::print_diagnostic;
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,15 +12,38 @@ use rampart_types::{
 };
 use std::{
     fs, io,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
 const MAGIC: [u8; 8] = *b"RMPTRSUM";
-/// The format version of all files of a resume. Earlier versions lack fields that
-/// [`read_appended_field`] reads.
-const RESUME_VERSION: u32 = 4;
 /// The size limit of a file. 80 uncertified rounds of the default budget take a quarter of it.
 const MAX_FILE_BYTES: u64 = 2 << 30;
+
+/// The contents of a file of a resume.
+pub(super) trait ResumeFile: BorshSerialize + BorshDeserialize {
+    /// The format versions that are read. The last one is written.
+    const VERSIONS: RangeInclusive<u32>;
+}
+
+impl ResumeFile for Export {
+    const VERSIONS: RangeInclusive<u32> = 5..=5;
+}
+
+impl ResumeFile for Plan {
+    /// A home stores its last signed plan, which may be from any release.
+    const VERSIONS: RangeInclusive<u32> = 1..=4;
+}
+
+impl ResumeFile for PlanSignature {
+    /// A home that has missed a resume, or has signed with 0.2.0, needs these to enter its epoch.
+    const VERSIONS: RangeInclusive<u32> = 1..=4;
+}
+
+/// The contents of `finished-INDEX.bin`.
+impl ResumeFile for Checkpoint {
+    const VERSIONS: RangeInclusive<u32> = 4..=4;
+}
 
 /// What one server knows beyond the log that all have stored.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -28,12 +52,11 @@ pub(super) struct Export {
     /// The last commit that the server has stored or that `excerpts` produce.
     pub last_index: CommitIndex,
     pub excerpts: Vec<DagExcerpt>,
-    #[borsh(deserialize_with = "read_appended_field")]
     pub history: ServerHistory,
 }
 
 /// What a server's home shows beside its log.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct ServerHistory {
     /// The last certificate behind a damaged block.
     pub detached_certificate: Option<CommitCertificate>,
@@ -42,8 +65,9 @@ pub(super) struct ServerHistory {
     /// The highest epoch that the server has signed, entered or stored.
     pub used_epoch: Epoch,
     /// The random ID of the server's `data/`.
-    #[borsh(deserialize_with = "read_appended_field")]
-    pub data_id: Option<Digest>,
+    pub data_id: Digest,
+    /// The certificate that a client has presented, and those of a fork.
+    pub evidence: Vec<CommitCertificate>,
 }
 
 /// One server's signature of a plan.
@@ -127,12 +151,12 @@ fn read_appended_field<T: BorshDeserialize + Default>(reader: &mut impl io::Read
 }
 
 /// Creates or replaces a file, atomically and durably.
-pub(super) fn write_file(
+pub(super) fn write_file<T: ResumeFile>(
     path: &Path,
     federation: &Federation,
-    value: &impl BorshSerialize,
+    value: &T,
 ) -> Result<()> {
-    let mut bytes = encode(&(MAGIC, RESUME_VERSION, federation.id, value));
+    let mut bytes = encode(&(MAGIC, *T::VERSIONS.end(), federation.id, value));
     bytes.extend(Digest::compute_blake3(&bytes).0);
     ensure!(
         bytes.len() as u64 <= MAX_FILE_BYTES,
@@ -144,7 +168,7 @@ pub(super) fn write_file(
 }
 
 /// Reads a file of `federation`.
-pub(super) fn read_file<T: BorshDeserialize>(path: &Path, federation: &Federation) -> Result<T> {
+pub(super) fn read_file<T: ResumeFile>(path: &Path, federation: &Federation) -> Result<T> {
     let read = || {
         let metadata = fs::metadata(path)?;
         ensure!(
@@ -160,6 +184,12 @@ pub(super) fn read_file<T: BorshDeserialize>(path: &Path, federation: &Federatio
 pub(super) fn read_export(path: &Path, federation: &Federation) -> Result<Export> {
     let export: Export = read_file(path, federation)?;
     check_excerpts(path, &export.excerpts)?;
+    let evidence_count = export.history.evidence.len();
+    ensure!(
+        evidence_count <= MAX_EVIDENCE_COUNT,
+        "{} has {evidence_count} certificates as evidence; the limit is {MAX_EVIDENCE_COUNT}",
+        path.display()
+    );
     Ok(export)
 }
 
@@ -194,7 +224,7 @@ pub(super) fn read_server_files<T>(
     })
 }
 
-fn decode_file<T: BorshDeserialize>(bytes: &[u8], expected_id: FederationId) -> Result<T> {
+fn decode_file<T: ResumeFile>(bytes: &[u8], expected_id: FederationId) -> Result<T> {
     ensure!(bytes.starts_with(&MAGIC), "the file is not from `rampart resume`");
     let mut contents = match bytes.split_last_chunk() {
         Some((contents, checksum)) if Digest::compute_blake3(contents).0 == *checksum => contents,
@@ -202,8 +232,9 @@ fn decode_file<T: BorshDeserialize>(bytes: &[u8], expected_id: FederationId) -> 
     };
     let (_, version, id) = <([u8; 8], u32, FederationId)>::deserialize(&mut contents)?;
     ensure!(
-        (1..=RESUME_VERSION).contains(&version),
-        "version is {version}; expected 1 to {RESUME_VERSION}"
+        T::VERSIONS.contains(&version),
+        "version is {version}; expected {}, so repeat its step with this release",
+        T::VERSIONS.end()
     );
     ensure!(id == expected_id, "the file belongs to federation {id}; expected {expected_id}");
     borsh::from_slice(contents).context("the contents do not match the file name")

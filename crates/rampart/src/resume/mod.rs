@@ -1,9 +1,12 @@
 //! `rampart resume`: continues a federation's log in a new epoch (R6).
 
+mod certificates;
+mod conflicts;
 mod exports;
 mod files;
-mod objections;
+mod finish;
 mod participant;
+mod rules;
 mod signatures;
 mod steps;
 
@@ -73,6 +76,9 @@ pub struct PlanArguments {
     /// Accept that the entries which a refusal has named become void. POSITION is the end of the planned log
     #[arg(long, value_name = "POSITION")]
     discard_after: Option<u64>,
+    /// Clients' receipts, certificates or saved replies, which the plan must keep
+    #[arg(long = "evidence", value_name = "FILE", num_args = 1..)]
+    evidence_paths: Vec<PathBuf>,
 }
 
 impl PlanArguments {
@@ -84,6 +90,7 @@ impl PlanArguments {
         let mut resume = Resume::new(self.common.directory);
         resume.discard_after = self.discard_after.map(Position);
         resume.confirmed_epoch = confirmed_epoch;
+        resume.evidence_paths = self.evidence_paths;
         step(&resume, &Home::new(self.common.home))
     }
 }

@@ -13,7 +13,12 @@ use rampart_types::{
     CertifiedState, Checkpoint, CommitCertificate, Epoch, Federation, Position, Round,
 };
 use std::os::unix::fs::MetadataExt;
-use std::{path::PathBuf, sync::Arc};
+use std::sync::Arc;
+
+/// The file in `data/` that holds the last epoch whose plan this `data/` has signed.
+const SIGNER_MARKER_NAME: &str = "signed-epoch";
+/// The file in `data/` that holds [`Participant::forced_epoch`].
+const FORCED_MARKER_NAME: &str = "forced-epoch";
 
 /// A server's keys and its locked data directory.
 pub(super) struct Participant {
@@ -28,6 +33,8 @@ pub(super) struct Participant {
     signed_plan: Option<Plan>,
     /// The highest epoch for which `epoch.json` or the write-ahead log ends signing in earlier ones.
     recorded_epoch: Epoch,
+    /// The last epoch that this `data/` has entered or followed only through `--discard-after`.
+    forced_epoch: Option<Epoch>,
     pub stamp: RollbackDetector,
     wal: Wal,
     wal_contents: WalContents,
@@ -86,6 +93,7 @@ impl Participant {
             detached_certificate: detached_state.map(|state| state.certificate),
             signed_plan,
             recorded_epoch,
+            forced_epoch: read_epoch_marker(home, FORCED_MARKER_NAME),
             stamp: RollbackDetector::open(home),
             wal: storage.wal,
             wal_contents: storage.wal_contents,
@@ -153,6 +161,8 @@ impl Participant {
             || !self.stamp.is_confirmed()
             || self.wal.has_lost_batches()
             || own.detached_round.is_some()
+            // Until an epoch has a commit, the other operators may have refused what it voids.
+|| self.get_head().is_some_and(|head| Some(head.commit_index) == self.forced_epoch.map(Epoch::get_start_index))
     }
 
     /// Returns whether the write-ahead log is known to be empty, stale or damaged.
@@ -189,10 +199,7 @@ impl Participant {
         };
         let lineage = PlanLineage { sources: vec![source], epoch_ends: Vec::new() };
         let plan = &Plan { checkpoint, excerpts, lineage };
-        let marker_path = self.get_signer_marker_path();
-        let epoch = plan.checkpoint.commit_index.get_epoch();
-        replace_file(&marker_path, epoch.to_string().as_bytes())
-            .with_context(|| format!("cannot write {}", marker_path.display()))?;
+        write_epoch_marker(&self.home, SIGNER_MARKER_NAME, checkpoint.commit_index.get_epoch())?;
         write_file(&self.home.get_signed_plan_path(), &self.context.federation, plan)?;
         self.epochs.signed_plan = Some(summarize_plan(plan));
         self.write_epochs()
@@ -206,8 +213,7 @@ impl Participant {
             // If `data/` is older than the plan and enters only now, the server has signed no vertex
             // in `epoch`, whatever it lost before. The files outside `data/` may be restored ones.
             // The list of sources is unsigned, so this `data/` must also have signed the plan.
-            let marker = std::fs::read_to_string(self.get_signer_marker_path()).ok();
-            let signed_epoch = marker.and_then(|text| text.parse().ok()).map(Epoch);
+            let signed_epoch = read_epoch_marker(&self.home, SIGNER_MARKER_NAME);
             let is_first_entry = signed_epoch >= Some(epoch)
                 && self.stamp.read_entered_epoch() < epoch
                 && plan.find_source(self.stamp.read_original_id()).is_some();
@@ -269,9 +275,9 @@ impl Participant {
             })
     }
 
-    /// Returns the path of the file that holds the last epoch whose plan this `data/` has signed.
-    fn get_signer_marker_path(&self) -> PathBuf {
-        self.home.get_data_directory().join("signed-epoch")
+    /// Records that the operator has accepted `epoch` although it may void receipts.
+    pub fn write_forced_epoch(&self, epoch: Epoch) -> Result<()> {
+        write_epoch_marker(&self.home, FORCED_MARKER_NAME, epoch)
     }
 
     /// Stores `epochs`, which lets the server start in that epoch.
@@ -294,6 +300,16 @@ pub(super) fn apply_excerpts<'a>(
     for excerpt in excerpts {
         replay.apply_excerpt(excerpt);
     }
+}
+
+fn read_epoch_marker(home: &Home, name: &str) -> Option<Epoch> {
+    std::fs::read_to_string(home.get_data_directory().join(name)).ok()?.parse().ok().map(Epoch)
+}
+
+fn write_epoch_marker(home: &Home, name: &str, epoch: Epoch) -> Result<()> {
+    let path = home.get_data_directory().join(name);
+    replace_file(&path, epoch.to_string().as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn summarize_plan(plan: &Plan) -> PlanSummary {

@@ -17,7 +17,8 @@ use rampart_storage::{
 };
 use rampart_types::crypto::{AccountSigner, verify_events};
 use rampart_types::{
-    Checkpoint, Digest, Entry, Epoch, EventId, EventKind, Nonce, Position, ServerIndex,
+    Checkpoint, CommitCertificate, Digest, Entry, Epoch, EventId, EventKind, Nonce, Position,
+    ServerIndex,
 };
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
@@ -61,6 +62,8 @@ pub struct LocalFederation {
     pub receipts: BTreeMap<Position, Entry>,
     /// The argument of `--discard-after` in the following steps.
     pub discard_after: Option<Position>,
+    /// The arguments of `--evidence` in the following steps.
+    pub evidence_paths: Vec<PathBuf>,
 }
 
 impl LocalFederation {
@@ -80,6 +83,7 @@ impl LocalFederation {
             event_count: 0,
             receipts: BTreeMap::new(),
             discard_after: None,
+            evidence_paths: Vec::new(),
         }
     }
 
@@ -91,6 +95,7 @@ impl LocalFederation {
     pub fn try_step(&self, step: Step, attempt: usize, index: usize) -> Result<StepReport, String> {
         let mut resume = Resume::new(self.get_attempt_directory(attempt));
         resume.discard_after = self.discard_after;
+        resume.evidence_paths = self.evidence_paths.clone();
         step(&resume, &self.homes[index]).map_err(|error| format!("{error:#}"))
     }
 
@@ -175,10 +180,15 @@ impl LocalFederation {
 
     /// Returns the checkpoint at which the log of a stopped server ends.
     pub fn read_head(&self, index: usize) -> Option<Checkpoint> {
+        self.read_certificate(index).map(|certificate| certificate.checkpoint)
+    }
+
+    /// Returns the certificate at which the log of a stopped server ends.
+    pub fn read_certificate(&self, index: usize) -> Option<CommitCertificate> {
         let home = &self.homes[index];
         let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
         let storage = home.open_storage(&federation, &secrets, &home.read_config().unwrap());
-        storage.unwrap().log_store.get_head().map(|head| head.certificate.checkpoint)
+        storage.unwrap().log_store.get_head().map(|head| head.certificate)
     }
 
     /// Runs `indexes`, and submits `event_count` events to them in turn. Each event waits until all

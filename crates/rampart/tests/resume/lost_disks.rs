@@ -51,10 +51,10 @@ fn resume_without_server_0(cluster: &mut TestCluster) -> Value {
 /// later receipts.
 fn resume_from_server_3(cluster: &mut TestCluster) -> Value {
     resume_with_options(cluster, |cluster| {
-        let refusal = cluster.run_step("plan", 3);
-        refusal.expect_failure(1, "make a quorum with the absent servers {0}");
-        let (_, log_size) = refusal.stderr.trim_end().rsplit_once(' ').unwrap();
-        format!(" --discard-after {log_size}")
+        format!(
+            " {}",
+            cluster.expect_refusal("plan", 3, "make a quorum with the absent servers {0}")
+        )
     })
 }
 
@@ -182,7 +182,8 @@ fn a_fork_halts_both_sides_until_operators_resume_one() {
     let new_receipt = resume_from_server_3(&mut cluster);
     cluster.run_step("finish", 0).expect_failure(1, "the resume has voided");
     cluster.wipe(0);
-    cluster.run_steps("finish", [0]);
+    let option = cluster.expect_refusal("finish", 0, "has evidence of certified entries");
+    cluster.run_steps(&format!("finish {option}"), [0]);
     cluster.restart(0);
     [&receipt, &new_receipt].into_iter().for_each(|receipt| cluster.expect_entry(0, receipt));
 }

@@ -1,5 +1,6 @@
 //! More than `f` lost disks, forks and upgrades, on real processes and on a simulated clock.
 
+mod evidence;
 mod local_federation;
 mod lost_disks;
 mod moved_homes;
@@ -35,6 +36,14 @@ impl TestCluster {
         for index in indexes {
             self.run_step(step, index).expect_json(0);
         }
+    }
+
+    /// Returns the option with which the refusal of a step ends.
+    #[track_caller]
+    fn expect_refusal(&self, step: &str, index: usize, cause: &str) -> String {
+        let refusal = self.run_step(step, index);
+        refusal.expect_failure(1, cause);
+        refusal.stderr[refusal.stderr.rfind("--discard-after").unwrap()..].trim_end().to_owned()
     }
 
     /// Returns the status of a server, or null if it does not answer.

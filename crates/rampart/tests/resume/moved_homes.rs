@@ -60,9 +60,10 @@ fn a_resume_continues_the_log_of_copies_of_all_servers() {
     cluster.wait_for_equal_heads(0..4);
     (0..4).for_each(|index| cluster.kill(index));
     cluster.run_steps("export", 0..4);
-    cluster.run_steps("plan", [0]);
-    cluster.run_steps("sign", 0..4);
-    cluster.run_steps("finish", 0..4);
+    cluster.run_step("plan", 0).expect_failure(1, "have lost their disks and are a quorum");
+    cluster.run_steps("plan --discard-after 1", [0]);
+    cluster.run_steps("sign --discard-after 1", 0..4);
+    cluster.run_steps("finish --discard-after 1", 0..4);
     (0..4).for_each(|index| cluster.restart(index));
     cluster.wait_until_current(&[0, 1, 2, 3]);
     cluster.save_vote(3);

@@ -65,12 +65,14 @@ fn convert_exports(federation: &LocalFederation) {
 }
 
 #[test]
-fn files_of_version_1_complete_a_resume() {
+fn a_plan_and_signatures_of_version_1_complete_a_resume_on_demand() {
     let mut federation = LocalFederation::create();
     federation.save_events(&ALL_SERVERS, 1);
     sign_with_previous_release(&mut federation, &ALL_SERVERS, &ALL_SERVERS);
     convert_exports(&federation);
     convert_plan(&federation.get_attempt_directory(0).join("plan.bin"));
+    federation.expect_refusal(FINISH, 0, 0, "have lost their disks and are a quorum");
+    federation.discard_after = Some(Position(1));
     federation.run_steps(FINISH, 0, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
@@ -90,6 +92,7 @@ fn finish_checks_the_plan_on_a_signer_of_the_previous_release() {
         federation.try_follow_epoch(index, Epoch(1)).map(drop).unwrap_err();
     }
     federation.download_log(&ALL_SERVERS);
+    federation.discard_after = Some(Position(21));
     federation.resume(1, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
@@ -110,13 +113,12 @@ fn a_signer_of_the_previous_release_counts_as_lost_in_later_attempts() {
 }
 
 #[test]
-fn a_lost_disk_signs_no_plan_from_exports_of_the_previous_release() {
+fn exports_of_an_earlier_release_count_as_absent() {
     let mut federation = lose_two_disks(1);
     federation.download_log(&ALL_SERVERS);
     federation.run_steps(EXPORT, 0, &ALL_SERVERS);
     convert_exports(&federation);
-    federation.run_steps(PLAN, 0, &[0]);
-    federation.expect_refusal(SIGN, 0, 2, "export and plan again with this release");
+    federation.expect_refusal(PLAN, 0, 0, "only servers {} have exported");
     federation.resume(1, &ALL_SERVERS);
     federation.expect_complete_logs();
 }

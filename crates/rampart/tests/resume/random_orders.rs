@@ -149,10 +149,14 @@ impl Scenario {
         {
             for &index in servers {
                 let mut result = federation.try_step(step, attempt, index).map(drop);
-                // No server has served the further entries of a plan without a quorum.
+                // No server has served the further entries of a plan without a quorum. And a damaged
+                // log counts as a third lost disk. `run` checks that neither option voids an entry.
                 if let Err(message) = &result
-                    && message.matches("\n- ").count() == 1
-                    && message.contains("this server has signed the plan of epoch")
+                    && message.contains("may void receipts")
+                    && message.split("\n- ").skip(1).all(|reason| {
+                        reason.contains("this server has signed the plan of epoch")
+                            || reason.contains("have lost their disks and are a quorum")
+                    })
                 {
                     let size = message.rsplit(' ').next().and_then(|it| it.parse().ok());
                     federation.discard_after = size.map(Position);

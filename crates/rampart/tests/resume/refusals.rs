@@ -76,7 +76,9 @@ fn a_server_whose_log_has_lost_its_end_signs_no_shorter_plan() {
     let mut federation = lose_two_disks(60);
     fs::write(federation.get_segment_path(0), []).unwrap();
     federation.download_log(&ALL_SERVERS);
+    federation.discard_after = Some(Position(1));
     federation.create_plan(0, &[1, 0, 2, 3]);
+    federation.discard_after = None;
     federation.expect_refusal(SIGN, 0, 0, "its log has lost the blocks after position 1");
 }
 
@@ -151,6 +153,7 @@ fn a_return_to_a_voided_log_takes_a_new_epoch() {
         federation.follow_epoch(index, Epoch(0)).unwrap();
     }
     federation.download_log(&ALL_SERVERS);
+    federation.discard_after = Some(Position(41));
     federation.resume(1, &ALL_SERVERS);
     assert_eq!(federation.read_head(0).unwrap().commit_index, Epoch(2).get_start_index());
     federation.expect_complete_logs();
@@ -190,6 +193,7 @@ fn a_corrupt_signed_plan_blocks_no_step_and_still_binds_its_server() {
     federation.run_steps(FINISH, 0, &[0, 1, 2]);
     // The wiped servers cannot know whether they have signed in epoch 1.
     assert!(!federation.try_save_events(&ALL_SERVERS, 1));
+    federation.discard_after = Some(Position(1));
     federation.resume(2, &ALL_SERVERS);
     federation.expect_complete_logs();
 }
@@ -342,6 +346,7 @@ fn an_export_with_thousands_of_twins_counts_as_absent() {
         // The magic number, the version and the federation ID precede the export.
         bytes.truncate(8 + 4 + 32);
         bytes.extend(encode(&(None::<()>, u64::MAX, excerpts)));
+        bytes.extend(encode(&(None::<()>, false, Epoch(0), [0u8; 32], Vec::<u8>::new())));
     });
     let report = federation.try_step(PLAN, 0, 0).unwrap();
     assert!(report.message.contains("servers {0, 1, 2} have exported"), "{}", report.message);
@@ -374,11 +379,16 @@ fn a_server_whose_signature_the_others_need_does_not_finish_before_it_has_signed
         if has_lost_disk {
             federation.wipe(3);
         }
+        // Three lost disks are a quorum.
+        let discard_after = has_lost_disk.then_some(Position(21));
+        federation.discard_after = discard_after;
         federation.create_plan(0, &ALL_SERVERS);
         federation.run_steps(SIGN, 0, &[0, 1, 2]);
+        federation.discard_after = None;
         federation.expect_refusal(FINISH, 0, 3, "needs this server's signature");
         let message = federation.try_step(SIGN, 0, 3).map(|it| it.message).unwrap_err();
         assert!(!message.contains("A quorum has signed this plan already"), "{message}");
+        federation.discard_after = discard_after;
         federation.download_log(&ALL_SERVERS);
         federation.run_steps(SIGN, 0, &[3]);
         federation.run_steps(FINISH, 0, &ALL_SERVERS);
@@ -472,4 +482,59 @@ fn a_signer_follows_the_epoch_whose_finish_has_refused_only_on_demand() {
     }
     federation.discard_after = Some(Position(1));
     federation.try_follow_epoch(1, Epoch(1)).unwrap();
+}
+
+#[test]
+fn a_quorum_of_lost_disks_resumes_only_on_demand_although_no_server_is_absent() {
+    let mut federation = lose_two_disks(20);
+    federation.wipe(0);
+    federation.download_log(&ALL_SERVERS);
+    federation.run_steps(EXPORT, 0, &ALL_SERVERS);
+    for (step, indexes) in [(PLAN, &[1][..]), (SIGN, &ALL_SERVERS), (FINISH, &ALL_SERVERS)] {
+        for &index in indexes {
+            federation.discard_after = None;
+            federation.expect_refusal(
+                step,
+                0,
+                index,
+                "{0, 2, 3} have lost their disks and are a quorum",
+            );
+            federation.discard_after = Some(Position(1));
+            federation.run_steps(step, 0, &[index]);
+        }
+    }
+}
+
+#[test]
+fn one_forced_finish_ends_no_refusal_of_the_other_signers() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    // These outdated exports let `plan` and `sign` pass.
+    (0..2).for_each(|attempt| federation.run_steps(EXPORT, attempt, &[0]));
+    federation.save_events(&[0, 2, 3], 20);
+    (2..4).for_each(|index| federation.wipe(index));
+    federation.download_log(&[1, 2, 3]);
+    federation.create_plan(0, &[1, 2, 3]);
+    federation.run_steps(SIGN, 0, &[1, 2, 3]);
+    federation.create_plan(1, &[1, 2, 3]);
+    federation.discard_after = Some(Position(1));
+    federation.run_steps(FINISH, 0, &[3]);
+    federation.discard_after = None;
+    for attempt in 0..2 {
+        federation.run_steps(EXPORT, attempt, &[3]);
+        federation.run_steps(SIGN, attempt, &[1, 2, 3]);
+        federation.expect_refusal(FINISH, attempt, 1, "servers {2, 3} have lost their disks");
+        federation.run_steps(EXPORT, attempt, &[0]);
+        federation.expect_refusal(
+            FINISH,
+            attempt,
+            2,
+            "server 0 has certified entries up to position 21",
+        );
+    }
+    federation.download_log(&[0, 1, 2]);
+    federation.resume(2, &[0, 1, 2]);
+    federation.wipe(3);
+    federation.run_steps(FINISH, 2, &[3]);
+    federation.expect_complete_logs();
 }

@@ -315,7 +315,7 @@ fn a_server_signs_no_plan_that_omits_its_uncertified_commits() {
     [0, 1, 3, 4].into_iter().for_each(|index| {
         copy_file(&damaged, "export-2.bin", &damaged, &format!("export-{index}.bin"))
     });
-    damaged.run_steps("plan", [2]);
+    damaged.run_steps(&format!("plan {}", damaged.expect_refusal("plan", 2, "are a quorum")), [2]);
     cluster.run_steps("export", [0]);
     copy_file(&damaged, "plan.bin", &cluster, "plan.bin");
     cluster.run_step("sign", 0).expect_failure(1, "a client may hold a receipt");
@@ -323,9 +323,10 @@ fn a_server_signs_no_plan_that_omits_its_uncertified_commits() {
 
     // One intact export restores the entries for the servers without a write-ahead log.
     copy_file(&cluster, "export-0.bin", &damaged, "export-0.bin");
-    let planned = damaged.run_step("plan", 2).expect_json(0);
+    let option = damaged.expect_refusal("plan", 2, "are a quorum");
+    let planned = damaged.run_step(&format!("plan {option}"), 2).expect_json(0);
     assert!(planned["checkpoint"]["log_size"].as_u64() > Some(18));
-    damaged.run_steps("sign", [2]);
+    damaged.run_steps(&format!("sign {option}"), [2]);
     copy_file(&damaged, "plan.bin", &cluster, "plan.bin");
     cluster.run_steps("sign", [0]);
 }

@@ -1,0 +1,81 @@
+//! Collects the certificates that a plan must extend: from this server, the exports and clients' files.
+
+use super::conflicts::{CertificateSource, KnownCertificate};
+use super::exports::Exports;
+use super::participant::Participant;
+use crate::commands::present::read_certificates;
+use anyhow::{Context as _, Result};
+use rampart_core::Context;
+use rampart_core::ledger::{HaltReason, read_stored_evidence};
+use rampart_storage::LogStore;
+use rampart_types::CommitCertificate;
+use rayon::prelude::*;
+use std::path::{Path, PathBuf};
+
+/// A server stores one presented certificate, and the two of a fork.
+pub(super) const MAX_EVIDENCE_COUNT: usize = 3;
+
+/// Returns the certificates that the server has stored beside its log.
+pub(super) fn read_own_evidence(
+    participant: &Participant,
+    store: &LogStore,
+) -> Result<Vec<CommitCertificate>> {
+    let epochs = participant.epochs;
+    let halt = HaltReason::read_record(store, epochs.followed_epoch.unwrap_or(epochs.epoch))?;
+    let proof = halt.as_ref().and_then(HaltReason::get_fork_proof);
+    let forked = proof.into_iter().flat_map(|proof| proof.get_certificates()).cloned();
+    Ok(forked.chain(read_stored_evidence(store)?).collect())
+}
+
+/// Returns the verified certificates of `evidence_paths`, of `participant` and of `exports`.
+pub(super) fn collect_certificates(
+    evidence_paths: &[PathBuf],
+    participant: &Participant,
+    store: &LogStore,
+    exports: &Exports,
+) -> Result<Vec<KnownCertificate>> {
+    let mut certificates = Vec::new();
+    for path in evidence_paths {
+        certificates.extend(read_evidence_file(path, &participant.context)?);
+    }
+    let mut add_checkpoints = |source: CertificateSource, checkpoints: &[_]| {
+        for &checkpoint in checkpoints {
+            let certificate = KnownCertificate { source: source.clone(), checkpoint };
+            // This server's export repeats what its home has.
+            if !certificates.contains(&certificate) {
+                certificates.push(certificate);
+            }
+        }
+    };
+    let own_index = participant.context.own_index;
+    let detached = participant.detached_certificate.as_ref().map(|it| it.checkpoint);
+    add_checkpoints(CertificateSource::Detached(own_index), detached.as_slice());
+    for certificate in read_own_evidence(participant, store)? {
+        add_checkpoints(CertificateSource::Evidence(own_index), &[certificate.checkpoint]);
+    }
+    for export in &exports.summaries {
+        add_checkpoints(CertificateSource::Head(export.server), export.head.as_slice());
+        add_checkpoints(
+            CertificateSource::Detached(export.server),
+            export.detached_checkpoint.as_slice(),
+        );
+        add_checkpoints(CertificateSource::Evidence(export.server), &export.evidence);
+    }
+    Ok(certificates)
+}
+
+/// The operator has chosen the file, so unlike an export it fails the step if it is invalid.
+fn read_evidence_file(path: &Path, context: &Context) -> Result<Vec<KnownCertificate>> {
+    let name = path.display().to_string();
+    let verify = |certificate: CommitCertificate| {
+        (context.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum))
+            .with_context(|| {
+                format!("{name} has a certificate that is not valid in this federation")
+            })?;
+        Ok(KnownCertificate {
+            source: CertificateSource::File(name.clone()),
+            checkpoint: certificate.checkpoint,
+        })
+    };
+    read_certificates(path)?.into_par_iter().map(verify).collect()
+}

@@ -1,0 +1,215 @@
+//! Finds the receipts that a plan may void. Nothing here reads or writes a file.
+
+use anyhow::{Result, ensure};
+use rampart_server::PlanSummary;
+use rampart_types::{Checkpoint, Epoch, Federation, Position, Round, ServerIndex, ServerSet};
+use std::{cmp::Ordering, fmt};
+
+/// The number of conflicts that a refusal lists.
+const MAX_LISTED_COUNT: usize = 10;
+
+/// Where a step has found a certificate.
+#[derive(Clone, PartialEq)]
+pub(super) enum CertificateSource {
+    /// At the end of a server's log.
+    Head(ServerIndex),
+    /// Behind a damaged block of a server's log.
+    Detached(ServerIndex),
+    /// A client has presented it to a server, or it is in that server's proof of a fork.
+    Evidence(ServerIndex),
+    /// In a file of `--evidence`.
+    File(String),
+}
+
+/// The checkpoint of a verified certificate.
+#[derive(Clone, PartialEq)]
+pub(super) struct KnownCertificate {
+    pub source: CertificateSource,
+    pub checkpoint: Checkpoint,
+}
+
+impl KnownCertificate {
+    pub fn get_epoch(&self) -> Epoch {
+        self.checkpoint.commit_index.get_epoch()
+    }
+
+    fn get_remedy(&self) -> &'static str {
+        match self.source {
+            CertificateSource::Head(_) => {
+                "create the plan on that server, or see \"After a fork\" in docs/resume.md"
+            }
+            CertificateSource::Detached(_) => {
+                "they follow a damaged block, so restore that block from a backup or a peer"
+            }
+            CertificateSource::Evidence(_) | CertificateSource::File(_) => {
+                "plan with the export of a server that has them"
+            }
+        }
+    }
+}
+
+impl fmt::Display for KnownCertificate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.source {
+            CertificateSource::Head(server) | CertificateSource::Detached(server) => {
+                write!(formatter, "server {server} has certified entries")
+            }
+            CertificateSource::Evidence(server) => {
+                write!(formatter, "server {server} has evidence of certified entries")
+            }
+            CertificateSource::File(name) => write!(formatter, "{name} proves certified entries"),
+        }?;
+        write!(formatter, " up to position {}", self.checkpoint.log_size)
+    }
+}
+
+/// What a server has signed beyond the commits that it can compute.
+pub(super) struct OwnSignatures {
+    pub log_size: Position,
+    /// The round of the server's last vertex, if its log has lost the blocks that lead to it.
+    pub detached_round: Option<Round>,
+    /// The last plan that binds the server, with its checkpoint if that is known.
+    pub binding_plan: Option<(PlanSummary, Option<Checkpoint>)>,
+}
+
+/// The reasons against one plan.
+pub(super) struct PlanConflicts {
+    planned: Checkpoint,
+    messages: Vec<String>,
+    warnings: Vec<String>,
+}
+
+/// Returns `false` if the planned log is known not to start with the shorter log of a checkpoint.
+pub(super) type PrefixCheck<'a> = &'a dyn Fn(Checkpoint) -> Result<bool>;
+
+impl PlanConflicts {
+    pub fn new(planned: Checkpoint) -> Self {
+        Self { planned, messages: Vec::new(), warnings: Vec::new() }
+    }
+
+    pub fn add_conflict(&mut self, message: String) {
+        self.messages.push(message);
+    }
+
+    /// Adds the `certificates` that the plan does not extend. This server's log ends in `log_epoch`.
+    pub fn check_certificates(
+        &mut self,
+        certificates: &[KnownCertificate],
+        log_epoch: Epoch,
+        is_prefix: PrefixCheck,
+    ) -> Result<()> {
+        let planned_index = self.planned.commit_index;
+        let earlier = certificates.iter().filter(|it| it.checkpoint.commit_index < planned_index);
+        // A resume has decided about the epochs before it once this operator or a quorum has finished
+        // it. A commit proves that quorum. The first checkpoint takes only one forced `finish`.
+        let decided_epoch = (earlier.clone())
+            .filter(|it| it.checkpoint.commit_index > it.get_epoch().get_start_index())
+            .map(KnownCertificate::get_epoch)
+            .fold(log_epoch, Epoch::max);
+        for certificate in earlier {
+            let is_decided = certificate.get_epoch() < decided_epoch;
+            let is_from_file = matches!(certificate.source, CertificateSource::File(_));
+            if (is_decided && !is_from_file) || self.is_kept(certificate.checkpoint, is_prefix)? {
+                continue;
+            }
+            match is_decided {
+                true => {
+                    self.warnings.push(format!("{certificate} that an earlier resume has voided"))
+                }
+                false => self.add_conflict(format!(
+                    "{certificate} that this plan would void; {}",
+                    certificate.get_remedy()
+                )),
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds what this server has signed and cannot show to be in the planned log.
+    pub fn check_own_signatures(
+        &mut self,
+        own: &OwnSignatures,
+        is_prefix: PrefixCheck,
+    ) -> Result<()> {
+        if let Some(round) = own.detached_round {
+            self.add_conflict(format!(
+                "this server has signed vertices up to round {round}, but its log has lost the \
+                 blocks after position {}; restore them from a backup or a peer",
+                own.log_size
+            ));
+        }
+        let Some((PlanSummary { epoch, log_size }, checkpoint)) = own.binding_plan else {
+            return Ok(());
+        };
+        let is_kept = match checkpoint {
+            Some(checkpoint) => self.is_kept(checkpoint, is_prefix)?,
+            None => log_size <= self.planned.log_size,
+        };
+        if !is_kept && epoch != self.planned.commit_index.get_epoch() {
+            self.add_conflict(format!(
+                "this server has signed the plan of epoch {epoch} with entries up to position \
+                 {log_size}, which this plan would void"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Adds a conflict unless the `intact` servers include a signer of every certificate.
+    pub fn check_lost_disks(
+        &mut self,
+        federation: &Federation,
+        present: ServerSet,
+        intact: ServerSet,
+    ) {
+        if intact.len() > federation.committee.get_max_faulty() {
+            return;
+        }
+        let (absent, lost) = (federation.members - present, present - intact);
+        let risk = match absent.is_empty() {
+            true => "are a quorum, so clients may hold receipts of later entries".to_owned(),
+            false => format!(
+                "make a quorum with the absent servers {absent:?}, so only those may have later \
+                 certified entries; wait until they have exported and signed, and collect those files"
+            ),
+        };
+        self.add_conflict(format!(
+            "servers {lost:?} have lost their disks and {risk}. If such a data/ was only unmounted, \
+             moved or upgraded, put it back, run `rampart confirm-intact`, and export to a new --dir"
+        ));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    /// Returns the warnings for the operator. Fails if there is a conflict, unless `discard_after`
+    /// is the end of the planned log.
+    pub fn resolve_conflicts(mut self, discard_after: Option<Position>) -> Result<Vec<String>> {
+        let (planned_size, count) = (self.planned.log_size, self.messages.len());
+        if count > MAX_LISTED_COUNT {
+            self.messages.truncate(MAX_LISTED_COUNT);
+            self.add_conflict(format!("and {} more", count - MAX_LISTED_COUNT));
+        }
+        let list: String = self.messages.iter().map(|message| format!("\n- {message}")).collect();
+        if count > 0 {
+            ensure!(
+                discard_after == Some(planned_size),
+                "the plan ends at position {planned_size}, and may void receipts:{list}\nIf those \
+                 entries cannot be recovered, repeat the command with --discard-after {planned_size}"
+            );
+            self.warnings.push(format!(
+                "the entries outside the plan, which ends at position {planned_size}, become void:{list}"
+            ));
+        }
+        Ok(self.warnings)
+    }
+
+    /// Returns `false` if the planned log is known not to start with that of `checkpoint`.
+    fn is_kept(&self, checkpoint: Checkpoint, is_prefix: PrefixCheck) -> Result<bool> {
+        match checkpoint.log_size.cmp(&self.planned.log_size) {
+            Ordering::Greater => Ok(false),
+            Ordering::Equal => Ok(checkpoint.log_root == self.planned.log_root),
+            Ordering::Less => is_prefix(checkpoint),
+        }
+    }
+}
