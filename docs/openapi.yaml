@@ -323,7 +323,8 @@ components:
         id: { $ref: "#/components/schemas/Hex32" }
     ErrorCode:
       enum: [invalid_request, invalid_event, invalid_signature, expiry_too_far, too_large, expired,
-        overloaded, unavailable, not_found, method_not_allowed, request_timeout, storage_error]
+        overloaded, unavailable, not_found, method_not_allowed, request_timeout, storage_error,
+        unauthorized]
     Event:
       type: object
       additionalProperties: false
@@ -331,7 +332,7 @@ components:
       properties:
         version: { $ref: "#/components/schemas/Count" }
         account: { $ref: "#/components/schemas/Hex32" }
-        kind: { enum: [registration, vote, post, moderation] }
+        kind: { enum: [registration, vote, post, moderation, control] }
         expiry_position: { $ref: "#/components/schemas/Count" }
         nonce: { $ref: "#/components/schemas/Hex8" }
         body: { $ref: "#/components/schemas/Hex" }
@@ -344,10 +345,11 @@ components:
       properties:
         position: { $ref: "#/components/schemas/Count" }
         day: { $ref: "#/components/schemas/Count" }
-        kind: { enum: [registration, vote, post, moderation, day_end] }
+        kind: { enum: [registration, vote, post, moderation, control, day_end] }
         id: { $ref: "#/components/schemas/Hex32" }
         event: { $ref: "#/components/schemas/Event" }
-        verdict: { enum: [accepted, unknown_account, account_too_young, already_registered] }
+        verdict: { enum: [accepted, unknown_account, account_too_young, already_registered, unauthorized,
+          body_too_large, insufficient_work, approved, enacted] }
         day_end: { $ref: "#/components/schemas/DayEnd" }
     DayEnd:
       type: object

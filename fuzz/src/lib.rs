@@ -8,6 +8,7 @@ pub mod account_table;
 pub mod api_reply;
 pub mod batch;
 pub mod ceremony_file;
+pub mod chain;
 pub mod data_directory;
 pub mod evidence;
 pub mod peer_message;
@@ -49,6 +50,7 @@ pub const TARGETS: &[Target] = list_targets!(
     api_reply,
     batch,
     ceremony_file,
+    chain,
     data_directory,
     evidence,
     peer_message,

@@ -2,8 +2,8 @@
 
 use crate::event::{EVENT_OVERHEAD_BYTES, prefetch_bytes};
 use crate::{
-    BlsSignature, Coin, Day, DayCertificate, Digest, Event, EventError, EventId, FederationId,
-    MAX_SERVER_COUNT, Position, encode,
+    BlsSignature, Coin, Day, DayCertificate, Digest, Event, EventError, EventId, EventKind,
+    FederationId, MAX_SERVER_COUNT, Position, STUB_BYTES, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// The tag of a `day_end` entry. An event's tag is the discriminant of its verdict.
 pub const DAY_END_TAG: u8 = 0xff;
+/// Is set in the encoded tag of a stub. The tag in its leaf stays that of the verdict.
+pub const STUB_TAG_BIT: u8 = 1 << 6;
 /// RFC 6962's domain tag of leaves.
 const LEAF_PREFIX: &[u8] = &[0];
 /// The size of a leaf's position, day, tag and ID.
@@ -27,12 +29,44 @@ pub enum Verdict {
     UnknownAccount = 1,
     AccountTooYoung = 2,
     AlreadyRegistered = 3,
+    /// The account of a control event may sign no record.
+    Unauthorized = 4,
+    /// The body exceeds the federation's limit for its kind.
+    BodyTooLarge = 5,
+    /// The ID of a registration has too few leading zero bits.
+    InsufficientWork = 6,
+    /// The record completes the approval of an erasure order.
+    Approved = 7,
+    /// The record enacts an erasure order.
+    Enacted = 8,
 }
 
 impl Verdict {
     /// All verdicts, in the order of their discriminants.
-    pub const ALL: [Self; 4] =
-        [Self::Accepted, Self::UnknownAccount, Self::AccountTooYoung, Self::AlreadyRegistered];
+    pub const ALL: [Self; 9] = [
+        Self::Accepted,
+        Self::UnknownAccount,
+        Self::AccountTooYoung,
+        Self::AlreadyRegistered,
+        Self::Unauthorized,
+        Self::BodyTooLarge,
+        Self::InsufficientWork,
+        Self::Approved,
+        Self::Enacted,
+    ];
+
+    /// Returns whether an event of `kind` can have this verdict.
+    pub fn is_possible_for(self, kind: EventKind) -> bool {
+        use EventKind::{Control, Moderation, Post, Registration, Vote};
+        match self {
+            Self::Accepted => true,
+            Self::UnknownAccount => matches!(kind, Vote | Post | Moderation),
+            Self::AccountTooYoung => matches!(kind, Post | Moderation),
+            Self::AlreadyRegistered | Self::InsufficientWork => kind == Registration,
+            Self::Unauthorized | Self::Approved | Self::Enacted => kind == Control,
+            Self::BodyTooLarge => kind != Control,
+        }
+    }
 }
 
 /// The content of a `day_end` entry.
@@ -82,6 +116,8 @@ pub enum EntryError {
     Malformed(Position),
     #[error("entry at position {0} holds an invalid event: {1}")]
     Event(Position, EventError),
+    #[error("entry at position {0} lacks its body")]
+    Stub(Position),
 }
 
 impl Entry {
@@ -136,26 +172,48 @@ impl Entry {
         (leaf, MAX_LEAF_BYTES)
     }
 
+    /// Returns whether the entry holds an event without its body.
+    #[inline]
+    pub fn is_stub(&self) -> bool {
+        self.get_event().is_some_and(Event::is_stub)
+    }
+
+    /// Returns the number of bytes that [`Self::encode_into`] appends.
+    pub fn get_encoded_length(&self) -> usize {
+        let content_length = match &self.content {
+            EntryContent::Event { event, .. } if event.is_stub() => STUB_BYTES,
+            EntryContent::Event { event, .. } => event.as_bytes().len(),
+            EntryContent::DayEnd(day_end) => encode(day_end).len(),
+        };
+        size_of::<Day>() + size_of::<u8>() + content_length
+    }
+
     /// Appends `day || tag || content` to `buffer`. The position is implied by the context.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.extend(self.day.0.to_le_bytes());
-        buffer.push(self.get_tag());
+        buffer.push(self.get_tag() | if self.is_stub() { STUB_TAG_BIT } else { 0 });
         match &self.content {
+            EntryContent::Event { event, .. } if event.is_stub() => {
+                buffer.extend_from_slice(event.as_bytes());
+                buffer.extend(event.get_body_hash().0);
+            }
             EntryContent::Event { event, .. } => buffer.extend_from_slice(event.as_bytes()),
             EntryContent::DayEnd(day_end) => buffer.extend(encode(day_end)),
         }
     }
 
-    /// Removes the first entry from `buffer` and gives it `position`.
+    /// Removes the first entry from `buffer` and gives it `position`. A stub is an error.
     pub fn decode_next(
         federation_id: &FederationId,
         position: Position,
         buffer: &mut Bytes,
     ) -> Result<Self, EntryError> {
-        Self::split_next(position, buffer, |buffer| Event::decode_next(federation_id, buffer))
+        Self::split_next::<false>(position, buffer, |buffer| {
+            Event::decode_next(federation_id, buffer)
+        })
     }
 
-    fn split_next(
+    fn split_next<const ALLOWS_STUBS: bool>(
         position: Position,
         buffer: &mut Bytes,
         split_event: impl FnOnce(&mut Bytes) -> Result<Event, EventError>,
@@ -167,16 +225,42 @@ impl Entry {
                 let day_end = DayEnd::deserialize_reader(&mut buffer.reader());
                 EntryContent::DayEnd(Box::new(day_end.map_err(|_| malformed())?))
             }
-            tag => EntryContent::Event {
-                verdict: *Verdict::ALL.get(usize::from(tag)).ok_or_else(malformed)?,
-                event: split_event(buffer).map_err(|error| EntryError::Event(position, error))?,
-            },
+            tag => {
+                let verdict =
+                    *Verdict::ALL.get(usize::from(tag & !STUB_TAG_BIT)).ok_or_else(malformed)?;
+                let event = match tag & STUB_TAG_BIT {
+                    0 => split_event(buffer),
+                    _ if ALLOWS_STUBS => Event::split_next_stub(buffer),
+                    _ => return Err(EntryError::Stub(position)),
+                };
+                let event = event.map_err(|error| EntryError::Event(position, error))?;
+                EntryContent::Event { event, verdict }
+            }
         };
         Ok(Self { position, day, content })
     }
 
     /// Decodes a concatenation of consecutive entries that starts at `first_position`.
+    ///
+    /// A stub is an error. It has the leaf of its entry, so no proof shows that a body was withheld.
     pub fn decode_all(
+        federation_id: &FederationId,
+        first_position: Position,
+        buffer: Bytes,
+    ) -> Result<Vec<Self>, EntryError> {
+        Self::decode_entries::<false>(federation_id, first_position, buffer)
+    }
+
+    /// Like [`Self::decode_all`], but the caller must check that each stub may lack its body.
+    pub fn decode_all_with_stubs(
+        federation_id: &FederationId,
+        first_position: Position,
+        buffer: Bytes,
+    ) -> Result<Vec<Self>, EntryError> {
+        Self::decode_entries::<true>(federation_id, first_position, buffer)
+    }
+
+    fn decode_entries<const ALLOWS_STUBS: bool>(
         federation_id: &FederationId,
         first_position: Position,
         mut buffer: Bytes,
@@ -186,7 +270,11 @@ impl Entry {
         let mut entries = Vec::with_capacity(buffer.len() / EVENT_OVERHEAD_BYTES);
         while !buffer.is_empty() {
             let position = first_position + entries.len() as u64;
-            entries.push(Self::split_next(position, &mut buffer, Event::split_next)?);
+            entries.push(Self::split_next::<ALLOWS_STUBS>(
+                position,
+                &mut buffer,
+                Event::split_next,
+            )?);
         }
         let events = entries.iter_mut().filter_map(|entry| match &mut entry.content {
             EntryContent::Event { event, .. } => Some(event),

@@ -13,6 +13,8 @@
 //!
 //! The signed header is the first 52 bytes followed by the body's SHA-256 hash. The encoding
 //! omits that hash, so a decoded event always matches its body.
+//!
+//! A *stub* has the hash in place of a non-empty body, and the same ID. Only entries hold stubs.
 
 use crate::{
     AccountKey, Digest, EventId, FederationId, MAX_JSON_INTEGER, Nonce, Position, Signature,
@@ -26,6 +28,8 @@ pub const EVENT_VERSION: u8 = 1;
 pub const MAX_BODY_BYTES: usize = 16 * 1024;
 /// The size of an encoded event without its body.
 pub const EVENT_OVERHEAD_BYTES: usize = FIELD_BYTES + 64;
+/// The size of an encoded stub.
+pub const STUB_BYTES: usize = EVENT_OVERHEAD_BYTES + size_of::<Digest>();
 /// The size limit of an encoded event.
 pub const MAX_EVENT_BYTES: usize = EVENT_OVERHEAD_BYTES + MAX_BODY_BYTES;
 /// The domain tag of account signatures, which sign `len(namespace) || namespace || message`.
@@ -48,11 +52,17 @@ pub enum EventKind {
     Vote = 1,
     Post = 2,
     Moderation = 3,
+    /// The body is a record for the federation itself. Only members' keys may sign it (M2).
+    Control = 4,
 }
 
 impl EventKind {
     /// All kinds, in the order of their discriminants.
-    pub const ALL: [Self; 4] = [Self::Registration, Self::Vote, Self::Post, Self::Moderation];
+    pub const ALL: [Self; 5] =
+        [Self::Registration, Self::Vote, Self::Post, Self::Moderation, Self::Control];
+    /// The kinds that an application's accounts sign.
+    pub const ACCOUNT_KINDS: [Self; 4] =
+        [Self::Registration, Self::Vote, Self::Post, Self::Moderation];
 }
 
 /// The reason that bytes are not an event.
@@ -68,6 +78,8 @@ pub enum EventError {
     BodyTooLarge(usize),
     #[error("expiry_position {0} exceeds {MAX_JSON_INTEGER}")]
     ExpiryTooLarge(u64),
+    #[error("an event with an empty body cannot be a stub")]
+    EmptyStub,
 }
 
 /// The header fields that the author of an event chooses.
@@ -97,18 +109,28 @@ impl Event {
         sign: impl FnOnce(&[u8]) -> Signature,
     ) -> Result<Self, EventError> {
         let mut bytes = Vec::with_capacity(EVENT_OVERHEAD_BYTES + body.len());
-        bytes.push(EVENT_VERSION);
-        bytes.extend(header.account.0);
-        bytes.push(header.kind as u8);
-        bytes.extend(header.expiry_position.0.to_le_bytes());
-        bytes.extend(header.nonce.0);
-        bytes.extend((body.len() as u16).to_le_bytes());
-        validate_fields(&bytes, body.len())?;
+        encode_fields(header, body.len(), &mut bytes)?;
         let body_hash = Digest::compute_sha256(&[body]);
         let message = build_message(federation_id, &bytes, &body_hash);
         bytes.extend(sign(&message).0);
         bytes.extend(body);
         Ok(Self { bytes: bytes.into(), id: compute_id(&message), body_hash })
+    }
+
+    /// Builds the stub of an event whose body has `body_length` bytes.
+    pub fn new_stub(
+        federation_id: &FederationId,
+        header: &EventHeader,
+        body_length: usize,
+        body_hash: Digest,
+        signature: Signature,
+    ) -> Result<Self, EventError> {
+        let mut bytes = Vec::with_capacity(EVENT_OVERHEAD_BYTES);
+        encode_fields(header, body_length, &mut bytes)?;
+        let id = compute_id(&build_message(federation_id, &bytes, &body_hash));
+        bytes.extend(signature.0);
+        let stub = Self { bytes: bytes.into(), id, body_hash };
+        stub.is_stub().then_some(stub).ok_or(EventError::EmptyStub)
     }
 
     /// Removes the first event from `buffer` without copying it.
@@ -136,6 +158,19 @@ impl Event {
     pub(crate) fn split_next(buffer: &mut Bytes) -> Result<Self, EventError> {
         let bytes = buffer.split_to(Self::get_encoded_length(buffer)?);
         Ok(Self { bytes, id: EventId::default(), body_hash: Digest::default() })
+    }
+
+    /// Like [`Self::split_next`], for the encoding `fields || signature || body_hash` of a stub.
+    pub(crate) fn split_next_stub(buffer: &mut Bytes) -> Result<Self, EventError> {
+        if buffer.len() < STUB_BYTES {
+            return Err(EventError::Truncated { expected: STUB_BYTES, actual: buffer.len() });
+        }
+        validate_fields(buffer, read_body_length(buffer))?;
+        let mut bytes = buffer.split_to(STUB_BYTES);
+        let body_hash = Digest(read_array(&bytes, EVENT_OVERHEAD_BYTES));
+        bytes.truncate(EVENT_OVERHEAD_BYTES);
+        let stub = Self { bytes, id: EventId::default(), body_hash };
+        stub.is_stub().then_some(stub).ok_or(EventError::EmptyStub)
     }
 
     /// Applies [`Self::split_next`] to all of `buffer`.
@@ -168,9 +203,11 @@ impl Event {
             let bodies: Vec<_> = short_events.iter().map(|event| event.get_body()).collect();
             let body_hashes = Digest::compute_sha256_each(&[], &bodies);
             for (event, body_hash) in short_events.iter_mut().zip(body_hashes) {
-                event.body_hash = body_hash;
+                if !event.is_stub() {
+                    event.body_hash = body_hash;
+                }
             }
-            for event in long_events {
+            for event in long_events.iter_mut().filter(|event| !event.is_stub()) {
                 event.body_hash = Digest::compute_sha256(&[event.get_body()]);
             }
             signed_bytes.clear();
@@ -191,7 +228,7 @@ impl Event {
             _ => Ok(expected),
         };
         require_length(EVENT_OVERHEAD_BYTES)?;
-        let body_length = usize::from(u16::from_le_bytes(read_array(buffer, 50)));
+        let body_length = read_body_length(buffer);
         validate_fields(buffer, body_length)?;
         require_length(EVENT_OVERHEAD_BYTES + body_length)
     }
@@ -206,7 +243,24 @@ impl Event {
         std::hint::black_box(events.into_iter().map(read_bytes).fold(0, u8::wrapping_add));
     }
 
-    /// Returns the binary encoding.
+    /// Returns whether the body is absent.
+    #[inline]
+    pub fn is_stub(&self) -> bool {
+        self.get_body().len() != self.get_body_length()
+    }
+
+    /// Returns the length of the signed body, which a stub keeps.
+    #[inline]
+    pub fn get_body_length(&self) -> usize {
+        read_body_length(&self.bytes)
+    }
+
+    /// Returns a copy without the body that shares no memory. It is a stub unless the body is empty.
+    pub fn to_stub(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes[..EVENT_OVERHEAD_BYTES]), ..*self }
+    }
+
+    /// Returns the binary encoding. That of a stub ends after the signature.
     #[inline]
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
@@ -241,7 +295,7 @@ impl Event {
         Signature(read_array(&self.bytes, FIELD_BYTES))
     }
 
-    /// Returns the opaque body.
+    /// Returns the opaque body. It is empty for a stub.
     #[inline]
     pub fn get_body(&self) -> &[u8] {
         &self.bytes[EVENT_OVERHEAD_BYTES..]
@@ -286,6 +340,26 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
 #[inline]
 fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
     *bytes[offset..].first_chunk().expect("the event length was validated")
+}
+
+#[inline]
+fn read_body_length(fields: &[u8]) -> usize {
+    usize::from(u16::from_le_bytes(read_array(fields, 50)))
+}
+
+/// Writes the fields to the empty `buffer`, and validates them.
+fn encode_fields(
+    header: &EventHeader,
+    body_length: usize,
+    buffer: &mut Vec<u8>,
+) -> Result<(), EventError> {
+    buffer.push(EVENT_VERSION);
+    buffer.extend(header.account.0);
+    buffer.push(header.kind as u8);
+    buffer.extend(header.expiry_position.0.to_le_bytes());
+    buffer.extend(header.nonce.0);
+    buffer.extend((body_length as u16).to_le_bytes());
+    validate_fields(buffer, body_length)
 }
 
 fn validate_fields(fields: &[u8], body_length: usize) -> Result<(), EventError> {

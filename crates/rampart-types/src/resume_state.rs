@@ -1,10 +1,13 @@
 //! The part of a checkpoint that consensus continues from, in both of its stored encodings.
 
-use crate::{Digest, Round, ServerSet, VertexId, encode};
+use crate::{ControlSummary, Digest, Round, ServerSet, VertexId, encode};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
 /// Precedes the current encoding. The legacy one starts with its round, which is never this high.
 const CURRENT_RULES_MARKER: u64 = u64::MAX;
+/// Replace that marker for [`ControlSummary::Active`] and [`ControlSummary::Final`].
+const ACTIVE_MARKER: u64 = u64::MAX - 1;
+const FINAL_MARKER: u64 = u64::MAX - 2;
 
 /// The version of the rules by which a commit selects its leaders and orders batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +28,8 @@ pub struct ResumeState {
     pub leaders: Vec<VertexId>,
     /// Neither encoded nor used under [`CommitRules::Legacy`].
     pub tables: ResumeTables,
+    /// The ledger sets it when it executes the commit.
+    pub control: ControlSummary,
 }
 
 /// The fields of a [`ResumeState`] that only the current rules have.
@@ -37,16 +42,28 @@ pub struct ResumeTables {
 impl ResumeState {
     /// Returns the digest that the checkpoint carries.
     pub fn compute_digest(&self) -> Digest {
-        Digest::compute_sha256(&[b"rampart/resume/v1", &encode(self)])
+        match &self.control {
+            ControlSummary::Final { next_configuration_digest, digests } => {
+                digests.compute_transition_digest(next_configuration_digest)
+            }
+            _ => Digest::compute_sha256(&[b"rampart/resume/v1", &encode(self)]),
+        }
     }
 }
 
 impl BorshSerialize for ResumeState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules, round, leaders, tables } = self;
-        match rules {
-            CommitRules::Legacy => (round, leaders).serialize(writer),
-            CommitRules::Current => {
+        let Self { rules, round, leaders, tables, control } = self;
+        match (rules, control) {
+            (_, ControlSummary::Final { next_configuration_digest, digests }) => {
+                (FINAL_MARKER, next_configuration_digest, digests).serialize(writer)
+            }
+            (_, ControlSummary::Active { configuration_number, digests }) => {
+                (ACTIVE_MARKER, round, leaders, tables, configuration_number, digests)
+                    .serialize(writer)
+            }
+            (CommitRules::Legacy, ControlSummary::Dormant) => (round, leaders).serialize(writer),
+            (CommitRules::Current, ControlSummary::Dormant) => {
                 (CURRENT_RULES_MARKER, round, leaders, tables).serialize(writer)
             }
         }
@@ -58,13 +75,25 @@ impl BorshDeserialize for ResumeState {
         Ok(match u64::deserialize_reader(reader)? {
             CURRENT_RULES_MARKER => {
                 let (round, leaders, tables) = BorshDeserialize::deserialize_reader(reader)?;
-                Self { rules: CommitRules::Current, round, leaders, tables }
+                Self { round, leaders, tables, ..Self::default() }
+            }
+            ACTIVE_MARKER => {
+                let (round, leaders, tables, configuration_number, digests) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                let control = ControlSummary::Active { configuration_number, digests };
+                Self { rules: CommitRules::Current, round, leaders, tables, control }
+            }
+            FINAL_MARKER => {
+                let (next_configuration_digest, digests) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                let control = ControlSummary::Final { next_configuration_digest, digests };
+                Self { control, ..Self::default() }
             }
             round => Self {
                 rules: CommitRules::Legacy,
                 round: Round(round),
                 leaders: Vec::deserialize_reader(reader)?,
-                tables: ResumeTables::default(),
+                ..Self::default()
             },
         })
     }

@@ -68,12 +68,35 @@ fn build_federation(version: u32) -> Federation {
     .unwrap()
 }
 
+fn build_resume_states() -> [ResumeState; 3] {
+    let digests =
+        ControlDigests { control_state: Digest([1; 32]), sealed_segment: Digest([2; 32]) };
+    [
+        (5, ControlSummary::Dormant),
+        (5, ControlSummary::Active { configuration_number: ConfigurationNumber(3), digests }),
+        (0, ControlSummary::Final { next_configuration_digest: Digest([4; 32]), digests }),
+    ]
+    .map(|(round, control)| ResumeState {
+        round: Round(round),
+        control,
+        ..ResumeState::default()
+    })
+}
+
+#[test]
+fn resume_states_round_trip_and_a_dormant_one_has_no_further_bytes() {
+    let states = build_resume_states();
+    assert_eq!(borsh::from_slice::<[ResumeState; 3]>(&encode(&states)).unwrap(), states);
+    assert_eq!(encode(&states[0]), encode(&(u64::MAX, Round(5), 0u32, ServerSet::default())));
+}
+
 /// A difference here breaks stored logs or other releases, and needs a new format version.
 #[test]
 fn encodings_are_pinned() {
     let hash = |bytes: &[u8]| Digest::compute_sha256(&[bytes]);
     let (event, entries) = (build_event(EventKind::Post, 1000, b"hello"), build_entries());
     let checkpoint = Statement::Checkpoint(build_checkpoint()).build_message(&FEDERATION_ID);
+    let [dormant_state, active_state, final_state] = build_resume_states();
     let digests = [
         ("vertex", hash(&encode(&build_vertex()))),
         ("vertex_digest", *build_vertex().get_digest()),
@@ -87,6 +110,10 @@ fn encodings_are_pinned() {
         ("version_2_federation_id", Digest(build_federation(2).id.0)),
         ("first_day_seed", day_proof::compute_first_seed(&FEDERATION_ID)),
         ("next_day_seed", day_proof::compute_next_seed(&FEDERATION_ID, &build_day_end())),
+        ("dormant_resume_digest", dormant_state.compute_digest()),
+        ("active_resume_digest", active_state.compute_digest()),
+        ("final_resume_digest", final_state.compute_digest()),
+        ("final_resume_state", hash(&encode(&final_state))),
     ];
     let actual = digests.map(|(name, digest)| format!("{name} {digest}\n")).concat();
     assert!(actual == include_str!("pinned_encodings.txt"), "the digests are now:\n{actual}");

@@ -10,6 +10,7 @@ pub type RegistrationLookup<'a> = &'a dyn Fn(&AccountKey) -> Result<Option<i64>,
 pub trait Application: Send + Sync {
     /// Returns the verdict of an event that takes a position on `day`. The result must depend on
     /// the arguments alone. An accepted `registration` records `day` for its account.
+    /// It is never called for a control event.
     ///
     /// Only registrations are checked for small-order keys, for which anyone can sign. So
     /// `header.account` authenticates the author only if that account is registered.
@@ -53,6 +54,7 @@ impl Application for AccountRules {
             EventKind::Vote => 0,
             EventKind::Post => self.post_min_age,
             EventKind::Moderation => self.moderation_min_age,
+            EventKind::Control => unreachable!("the executor decides control events"),
         };
         Ok(match age {
             None => Verdict::UnknownAccount,

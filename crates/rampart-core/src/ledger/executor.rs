@@ -4,7 +4,8 @@ use super::replay_set::{ReplayKey, ReplaySet};
 use super::{Application, RegistrationLookup, StoreError};
 use foldhash::quality::FixedState;
 use rampart_types::{
-    AccountKey, Day, DayEnd, Entry, EntryContent, Event, EventKind, Parameters, Position, Verdict,
+    AccountKey, Day, DayEnd, Entry, EntryContent, Event, EventHeader, EventKind, Parameters,
+    Position, Verdict,
 };
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
@@ -78,7 +79,7 @@ impl Executor {
         if !self.replay_set.insert(event) {
             return Ok(EventOutcome::Duplicate);
         }
-        let verdict = self.application.decide_verdict(&header, self.day, &|account| match self
+        let verdict = self.decide_verdict(&header, self.day, &|account| match self
             .new_registrations
             .get(account)
         {
@@ -92,6 +93,18 @@ impl Executor {
         let content = EntryContent::Event { event: event.clone(), verdict };
         self.advance_to(position, self.day);
         Ok(EventOutcome::Appended(Entry { position, day: self.day, content }))
+    }
+
+    fn decide_verdict(
+        &self,
+        header: &EventHeader,
+        day: Day,
+        get_registration_day: RegistrationLookup<'_>,
+    ) -> Result<Verdict, StoreError> {
+        match header.kind {
+            EventKind::Control => Ok(Verdict::Unauthorized),
+            _ => self.application.decide_verdict(header, day, get_registration_day),
+        }
     }
 
     /// Appends a `day_end` entry. The caller has verified its certificate for the current day.
@@ -118,7 +131,7 @@ impl Executor {
                 continue;
             };
             let (header, received_verdict) = (event.get_header(), *verdict);
-            *verdict = self.application.decide_verdict(&header, day, &|account| {
+            *verdict = self.decide_verdict(&header, day, &|account| {
                 Ok(get_registration_day(account)?.or(registration_days.get(account).copied()))
             })?;
             has_changed |= *verdict != received_verdict;

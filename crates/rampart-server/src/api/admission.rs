@@ -13,7 +13,7 @@ use rampart_core::consensus::Admission;
 use rampart_core::ledger::CertifiedBlock;
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, Label, ServerState};
-use rampart_types::{Event, Position, VerifiedEvent};
+use rampart_types::{Event, EventKind, Position, VerifiedEvent};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -164,6 +164,7 @@ fn check_events(
     let max_expiry_position = position + 1 + handle.get_federation().get_parameters().replay_window;
     let decide = |event: VerifiedEvent, logged: Option<Outcome>| match logged {
         Some(outcome) => Check::Decided(outcome),
+        None if event.get_kind() == EventKind::Control => build_refusal(ErrorCode::Unauthorized),
         None if event.get_header().expiry_position <= max_expiry_position => {
             let age = AccountAge::look_up(handle, &event, label.day);
             Check::Admissible(event, age)

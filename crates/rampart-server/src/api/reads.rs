@@ -91,7 +91,7 @@ fn encode_json_page(
     let entries: Vec<_> =
         log.read_entries(positions, max_bytes)?.iter().map(JsonEntry::from).collect();
     let events = entries.iter().filter_map(|entry| entry.event.as_ref());
-    let body_bytes: usize = events.map(|event| event.body.0.len()).sum();
+    let body_bytes: usize = events.filter_map(|event| Some(event.body.as_ref()?.0.len())).sum();
     let mut bytes = Vec::with_capacity((entries.len() + 1) * JSON_ENTRY_BYTES + 2 * body_bytes);
     let (label, next) = (snapshot.get_label(), first_position + entries.len() as u64);
     reply::append_json(&mut bytes, label, EntriesReply { entries, next });

@@ -116,7 +116,7 @@ impl Simulation {
         *next_nonce += 1;
         let event = self.keys.sign_event(
             random.random_range(0..ACCOUNT_COUNT),
-            choose(random, &EventKind::ALL),
+            choose(random, &EventKind::ACCOUNT_KINDS),
             served_size + expiry_offset,
             Nonce(next_nonce.to_le_bytes()),
             &vec![*next_nonce as u8; body_size],

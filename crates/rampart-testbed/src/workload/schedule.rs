@@ -108,7 +108,7 @@ impl Iterator for Schedule {
                 let size = self.post_size_distribution.sample(&mut self.rng).round() as usize;
                 (self.draw_author(), size.min(MAX_BODY_BYTES))
             }
-            EventKind::Vote | EventKind::Moderation => {
+            EventKind::Vote | EventKind::Moderation | EventKind::Control => {
                 (self.draw_author(), self.shape.vote_body_bytes)
             }
         };

@@ -48,6 +48,7 @@ fn parse_line(text: &str, server_count: usize) -> anyhow::Result<PlannedEvent> {
         body_size_bytes <= MAX_BODY_BYTES,
         "body_size_bytes is {body_size_bytes}; the limit is {MAX_BODY_BYTES}"
     );
+    ensure!(kind != EventKind::Control, "kind is control, which no account may sign");
     Ok(PlannedEvent {
         send_offset_us: (send_offset_ms * 1e3) as u64,
         origin: server_index,

@@ -34,7 +34,12 @@ pub struct JsonEvent {
     pub kind: EventKind,
     pub expiry_position: Position,
     pub nonce: Nonce,
-    pub body: EventBody,
+    /// `None` in a stub, where JSON must have `null`.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub body: Option<EventBody>,
+    /// The length of the absent body. Only a stub has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body_length: Option<usize>,
     pub body_hash: Digest,
     pub signature: Signature,
 }
@@ -47,6 +52,7 @@ pub enum EntryKind {
     Vote,
     Post,
     Moderation,
+    Control,
     DayEnd,
 }
 
@@ -79,17 +85,34 @@ pub enum FieldError {
     Kind { stated: EntryKind, actual: EntryKind },
     #[error("an entry must have either event and verdict, or day_end")]
     Content,
+    #[error("an event must have either body, or body_length and a body of null")]
+    BodyLength,
+    #[error("event lacks its body")]
+    Stub,
 }
 
 impl JsonEvent {
     /// Returns the binary form. Checks the version, sizes and body hash, but not the signature.
+    /// A stub is an error.
     pub fn to_event(&self, federation_id: &FederationId) -> Result<Event, FieldError> {
+        Some(self.to_event_or_stub(federation_id)?)
+            .filter(|it| !it.is_stub())
+            .ok_or(FieldError::Stub)
+    }
+
+    fn to_event_or_stub(&self, federation_id: &FederationId) -> Result<Event, FieldError> {
         if self.version != EVENT_VERSION {
             return Err(EventError::UnsupportedVersion(self.version).into());
         }
         let Self { account, kind, expiry_position, nonce, .. } = *self;
         let header = EventHeader { account, kind, expiry_position, nonce };
-        let event = Event::new(federation_id, &header, &self.body.0, |_| self.signature)?;
+        let event = match (&self.body, self.body_length) {
+            (Some(body), None) => Event::new(federation_id, &header, &body.0, |_| self.signature)?,
+            (None, Some(length)) => {
+                Event::new_stub(federation_id, &header, length, self.body_hash, self.signature)?
+            }
+            _ => return Err(FieldError::BodyLength),
+        };
         match event.get_body_hash() {
             computed if computed == self.body_hash => Ok(event),
             computed => Err(FieldError::BodyHash { stated: self.body_hash, computed }),
@@ -106,7 +129,8 @@ impl From<&Event> for JsonEvent {
             kind,
             expiry_position,
             nonce,
-            body: EventBody(event.get_body().to_vec()),
+            body: (!event.is_stub()).then(|| EventBody(event.get_body().to_vec())),
+            body_length: event.is_stub().then(|| event.get_body_length()),
             body_hash: event.get_body_hash(),
             signature: event.get_signature(),
         }
@@ -114,11 +138,19 @@ impl From<&Event> for JsonEvent {
 }
 
 impl JsonEntry {
-    /// Returns the binary form. Checks `id`, `kind` and the body hash, but no signature.
+    /// Returns the binary form. Checks `id`, `kind` and the body hash, but no signature. A stub is
+    /// an error, as in [`Entry::decode_all`].
     pub fn to_entry(&self, federation_id: &FederationId) -> Result<Entry, FieldError> {
+        Some(self.to_entry_or_stub(federation_id)?)
+            .filter(|it| !it.is_stub())
+            .ok_or(FieldError::Stub)
+    }
+
+    /// Like [`Self::to_entry`], but the caller must check that a stub may lack its body.
+    pub fn to_entry_or_stub(&self, federation_id: &FederationId) -> Result<Entry, FieldError> {
         let content = match (&self.event, self.verdict, &self.day_end) {
             (Some(event), Some(verdict), None) => {
-                EntryContent::Event { event: event.to_event(federation_id)?, verdict }
+                EntryContent::Event { event: event.to_event_or_stub(federation_id)?, verdict }
             }
             (None, None, Some(day_end)) => EntryContent::DayEnd(Box::new(day_end.clone())),
             _ => return Err(FieldError::Content),
@@ -162,6 +194,7 @@ impl From<EventKind> for EntryKind {
             EventKind::Vote => Self::Vote,
             EventKind::Post => Self::Post,
             EventKind::Moderation => Self::Moderation,
+            EventKind::Control => Self::Control,
         }
     }
 }

@@ -51,6 +51,7 @@ define_error_codes! {
     MethodNotAllowed = 10, "method_not_allowed", 405, "the path does not support the method";
     RequestTimeout = 11, "request_timeout", 408, "the request body did not arrive in time";
     StorageError = 12, "storage_error", 503, "this server cannot read the data from its disk";
+    Unauthorized = 13, "unauthorized", 400, "the account may sign no control event";
 }
 
 impl ErrorCode {

@@ -1,14 +1,14 @@
 //! Receipts and their offline verification (L6).
 
 use super::{EntryKind, EntryPage, FieldError, IncludedGroup, JsonEntry, SavedGroup};
-use crate::crypto::{FederationVerifier, GenesisKeyError, QuorumError, Verifier};
+use crate::crypto::{FederationVerifier, GenesisKeyError, QuorumError, QuorumVerifier, Verifier};
 use crate::{
-    Checkpoint, CommitCertificate, Day, Digest, Entry, EntryContent, Event, EventKind, Federation,
-    Position, Verdict, encode, merkle,
+    CertificateError, ChainError, Checkpoint, CommitCertificate, ConfigurationChain, Day, Digest,
+    Entry, EntryContent, Event, Federation, Position, Transition, Verdict, encode, merkle,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 /// The number of verified certificates that a [`ReceiptVerifier`] remembers.
 const MAX_CACHED_CERTIFICATE_COUNT: usize = 4096;
@@ -86,7 +86,10 @@ pub enum ReceiptError {
          position, day or verdict is altered"
     )]
     Inclusion,
-    #[error("committee_digest is {stated}, but this federation's is {expected}")]
+    #[error(
+        "committee_digest is {stated}, but this federation's is {expected}; the receipt is of another \
+         federation, or needs the chain of a later configuration"
+    )]
     CommitteeDigest { stated: Digest, expected: Digest },
     #[error("commit certificate is invalid: {0}")]
     Certificate(QuorumError),
@@ -101,7 +104,12 @@ impl ReceiptError {
     pub fn get_reason(&self) -> &'static str {
         match self {
             Self::Malformed(_)
-            | Self::Field(FieldError::Event(_) | FieldError::Content)
+            | Self::Field(
+                FieldError::Event(_)
+                | FieldError::Content
+                | FieldError::BodyLength
+                | FieldError::Stub,
+            )
             | Self::EventIndex(_)
             | Self::PlacementOrder => "malformed",
             Self::Field(FieldError::BodyHash { .. }) => "body_hash",
@@ -114,33 +122,64 @@ impl ReceiptError {
             Self::DayCertificate(_) => "day_certificate",
             Self::Inclusion => "inclusion",
             Self::CommitteeDigest { .. } => "committee_digest",
-            Self::Certificate(QuorumError::BitmapSize { .. }) => "bitmap_size",
-            Self::Certificate(QuorumError::UnknownSigner(_)) => "unknown_signer",
-            Self::Certificate(QuorumError::TooFewSigners { .. }) => "too_few_signers",
-            Self::Certificate(QuorumError::InvalidSignature) => "certificate_signature",
+            Self::Certificate(error) => error.get_reason(),
         }
     }
 }
 
-/// Verifies receipts against a genesis alone, and remembers recently verified certificates.
+impl From<CertificateError> for ReceiptError {
+    fn from(error: CertificateError) -> Self {
+        match error {
+            CertificateError::CommitteeDigest { stated, expected } => {
+                Self::CommitteeDigest { stated, expected }
+            }
+            CertificateError::Quorum(error) => Self::Certificate(error),
+        }
+    }
+}
+
+/// Verifies receipts against a genesis and the configurations that it has been given, and remembers
+/// recently verified certificates.
 pub struct ReceiptVerifier {
     federation: Arc<Federation>,
     verifier: Arc<dyn Verifier>,
-    committee_digest: Digest,
+    chain: RwLock<ConfigurationChain>,
+    /// Changes only while `chain` is locked, so it holds no result of a shorter chain.
     verified_certificates: Mutex<HashSet<Digest>>,
 }
 
 impl ReceiptVerifier {
-    /// Decodes the federation's public keys.
+    /// Decodes the public keys of `federation`, which must have configuration 0.
     pub fn new(federation: Arc<Federation>) -> Result<Self, GenesisKeyError> {
         let verifier = Arc::new(FederationVerifier::new(Arc::clone(&federation))?);
-        Ok(Self::with_verifier(federation, verifier))
+        Ok(Self::with_verifiers(federation, verifier.clone(), verifier))
     }
 
-    /// Shares the decoded keys of `verifier`, which must belong to `federation`.
-    pub fn with_verifier(federation: Arc<Federation>, verifier: Arc<dyn Verifier>) -> Self {
-        let committee_digest = federation.compute_committee_digest();
-        Self { federation, verifier, committee_digest, verified_certificates: Mutex::default() }
+    /// Checks events with `verifier`, and certificates with `quorum_verifier`.
+    pub fn with_verifiers(
+        federation: Arc<Federation>,
+        verifier: Arc<dyn Verifier>,
+        quorum_verifier: Arc<dyn QuorumVerifier>,
+    ) -> Self {
+        let chain = ConfigurationChain::new(federation.configuration.clone(), quorum_verifier);
+        Self { federation, verifier, chain: chain.into(), verified_certificates: Mutex::default() }
+    }
+
+    /// Verifies `transitions` in order and adds the new ones. Those before an error stay.
+    pub fn extend_chain(
+        &self,
+        transitions: impl IntoIterator<Item = Transition>,
+    ) -> Result<(), ChainError> {
+        transitions.into_iter().try_for_each(|transition| {
+            let mut chain = self.chain.write().unwrap_or_else(PoisonError::into_inner);
+            // A certificate that retired members have signed beyond their last position was valid.
+            chain.add_transition(transition).map(|()| self.lock_cache().clear())
+        })
+    }
+
+    /// Returns the verified chain. [`Self::extend_chain`] blocks while the result lives.
+    pub fn get_chain(&self) -> RwLockReadGuard<'_, ConfigurationChain> {
+        self.chain.read().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns the federation whose receipts are valid.
@@ -152,14 +191,13 @@ impl ReceiptVerifier {
     pub fn verify_receipt(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
         let checkpoint = &receipt.certificate.checkpoint;
         // First, so that another federation's receipt is reported as such and not as a wrong ID.
-        self.check_committee(checkpoint)?;
+        self.get_chain().check_committee(checkpoint)?;
         let entry = receipt.entry.to_entry(&self.federation.id)?;
         match &entry.content {
             EntryContent::Event { event, .. } => self.verify_event(event)?,
             EntryContent::DayEnd(day_end) => {
-                let certificate = &day_end.certificate;
-                self.verifier
-                    .verify_quorum(&certificate.to_statement(), &certificate.quorum)
+                self.get_chain()
+                    .verify_day_certificate(entry.position, &day_end.certificate)
                     .map_err(ReceiptError::DayCertificate)?;
             }
         }
@@ -204,10 +242,8 @@ impl ReceiptVerifier {
         if self.lock_cache().contains(&digest) {
             return Ok(());
         }
-        self.check_committee(&certificate.checkpoint)?;
-        self.verifier
-            .verify_quorum(&certificate.to_statement(), &certificate.quorum)
-            .map_err(ReceiptError::Certificate)?;
+        let chain = self.get_chain();
+        chain.verify_certificate(certificate)?;
         let mut cache = self.lock_cache();
         if cache.len() == MAX_CACHED_CERTIFICATE_COUNT {
             cache.clear();
@@ -222,13 +258,6 @@ impl ReceiptVerifier {
         is_valid.then_some(()).ok_or(ReceiptError::EventSignature)
     }
 
-    fn check_committee(&self, checkpoint: &Checkpoint) -> Result<(), ReceiptError> {
-        match (checkpoint.committee_digest, self.committee_digest) {
-            (stated, expected) if stated == expected => Ok(()),
-            (stated, expected) => Err(ReceiptError::CommitteeDigest { stated, expected }),
-        }
-    }
-
     fn lock_cache(&self) -> MutexGuard<'_, HashSet<Digest>> {
         self.verified_certificates.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -241,7 +270,7 @@ pub(super) fn check_placement(entry: &Entry, checkpoint: &Checkpoint) -> Result<
     let next_day = match &entry.content {
         EntryContent::Event { event, verdict } => {
             let header = event.get_header();
-            if !is_verdict_possible(header.kind, *verdict) {
+            if !verdict.is_possible_for(header.kind) {
                 return Err(ReceiptError::Verdict { kind: header.kind.into(), verdict: *verdict });
             }
             if position > header.expiry_position {
@@ -269,13 +298,4 @@ pub(super) fn check_position(
     let log_size = checkpoint.log_size;
     let is_in_log = (Position(1)..=log_size).contains(&position);
     is_in_log.then_some(()).ok_or(ReceiptError::Position { position, log_size })
-}
-
-fn is_verdict_possible(kind: EventKind, verdict: Verdict) -> bool {
-    match verdict {
-        Verdict::Accepted => true,
-        Verdict::AlreadyRegistered => kind == EventKind::Registration,
-        Verdict::UnknownAccount => kind != EventKind::Registration,
-        Verdict::AccountTooYoung => matches!(kind, EventKind::Post | EventKind::Moderation),
-    }
 }

@@ -1,8 +1,10 @@
 //! A configuration: the members, keys and parameters of one range of the log (M1).
 
 mod assignment;
+mod chain;
 
 pub use assignment::*;
+pub use chain::*;
 
 use crate::{
     AccountKey, BlsPublicKey, BlsSignature, Committee, ConfigurationNumber, Digest, Genesis,

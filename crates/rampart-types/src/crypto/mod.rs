@@ -81,6 +81,18 @@ pub trait Verifier: Send + Sync {
     ) -> Result<(), QuorumError>;
 }
 
+/// Verifies the quorum signatures of any configuration of one federation.
+pub trait QuorumVerifier: Send + Sync {
+    /// Checks that a quorum of the members with `certificate_keys` signed `statement`. There must
+    /// be a key for each member of a valid committee, with a verified proof of possession.
+    fn verify_quorum_of_keys(
+        &self,
+        certificate_keys: &[&crate::BlsPublicKey],
+        statement: &Statement,
+        quorum: &QuorumSignature,
+    ) -> Result<(), QuorumError>;
+}
+
 /// Servers whose shares are invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid signature shares from servers {0:?}")]
@@ -97,6 +109,18 @@ pub enum QuorumError {
     TooFewSigners { expected: usize, actual: usize },
     #[error("aggregate signature is invalid for this statement and federation")]
     InvalidSignature,
+}
+
+impl QuorumError {
+    /// Returns the stable name of the failed check, which the published test vectors use.
+    pub fn get_reason(&self) -> &'static str {
+        match self {
+            Self::BitmapSize { .. } => "bitmap_size",
+            Self::UnknownSigner(_) => "unknown_signer",
+            Self::TooFewSigners { .. } => "too_few_signers",
+            Self::InvalidSignature => "certificate_signature",
+        }
+    }
 }
 
 impl QuorumSignature {

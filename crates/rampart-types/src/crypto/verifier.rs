@@ -1,20 +1,21 @@
 //! The production [`Verifier`].
 
 use super::{
-    GenesisKeyError, InvalidShares, QuorumError, Verifier, bls,
+    GenesisKeyError, InvalidShares, QuorumError, QuorumVerifier, Verifier, bls,
     ed25519::{SignedMessage, find_invalid_signatures, is_strong_key},
     lagrange::interpolate_signature,
     messages::{VERTEX_TAG, build_coin_message, build_digest_message},
 };
 use crate::{
-    BlsSignature, EVENT_NAMESPACE, Event, EventKind, Federation, QuorumSignature, Round,
-    ServerIndex, ServerSet, SignatureShare, Statement, Vertex,
+    BlsPublicKey, BlsSignature, Committee, EVENT_NAMESPACE, Event, EventKind, Federation,
+    QuorumSignature, Round, ServerIndex, ServerSet, SignatureShare, Statement, Vertex,
 };
 use blst::{
     MultiPoint,
     min_sig::{AggregatePublicKey, PublicKey, Signature},
 };
-use std::sync::Arc;
+use std::collections::{HashMap, hash_map::Entry};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// Verifies signatures against the keys of one configuration.
 pub struct FederationVerifier {
@@ -22,6 +23,8 @@ pub struct FederationVerifier {
     certificate_keys: Vec<PublicKey>,
     certificate_key_sum: AggregatePublicKey,
     coin_public_key: PublicKey,
+    /// The certificate keys of every configuration that has been verified against.
+    decoded_keys: Mutex<HashMap<BlsPublicKey, PublicKey>>,
 }
 
 impl FederationVerifier {
@@ -37,7 +40,38 @@ impl FederationVerifier {
         let coin_public_key = PublicKey::key_validate(&federation.coin_keys.public_key.0)
             .map_err(|_| GenesisKeyError::CoinPublicKey)?;
         let certificate_key_sum = certificate_keys.add();
-        Ok(Self { federation, certificate_keys, certificate_key_sum, coin_public_key })
+        let encoded_keys = federation.configuration.members.iter().map(|it| it.certificate_key);
+        let decoded_keys = Mutex::new(encoded_keys.zip(certificate_keys.iter().copied()).collect());
+        Ok(Self {
+            federation,
+            certificate_keys,
+            certificate_key_sum,
+            coin_public_key,
+            decoded_keys,
+        })
+    }
+
+    /// Returns the keys of `signers`, or `None` if one is not a curve point.
+    fn decode_keys(&self, keys: &[&BlsPublicKey], signers: ServerSet) -> Option<Vec<PublicKey>> {
+        let mut cache = self.decoded_keys.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut decode_key = |key: &BlsPublicKey| match cache.entry(*key) {
+            Entry::Occupied(entry) => Some(*entry.get()),
+            Entry::Vacant(entry) => Some(*entry.insert(PublicKey::uncompress(&key.0).ok()?)),
+        };
+        signers.iter().map(|signer| decode_key(keys[signer.as_usize()])).collect()
+    }
+
+    fn verify_aggregate(
+        &self,
+        key_sum: &PublicKey,
+        statement: &Statement,
+        quorum: &QuorumSignature,
+    ) -> Result<(), QuorumError> {
+        let message = statement.build_message(&self.federation.id);
+        match Signature::uncompress(&quorum.signature.0) {
+            Ok(signature) if bls::verify_signature(&signature, &message, key_sum) => Ok(()),
+            _ => Err(QuorumError::InvalidSignature),
+        }
     }
 
     /// Subtracts the at most `f` other servers' keys from the total, which halves the additions.
@@ -163,11 +197,21 @@ impl Verifier for FederationVerifier {
         statement: &Statement,
         quorum: &QuorumSignature,
     ) -> Result<(), QuorumError> {
-        let key = self.sum_quorum_keys(quorum.decode_signers(self.federation.committee)?);
-        let message = statement.build_message(&self.federation.id);
-        match Signature::uncompress(&quorum.signature.0) {
-            Ok(signature) if bls::verify_signature(&signature, &message, &key) => Ok(()),
-            _ => Err(QuorumError::InvalidSignature),
-        }
+        let key_sum = self.sum_quorum_keys(quorum.decode_signers(self.federation.committee)?);
+        self.verify_aggregate(&key_sum, statement, quorum)
+    }
+}
+
+impl QuorumVerifier for FederationVerifier {
+    fn verify_quorum_of_keys(
+        &self,
+        certificate_keys: &[&BlsPublicKey],
+        statement: &Statement,
+        quorum: &QuorumSignature,
+    ) -> Result<(), QuorumError> {
+        let committee = Committee::new(certificate_keys.len()).expect("the committee is valid");
+        let keys = self.decode_keys(certificate_keys, quorum.decode_signers(committee)?);
+        let key_sum = keys.ok_or(QuorumError::InvalidSignature)?.add().to_public_key();
+        self.verify_aggregate(&key_sum, statement, quorum)
     }
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 type Mutation = (&'static str, &'static str, Value);
 
 /// Fixed, so that a change of a default does not change the published vectors.
-const PARAMETERS: Parameters = Parameters {
+pub const PARAMETERS: Parameters = Parameters {
     wave_length: 6,
     leader_slot_count: 2,
     gc_depth: 40,
@@ -25,17 +25,19 @@ const PARAMETERS: Parameters = Parameters {
 };
 
 /// Returns the name and contents of each file.
-pub fn build_vectors() -> [(&'static str, Value); 4] {
+pub fn build_vectors() -> [(&'static str, Value); 6] {
     let log = TestLog::with_all_kinds(PARAMETERS, 1);
     [
         ("genesis.json", json!(log.federation.genesis)),
         ("events.json", build_event_vectors(&log)),
         ("receipts.json", build_receipt_vectors(&log)),
         ("bulk.json", build_bulk_vectors(&log)),
+        ("entries.json", crate::membership::build_entry_vectors()),
+        ("configurations.json", crate::membership::build_chain_vectors()),
     ]
 }
 
-fn apply_mutations(key: &str, valid: &Value, mutations: Vec<Mutation>) -> Vec<Value> {
+pub fn apply_mutations(key: &str, valid: &Value, mutations: Vec<Mutation>) -> Vec<Value> {
     let apply_mutation = |(reason, pointer, value): Mutation| {
         let mut mutated = valid.clone();
         let (parent_pointer, field) = pointer.rsplit_once('/').unwrap();

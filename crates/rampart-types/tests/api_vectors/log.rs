@@ -2,17 +2,20 @@
 
 use rampart_types::api::{Receipt, list_multiproof_ranges};
 use rampart_types::crypto::{
-    AccountSigner, FederationVerifier, ServerSigner, Signer, Verifier, deal_federation,
+    AccountSigner, FederationVerifier, ServerSecrets, ServerSigner, Signer, Verifier,
+    deal_federation,
 };
 use rampart_types::merkle::{self, MerkleFrontier};
 use rampart_types::*;
 use rand::SeedableRng;
 use std::{convert::Infallible, ops::Range, sync::Arc};
 
+#[derive(Clone)]
 pub struct TestLog {
     pub federation: Arc<Federation>,
     pub entries: Vec<Entry>,
-    signers: Vec<ServerSigner>,
+    /// Those of the members of all configurations.
+    secrets: Vec<ServerSecrets>,
 }
 
 impl TestLog {
@@ -22,13 +25,42 @@ impl TestLog {
         let accounts = ImportedAccounts { digest: Digest([7; 32]), count: 2 };
         let (genesis, secrets) = deal_federation(6, parameters.clone(), Some(accounts), &mut rng);
         let genesis = Genesis { version: 1, parameters: parameters.to_version_1_map(), ..genesis };
-        let federation = Arc::new(Federation::new(genesis).unwrap());
-        let signers =
-            secrets.iter().map(|secrets| ServerSigner::new(&federation, secrets).unwrap());
-        Self { signers: signers.collect(), federation, entries: Vec::new() }
+        Self::with_secrets(genesis, secrets)
     }
 
-    /// Returns a log with every kind and verdict. Position 4 ends day 0.
+    pub fn with_secrets(genesis: Genesis, secrets: Vec<ServerSecrets>) -> Self {
+        Self {
+            federation: Arc::new(Federation::new(genesis).unwrap()),
+            entries: Vec::new(),
+            secrets,
+        }
+    }
+
+    /// Certifies the last entry as final, and continues with the members after `change`.
+    pub fn switch_configuration(&mut self, change: ConfigurationChange) -> Transition {
+        let next = self.federation.configuration.apply_change(&change).unwrap();
+        let digests =
+            ControlDigests { control_state: Digest([6; 32]), sealed_segment: Digest::default() };
+        let certificate = self.certify_with(digests.compute_transition_digest(&next.digest));
+        let get_coin_key = |member| self.find_secrets(member).derive_member(String::new()).coin_key;
+        let coin_keys = CoinKeys {
+            member_keys: next.members.iter().map(get_coin_key).collect(),
+            ..self.federation.coin_keys
+        };
+        let federation =
+            Federation::with_configuration(self.federation.genesis.clone(), next, coin_keys);
+        self.federation = Arc::new(federation.unwrap());
+        Transition { change, digests, certificate }
+    }
+
+    fn find_secrets(&self, member: &Member) -> &ServerSecrets {
+        let get_key = |it: &ServerSecrets| {
+            AccountSigner::from_seed(*it.get_identity_seed()).get_account_key()
+        };
+        self.secrets.iter().find(|it| get_key(it).0 == member.identity_key.0).unwrap()
+    }
+
+    /// Returns a log with the kinds and verdicts of accounts. Position 4 ends day 0.
     pub fn with_all_kinds(parameters: Parameters, key_seed: u64) -> Self {
         let mut log = Self::new(parameters, key_seed);
         log.append_event(EventKind::Registration, b"", Verdict::Accepted);
@@ -49,7 +81,7 @@ impl TestLog {
         self.append(EntryContent::Event { event: event.unwrap(), verdict });
     }
 
-    fn append_day_end(&mut self) {
+    pub fn append_day_end(&mut self) {
         let (day, proof_digest) = (self.get_day(), Digest([3; 32]));
         let quorum = self.sign_statement(&Statement::DayEnd { day, proof_digest });
         let certificate = DayCertificate { day, proof_digest, quorum };
@@ -75,7 +107,13 @@ impl TestLog {
 
     /// Returns the signature of all servers but server 2.
     fn sign_statement(&self, statement: &Statement) -> QuorumSignature {
-        let signers = self.signers.iter().filter(|signer| signer.get_server_index().0 != 2);
+        let signers = self
+            .federation
+            .configuration
+            .members
+            .iter()
+            .map(|member| ServerSigner::new(&self.federation, self.find_secrets(member)).unwrap())
+            .filter(|signer| signer.get_server_index().0 != 2);
         let shares: Vec<_> = signers
             .map(|signer| (signer.get_server_index(), signer.sign_statement(statement)))
             .collect();
@@ -90,6 +128,10 @@ impl TestLog {
     }
 
     pub fn certify(&self) -> CommitCertificate {
+        self.certify_with(Digest([9; 32]))
+    }
+
+    fn certify_with(&self, resume_digest: Digest) -> CommitCertificate {
         let log_size = self.entries.len() as u64;
         let checkpoint = Checkpoint {
             commit_index: CommitIndex(90),
@@ -98,7 +140,7 @@ impl TestLog {
             log_root: self.compute_subtree_hash(0..log_size),
             day: self.get_day(),
             committee_digest: self.federation.compute_committee_digest(),
-            resume_digest: Digest([9; 32]),
+            resume_digest,
         };
         CommitCertificate {
             checkpoint,

@@ -2,6 +2,7 @@
 
 mod generator;
 mod log;
+mod membership;
 
 use bytes::BytesMut;
 use log::TestLog;
@@ -13,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 use std::{fs, path::Path};
 
 /// The published files, which must equal the generated ones.
-static VECTORS: LazyLock<[Value; 4]> = LazyLock::new(|| {
+static VECTORS: LazyLock<[Value; 6]> = LazyLock::new(|| {
     generator::build_vectors().map(|(name, expected)| {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors").join(name);
         if std::env::var_os("UPDATE_VECTORS").is_some() {

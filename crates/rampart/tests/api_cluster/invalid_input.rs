@@ -63,7 +63,7 @@ fn malformed_bulk_request_admits_none_of_its_events() {
         (Vec::new(), 400, "invalid_event", "truncated"),
         ([valid, &valid[..50]].concat(), 400, "invalid_event", "index 1: event is truncated"),
         (append_altered(0, 9), 400, "invalid_event", "version is 9"),
-        (append_altered(33, 4), 400, "invalid_event", "kind 4"),
+        (append_altered(33, 5), 400, "invalid_event", "kind 5"),
         (append_altered(51, 0xff), 413, "too_large", "limit is 16384"),
         (valid.repeat(MAX_BULK_EVENT_COUNT + 1), 413, "too_large", "4096 events"),
         (vec![0; MAX_BULK_REQUEST_BYTES + 1], 413, "too_large", "limit is 1048576"),

@@ -43,6 +43,7 @@ impl Registration {
             EventKind::Registration | EventKind::Vote => 0,
             EventKind::Post => parameters.post_min_age,
             EventKind::Moderation => parameters.moderation_min_age,
+            EventKind::Control => return verdict == Verdict::Unauthorized,
         };
         let is_registration = kind == EventKind::Registration;
         let expected = match self {

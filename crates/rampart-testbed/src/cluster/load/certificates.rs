@@ -30,8 +30,8 @@ struct CheckerState {
 
 impl CertificateChecker {
     pub fn new(federation: Arc<Federation>, is_opaque: bool) -> anyhow::Result<Self> {
-        let mut verifier: Arc<dyn Verifier> =
-            Arc::new(FederationVerifier::new(federation.clone())?);
+        let quorum_verifier = Arc::new(FederationVerifier::new(federation.clone())?);
+        let mut verifier: Arc<dyn Verifier> = quorum_verifier.clone();
         if is_opaque {
             verifier = Arc::new(OpaqueVerifier(verifier));
         }
@@ -40,7 +40,7 @@ impl CertificateChecker {
             budget_spent_until: Instant::now(),
         };
         Ok(Self {
-            verifier: ReceiptVerifier::with_verifier(federation, verifier),
+            verifier: ReceiptVerifier::with_verifiers(federation, verifier, quorum_verifier),
             state: Mutex::new(state),
         })
     }
