@@ -198,6 +198,9 @@ impl ShareTable {
             Connection { client_id, lease_count: 0, idle_since, _close_signal: sender };
         state.connections.insert(id, connection);
         state.idle_connections.insert((idle_since, id));
+        if state.connections.len() > state.max_connection_count {
+            state.lease_waiters.clear();
+        }
         (id, receiver)
     }
 

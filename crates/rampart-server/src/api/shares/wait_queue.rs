@@ -29,7 +29,7 @@ impl ShareTable {
         let (error, receiver) = {
             let state = &mut *self.0.lock();
             let error = match state.create_lease(self, Write, connection_id, amount) {
-                Err(error) if state.check_new_holder(Tier::Main, Write).is_err() => error,
+                Err(error) if state.may_wait_for_lease() => error,
                 result => return result,
             };
             while state.lease_waiters.pop_front_if(|waiter| waiter.sender.is_closed()).is_some() {}
@@ -42,6 +42,13 @@ impl ShareTable {
 }
 
 impl TableState {
+    /// Waiters must not keep the spare sockets. New connections would otherwise wait for seconds in
+    /// the kernel's accept queue, where nothing can refuse them.
+    fn may_wait_for_lease(&self) -> bool {
+        self.connections.len() <= self.max_connection_count
+            && self.check_new_holder(Tier::Main, Write).is_err()
+    }
+
     /// Returns a lease for the oldest waiter, if a connection is free. The caller sends it after it has
     /// unlocked `table`, because a failed send drops the lease.
     pub(super) fn admit_waiter(
@@ -84,5 +91,22 @@ mod tests {
         leases.push(oldest.await.unwrap());
         assert!(newest.await.is_err());
         assert_eq!(started_at.elapsed(), WAIT_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_request_waits_once_a_spare_socket_is_in_use() {
+        let table = create_default_table();
+        let add_connection = || table.add_connection(ClientId(0)).0;
+        let acquire_lease = || table.acquire_lease(Write, add_connection(), 1).ok();
+        let _leases: Vec<_> = std::iter::from_fn(acquire_lease).collect();
+        let mut waiter = Box::pin(table.wait_for_write_lease(add_connection(), 1));
+        assert!((&mut waiter).now_or_never().is_none());
+        let max_connection_count = table.0.lock().max_connection_count;
+        while table.get_connection_count() <= max_connection_count {
+            add_connection();
+        }
+        assert!(matches!(waiter.now_or_never(), Some(Err(_))));
+        let result = table.wait_for_write_lease(add_connection(), 1).now_or_never();
+        assert!(matches!(result, Some(Err(_))));
     }
 }
