@@ -30,11 +30,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 const RESERVED_DESCRIPTOR_COUNT: usize = 640;
 /// For a peer's link or a slow attempt to dial it, and for a new attempt.
 const DESCRIPTORS_PER_PEER: usize = 2;
-/// The lookup of a new attempt holds a socket for each of up to three nameservers.
+/// The lookup of a new attempt holds up to three sockets.
 const DESCRIPTORS_PER_NAMED_PEER: usize = 4;
-/// Beside many busy workers, one thread gets too little CPU time to answer requests at once.
-const WORKERS_PER_API_THREAD: usize = 4;
-const MAX_API_THREAD_COUNT: usize = 4;
 /// The wait for threads at a stop. Exiting without them is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -48,14 +45,8 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
         adjust_config(&mut config);
     }
     let log_output = LogOutput::start(&config).context("cannot start the log-output thread")?;
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    let api_thread_count = count_api_threads(config.get_worker_thread_count());
-    if api_thread_count > 1 {
-        builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(api_thread_count);
-    }
-    let runtime = builder
-        .thread_name("api")
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .thread_name("blocking")
         // `spawn_blocking` panics if its pool is empty and the system refuses a new thread.
         .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
         .enable_all()
@@ -72,10 +63,6 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
     }
     log_output.flush_queue();
     result
-}
-
-pub(crate) fn count_api_threads(worker_count: usize) -> usize {
-    (worker_count / WORKERS_PER_API_THREAD).clamp(1, MAX_API_THREAD_COUNT)
 }
 
 /// What a server reads from its home before it listens.
@@ -135,7 +122,7 @@ async fn serve_until_signal(
             crate::data_owner::write_owner_once_current(handle.clone(), home.get_data_directory()),
             monitor_health(handle.clone()),
             monitor_disk_space(handle.clone(), home.get_data_directory()),
-            supervision::notify_systemd(handle.clone()),
+            supervision::notify_systemd(handle.clone(), home.get_data_directory()),
         ) => unreachable!("the monitors never return"),
         () = stop_signal => Ok(()),
     };

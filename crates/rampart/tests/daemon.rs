@@ -90,7 +90,7 @@ fn a_server_needs_no_new_thread_after_a_long_pause() {
     probe.wait_for_state(ServerState::Current);
     let tasks = fs::read_dir(format!("/proc/{}/task", server.0.id())).unwrap();
     let mut paths: Vec<_> = tasks.map(|task| task.unwrap().path().join("comm")).collect();
-    paths.retain(|path| fs::read(path).is_ok_and(|name| name == b"api\n"));
+    paths.retain(|path| fs::read(path).is_ok_and(|name| name == b"blocking\n"));
     for (signal, seconds) in [(Signal::STOP, 11), (Signal::CONT, 1)] {
         kill_process(Pid::from_child(&server.0), signal).unwrap();
         thread::sleep(Duration::from_secs(seconds));
@@ -380,7 +380,7 @@ fn a_signal_ends_a_start_that_is_blocked_on_a_file() {
 }
 
 #[test]
-fn a_storage_error_fails_the_liveness_check_and_stops_the_watchdog_notifications() {
+fn a_storage_error_fails_the_liveness_check_and_the_watchdog_expires_once_the_disk_is_writable() {
     let mut cluster = TestCluster::start(1, 0);
     let socket_path = cluster.get_directory().join("notify");
     let socket = UnixDatagram::bind(&socket_path).unwrap();
@@ -398,12 +398,21 @@ fn a_storage_error_fails_the_liveness_check_and_stops_the_watchdog_notifications
     let probe = Probe::new(&cluster, 0);
     assert_eq!(probe.fetch_http_status("/livez"), 200);
 
-    let limit = Rlimit { current: Some(4096), maximum: Some(4096) };
-    prlimit(Some(Pid::from_child(&server.0)), Resource::Fsize, limit).unwrap();
+    let limit_file_size = |current| {
+        let limit = Rlimit { current, maximum: None };
+        prlimit(Some(Pid::from_child(&server.0)), Resource::Fsize, limit).unwrap()
+    };
+    limit_file_size(Some(4096));
     assert!(probe.wait_for_cause(CauseCode::StorageError).message.contains("File too large"));
     assert_eq!(probe.fetch_http_status("/livez"), 503);
     let absence_path = format!("/v1/proofs/absence?ids={}", "0".repeat(64));
     assert_eq!(probe.fetch_http_status(&absence_path), 503, "a halted server signs nothing");
+    while receive_message(Duration::from_millis(1)).is_some() {}
+    for _ in 0..3 {
+        assert_eq!(receive_message(TIMEOUT).as_deref(), Some("WATCHDOG=1"), "a restart would fail");
+    }
+    assert_eq!(probe.fetch_http_status("/v1/entries"), 200);
+    limit_file_size(None);
     wait_until("the notifications end", || receive_message(Duration::from_secs(3)).is_none());
 }
 

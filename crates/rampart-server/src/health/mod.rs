@@ -63,6 +63,10 @@ impl Health {
         self.halt.get().map(|(_, reason)| reason.as_str())
     }
 
+    pub fn has_storage_error(&self) -> bool {
+        matches!(self.halt.get(), Some((CauseCode::StorageError, _)))
+    }
+
     pub fn get_disk_space(&self) -> Option<DiskSpace> {
         *self.disk_space.lock()
     }

@@ -1,10 +1,10 @@
 //! Accepts and dials connections. Either end of a pair dials while the pair has no live link.
 
-use super::dial::{DialTarget, create_resolver, dial_peer, resolve_address};
+use super::dial::{DialTarget, dial_peer};
 use super::handshake::{Connection, HandshakeError, Identity};
+use super::resolver::Resolver;
 use super::unauthenticated::{Source, UnauthenticatedConnections};
 use super::{Command, LinkSettings, Network, NetworkCounters, NetworkSetup, PeerTable};
-use crate::pool::WorkerPool;
 use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
@@ -37,7 +37,7 @@ struct Connector {
     network: Network,
     dial_slots: Semaphore,
     link_budgets: Mutex<Vec<TokenBucket>>,
-    resolver: Arc<WorkerPool>,
+    resolver: Resolver,
     /// The last resolved addresses of each peer.
     listed_sources: Mutex<Vec<Vec<Source>>>,
 }
@@ -68,7 +68,7 @@ pub(super) fn spawn_tasks(
         network,
         dial_slots: Semaphore::new(DIAL_SLOT_COUNT),
         link_budgets: Mutex::new(vec![link_budget; server_count]),
-        resolver: create_resolver(server_count)?,
+        resolver: Resolver::new()?,
         listed_sources: Mutex::new(vec![Vec::new(); server_count]),
     });
     let mut tasks = JoinSet::new();
@@ -207,7 +207,7 @@ impl DialTarget for Dialler {
     type Link = oneshot::Receiver<()>;
 
     async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        let addresses = resolve_address(&self.connector.resolver, &self.address).await?;
+        let addresses = self.connector.resolver.resolve_address(&self.address).await?;
         let sources = addresses.iter().map(|address| address.ip().into());
         self.connector.listed_sources.lock()[self.peer.as_usize()] =
             sources.take(MAX_LISTED_SOURCE_COUNT).collect();

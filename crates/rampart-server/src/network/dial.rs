@@ -1,10 +1,8 @@
 //! Repeats the attempts to reach one peer, so that neither a long delay nor a past outage stops it.
 
 use super::handshake::HandshakeError;
-use crate::PeerAddress;
-use crate::pool::{Priority, WorkerPool};
 use futures::future::{Fuse, FusedFuture, FutureExt};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, pin::pin, sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -88,28 +86,10 @@ pub(super) async fn dial_peer<T: DialTarget>(
     Ok(None)
 }
 
-/// Returns a pool with a thread for each peer, so that no lookup waits for that of another name.
-pub(super) fn create_resolver(server_count: usize) -> io::Result<Arc<WorkerPool>> {
-    WorkerPool::new("resolver", Priority::Normal, server_count)
-}
-
-/// Returns the socket addresses of `address`. A name takes one thread of `resolver` meanwhile.
-pub(super) async fn resolve_address(
-    resolver: &Arc<WorkerPool>,
-    address: &PeerAddress,
-) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(address) = address.as_str().parse() {
-        return Ok(vec![address]);
-    }
-    let name = address.as_str().to_owned();
-    resolver.run_job(move || Ok(name.to_socket_addrs()?.collect())).await
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use std::{cell::Cell, ops::Range};
-    use tokio::sync::Semaphore;
     use tokio::time::{Instant, sleep};
 
     const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -193,19 +173,6 @@ mod tests {
             assert!(path.healed_at.elapsed() <= ATTEMPT_TIMEOUT + path.duration, "{outage:?}");
             assert!(ATTEMPT_TIMEOUT * path.lookup_count.get() > outage, "each attempt resolves");
         }
-    }
-
-    #[tokio::test]
-    async fn a_blocked_lookup_of_every_other_peer_delays_no_name() {
-        let (resolver, name_server) = (create_resolver(100).unwrap(), Arc::new(Semaphore::new(0)));
-        for _ in 0..98 {
-            let name_server = name_server.clone();
-            resolver.spawn_job(move || drop(futures::executor::block_on(name_server.acquire())));
-        }
-        let address = "localhost:7100".parse().unwrap();
-        let result = timeout(Duration::from_secs(60), resolve_address(&resolver, &address)).await;
-        name_server.close();
-        assert!(result.unwrap().unwrap()[0].ip().is_loopback());
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ mod inbound;
 mod link;
 mod peer_table;
 mod read_limiter;
+mod resolver;
 mod settings;
 mod tcp_info;
 #[cfg(test)]
