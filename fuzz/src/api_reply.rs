@@ -1,9 +1,9 @@
-//! The binary replies that a client reads: the frames of a bulk submission, and a page of entries.
+//! What a client decodes: the frames of a bulk submission, a page of entries, and a feed cursor.
 
 use crate::vectors::{BULK, VERIFIER, decode_hex, get_federation_id};
 use crate::{decode_and_reencode, prefix_selector};
 use bytes::BytesMut;
-use rampart_types::api::{BulkFrame, BulkOutcomes, EntryPage};
+use rampart_types::api::{BulkFrame, BulkOutcomes, EntryPage, FeedCursor};
 use rampart_types::{Entry, Event};
 use std::sync::LazyLock;
 
@@ -19,6 +19,9 @@ pub fn check_input(input: &[u8]) -> bool {
         [1, bytes @ ..] => verify_page(bytes)
             .inspect(|entries| assert!(entries.iter().all(|entry| PAGE_ENTRIES.contains(entry))))
             .is_some(),
+        [2, bytes @ ..] => (String::from_utf8_lossy(bytes).parse::<FeedCursor>())
+            .inspect(|cursor| assert_eq!(cursor.to_string().parse(), Ok(*cursor)))
+            .is_ok_and(|cursor| cursor.verify_checksum(get_federation_id()).is_ok()),
         _ => false,
     }
 }
@@ -44,5 +47,6 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     vec![
         prefix_selector(0, decode_hex(&BULK["reply"])),
         prefix_selector(1, decode_hex(&BULK["page"])),
+        prefix_selector(2, BULK["cursors"][0].as_str().unwrap().as_bytes()),
     ]
 }

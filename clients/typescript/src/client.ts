@@ -1,3 +1,4 @@
+import { DeliveredLog } from "./continuity.js";
 import { type Account, type EventContent, verifyEvent } from "./event.js";
 import type { Federation } from "./federation.js";
 import { FeedReader } from "./feed.js";
@@ -17,6 +18,12 @@ export interface FeedOptions {
   onError?: (error: Error, url: string) => void;
 }
 
+/** Verified, consecutive entries. */
+export interface Feed extends AsyncGenerator<Entry, void> {
+  /** Returns the cursor after the last yielded entry, for `followFeed`. A feed that has started at a position may have none before its first entry. */
+  getCursor(): string | undefined;
+}
+
 /** A client that trusts none of its servers. It prefers the first until that one fails or is slow. */
 export class Client {
   private readonly servers: ServerList;
@@ -24,12 +31,9 @@ export class Client {
 
   constructor(
     readonly federation: Federation,
-    urls: string[],
+    urls: readonly string[],
   ) {
-    if (urls.length === 0) throw new RangeError("urls must list at least one server");
-    const invalidUrl = urls.find((url) => !/^https?:\/\/[^?#]+$/.test(url));
-    if (invalidUrl !== undefined) throw new RangeError(`URL ${invalidUrl} is invalid; expected http://HOST:PORT`);
-    this.servers = new ServerList([...new Set(urls.map((url) => new URL(url).href.replace(/\/+$/, "")))]);
+    this.servers = ServerList.parseUrls(urls);
     this.positionTracker = new PositionTracker(federation, this.servers);
   }
 
@@ -67,12 +71,20 @@ export class Client {
     return verifiedEvent;
   }
 
-  /** Yields verified, consecutive entries from `firstPosition`: history, then live. It retries for ever. */
-  async *followFeed(firstPosition = 1, { signal, onError }: FeedOptions = {}): AsyncGenerator<Entry, void> {
-    if (!Number.isSafeInteger(firstPosition) || firstPosition < 1) {
-      throw new RangeError(`firstPosition is ${firstPosition}; expected an integer from 1`);
-    }
-    const reader = new FeedReader(this.federation, new ServerList(this.servers.urls), firstPosition, onError);
+  /**
+   * Yields history, then live entries: from the position `start`, or after the cursor `start`. Only a cursor reveals a
+   * rollback between two feeds. It retries failed requests for ever, and throws a `RollbackError` if the log was rolled back.
+   */
+  followFeed(start: number | string = 1, options: FeedOptions = {}): Feed {
+    let log: DeliveredLog | undefined;
+    // An invalid `start` rejects the first read, as every other failure of a generator does.
+    const getLog = () => (log ??= new DeliveredLog(this.federation, start));
+    return Object.assign(this.generateEntries(getLog, options), { getCursor: () => getLog().getCursor() });
+  }
+
+  private async *generateEntries(getLog: () => DeliveredLog, { signal, onError }: FeedOptions): AsyncGenerator<Entry, void> {
+    const log = getLog();
+    const reader = new FeedReader(this.federation, this.servers.cloneList(), this.positionTracker, log, onError);
     const closeReader = () => reader.closeRequests();
     signal?.addEventListener("abort", closeReader);
     try {
@@ -81,6 +93,7 @@ export class Client {
           // The consumer's work counts toward the time slice, because it runs in microtasks.
           if (timeSlicer.isSliceOver()) await timeSlicer.waitForNextSlice();
           if (signal?.aborted) return;
+          log.yieldedPosition = entry.position;
           yield entry;
         }
       }

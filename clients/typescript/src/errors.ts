@@ -1,3 +1,5 @@
+import type { Certificate } from "./formats.js";
+
 /** The check that failed. `docs/formats.md` defines each. */
 export type VerificationReason =
   | "malformed"
@@ -41,6 +43,26 @@ export class ApiError extends Error {
   ) {
     super(message);
   }
+}
+
+/** A quorum has certified a log that lacks entries which a feed has delivered. The feed has ended. */
+export class RollbackError extends Error {
+  override readonly name = "RollbackError";
+
+  constructor(
+    message: string,
+    /** The feed's last cursor, which is void. */
+    readonly cursor: string,
+    /** The verified certificate of the log that does not extend it. */
+    readonly certificate: Certificate,
+  ) {
+    super(message);
+  }
+}
+
+/** Names the type of an invalid argument. It omits the content of a string, which may be a secret. */
+export function describeValue(value: unknown): string {
+  return typeof value === "number" || value === undefined || value === null ? String(value) : `of type ${typeof value}`;
 }
 
 /** Throws a `VerificationError` unless `condition` holds. */

@@ -1,10 +1,12 @@
 // Reads pages from one server, and changes to another that proves a longer log than the first delivers.
 
 import { ByteReader } from "./codec.js";
+import { type DeliveredLog, isEpochStart } from "./continuity.js";
 import type { Federation } from "./federation.js";
 import { type Certificate, type Entry, PAGE_HEADER } from "./formats.js";
-import { MAX_JSON_BYTES, type Reply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
-import { fetchCheckpoint } from "./position.js";
+import { MAX_JSON_BYTES, type Reply, REPLY_TIMEOUT_MS } from "./http.js";
+import type { ComputeRoot } from "./merkle.js";
+import { fetchCheckpoint, type PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
 import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
@@ -100,13 +102,21 @@ export class FeedReader {
   private pausedMs = this.pauseStartTime;
   /** Ends the current sleep of `waitForPage`. */
   private wakeController = new AbortController();
+  private position: number;
+  /** The poll of all servers that precedes the first delivery. */
+  private epochPoll?: Promise<void>;
+  /** The error that has ended the feed. */
+  private finalError?: Error;
 
   constructor(
     private readonly federation: Federation,
     private readonly servers: ServerList,
-    private position: number,
+    private readonly positionTracker: PositionTracker,
+    private readonly log: DeliveredLog,
     private readonly onError?: (error: Error, url: string) => void,
-  ) {}
+  ) {
+    this.position = log.firstPosition;
+  }
 
   closeRequests(): void {
     this.controller.abort();
@@ -126,7 +136,9 @@ export class FeedReader {
   async readEntries(): Promise<Entry[]> {
     this.pausedMs += performance.now() - this.pauseStartTime;
     try {
+      this.epochPoll ??= this.positionTracker.refreshEpoch(this.controller.signal);
       const entries = await this.waitForPage();
+      if (this.finalError) throw this.finalError;
       this.cancelRequests(({ firstPosition, limit }) => firstPosition + limit <= this.position);
       for (const [url, { certificate }] of this.offers) {
         if (certificate.checkpoint.log_size < this.position) this.offers.delete(url);
@@ -247,7 +259,7 @@ export class FeedReader {
     const controller = new AbortController();
     const request: PageRequest = { firstPosition: this.position, limit, isHedge, controller, startTime: this.readClock(), earlierByteCount: this.receivedByteCount };
     this.requests.set(url, request);
-    void sendRequest(`${url}/v1/entries?from=${this.position}&limit=${limit}&wait_ms=${FEED_WAIT_MS}`, {
+    void this.servers.sendRequest(url, `/v1/entries?from=${this.position}&limit=${limit}&wait_ms=${FEED_WAIT_MS}`, {
       signal: controller.signal,
       headers: PAGE_HEADERS,
       waitMs: FEED_WAIT_MS,
@@ -276,7 +288,16 @@ export class FeedReader {
         this.replyTimeouts.delete(url);
         this.restartedUrls.delete(url);
       }
-      const entries = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, firstPosition), signal);
+      const page = await timeSlicer.runSteps(verifyPageInSteps(this.federation, body, firstPosition), signal);
+      const { entries, certificate, computeRoot } = page;
+      if (certificate && this.log.isStartCertificate(certificate)) await timeSlicer.runSteps(this.federation.verifyCertificateInSteps(certificate), signal);
+      const pollStartTime = performance.now();
+      await this.epochPoll;
+      // The wait for other servers must not count against this one.
+      this.pausedMs += performance.now() - pollStartTime;
+      if (certificate) await this.checkContinuity(certificate, computeRoot);
+      signal.throwIfAborted();
+      this.log.recordPage(page);
       // A change of server during this request has reduced `this.limit`, but the link has carried the page.
       if (!isHedge) this.limit = Math.max(this.limit, Math.min(limit, 2 * entries.length));
       if (!isHedge && entries.length === limit && result.transferMs < PAGE_GROWTH_TIMEOUT_MS) {
@@ -292,6 +313,23 @@ export class FeedReader {
       this.onError?.(error as Error, url);
       return [];
     }
+  }
+
+  /** Throws unless `certificate` is of the latest known epoch and consistent with the delivered log. A proven rollback ends the feed. */
+  private async checkContinuity(certificate: Certificate, computeRoot?: ComputeRoot): Promise<void> {
+    const { signal } = this.controller;
+    await this.positionTracker.recordEpoch(certificate, signal);
+    const conflict = this.log.findConflict(certificate, computeRoot);
+    if (!conflict) return;
+    // Anyone can assemble an epoch's first certificate from the files of an abandoned resume.
+    if (isEpochStart(certificate.checkpoint)) throw new Error(`the server's log differs before position ${this.position}`);
+    await timeSlicer.runSteps(this.federation.verifyCertificateInSteps(certificate), signal);
+    // A later epoch may have restored the delivered entries.
+    await this.positionTracker.refreshEpoch(signal);
+    signal.throwIfAborted();
+    this.positionTracker.checkEpoch(certificate);
+    this.finalError = conflict;
+    this.closeRequests();
   }
 
   private raiseReplyTimeout(url: string): void {
@@ -350,7 +388,8 @@ export class FeedReader {
   private async probeServer(url: string): Promise<void> {
     this.excludedProbeUrls.add(url);
     try {
-      const { certificate } = await fetchCheckpoint(url, this.controller.signal);
+      const { certificate } = await fetchCheckpoint(this.servers, url, this.controller.signal);
+      await this.checkContinuity(certificate);
       if (this.hasLateHeaders(url) && !this.restartedUrls.has(url)) {
         this.restartedUrls.add(url);
         this.raiseReplyTimeout(url);

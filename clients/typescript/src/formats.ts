@@ -22,7 +22,7 @@ export const SERVERS = defineList(
   }),
 );
 
-const EVENT_KINDS = ["registration", "vote", "post", "moderation"] as const;
+const EVENT_KINDS = ["registration", "vote", "post", "moderation", "control"] as const;
 const HEADER_FIELDS = {
   version: U8,
   account: BYTES_32,
@@ -52,7 +52,17 @@ export const DAY_END = defineStruct({
 });
 
 /** In the order of their tags. */
-export const VERDICTS = ["accepted", "unknown_account", "account_too_young", "already_registered"] as const;
+export const VERDICTS = [
+  "accepted",
+  "unknown_account",
+  "account_too_young",
+  "already_registered",
+  "unauthorized",
+  "body_too_large",
+  "insufficient_work",
+  "approved",
+  "enacted",
+] as const;
 export const VERDICT = defineEnum(VERDICTS);
 const ENTRY_FIELDS = { position: U64, day: U32, kind: defineEnum([...EVENT_KINDS, "day_end"]), id: BYTES_32 };
 /** The JSON forms only. */
@@ -71,6 +81,7 @@ export type Verdict = (typeof VERDICTS)[number];
 /** A signed event: the body of `POST /v1/events`. `body` is hex. */
 export type SignedEvent = ValueOf<typeof EVENT>;
 export type Quorum = ValueOf<typeof QUORUM>;
+export type Checkpoint = ValueOf<typeof CHECKPOINT>;
 export type Certificate = ValueOf<typeof CERTIFICATE>;
 export type EventEntry = ValueOf<typeof EVENT_ENTRY>;
 export type DayEndEntry = ValueOf<typeof DAY_END_ENTRY>;

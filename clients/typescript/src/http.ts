@@ -26,6 +26,8 @@ export interface RequestOptions extends HttpRequest {
 
 export interface Reply {
   status: number;
+  /** The state in the server's label. */
+  state: string | undefined;
   isCurrent: boolean;
   body: Uint8Array;
 }
@@ -58,7 +60,8 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
       onBodyProgress?.(bytes, contentLength);
     });
     if (!isSuccess) throw buildApiError(response, body);
-    return { status: response.status, isCurrent: response.getHeader("Rampart-State") === "current", body };
+    const state = response.getHeader("Rampart-State");
+    return { status: response.status, state, isCurrent: state === "current", body };
   } catch (error) {
     controller.abort(error);
     throw controller.signal.reason;

@@ -1,5 +1,5 @@
-export { Client, type FeedOptions, type SubmitOutcome } from "./client.js";
-export { ApiError, VerificationError, type VerificationReason } from "./errors.js";
+export { Client, type Feed, type FeedOptions, type SubmitOutcome } from "./client.js";
+export { ApiError, RollbackError, VerificationError, type VerificationReason } from "./errors.js";
 export { Account, computeEventId, type EventContent, type SigningOptions, verifyEvent } from "./event.js";
 export { Federation } from "./federation.js";
 export type { Certificate, DayEndEntry, Entry, EventEntry, EventKind } from "./formats.js";

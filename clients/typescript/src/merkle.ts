@@ -1,6 +1,6 @@
 // RFC 6962 proofs. Hashes are hex, and leaf indexes start at 0.
 
-import { computeHash } from "./bytes.js";
+import { computeHash, hashBytes } from "./bytes.js";
 import { requireCondition } from "./errors.js";
 import type { Steps } from "./steps.js";
 
@@ -55,21 +55,45 @@ export function verifyAuditPath(tree: Tree, index: number, leafHash: string, has
   proof.checkRoot(tree, hashSubtree(0, tree.log_size));
 }
 
+/** Returns the root of the first `logSize` entries, or undefined unless that is a position of the page or the one before it. */
+export type ComputeRoot = (logSize: number) => string | undefined;
+
 /** Checks the multiproof of consecutive leaves from `firstIndex`, which must all be in the tree. */
-export function* verifyLeafRange(tree: Tree, firstIndex: number, leafHashes: string[], hashes: string[]): Steps<void> {
+export function* verifyLeafRange(tree: Tree, firstIndex: number, leafHashes: string[], hashes: string[]): Steps<ComputeRoot> {
   const proof = new ProofReader(hashes);
+  /** At the offset of each leaf, the node whose right child starts with that leaf. */
+  const nodeHashes = new Array<string>(leafHashes.length);
+  const hashNode = (split: number, left: string, right: string) => {
+    const hash = hashChildren(left, right);
+    if (split >= firstIndex && split < firstIndex + leafHashes.length) nodeHashes[split - firstIndex] = hash;
+    return hash;
+  };
   const isOutsideRange = (start: number, end: number) => end <= firstIndex || start >= firstIndex + leafHashes.length;
   const hashSubtree = (start: number, end: number): string => {
     if (isOutsideRange(start, end)) return proof.takeHash();
     if (end - start === 1) return leafHashes[start - firstIndex]!;
     const split = findSplit(start, end);
-    return hashChildren(hashSubtree(start, split), hashSubtree(split, end));
+    return hashNode(split, hashSubtree(start, split), hashSubtree(split, end));
   };
   function* hashSubtreeInSteps(start: number, end: number): Steps<string> {
     yield;
     if (isOutsideRange(start, end) || end - start <= STEP_LEAF_COUNT) return hashSubtree(start, end);
     const split = findSplit(start, end);
-    return hashChildren(yield* hashSubtreeInSteps(start, split), yield* hashSubtreeInSteps(split, end));
+    return hashNode(split, yield* hashSubtreeInSteps(start, split), yield* hashSubtreeInSteps(split, end));
   }
   proof.checkRoot(tree, yield* hashSubtreeInSteps(0, tree.log_size));
+  return (logSize) => {
+    if (logSize < firstIndex || logSize > firstIndex + leafHashes.length) return undefined;
+    // The multiproof starts with the perfect subtrees that precede the page.
+    const frontier = new ProofReader(hashes);
+    const hashPrefix = (start: number, end: number): string => {
+      const split = findSplit(start, end);
+      const isPerfect = end - start === 1 || end - split === split - start;
+      if (isPerfect && end <= firstIndex) return frontier.takeHash();
+      if (end - start === 1) return leafHashes[start - firstIndex]!;
+      if (isPerfect && split >= firstIndex) return nodeHashes[split - firstIndex]!;
+      return hashChildren(hashPrefix(start, split), hashPrefix(split, end));
+    };
+    return logSize === 0 ? hashBytes(new Uint8Array()) : hashPrefix(0, logSize);
+  };
 }

@@ -1,9 +1,10 @@
 // The end of the log, found without trusting any one server.
 
+import { getEpoch, requireEpoch } from "./continuity.js";
 import { ApiError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate } from "./formats.js";
-import { parseReply, REPLY_TIMEOUT_MS, sendRequest } from "./http.js";
+import { parseReply, REPLY_TIMEOUT_MS } from "./http.js";
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
 import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
@@ -14,12 +15,14 @@ const QUERY_TIMEOUT_MS = 30_000;
 const OPTIONAL_REPLY_TIMEOUT_MS = 1000;
 /** The time for which a server counts as unresponsive after it has missed the full `REPLY_TIMEOUT_MS`. */
 const UNRESPONSIVE_DURATION_MS = 30_000;
+/** The longest wait of `refreshEpoch` for silent servers. */
+const EPOCH_POLL_TIMEOUT_MS = 3000;
 /** The limit on the retries of one server's failed requests in one query. */
 const MAX_RETRY_COUNT = 4;
 
-/** Knows the highest log size that a certificate has proved. No server can raise or lower it. */
+/** Knows the newest checkpoint that a certificate has proved. No server can forge it, or replace it by an older one. */
 export class PositionTracker {
-  position = 0;
+  private checkpoint = { commit_index: 0, log_size: 0 };
   private query?: Promise<number>;
   private readonly unresponsiveDeadlines = new Map<string, number>();
   /** The servers that have failed all retries, and every request since. They get no retry, so they add no delay. */
@@ -40,11 +43,52 @@ export class PositionTracker {
     return (this.query ??= this.queryServers().finally(() => (this.query = undefined)));
   }
 
-  /** Raises `position` to the log size of `certificate`. Only a higher certificate is verified. */
-  *raisePosition(certificate: Certificate): Steps<void> {
-    if (certificate.checkpoint.log_size <= this.position) return;
-    yield* this.federation.verifyCertificateInSteps(certificate);
-    this.position = certificate.checkpoint.log_size;
+  /** Records `certificate`, which is verified only if it changes the position or the epoch. Throws if a later epoch is known. */
+  *recordCertificate(certificate: Certificate): Steps<void> {
+    const { checkpoint } = certificate;
+    const isNewer = () => (checkpoint.commit_index - this.checkpoint.commit_index || checkpoint.log_size - this.checkpoint.log_size) > 0;
+    if (this.isLaterEpoch(certificate) || (isNewer() && checkpoint.log_size !== this.checkpoint.log_size)) {
+      yield* this.federation.verifyCertificateInSteps(certificate);
+      if (isNewer()) this.checkpoint = { ...checkpoint };
+    }
+    this.checkEpoch(certificate);
+  }
+
+  /** Like `recordCertificate`, but ignores a certificate of the known epoch, and so saves its pairing check. */
+  async recordEpoch(certificate: Certificate, signal: AbortSignal): Promise<void> {
+    if (this.isLaterEpoch(certificate)) await timeSlicer.runSteps(this.recordCertificate(certificate), signal);
+    this.checkEpoch(certificate);
+  }
+
+  /** Throws if a later epoch than that of `certificate` is known, which may have voided its entries. */
+  checkEpoch({ checkpoint }: Certificate): void {
+    requireEpoch(checkpoint, this.getKnownEpoch());
+  }
+
+  private isLaterEpoch({ checkpoint }: Certificate): boolean {
+    return getEpoch(checkpoint) > this.getKnownEpoch();
+  }
+
+  getKnownEpoch(): number {
+    return getEpoch(this.checkpoint);
+  }
+
+  /** Asks all servers for their checkpoints, so that no single one can conceal a later epoch. It ignores their failures. */
+  async refreshEpoch(callerSignal: AbortSignal): Promise<void> {
+    const { urls } = this.servers;
+    if (urls.length === 1) return;
+    const controller = createSharedController();
+    const { signal } = controller;
+    let currentCount = 0;
+    const askServer = async (url: string) => {
+      const { certificate, isCurrent } = await fetchCheckpoint(this.servers, url, signal);
+      this.federation.checkCommittee(certificate);
+      await this.recordEpoch(certificate, callerSignal);
+      if (isCurrent && ++currentCount > this.federation.maxFaultyCount) controller.abort();
+    };
+    void sleepFor(EPOCH_POLL_TIMEOUT_MS, AbortSignal.any([signal, callerSignal])).then(() => controller.abort());
+    await Promise.allSettled(urls.map((url) => askServer(url).catch(() => sleepFor(RETRY_DELAY_MS, signal).then(() => askServer(url)))));
+    controller.abort();
   }
 
   private async queryServers(): Promise<number> {
@@ -121,42 +165,42 @@ export class PositionTracker {
       throw new AggregateError(errors.values(), `no current server gave a certificate of this federation: ${String(firstError)}`);
     }
     urls.filter((url) => !currentUrls.has(url)).forEach((url) => this.servers.demoteServer(url));
-    return this.position;
+    return this.checkpoint.log_size;
   }
 
   /** Like `readPosition`, for a server that takes part in the live rounds. On a very slow network none is `current`. */
   private async readLivePosition(url: string, signal: AbortSignal): Promise<boolean> {
-    const status = await fetchStatus(this.federation, url, signal).catch(() => undefined);
+    const status = await this.fetchStatus(url, signal).catch(() => undefined);
     const isLive = status?.state === "catching_up" && status.is_accepting_events === true && status.catch_up_target === null;
     // The checkpoint must not be older than the status, because a download may have ended in between.
     return (await this.readPosition(url, signal)) || isLive;
   }
 
-  /** Raises `position` to that of one server, and returns whether the server is `current`. */
+  /** Records the checkpoint of one server, and returns whether the server is `current`. */
   private async readPosition(url: string, signal: AbortSignal): Promise<boolean> {
     try {
-      const { certificate, isCurrent } = await fetchCheckpoint(url, signal);
+      const { certificate, isCurrent } = await fetchCheckpoint(this.servers, url, signal);
       this.federation.checkCommittee(certificate);
-      await timeSlicer.runSteps(this.raisePosition(certificate));
+      await timeSlicer.runSteps(this.recordCertificate(certificate));
       return isCurrent;
     } catch (error) {
       if (!(error instanceof ApiError && error.code === "not_found")) throw error;
       // A server has no certificate before the first commit, but a wrong path gives the same error.
-      const status = await fetchStatus(this.federation, url, signal);
+      const status = await this.fetchStatus(url, signal);
       return status.state === "current" && status.committed_position === 0;
     }
+  }
+
+  /** Returns a server's unverified status. Throws if it names another federation. */
+  private async fetchStatus(url: string, signal: AbortSignal) {
+    const status = parseReply((await this.servers.sendRequest(url, "/v1/status", { signal })).body);
+    if (status.federation_id !== this.federation.id) throw new Error(`${url} belongs to another federation`);
+    return status;
   }
 }
 
 /** Returns a server's unverified certificate. */
-export async function fetchCheckpoint(url: string, signal: AbortSignal) {
-  const { body, isCurrent } = await sendRequest(`${url}/v1/checkpoint`, { signal });
+export async function fetchCheckpoint(servers: ServerList, url: string, signal: AbortSignal) {
+  const { body, isCurrent } = await servers.sendRequest(url, "/v1/checkpoint", { signal });
   return { certificate: CERTIFICATE.parse(parseReply(body).certificate, "certificate"), isCurrent };
-}
-
-/** Returns a server's unverified status. Throws if it names another federation. */
-async function fetchStatus(federation: Federation, url: string, signal: AbortSignal) {
-  const status = parseReply((await sendRequest(`${url}/v1/status`, { signal })).body);
-  if (status.federation_id !== federation.id) throw new Error(`${url} belongs to another federation`);
-  return status;
 }

@@ -1,13 +1,14 @@
 // One call of `submitEvent`: concurrent requests to a growing number of servers, of which the first receipt wins.
 
+import { getEpoch } from "./continuity.js";
 import { ApiError, requireCondition } from "./errors.js";
 import { computeEventId } from "./event.js";
 import type { Federation } from "./federation.js";
 import type { EventEntry, Receipt, SignedEvent } from "./formats.js";
-import { parseReply, sendRequest } from "./http.js";
-import type { PositionTracker } from "./position.js";
+import { parseReply, type Reply } from "./http.js";
+import { fetchCheckpoint, type PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
-import { timeSlicer } from "./steps.js";
+import { runSteps, timeSlicer } from "./steps.js";
 import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 import { verifyAbsenceStatement, verifyReceiptInSteps } from "./verify.js";
 
@@ -37,6 +38,9 @@ export function computeHedgeSize(delayCount: number, maxFaultyCount: number): nu
   return Math.max(1, delayCount === 1 ? maxFaultyCount : Math.min(MAX_LATE_HEDGE_SIZE, maxFaultyCount));
 }
 
+/** Returns whether a reply is from a server that may have missed a resume. */
+const mayBeOutdated = ({ state }: Reply) => state === "no_quorum" || state === "halted";
+
 export class Submission {
   private readonly controller = createSharedController();
   private readonly signal = this.controller.signal;
@@ -45,8 +49,8 @@ export class Submission {
   private readonly activeUrls = new Set<string>();
   /** The servers with an open submission. */
   private readonly pendingUrls = new Set<string>();
-  /** The committee indexes of the servers that have signed the event's expiry. */
-  private readonly expiryWitnesses = new Set<number>();
+  /** The epoch of each server that has signed the event's expiry, by committee index. */
+  private readonly witnessEpochs = new Map<number, number>();
   /** The servers that have sent a receipt. */
   private readonly receiptUrls = new Set<string>();
   private mayBeAdmitted = false;
@@ -78,7 +82,8 @@ export class Submission {
   }
 
   private hasExpiryQuorum(): boolean {
-    return this.expiryWitnesses.size > this.federation.maxFaultyCount;
+    const knownEpoch = this.positionTracker.getKnownEpoch();
+    return [...this.witnessEpochs.values()].filter((epoch) => epoch === knownEpoch).length > this.federation.maxFaultyCount;
   }
 
   private async hedgeRequests(delayMs: number): Promise<void> {
@@ -123,7 +128,7 @@ export class Submission {
     const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(event) };
     this.pendingUrls.add(url);
     try {
-      const reply = await sendRequest(`${url}/v1/events?wait_ms=${SUBMIT_WAIT_MS}`, { ...request, waitMs: SUBMIT_WAIT_MS, signal });
+      const reply = await this.servers.sendRequest(url, `/v1/events?wait_ms=${SUBMIT_WAIT_MS}`, { ...request, waitMs: SUBMIT_WAIT_MS, signal });
       this.mayBeAdmitted = true;
       if (reply.status === 202) return;
       // Behind the checks of unsent events, the receipt of a saved one would time out. A liar's repeated receipts must not starve those checks.
@@ -133,8 +138,10 @@ export class Submission {
       this.receiptCheck = verification.catch(() => undefined);
       const receipt = await verification;
       requireCondition(receipt.entry.id === computeEventId(federation, event), "id", "the receipt is for another entry");
+      if (mayBeOutdated(reply)) await this.positionTracker.refreshEpoch(signal);
+      signal.throwIfAborted();
+      runSteps(this.positionTracker.recordCertificate(receipt.certificate));
       this.receipt = receipt as Receipt<EventEntry>;
-      this.positionTracker.position = Math.max(this.positionTracker.position, receipt.certificate.checkpoint.log_size);
       this.servers.promoteServer(url);
       this.controller.abort();
     } finally {
@@ -159,10 +166,19 @@ export class Submission {
   private async recordExpiry(url: string): Promise<void> {
     const { federation, event, signal } = this;
     const id = computeEventId(federation, event);
-    const { body } = await sendRequest(`${url}/v1/proofs/absence?ids=${id}`, { signal });
+    // A statement names no epoch, so the server's earlier checkpoint gives a lower bound.
+    const epoch = await this.fetchEpoch(url).catch(() => 0);
+    const reply = await this.servers.sendRequest(url, `/v1/proofs/absence?ids=${id}`, { signal });
+    if (mayBeOutdated(reply)) await this.positionTracker.refreshEpoch(signal);
     // An invalid statement is the server's final answer.
-    const statement = await timeSlicer.runStep(() => verifyAbsenceStatement(federation, parseReply(body), id), signal).catch(() => undefined);
-    if (statement && statement.logSize >= event.expiry_position) this.expiryWitnesses.add(statement.serverIndex);
+    const statement = await timeSlicer.runStep(() => verifyAbsenceStatement(federation, parseReply(reply.body), id), signal).catch(() => undefined);
+    if (statement && statement.logSize >= event.expiry_position) this.witnessEpochs.set(statement.serverIndex, epoch);
     if (this.hasExpiryQuorum()) this.controller.abort();
+  }
+
+  private async fetchEpoch(url: string): Promise<number> {
+    const { certificate } = await fetchCheckpoint(this.servers, url, this.signal);
+    await this.positionTracker.recordEpoch(certificate, this.signal);
+    return getEpoch(certificate.checkpoint);
   }
 }

@@ -9,17 +9,18 @@ import { checkEventContent, computeEventId, verifyEventSignature } from "./event
 import type { Federation } from "./federation.js";
 import * as formats from "./formats.js";
 import type { Certificate, DayEndEntry, Entry, EventKind, Receipt, Verdict } from "./formats.js";
-import { verifyAuditPath, verifyLeafRange } from "./merkle.js";
+import { type ComputeRoot, verifyAuditPath, verifyLeafRange } from "./merkle.js";
 import { runSteps, type Steps } from "./steps.js";
 
 /** The number of entries that are decoded and hashed in one step. */
 const STEP_ENTRY_COUNT = 32;
 
 const POSSIBLE_VERDICTS: Record<EventKind, Verdict[]> = {
-  registration: ["accepted", "already_registered"],
-  vote: ["accepted", "unknown_account"],
-  post: ["accepted", "unknown_account", "account_too_young"],
-  moderation: ["accepted", "unknown_account", "account_too_young"],
+  registration: ["accepted", "body_too_large", "already_registered", "insufficient_work"],
+  vote: ["accepted", "body_too_large", "unknown_account"],
+  post: ["accepted", "body_too_large", "unknown_account", "account_too_young"],
+  moderation: ["accepted", "body_too_large", "unknown_account", "account_too_young"],
+  control: ["accepted", "unauthorized", "approved", "enacted"],
 };
 
 /** Checks every field of a receipt's JSON, and returns the receipt. Throws a `VerificationError`. */
@@ -40,18 +41,26 @@ export function* verifyReceiptInSteps(federation: Federation, json: unknown): St
 
 /** Checks a binary page that must start at `firstPosition`, and returns its entries. */
 export function verifyPage(federation: Federation, page: Uint8Array, firstPosition: number): Entry[] {
-  return runSteps(verifyPageInSteps(federation, page, firstPosition));
+  return runSteps(verifyPageInSteps(federation, page, firstPosition)).entries;
 }
 
-export function* verifyPageInSteps(federation: Federation, page: Uint8Array, firstPosition: number): Steps<Entry[]> {
+/** A page of this federation. If it is empty, it has no `computeRoot`, and its certificate is unverified. */
+export interface Page {
+  entries: Entry[];
+  certificate: Certificate | null;
+  computeRoot?: ComputeRoot;
+}
+
+export function* verifyPageInSteps(federation: Federation, page: Uint8Array, firstPosition: number): Steps<Page> {
   const pageReader = new ByteReader(page);
   const header = formats.PAGE_HEADER.decode(pageReader);
   const entryReader = new ByteReader(pageReader.readBytes(header.entries_length));
   requireCondition(!pageReader.hasBytes(), "malformed", "the page has trailing bytes");
   const message = `the page starts at ${header.first_position}; expected ${firstPosition}`;
   requireCondition(header.first_position === firstPosition, "position", message);
-  if (!entryReader.hasBytes()) return [];
   const { certificate, multiproof } = header;
+  if (certificate) federation.checkCommittee(certificate);
+  if (!entryReader.hasBytes()) return { entries: [], certificate };
   requireCondition(certificate, "malformed", "the page has entries but no certificate");
 
   const entries: Entry[] = [];
@@ -63,9 +72,9 @@ export function* verifyPageInSteps(federation: Federation, page: Uint8Array, fir
     leafHashes.push(computeLeafHash(entry));
     if (entries.length % STEP_ENTRY_COUNT === 0) yield;
   }
-  yield* verifyLeafRange(certificate.checkpoint, firstPosition - 1, leafHashes, multiproof);
+  const computeRoot = yield* verifyLeafRange(certificate.checkpoint, firstPosition - 1, leafHashes, multiproof);
   yield* federation.verifyCertificateInSteps(certificate);
-  return entries;
+  return { entries, certificate, computeRoot };
 }
 
 /** Checks a statement that the log lacks the event `id`, and returns its signer and log size. Throws if it is invalid. */

@@ -208,7 +208,8 @@ test("a feed shrinks an oversized page without changing to a server that has no 
   const limits: number[] = [];
   let frozenPageRequestCount = 0;
   const trickleFirstPage: RequestListener = (request, response) => {
-    if (limits.push(readQueryNumber(request, "limit")) > 1) log.servePage(request, response);
+    if (request.url === "/v1/checkpoint") serveLog(request, response);
+    else if (limits.push(readQueryNumber(request, "limit")) > 1) log.servePage(request, response);
     else repeatUntilClose(response, () => response.write("x"));
   };
   const countPageRequest: RequestListener = (request) => (frozenPageRequestCount += Number(request.url !== "/v1/checkpoint"));

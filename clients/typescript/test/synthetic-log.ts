@@ -26,14 +26,15 @@ export class SyntheticLog {
   private readonly subtreeHashes = new Map<string, Buffer>();
   private readonly certificate: Buffer;
 
-  constructor(serverCount: number, entryCount: number, bodyByteCount = 40) {
+  /** Entries from `forkPosition` differ from those of other logs. */
+  constructor(serverCount: number, entryCount: number, bodyByteCount = 40, { commitIndex = 1, forkPosition = Infinity } = {}) {
     const genesis = JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, "docs/vectors/genesis.json"), "utf8")) as Genesis;
     const servers = Array.from({ length: serverCount }, (_, index) => {
       return { ...genesis.servers[0], certificate_key: bls12_381.G2.Point.BASE.multiplyUnsafe(BigInt(index + 1)).toHex() };
     });
     this.federation = new Federation({ ...genesis, servers });
-    for (let position = 1; position <= entryCount; position++) this.appendVote(position, bodyByteCount);
-    this.certificate = this.signCheckpoint(serverCount);
+    for (let position = 1; position <= entryCount; position++) this.appendVote(position, bodyByteCount + Number(position >= forkPosition));
+    this.certificate = this.signCheckpoint(serverCount, commitIndex);
   }
 
   /** Answers `GET /v1/entries`, and returns the request's `limit`. */
@@ -56,7 +57,7 @@ export class SyntheticLog {
       if (start >= first && end <= last) return [];
       return [...listHashes(start, findSplit(start, end)), ...listHashes(findSplit(start, end), end)];
     };
-    const proof = listHashes(0, this.entries.length);
+    const proof = first < last ? listHashes(0, this.entries.length) : [];
     const entries = Buffer.concat(this.entries.slice(first, last));
     const header = concatenate(encodeU64(firstPosition), "\x01", this.certificate, encodeU32(proof.length), ...proof);
     return concatenate(header, encodeU32(entries.length), entries);
@@ -71,17 +72,17 @@ export class SyntheticLog {
     this.subtreeHashes.set(`${position - 1}-${position}`, leafHash);
   }
 
-  private hashSubtree(start: number, end: number): Buffer {
+  hashSubtree(start: number, end: number): Buffer {
     const [key, split] = [`${start}-${end}`, findSplit(start, end)];
     const hash = this.subtreeHashes.get(key) ?? computeHash("\x01", this.hashSubtree(start, split), this.hashSubtree(split, end));
     this.subtreeHashes.set(key, hash);
     return hash;
   }
 
-  private signCheckpoint(serverCount: number): Buffer {
+  private signCheckpoint(serverCount: number, commitIndex: number): Buffer {
     const { id, committeeDigest, maxFaultyCount } = this.federation;
     const tree = [encodeU64(this.entries.length), this.hashSubtree(0, this.entries.length)];
-    const checkpoint = concatenate(encodeU64(1), encodeU64(0), ...tree, encodeU32(0), decodeHex(committeeDigest), Buffer.alloc(32));
+    const checkpoint = concatenate(encodeU64(commitIndex), encodeU64(0), ...tree, encodeU32(0), decodeHex(committeeDigest), Buffer.alloc(32));
     const message = concatenate("\x15rampart/checkpoint/v1", decodeHex(id), encodeU64(0), checkpoint);
     const point = bls12_381.shortSignatures.hash(message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_");
     const signerCount = serverCount - maxFaultyCount;

@@ -2,9 +2,9 @@
 
 use crate::{BulkReply, ClientError, FederationClient};
 use futures::StreamExt;
-use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode};
+use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode, ServerState};
 use rampart_types::crypto::MAX_ABSENCE_ID_COUNT;
-use rampart_types::{Event, EventId, ServerIndex};
+use rampart_types::{Epoch, Event, EventId, ServerIndex};
 use std::{collections::HashMap, time::Duration};
 
 /// The limit on the requests for statements of absence that one attempt has in flight.
@@ -23,6 +23,8 @@ pub(crate) struct Attempt {
     expired_indexes: Vec<u16>,
     /// For each expired event, the server that has signed its absence at its expiry position.
     pub expiry_witnesses: HashMap<EventId, ServerIndex>,
+    /// The server's epoch before it has signed `expiry_witnesses`, whose statements name no epoch.
+    pub witness_epoch: Epoch,
     wait: Duration,
     reply: Option<BulkReply>,
 }
@@ -42,6 +44,7 @@ impl Attempt {
             deferred_indexes,
             expired_indexes: Vec::new(),
             expiry_witnesses: HashMap::new(),
+            witness_epoch: Epoch(0),
             wait,
             reply: None,
         }
@@ -72,6 +75,9 @@ impl Attempt {
             }
         };
         let frame = reply.read_frame().await?;
+        if frame.as_ref().is_some_and(may_be_outdated) {
+            client.refresh_known_epoch().await;
+        }
         match frame.as_ref().map(|frame| &frame.outcomes) {
             Some(BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes }) => {
                 self.expired_indexes.extend(event_indexes);
@@ -102,6 +108,13 @@ impl Attempt {
     /// Adds to `expiry_witnesses` those events at `expired_indexes` that get a valid statement.
     async fn fetch_witnesses(&mut self, client: &FederationClient) {
         let server = &client.servers[self.server_index];
+        if !self.expired_indexes.is_empty()
+            && let Ok(reply) = server.get_checkpoint().await
+            && client.get_verifier().verify_certificate(&reply.body).is_ok()
+            && client.record_checkpoint(&reply.body.checkpoint).is_ok()
+        {
+            self.witness_epoch = reply.body.checkpoint.commit_index.get_epoch();
+        }
         let fetch_statement = async |indexes: &[u16]| {
             let events: Vec<_> =
                 indexes.iter().map(|index| &self.events[usize::from(*index)]).collect();
@@ -121,6 +134,15 @@ impl Attempt {
             self.expiry_witnesses.extend(reply.into_iter().flatten());
         }
     }
+}
+
+/// Returns whether `frame` has final outcomes from a server that may have missed a resume.
+fn may_be_outdated(frame: &BulkFrame) -> bool {
+    matches!(frame.label.state, ServerState::NoQuorum | ServerState::Halted)
+        && matches!(
+            frame.outcomes,
+            BulkOutcomes::Saved(_) | BulkOutcomes::Refused { code: ErrorCode::Expired, .. }
+        )
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
 //! The errors of the client.
 
-use rampart_types::EventError;
-use rampart_types::api::{ErrorCode, ErrorReply, Label, ReceiptError};
+use crate::Rollback;
+use rampart_types::api::{CursorError, ErrorCode, ErrorReply, Label, ReceiptError};
 use rampart_types::crypto::GenesisKeyError;
+use rampart_types::{Epoch, EventError};
 use std::time::Duration;
 
 /// The number of characters of a server's text that an error displays.
@@ -35,6 +36,11 @@ pub enum ClientError {
     Genesis(#[from] GenesisKeyError),
     #[error(transparent)]
     Event(#[from] EventError),
+    #[error(transparent)]
+    Cursor(#[from] CursorError),
+    /// The feed has ended, and every further read returns this error.
+    #[error(transparent)]
+    RolledBack(Box<Rollback>),
     /// A request to the server at `url` failed.
     #[error("{url}: {cause}")]
     Server { url: String, cause: ErrorCause },
@@ -61,6 +67,11 @@ pub enum ErrorCause {
     /// The reply's proof or certificate is false.
     #[error("reply fails verification: {}", format_server_text(.0))]
     InvalidProof(Box<ReceiptError>),
+    /// The reply's certificate is valid, but a resume may have voided its entries.
+    #[error(
+        "the server's certificate is of epoch {epoch}, but the log has reached epoch {known_epoch}"
+    )]
+    OutdatedEpoch { epoch: Epoch, known_epoch: Epoch },
 }
 
 /// An error reply of a server.

@@ -5,11 +5,11 @@ use crate::submission::{Submission, split_requests};
 use crate::transport::MAX_TIMEOUT;
 use crate::{ClientError, ErrorCause, Feed, ServerClient, SubmitOutcome};
 use futures::StreamExt;
-use rampart_types::api::{Labelled, ReceiptVerifier, Status};
+use rampart_types::api::{FeedCursor, Labelled, ReceiptVerifier, Status};
 use rampart_types::crypto::AccountSigner;
-use rampart_types::{Event, EventKind, Federation, Nonce, Position};
+use rampart_types::{Checkpoint, Event, EventKind, Federation, Nonce, Position};
 use std::collections::{BTreeSet, HashSet};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -55,8 +55,8 @@ pub struct FederationClient {
     pub(crate) request_size: Arc<RequestSize>,
     /// The servers that gave no checkpoint in a recent poll, and have not replied since.
     pub(crate) silent_indexes: Arc<Mutex<BTreeSet<usize>>>,
-    /// The highest log size in a checkpoint or a receipt that this client has verified.
-    pub(crate) known_position: Arc<AtomicU64>,
+    /// The newest checkpoint that this client has verified.
+    pub(crate) known_checkpoint: Arc<Mutex<Option<Checkpoint>>>,
 }
 
 impl FederationClient {
@@ -77,13 +77,13 @@ impl FederationClient {
         retry_config: RetryConfig,
     ) -> Result<Self, ClientError> {
         let mut urls = HashSet::new();
-        servers.retain(|server| urls.insert(server.get_url().to_owned()));
+        servers.retain(|server| urls.insert(server.request_url.clone()));
         if servers.is_empty() {
             return Err(ClientError::NoServers);
         }
         let client = Self {
             silent_indexes: Arc::default(),
-            known_position: Arc::default(),
+            known_checkpoint: Arc::default(),
             request_size: Arc::new(RequestSize::new()),
             servers: servers.into(),
             retry_config,
@@ -154,9 +154,16 @@ impl FederationClient {
         futures::stream::iter(submissions).buffered(MAX_CONCURRENT_REQUEST_COUNT).concat().await
     }
 
-    /// Returns the verified feed from position `from`.
+    /// Returns the verified feed from position `from`. To continue an earlier feed, use
+    /// [`Self::resume_feed`]: a position cannot reveal a rollback that has happened in between.
     pub fn follow_feed(&self, from: Position) -> Feed {
-        Feed::new(self.clone(), from.max(Position(1)))
+        Feed::new(self.clone(), from.max(Position(1)), None)
+    }
+
+    /// Returns the verified feed after `cursor`. Fails if `cursor` is not of this federation.
+    pub fn resume_feed(&self, cursor: FeedCursor) -> Result<Feed, ClientError> {
+        cursor.verify_checksum(&self.get_federation().id)?;
+        Ok(Feed::new(self.clone(), cursor.get_position() + 1, Some(cursor)))
     }
 
     /// Returns the index of each server once, starting with the preferred one.

@@ -1,9 +1,10 @@
 //! The verified feed, followed across servers.
 
+use crate::continuity::{DeliveredLog, check_epoch};
 use crate::page_size::PageSize;
-use crate::{ClientError, ErrorCause, FederationClient};
-use rampart_types::api::{Label, Labelled, MAX_WAIT_MS};
-use rampart_types::{Entry, Position};
+use crate::{ClientError, ErrorCause, FederationClient, Rollback};
+use rampart_types::api::{FeedCursor, Label, Labelled, MAX_WAIT_MS, PageTree};
+use rampart_types::{CommitCertificate, CommitIndex, Entry, Position};
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -17,7 +18,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The feed's state for one server.
 #[derive(Clone)]
-struct ServerCursor {
+struct ServerSlot {
     request: Option<OpenRequest>,
     has_failed: bool,
     /// Part of a request's timeout, which grows when a single entry has timed out.
@@ -39,21 +40,20 @@ fn extend_wait(wait: Duration) -> Duration {
 struct Page {
     entries: Vec<Entry>,
     byte_count: usize,
-    /// The size of the log that the page's certificate proves.
-    log_size: Position,
+    certificate: Option<CommitCertificate>,
+    tree: Option<PageTree>,
 }
 
 /// The result of one request.
 struct PageReply {
     server_index: usize,
-    first_position: Position,
     requested_count: u64,
     duration: Duration,
     result: Result<Labelled<Page>, ClientError>,
 }
 
-/// A cursor over the log. Its entries are consecutive and proven by certificates, whichever
-/// servers fail, lag or lie.
+/// A reader of the log. Its entries are consecutive and proven by certificates, whichever servers
+/// fail, lag or lie. Each page is proven to extend the log of all earlier ones.
 ///
 /// A server that delivers new entries is asked again at once. Each second, further servers are
 /// asked in turn, up to `f + 1` at a time, so `f` faulty ones delay an entry by a second or two.
@@ -62,10 +62,16 @@ struct PageReply {
 pub struct Feed {
     client: FederationClient,
     next_position: Position,
-    /// The largest log that a page has proven.
-    log_size: Position,
+    delivered_log: DeliveredLog,
+    /// The conflict that ends the feed, unless `epoch_poll` finds a later epoch than its own.
+    rollback: Option<Box<Rollback>>,
+    /// The poll of all servers that precedes the first delivery and the report of a rollback.
+    epoch_poll: JoinSet<()>,
+    has_ended: bool,
+    /// The commit index and log size of the newest page.
+    newest_commit: (CommitIndex, Position),
     page_size: PageSize,
-    cursors: Vec<ServerCursor>,
+    slots: Vec<ServerSlot>,
     /// The requests in flight. They outlive a cancelled read, and end with the feed.
     requests: JoinSet<PageReply>,
     next_server_index: usize,
@@ -75,13 +81,21 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub(crate) fn new(client: FederationClient, next_position: Position) -> Self {
-        let cursor = ServerCursor { request: None, has_failed: false, wait: POLL_WAIT };
+    pub(crate) fn new(
+        client: FederationClient,
+        next_position: Position,
+        cursor: Option<FeedCursor>,
+    ) -> Self {
+        let slot = ServerSlot { request: None, has_failed: false, wait: POLL_WAIT };
         Self {
             next_position,
-            log_size: Position(0),
+            delivered_log: DeliveredLog::new(client.get_federation().id, cursor),
+            rollback: None,
+            epoch_poll: JoinSet::new(),
+            has_ended: false,
+            newest_commit: Default::default(),
             page_size: PageSize::new(),
-            cursors: vec![cursor; client.servers.len()],
+            slots: vec![slot; client.servers.len()],
             requests: JoinSet::new(),
             next_server_index: client.get_preferred_index(),
             hedge_time: None,
@@ -90,9 +104,20 @@ impl Feed {
         }
     }
 
-    /// Returns the position of the next entry. A feed that starts there resumes this one.
+    /// Returns the position of the next entry.
     pub fn get_next_position(&self) -> Position {
         self.next_position
+    }
+
+    /// Returns the cursor after the last returned entry, for [`FederationClient::resume_feed`].
+    /// A feed that has started at a position may have none before its first entry.
+    pub fn get_cursor(&self) -> Option<FeedCursor> {
+        self.delivered_log.get_cursor()
+    }
+
+    /// Returns the cursor after `position`. It exists for every entry of the last successful read.
+    pub fn get_cursor_after(&self, position: Position) -> Option<FeedCursor> {
+        self.delivered_log.compute_cursor(position)
     }
 
     /// Returns the label of the last valid reply.
@@ -103,9 +128,15 @@ impl Feed {
     /// Waits for the next entries and returns at least one.
     ///
     /// Fails when all servers have failed in a row. Neither an error nor cancelling this future
-    /// moves the cursor, so the call can be repeated.
+    /// moves the cursor, so the call can be repeated. Only [`ClientError::RolledBack`] is final.
     pub async fn read_entries(&mut self) -> Result<Vec<Entry>, ClientError> {
+        if self.hedge_time.is_none() {
+            self.start_due_requests();
+            self.start_epoch_poll();
+        }
         loop {
+            self.epoch_poll.join_next().await;
+            self.check_rollback().await?;
             // A reply that has waited for a slow caller is not overdue.
             let mut reply = self.requests.try_join_next();
             if reply.is_none() {
@@ -124,6 +155,61 @@ impl Feed {
         }
     }
 
+    fn start_epoch_poll(&mut self) {
+        let client = self.client.clone();
+        self.epoch_poll.spawn(async move { client.refresh_known_epoch().await });
+    }
+
+    /// Ends the feed if it has a conflict with the latest epoch. A later one may have restored the
+    /// delivered entries, so its pages decide.
+    async fn check_rollback(&mut self) -> Result<(), ClientError> {
+        let Some(rollback) = self.rollback.clone() else { return Ok(()) };
+        let epoch = rollback.certificate.checkpoint.commit_index.get_epoch();
+        if self.has_ended {
+            // A caller that retries every error must not block its thread.
+            tokio::time::sleep(MIN_POLL_INTERVAL).await;
+        } else if epoch < self.client.get_known_epoch() {
+            self.rollback = None;
+            return Ok(());
+        }
+        self.has_ended = true;
+        self.cancel_requests();
+        Err(ClientError::RolledBack(rollback))
+    }
+
+    /// Checks that `page` is of the latest known epoch, and consistent with the delivered log.
+    fn check_page(&mut self, page: &Page) -> Result<(), ErrorCause> {
+        let Some(certificate) = &page.certificate else { return Ok(()) };
+        let checkpoint = &certificate.checkpoint;
+        self.client.record_checkpoint(checkpoint)?;
+        self.get_cursor().map_or(Ok(()), |cursor| check_epoch(checkpoint, cursor.get_epoch()))?;
+        let Some(cursor) = self.delivered_log.find_conflict(checkpoint, page.tree.as_ref()) else {
+            return Ok(());
+        };
+        // Anyone can assemble an epoch's first certificate from the files of an abandoned resume.
+        if checkpoint.commit_index > checkpoint.commit_index.get_epoch().get_start_index() {
+            self.rollback = Some(Box::new(Rollback { cursor, certificate: certificate.clone() }));
+            self.start_epoch_poll();
+        }
+        let position = cursor.get_position();
+        Err(ErrorCause::InvalidReply(format!("its log differs at or before position {position}")))
+    }
+
+    /// Returns the entries of a checked page that are new, and moves the cursor past them.
+    fn take_new_entries(&mut self, page: Page) -> Vec<Entry> {
+        let Page { mut entries, certificate, tree, .. } = page;
+        let Some(CommitCertificate { checkpoint, .. }) = certificate else { return Vec::new() };
+        self.newest_commit = self.newest_commit.max((checkpoint.commit_index, checkpoint.log_size));
+        entries.drain(..entries.partition_point(|entry| entry.position < self.next_position));
+        if let Some((last_entry, tree)) = entries.last().zip(tree) {
+            self.delivered_log.record_page(&checkpoint, tree, last_entry.position);
+            self.next_position = last_entry.position + 1;
+        } else if checkpoint.log_size + 1 == self.next_position {
+            self.delivered_log.record_start(&checkpoint);
+        }
+        entries
+    }
+
     /// Asks further servers if `hedge_time` has passed, and returns the next `hedge_time`.
     fn start_due_requests(&mut self) -> Instant {
         let max_request_count = match self.hedge_time {
@@ -136,8 +222,8 @@ impl Feed {
         }
         while self.requests.len() < max_request_count {
             let server_index = self.next_server_index;
-            self.next_server_index = (server_index + 1) % self.cursors.len();
-            if self.cursors[server_index].request.is_none() {
+            self.next_server_index = (server_index + 1) % self.slots.len();
+            if self.slots[server_index].request.is_none() {
                 let is_probe = !self.requests.is_empty() && !self.has_backlog();
                 let entry_count = if is_probe { 1 } else { self.page_size.get_entry_count() };
                 self.start_request(server_index, entry_count);
@@ -149,74 +235,71 @@ impl Feed {
     /// Returns the limit on open requests. Up to `f` overtaken ones each allow a further probe.
     fn compute_request_limit(&self) -> usize {
         let base_limit = self.client.get_weak_quorum().max(2);
-        let requests = self.cursors.iter().filter_map(|cursor| cursor.request);
+        let requests = self.slots.iter().filter_map(|slot| slot.request);
         let overtaken_count = requests.filter(|request| request.is_overtaken).count();
         let max_extra_count = if self.has_backlog() { 0 } else { base_limit - 1 };
-        (base_limit + overtaken_count.min(max_extra_count)).min(self.cursors.len())
+        (base_limit + overtaken_count.min(max_extra_count)).min(self.slots.len())
     }
 
     /// Marks the requests that a page of `duration` has overtaken. They stay open, because their
     /// certificates may prove that the faster server withholds entries.
     fn mark_overtaken_requests(&mut self, duration: Duration) {
         let min_age = (2 * duration).max(HEDGE_INTERVAL);
-        for request in self.cursors.iter_mut().filter_map(|cursor| cursor.request.as_mut()) {
+        for request in self.slots.iter_mut().filter_map(|slot| slot.request.as_mut()) {
             request.is_overtaken |= request.start_time.elapsed() > min_age;
         }
     }
 
     fn has_backlog(&self) -> bool {
-        self.next_position <= self.log_size
+        self.next_position <= self.newest_commit.1
     }
 
     fn start_request(&mut self, server_index: usize, requested_count: u64) {
         let (client, first_position) = (self.client.clone(), self.next_position);
-        self.cursors[server_index].request =
+        self.slots[server_index].request =
             Some(OpenRequest { start_time: Instant::now(), is_overtaken: false });
-        let wait = self.cursors[server_index].wait;
+        let wait = self.slots[server_index].wait;
         self.requests.spawn(async move {
             let (server, start_time) = (&client.servers[server_index], Instant::now());
             // Each request needs a total timeout, or a trickling server would keep its slot for ever.
             let page = server.get_page(first_position, requested_count, wait).await;
             let result = page.and_then(|Labelled { label, body }| {
-                let entries = server.attribute_error(client.get_verifier().verify_page(&body))?;
-                let certificate = body.certificate.as_ref();
-                let log_size = certificate.map_or(Position(0), |it| it.checkpoint.log_size);
-                Ok(Labelled {
-                    label,
-                    body: Page { entries, byte_count: body.encoded_entries.len(), log_size },
-                })
+                let verification = client.get_verifier().verify_page_with_tree(&body);
+                let (entries, tree) = server.attribute_error(verification)?;
+                let (byte_count, certificate) = (body.encoded_entries.len(), body.certificate);
+                Ok(Labelled { label, body: Page { entries, byte_count, certificate, tree } })
             });
             let duration = start_time.elapsed();
-            PageReply { server_index, first_position, requested_count, duration, result }
+            PageReply { server_index, requested_count, duration, result }
         });
     }
 
     /// Returns the entries of `reply` that are new, and moves the cursor past them.
     fn apply_reply(&mut self, reply: PageReply) -> Result<Vec<Entry>, ClientError> {
         self.adapt_request(&reply);
-        let cursor = &mut self.cursors[reply.server_index];
-        (cursor.request, cursor.has_failed) = (None, reply.result.is_err());
-        let (mut entries, byte_count) = match reply.result {
+        let result = reply.result.and_then(|page| {
+            let result = self.check_page(&page.body).map(|()| page);
+            self.client.servers[reply.server_index].attribute_error(result)
+        });
+        let slot = &mut self.slots[reply.server_index];
+        (slot.request, slot.has_failed) = (None, result.is_err() && self.rollback.is_none());
+        let (entry_count, byte_count, entries) = match result {
             Ok(Labelled { label, body }) => {
                 self.clear_failures();
                 self.label = Some(label);
-                self.log_size = self.log_size.max(body.log_size);
-                (body.entries, body.byte_count)
+                (body.entries.len() as u64, body.byte_count, self.take_new_entries(body))
             }
-            Err(error) if self.cursors.iter().all(|cursor| cursor.has_failed) => {
+            Err(error) if self.slots.iter().all(|slot| slot.has_failed) => {
                 self.clear_failures();
                 return Err(error);
             }
-            Err(_) => (Vec::new(), 0),
+            Err(_) => (0, 0, Vec::new()),
         };
-        let is_expired_poll = entries.is_empty() && reply.duration >= HEDGE_INTERVAL;
-        let entry_count = entries.len() as u64;
-        entries.drain(..(self.next_position.0 - reply.first_position.0).min(entry_count) as usize);
+        let is_expired_poll = entry_count == 0 && reply.duration >= HEDGE_INTERVAL;
         let now = Instant::now();
         if !entries.is_empty() {
-            self.next_position = self.next_position + entries.len() as u64;
             // With an extended `wait`, the link may be too slow for another request.
-            if self.cursors[reply.server_index].wait == POLL_WAIT {
+            if self.slots[reply.server_index].wait == POLL_WAIT {
                 self.mark_overtaken_requests(reply.duration);
             }
             if self.page_size.is_full(reply.requested_count, entry_count, byte_count) {
@@ -239,7 +322,7 @@ impl Feed {
     /// Fits the next request to the link. A timeout shrinks the page, and at one entry it extends
     /// the server's `wait`.
     fn adapt_request(&mut self, reply: &PageReply) {
-        let wait = &mut self.cursors[reply.server_index].wait;
+        let wait = &mut self.slots[reply.server_index].wait;
         match &reply.result {
             Ok(page) if page.body.entries.is_empty() || reply.duration < POLL_WAIT => {
                 *wait = POLL_WAIT;
@@ -256,11 +339,11 @@ impl Feed {
 
     fn cancel_requests(&mut self) {
         self.requests = JoinSet::new();
-        self.cursors.iter_mut().for_each(|cursor| cursor.request = None);
+        self.slots.iter_mut().for_each(|slot| slot.request = None);
     }
 
     fn clear_failures(&mut self) {
-        self.cursors.iter_mut().for_each(|cursor| cursor.has_failed = false);
+        self.slots.iter_mut().for_each(|slot| slot.has_failed = false);
     }
 }
 

@@ -9,6 +9,8 @@
 //! ```
 
 mod attempt;
+mod continuity;
+mod credentials;
 mod error;
 mod federation;
 mod feed;
@@ -20,9 +22,12 @@ mod stream;
 mod submission;
 mod transport;
 
+pub use continuity::Rollback;
+pub use credentials::redact_credentials;
 pub use error::{ClientError, ErrorCause, RefusedReply, escape_text};
 pub use federation::{FederationClient, RetryConfig};
 pub use feed::Feed;
+pub use rampart_types::api::FeedCursor;
 pub use request_size::LARGE_REQUEST_BYTES;
 pub use server::{EventStatus, ServerClient};
 pub use stream::{BulkReply, MessageStream, StreamMessage};

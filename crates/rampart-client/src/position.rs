@@ -1,10 +1,11 @@
 //! The end of the log, found without trusting any one server.
 
+use crate::continuity::check_epoch;
 use crate::{ClientError, ErrorCause, FederationClient, RefusedReply};
 use futures::{StreamExt, stream::FuturesUnordered};
-use rampart_types::Position;
-use rampart_types::api::{ErrorCode, ErrorReply, Label, ServerState};
-use std::sync::{MutexGuard, atomic::Ordering};
+use rampart_types::api::{ErrorCode, ErrorReply, FeedCursor, Label, ServerState};
+use rampart_types::{Checkpoint, Epoch, Position, merkle::MerkleFrontier};
+use std::sync::MutexGuard;
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -17,9 +18,8 @@ const SILENCE_MEMORY: Duration = Duration::from_secs(30);
 /// The interval between the requests that detect the return of such a server.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The highest verified log size among the replies.
-struct CertifiedPosition {
-    position: Position,
+/// The states of the servers that have sent a valid checkpoint.
+struct CheckpointPoll {
     /// The index and label of a server that replied, and of a `current` one if there is any.
     server_index: usize,
     label: Label,
@@ -27,13 +27,15 @@ struct CertifiedPosition {
 }
 
 impl FederationClient {
-    /// Returns the highest position that the servers have proven to this client with a certificate.
+    /// Returns the log size of the newest certificate that the servers have sent to this client.
+    /// It falls only if the log is rolled back.
     ///
     /// No server can raise it, and `f + 1` replies of `current` servers include a recent one.
     /// With fewer, the other servers get 3 s after the first, or a third of the submit timeout if
     /// that is less. The preferred server is replaced unless it replies as `current`.
     pub async fn fetch_certified_position(&self) -> Result<Position, ClientError> {
-        Ok(self.poll_checkpoints().await?.position)
+        self.poll_checkpoints().await?;
+        Ok(self.get_known_position())
     }
 
     /// Returns [`Self::fetch_certified_position`] once a server replies as `current`.
@@ -51,15 +53,22 @@ impl FederationClient {
             sleep(self.retry_config.retry_delay).await;
             result = self.poll_checkpoints().await.unwrap_or(result);
         }
-        Ok(result.position)
+        Ok(self.get_known_position())
+    }
+
+    /// Returns the cursor at [`Self::fetch_current_position`], after which a feed has only new entries.
+    pub async fn fetch_current_cursor(&self) -> Result<FeedCursor, ClientError> {
+        self.fetch_current_position().await?;
+        let (position, epoch, log_root) = match *self.lock_known_checkpoint() {
+            Some(known) => (known.log_size, known.commit_index.get_epoch(), known.log_root),
+            None => (Position(0), Epoch(0), MerkleFrontier::default().compute_root()),
+        };
+        Ok(FeedCursor::new(&self.get_federation().id, position, epoch, log_root))
     }
 
     /// Returns the position once one of the servers that are catching up is in the live rounds.
-    async fn fetch_live_position(
-        &self,
-        result: CertifiedPosition,
-    ) -> Result<Position, ClientError> {
-        let CertifiedPosition { position, server_index, label, catching_up_indexes } = result;
+    async fn fetch_live_position(&self, result: CheckpointPoll) -> Result<Position, ClientError> {
+        let CheckpointPoll { server_index, label, catching_up_indexes } = result;
         let fetch_if_live = async |index: usize| {
             let status = self.servers[index].get_status().await.ok()?.body;
             (status.is_accepting_events && status.catch_up_target.is_none()).then_some(())?;
@@ -69,8 +78,8 @@ impl FederationClient {
         let mut replies: FuturesUnordered<_> =
             catching_up_indexes.into_iter().map(fetch_if_live).collect();
         while let Some(reply) = replies.next().await {
-            if let Some((live_position, _)) = reply {
-                return Ok(position.max(live_position));
+            if reply.is_some() {
+                return Ok(self.get_known_position());
             }
         }
         let code = ErrorCode::Unavailable;
@@ -80,7 +89,7 @@ impl FederationClient {
         self.servers[server_index].attribute_error(Err(ErrorCause::Refused(Box::new(reply))))
     }
 
-    async fn poll_checkpoints(&self) -> Result<CertifiedPosition, ClientError> {
+    async fn poll_checkpoints(&self) -> Result<CheckpointPoll, ClientError> {
         let silent_indexes = self.lock_silent_indexes().clone();
         let fetch_reply = async |index| {
             let mut reply = self.fetch_checkpoint(index).await;
@@ -110,21 +119,19 @@ impl FederationClient {
             let Some((server_index, reply)) = reply else { break };
             awaited_indexes.remove(&server_index);
             match reply {
-                Ok((position, label)) => {
-                    let mut highest = result.unwrap_or(CertifiedPosition {
-                        position,
+                Ok(label) => {
+                    let mut poll = result.unwrap_or(CheckpointPoll {
                         server_index,
                         label,
                         catching_up_indexes: Vec::new(),
                     });
-                    highest.position = self.raise_known_position(position);
                     if label.state == ServerState::Current {
-                        (highest.server_index, highest.label) = (server_index, label);
+                        (poll.server_index, poll.label) = (server_index, label);
                         current_indexes.push(server_index);
                     } else if label.state == ServerState::CatchingUp {
-                        highest.catching_up_indexes.push(server_index);
+                        poll.catching_up_indexes.push(server_index);
                     }
-                    result = Ok(highest);
+                    result = Ok(poll);
                 }
                 Err(error) => {
                     failed_indexes.insert(server_index);
@@ -148,9 +155,32 @@ impl FederationClient {
         result
     }
 
-    /// Records a verified log size, and returns the highest one that this client has seen.
-    pub(crate) fn raise_known_position(&self, position: Position) -> Position {
-        Position(self.known_position.fetch_max(position.0, Ordering::Relaxed)).max(position)
+    /// Asks all servers for their checkpoints, so that no single one can conceal a later epoch.
+    pub(crate) async fn refresh_known_epoch(&self) {
+        if self.servers.len() > 1 {
+            // The caller's own requests report the servers' failures.
+            let _ = self.poll_checkpoints().await;
+        }
+    }
+
+    /// Records a verified checkpoint. Fails if a later epoch is known, which may have voided it.
+    pub(crate) fn record_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), ErrorCause> {
+        let mut known = self.lock_known_checkpoint();
+        let known = known.get_or_insert(*checkpoint);
+        *known = std::cmp::max_by_key(*checkpoint, *known, |it| (it.commit_index, it.log_size));
+        check_epoch(checkpoint, known.commit_index.get_epoch())
+    }
+
+    pub(crate) fn get_known_epoch(&self) -> Epoch {
+        self.lock_known_checkpoint().map_or(Epoch(0), |known| known.commit_index.get_epoch())
+    }
+
+    fn get_known_position(&self) -> Position {
+        self.lock_known_checkpoint().map_or(Position(0), |known| known.log_size)
+    }
+
+    fn lock_known_checkpoint(&self) -> MutexGuard<'_, Option<Checkpoint>> {
+        self.known_checkpoint.lock().expect("no holder of the lock panics")
     }
 
     /// Exempts a server from the waits until it replies again, for at most `SILENCE_MEMORY`.
@@ -174,16 +204,13 @@ impl FederationClient {
         self.silent_indexes.lock().expect("no holder of the lock panics")
     }
 
-    /// Returns a server's verified log size, and its label.
-    pub(crate) async fn fetch_checkpoint(
-        &self,
-        index: usize,
-    ) -> Result<(Position, Label), ClientError> {
+    /// Verifies and records a server's checkpoint, and returns its label.
+    async fn fetch_checkpoint(&self, index: usize) -> Result<Label, ClientError> {
         let server = &self.servers[index];
         let reply = match server.get_checkpoint().await {
             Err(error) => match error.get_refused_reply() {
                 Some(reply) if reply.error.code == ErrorCode::NotFound => {
-                    return self.fetch_status(index).await.map(|_| (Position(0), reply.label));
+                    return self.fetch_status(index).await.map(|_| reply.label);
                 }
                 _ => return Err(error),
             },
@@ -194,6 +221,7 @@ impl FederationClient {
             self.fetch_status(index).await?;
             return server.attribute_error(Err(error));
         }
-        Ok((reply.body.checkpoint.log_size, reply.label))
+        server.attribute_error(self.record_checkpoint(&reply.body.checkpoint))?;
+        Ok(reply.label)
     }
 }

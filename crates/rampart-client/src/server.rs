@@ -4,7 +4,9 @@ use crate::transport::{
     MAX_PAGE_BYTES, MAX_REPLY_BYTES, MAX_SMALL_REPLY_BYTES, MAX_TIMEOUT, build_http_client,
     check_response, parse_base_url, parse_json, read_body,
 };
-use crate::{BulkReply, ClientError, ErrorCause, MessageStream, TransportConfig};
+use crate::{
+    BulkReply, ClientError, ErrorCause, MessageStream, TransportConfig, redact_credentials,
+};
 use rampart_types::api::{
     Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, CheckpointReply,
     ConsistencyReply, DayReply, Diagnostics, EntriesReply, EntryPage, ErrorCode, InclusionReply,
@@ -30,8 +32,10 @@ pub enum EventStatus {
 }
 
 /// One server's API, without failover, retries or verification. Clones share connections.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ServerClient {
+    /// The base URL of requests. It may have a password, so no message may include it.
+    pub(crate) request_url: Arc<str>,
     url: Arc<str>,
     http: reqwest::Client,
     /// The longest silence of a stream.
@@ -40,27 +44,42 @@ pub struct ServerClient {
     request_timeout: Duration,
 }
 
+impl std::fmt::Debug for ServerClient {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("ServerClient").field("url", &self.url).finish_non_exhaustive()
+    }
+}
+
 impl ServerClient {
     /// Returns a client of the server at `url`, such as `http://127.0.0.1:7001`. It connects on
-    /// the first request.
+    /// the first request. Credentials in `url` are sent by HTTP Basic authentication.
     pub fn new(url: &str) -> Result<Self, ClientError> {
         Self::with_config(url, &TransportConfig::default())
     }
 
     /// Returns a client whose connections follow `config`.
     pub fn with_config(url: &str, config: &TransportConfig) -> Result<Self, ClientError> {
-        let build_error = |reason| ClientError::InvalidUrl { url: url.to_owned(), reason };
+        let build_error =
+            |reason| ClientError::InvalidUrl { url: redact_credentials(url, url), reason };
         let base_url = parse_base_url(url).map_err(build_error)?;
         let http =
             build_http_client(&base_url, config).map_err(|error| build_error(error.to_string()))?;
-        let url = base_url.as_str().trim_end_matches('/').into();
+        let request_url = base_url.as_str().trim_end_matches('/').into();
+        let url = base_url.origin().ascii_serialization() + base_url.path().trim_end_matches('/');
+        // The parser takes a password with an unescaped `/` for a port and a path.
+        let url = redact_credentials(&url, &url).into();
         let reply_timeout = config.reply_timeout.min(MAX_TIMEOUT);
         let request_timeout =
             reply_timeout + config.compute_handshake_timeout(&base_url).unwrap_or_default();
-        Ok(Self { url, http, reply_timeout, request_timeout })
+        Ok(Self { request_url, url, http, reply_timeout, request_timeout })
     }
 
-    /// Returns the normalized base URL.
+    /// Returns a client of the same server, with its credentials, whose connections follow `config`.
+    pub fn clone_with_config(&self, config: &TransportConfig) -> Result<Self, ClientError> {
+        Self::with_config(&self.request_url, config)
+    }
+
+    /// Returns the normalized base URL, without credentials.
     pub fn get_url(&self) -> &str {
         &self.url
     }
@@ -238,7 +257,7 @@ impl ServerClient {
         certificate: &CommitCertificate,
     ) -> Reply<rampart_types::api::EvidenceReply> {
         let body = serde_json::to_vec(certificate).expect("a certificate has a JSON form");
-        let request = self.http.post(format!("{}/v1/evidence", self.url)).body(body);
+        let request = self.http.post(format!("{}/v1/evidence", self.request_url)).body(body);
         let fetch_reply = async {
             let (label, response) = send(request.timeout(self.request_timeout)).await?;
             let body = parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES).await?)?;
@@ -274,12 +293,12 @@ impl ServerClient {
     }
 
     fn build_get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url))
+        self.http.get(format!("{}{path}", self.request_url))
     }
 
     fn build_submission(&self, media_type: &str, body: Vec<u8>, wait: Duration) -> RequestBuilder {
         self.http
-            .post(format!("{}/v1/events?wait_ms={}", self.url, wait.as_millis()))
+            .post(format!("{}/v1/events?wait_ms={}", self.request_url, wait.as_millis()))
             .header(CONTENT_TYPE, media_type)
             .timeout(wait.saturating_add(self.request_timeout))
             .body(body)

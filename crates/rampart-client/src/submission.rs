@@ -8,7 +8,7 @@ use rampart_types::api::{
     BulkFrame, BulkOutcomes, ErrorCode, IncludedGroup, MAX_BULK_EVENT_COUNT,
     MAX_BULK_REQUEST_BYTES, MAX_WAIT_MS, Receipt,
 };
-use rampart_types::{CommitCertificate, Entry, Event, ServerIndex};
+use rampart_types::{CommitCertificate, Entry, Epoch, Event, ServerIndex};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
@@ -103,8 +103,8 @@ struct EventProgress {
     unanswered_attempt_count: usize,
     /// The indexes in the client's list of the servers whose refusal will not change.
     refusing_servers: BTreeSet<usize>,
-    /// The committee indexes of the servers that have signed the event's expiry.
-    expiry_witnesses: BTreeSet<ServerIndex>,
+    /// The epochs and committee indexes of the servers that have signed the event's expiry.
+    expiry_witnesses: BTreeSet<(Epoch, ServerIndex)>,
 }
 
 impl EventProgress {
@@ -353,7 +353,8 @@ impl<'a> Submission<'a> {
             BulkOutcomes::Saved(group) => {
                 let group = self.client.get_verifier().verify_saved_group(*group, &attempt.events);
                 let group = Arc::new(server.attribute_error(group)?);
-                self.client.raise_known_position(group.get_certificate().checkpoint.log_size);
+                let checkpoint = &group.get_certificate().checkpoint;
+                server.attribute_error(self.client.record_checkpoint(checkpoint))?;
                 for (entry_index, index) in indexes.into_iter().enumerate() {
                     let saved = SavedEvent { group: Arc::clone(&group), entry_index };
                     self.progress[index].outcome = Some(SubmitOutcome::Saved(saved));
@@ -408,16 +409,23 @@ impl<'a> Submission<'a> {
             self.retry_delay = self.retry_delay.max(Duration::from_secs(1));
             return;
         }
-        let weak_quorum = self.client.get_weak_quorum();
+        let (weak_quorum, epoch) = (self.client.get_weak_quorum(), self.client.get_known_epoch());
         for index in indexes {
             let (progress, event) = (&mut self.progress[*index], &self.events[*index]);
             if progress.outcome.is_some() {
                 continue;
             }
+            if progress.expiry_witnesses.first().is_some_and(|witness| witness.0 < epoch) {
+                progress.expiry_witnesses.clear();
+                progress.refusing_servers.clear();
+            }
             if code == ErrorCode::Expired {
                 // Witnesses exist only at the end of a reply. Without one, the next pass asks again.
                 let Some(witness) = attempt.expiry_witnesses.get(&event.get_id()) else { continue };
-                progress.expiry_witnesses.insert(*witness);
+                if attempt.witness_epoch < epoch {
+                    continue;
+                }
+                progress.expiry_witnesses.insert((epoch, *witness));
             }
             progress.refusing_servers.insert(attempt.server_index);
             let refusal_count = progress.refusing_servers.len();

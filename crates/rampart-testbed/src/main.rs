@@ -1,6 +1,7 @@
 //! The `rampart-testbed` command line.
 
 use clap::{Parser, Subcommand};
+use rampart::output::{Output, parse_arguments, print_diagnostic};
 use rampart_server::{Extensions, Home, run_server};
 use rampart_testbed::cluster::{bench, hosts, scenario};
 use rampart_testbed::{byzantine, opaque, simulator};
@@ -46,10 +47,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run_command(Arguments::parse().command) {
+    match run_command(parse_arguments::<Arguments>(Output { is_json: false }).command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_diagnostic(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -4,7 +4,7 @@ use crate::ceremony;
 use crate::commands::{
     audit, cluster, confirm_intact, demo, keygen, present, sign, status, submit, tail, verify,
 };
-use crate::output::Output;
+use crate::output::{Output, parse_arguments};
 use crate::resume;
 use crate::signal::schedule_exit;
 use anyhow::{Result, anyhow};
@@ -70,13 +70,8 @@ enum Command {
 
 /// Runs the command in this process's arguments and returns its exit code.
 pub fn run_command_line() -> ExitCode {
-    let arguments = Arguments::try_parse().unwrap_or_else(|error| {
-        let output = Output { is_json: std::env::args_os().any(|argument| argument == "--json") };
-        if error.use_stderr() {
-            output.print_failure("invalid_arguments", error.to_string().trim_end());
-        }
-        error.exit()
-    });
+    let is_json = std::env::args_os().any(|argument| argument == "--json");
+    let arguments: Arguments = parse_arguments(Output { is_json });
     let output = Output { is_json: arguments.json };
     run_command(arguments.command, output).unwrap_or_else(|error| output.report_error(&error))
 }
@@ -112,7 +107,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Verify(arguments) => verify::run_verify(&arguments, output)?,
         Command::Present(arguments) => return block_on(present::run_present(arguments, output)),
         Command::Status(arguments) => block_on(status::run_status(&arguments, output))?,
-        Command::Tail(arguments) => block_on(tail::run_tail(&arguments, output))?,
+        Command::Tail(arguments) => return block_on(tail::run_tail(&arguments, output)),
         Command::Audit(arguments) => audit::run_audit(arguments, output)?,
     }
     Ok(ExitCode::SUCCESS)

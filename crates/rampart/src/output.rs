@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use rampart_client::escape_text;
+use rampart_client::{escape_text, redact_credentials};
 use rampart_types::{Entry, EntryContent, EventHeader};
 use serde::Serialize;
 use std::{
@@ -40,9 +40,33 @@ impl Output {
     /// Prints the result of a failed command, which only `--json` has.
     pub fn print_failure(self, code: &str, message: &str) {
         if self.is_json {
+            let message = redact_arguments(message);
             let _ = print_line(serde_json::json!({ "code": code, "message": message }));
         }
     }
+}
+
+/// Returns `text` without the credentials of any URL among this process's arguments. An error can
+/// quote an argument that is misplaced, as when a URL is given for a file.
+fn redact_arguments(text: impl Display) -> String {
+    std::env::args_os().fold(text.to_string(), |text, argument| {
+        let argument = argument.to_string_lossy();
+        let option_value = argument.split_once('=').map(|(_, value)| value);
+        let urls = [&*argument].into_iter().chain(option_value);
+        urls.fold(text, |text, url| redact_credentials(&text, url))
+    })
+}
+
+/// Parses this process's arguments. Prints the help or the error and exits if they name no command.
+pub fn parse_arguments<T: clap::Parser>(output: Output) -> T {
+    T::try_parse().unwrap_or_else(|error| {
+        if !error.use_stderr() {
+            error.exit();
+        }
+        output.print_failure("invalid_arguments", error.to_string().trim_end());
+        let _ = write!(io::stderr(), "{}", redact_arguments(&error));
+        std::process::exit(error.exit_code())
+    })
 }
 
 /// Prints one line on stdout. Unlike `println!`, it returns an error if the pipe is closed.
@@ -53,7 +77,7 @@ pub fn print_line(text: impl Display) -> Result<()> {
 /// Prints `text` on stderr. It may quote a file or a server, so unprintable characters are escaped
 /// and further lines are indented.
 pub fn print_diagnostic(text: impl Display) {
-    let lines: Vec<_> = text.to_string().split('\n').map(escape_text).collect();
+    let lines: Vec<_> = redact_arguments(text).split('\n').map(escape_text).collect();
     // A write error cannot be reported anywhere, and must not change the exit code.
     let _ = writeln!(io::stderr(), "{}", lines.join("\n  "));
 }

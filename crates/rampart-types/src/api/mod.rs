@@ -4,6 +4,7 @@
 
 mod bulk;
 mod cause;
+mod cursor;
 mod entry;
 mod error;
 mod evidence;
@@ -11,12 +12,14 @@ mod label;
 mod membership;
 mod multiproof;
 mod page;
+mod page_tree;
 mod receipt;
 mod reply;
 mod status;
 
 pub use bulk::*;
 pub use cause::*;
+pub use cursor::*;
 pub use entry::*;
 pub use error::*;
 pub use evidence::*;
@@ -24,6 +27,7 @@ pub use label::*;
 pub use membership::*;
 pub use multiproof::list_multiproof_ranges;
 pub use page::*;
+pub use page_tree::*;
 pub use receipt::*;
 pub use reply::*;
 pub use status::*;

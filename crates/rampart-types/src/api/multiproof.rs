@@ -81,7 +81,7 @@ pub(super) fn extract_audit_path(
 }
 
 /// Returns the children of a subtree, or `None` for a leaf.
-fn split_range(range: &Range<u64>) -> Option<(Range<u64>, Range<u64>)> {
+pub(super) fn split_range(range: &Range<u64>) -> Option<(Range<u64>, Range<u64>)> {
     let left_size = 1 << (range.end - range.start).checked_sub(1)?.checked_ilog2()?;
     let middle = range.start + left_size;
     Some((range.start..middle, middle..range.end))

@@ -1,7 +1,6 @@
 //! The binary form of `GET /v1/entries`.
 
-use super::ReceiptError;
-use super::multiproof::verify_multiproof;
+use super::{PageTree, ReceiptError};
 use crate::{CommitCertificate, Digest, Entry, EntryError, FederationId, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -25,25 +24,26 @@ impl EntryPage {
         Entry::decode_all(federation_id, self.first_position, self.encoded_entries.clone())
     }
 
-    /// Decodes the entries and checks that the certificate's root covers them.
+    /// Decodes the entries and checks that the certificate's root covers them. An empty page has no
+    /// tree.
     ///
     /// [`super::ReceiptVerifier::verify_page`] checks the certificate too.
     pub fn verify_inclusion(
         &self,
         federation_id: &FederationId,
-    ) -> Result<Vec<Entry>, ReceiptError> {
+    ) -> Result<(Vec<Entry>, Option<PageTree>), ReceiptError> {
         let entries = self
             .decode_entries(federation_id)
             .map_err(|error| ReceiptError::Malformed(error.to_string()))?;
-        let Some(last_entry) = entries.last() else { return Ok(entries) };
+        let Some(last_entry) = entries.last() else { return Ok((entries, None)) };
         let checkpoint = &self.certificate.as_ref().ok_or(ReceiptError::Inclusion)?.checkpoint;
         for position in [self.first_position, last_entry.position] {
             super::receipt::check_position(position, checkpoint)?;
         }
-        let leaves: Vec<_> =
-            entries.iter().map(|entry| (entry.position.0 - 1, entry.compute_leaf_hash())).collect();
-        verify_multiproof(checkpoint, &leaves, &self.proof)?;
-        Ok(entries)
+        let leaf_hashes = entries.iter().map(Entry::compute_leaf_hash).collect();
+        let first_index = self.first_position.0 - 1;
+        let tree = PageTree::verify_leaves(checkpoint, first_index, leaf_hashes, &self.proof)?;
+        Ok((entries, Some(tree)))
     }
 }
 

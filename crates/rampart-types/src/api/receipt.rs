@@ -1,6 +1,6 @@
 //! Receipts and their offline verification (L6).
 
-use super::{EntryKind, EntryPage, FieldError, IncludedGroup, JsonEntry, SavedGroup};
+use super::{EntryKind, EntryPage, FieldError, IncludedGroup, JsonEntry, PageTree, SavedGroup};
 use crate::crypto::{FederationVerifier, GenesisKeyError, QuorumError, QuorumVerifier, Verifier};
 use crate::{
     CertificateError, ChainError, Checkpoint, CommitCertificate, ConfigurationChain, Day, Digest,
@@ -231,9 +231,17 @@ impl ReceiptVerifier {
     ///
     /// Event signatures are not verified again: the quorum has vouched for them.
     pub fn verify_page(&self, page: &EntryPage) -> Result<Vec<Entry>, ReceiptError> {
-        let entries = page.verify_inclusion(&self.federation.id)?;
+        Ok(self.verify_page_with_tree(page)?.0)
+    }
+
+    /// Like [`Self::verify_page`], but also returns the tree of a page that has entries.
+    pub fn verify_page_with_tree(
+        &self,
+        page: &EntryPage,
+    ) -> Result<(Vec<Entry>, Option<PageTree>), ReceiptError> {
+        // First, so that another federation's page is reported as such and not as a wrong proof.
         page.certificate.iter().try_for_each(|certificate| self.verify_certificate(certificate))?;
-        Ok(entries)
+        page.verify_inclusion(&self.federation.id)
     }
 
     /// Checks that a quorum of this federation signed the checkpoint.

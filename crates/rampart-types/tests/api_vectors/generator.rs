@@ -196,19 +196,17 @@ fn build_bulk_vectors(log: &TestLog) -> Value {
         BulkOutcomes::Unknown { event_indexes: vec![3] },
     ];
     let entries = &log.entries[2..5];
-    let mut encoded_entries = Vec::new();
-    entries.iter().for_each(|entry| entry.encode_into(&mut encoded_entries));
-    let page = EntryPage {
-        first_position: entries[0].position,
-        certificate: Some(log.certify()),
-        proof: log.build_multiproof(entries.iter().map(|entry| entry.position)),
-        encoded_entries: encoded_entries.into(),
+    let page = log.build_page(3..6);
+    let build_cursor = |position| {
+        let log_root = log.compute_subtree_hash(0..position);
+        FeedCursor::new(&log.federation.id, Position(position), Epoch(0), log_root)
     };
     json!({
         "request": hex::encode(request.map(|(_, event, _)| &event.as_bytes()[..]).concat()),
         "reply": hex::encode(frames.map(|outcomes| BulkFrame { label, outcomes }.encode()).concat()),
         "positions": [7, 1, null, null],
         "page": hex::encode(encode(&page)),
+        "cursors": (2..=5).map(build_cursor).collect::<Vec<_>>(),
         "entries": entries.iter().map(JsonEntry::from).collect::<Vec<_>>(),
     })
 }

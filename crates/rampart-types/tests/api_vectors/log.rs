@@ -1,6 +1,6 @@
 //! A small certified log, built without servers.
 
-use rampart_types::api::{Receipt, list_multiproof_ranges};
+use rampart_types::api::{EntryPage, Receipt, list_multiproof_ranges};
 use rampart_types::crypto::{
     AccountSigner, FederationVerifier, ServerSecrets, ServerSigner, Signer, Verifier,
     deal_federation,
@@ -15,7 +15,8 @@ pub struct TestLog {
     pub federation: Arc<Federation>,
     pub entries: Vec<Entry>,
     /// Those of the members of all configurations.
-    secrets: Vec<ServerSecrets>,
+    pub secrets: Vec<ServerSecrets>,
+    pub commit_index: CommitIndex,
 }
 
 impl TestLog {
@@ -33,6 +34,7 @@ impl TestLog {
             federation: Arc::new(Federation::new(genesis).unwrap()),
             entries: Vec::new(),
             secrets,
+            commit_index: CommitIndex(90),
         }
     }
 
@@ -121,10 +123,22 @@ impl TestLog {
         verifier.aggregate_shares(statement, &shares).unwrap()
     }
 
-    fn compute_subtree_hash(&self, leaves: Range<u64>) -> Digest {
+    pub fn compute_subtree_hash(&self, leaves: Range<u64>) -> Digest {
         let mut frontier = MerkleFrontier::default();
         leaves.for_each(|index| frontier.push(self.entries[index as usize].compute_leaf_hash()));
         frontier.compute_root()
+    }
+
+    pub fn build_page(&self, positions: Range<u64>) -> EntryPage {
+        let entries = self.entries.iter().filter(|entry| positions.contains(&entry.position.0));
+        let mut encoded_entries = Vec::new();
+        entries.clone().for_each(|entry| entry.encode_into(&mut encoded_entries));
+        EntryPage {
+            first_position: Position(positions.start),
+            certificate: Some(self.certify()),
+            proof: self.build_multiproof(entries.map(|entry| entry.position)),
+            encoded_entries: encoded_entries.into(),
+        }
     }
 
     pub fn certify(&self) -> CommitCertificate {
@@ -134,7 +148,7 @@ impl TestLog {
     fn certify_with(&self, resume_digest: Digest) -> CommitCertificate {
         let log_size = self.entries.len() as u64;
         let checkpoint = Checkpoint {
-            commit_index: CommitIndex(90),
+            commit_index: self.commit_index,
             gc_round: Round(51),
             log_size: Position(log_size),
             log_root: self.compute_subtree_hash(0..log_size),

@@ -141,6 +141,42 @@ fn altering_any_byte_of_a_page_invalidates_it() {
     }
 }
 
+#[test]
+fn cursor_vectors_follow_from_the_page_and_fail_if_altered() {
+    let verifier = create_verifier();
+    let page = borsh::from_slice(&decode_hex(&VECTORS[3]["page"])).unwrap();
+    let tree = verifier.verify_page_with_tree(&page).unwrap().1.unwrap();
+    let verify_cursor = |text: &str| {
+        let cursor: FeedCursor = text.parse()?;
+        cursor.verify_checksum(&verifier.get_federation().id).map(|()| cursor)
+    };
+    for (vector, position) in VECTORS[3]["cursors"].as_array().unwrap().iter().zip(2..) {
+        let text = vector.as_str().unwrap();
+        let cursor = verify_cursor(&format!("\u{feff}{text}\r\n")).unwrap();
+        assert_eq!(Some(cursor.get_log_root()), tree.compute_root(Position(position)));
+        for offset in 0..text.len() {
+            let mut altered = text.as_bytes().to_vec();
+            altered[offset] ^= 1;
+            assert!(verify_cursor(str::from_utf8(&altered).unwrap()).is_err(), "offset {offset}");
+            assert_eq!(verify_cursor(&text[..offset]), Err(CursorError::Malformed));
+        }
+    }
+}
+
+#[test]
+fn every_page_determines_the_roots_from_before_its_first_entry_to_its_last() {
+    let mut log = TestLog::new(Parameters::default(), 1);
+    (0..21).for_each(|_| log.append_event(EventKind::Vote, b"", Verdict::Accepted));
+    for (start, end) in (1..22).flat_map(|start| (start + 1..=22).map(move |end| (start, end))) {
+        let (_, tree) = log.build_page(start..end).verify_inclusion(&log.federation.id).unwrap();
+        for size in 0..24 {
+            let expected =
+                (start - 1..end).contains(&size).then(|| log.compute_subtree_hash(0..size));
+            assert_eq!(tree.as_ref().unwrap().compute_root(Position(size)), expected);
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 

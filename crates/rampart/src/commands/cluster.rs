@@ -139,7 +139,11 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     started.context("interrupted before all servers were current")??;
     drop(directory_lock);
     let cluster = supervisor.get_cluster();
-    check_output(output.print_result(cluster, describe_cluster(cluster)?))?;
+    let mut redacted = cluster.clone();
+    for server in &mut redacted.servers {
+        server.api_url = rampart_client::redact_credentials(&server.api_url, &server.api_url);
+    }
+    check_output(output.print_result(&redacted, describe_cluster(&redacted)?))?;
     if arguments.is_detached {
         supervisor.detach();
         let command = format!("rampart cluster down --dir {}", directory.display());

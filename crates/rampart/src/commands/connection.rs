@@ -72,7 +72,7 @@ impl ConnectionArguments {
         retry_config: RetryConfig,
     ) -> Result<FederationClient> {
         let servers = (self.servers.iter())
-            .map(|server| ServerClient::with_config(server.get_url(), transport_config))
+            .map(|server| server.clone_with_config(transport_config))
             .collect::<Result<Vec<_>, _>>()?;
         let federation = match (self.trusted_federation.get(), &self.genesis_path) {
             (Some(federation), _) => federation.clone(),

@@ -24,7 +24,7 @@ pub struct StatusArguments {
 /// Prints a server's status.
 pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<()> {
     let status = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, async |config| {
-        let server = ServerClient::with_config(arguments.server.get_url(), config)?;
+        let server = arguments.server.clone_with_config(config)?;
         match arguments.is_watching {
             true => watch_catch_up(&server).await,
             false => Ok(server.get_status().await?),

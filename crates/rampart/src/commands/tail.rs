@@ -4,15 +4,18 @@ use super::connection::{ConnectionArguments, DEFAULT_EXTENSION_COUNT, retry_with
 use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, Feed, RetryConfig, TransportConfig};
+use rampart_client::{ClientError, Feed, FeedCursor, RetryConfig, TransportConfig};
 use rampart_types::api::{ErrorCode, JsonEntry};
 use rampart_types::{Entry, MAX_JSON_INTEGER, Position};
+use serde::Serialize;
 use std::{
     io::{self, ErrorKind, Write},
+    process::ExitCode,
     time::Duration,
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+const ROLLED_BACK_EXIT_CODE: u8 = 5;
 
 /// The arguments of `rampart tail`.
 #[derive(Args)]
@@ -22,51 +25,81 @@ pub struct TailArguments {
     /// The first position to print; positions start at 1 [default: the next new entry]
     #[arg(long = "from", value_name = "P", value_parser = value_parser!(u64).range(..=MAX_JSON_INTEGER))]
     first_position: Option<u64>,
+    /// Continue after the entry of this cursor; exit with 5 if the log was rolled back since
+    #[arg(long, conflicts_with = "first_position")]
+    cursor: Option<FeedCursor>,
+    /// Print each entry's cursor: at the start of its line, or with --json as the field `cursor`
+    #[arg(long = "print-cursors")]
+    is_printing_cursors: bool,
     /// Exit after N entries
     #[arg(long = "count", value_name = "N")]
     entry_count: Option<usize>,
 }
 
+/// One line of `--json`.
+#[derive(Serialize)]
+struct JsonLine {
+    #[serde(flatten)]
+    entry: JsonEntry,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor: Option<FeedCursor>,
+}
+
 async fn open_feed(arguments: &TailArguments, config: &TransportConfig) -> Result<Feed> {
     let client = arguments.connection.connect(config, RetryConfig::default()).await?;
-    // The first request fails on a wrong URL or genesis, which retries would hide.
-    let first_position = match arguments.first_position {
-        Some(position) => client.fetch_certified_position().await.map(|_| Position(position))?,
-        // The log of a server that is not `current` may be old.
-        None => match client.fetch_current_position().await {
-            Err(error) if error.get_code() == Some(ErrorCode::Unavailable) => {
-                warn_of_retry(&error);
-                retry_request(async || client.fetch_current_position().await).await + 1
-            }
-            result => result? + 1,
-        },
+    let feed = match (arguments.cursor, arguments.first_position) {
+        (Some(cursor), _) => client.resume_feed(cursor)?,
+        (None, Some(position)) => client.follow_feed(Position(position)),
+        (None, None) => {
+            // The log of a server that is not `current` may be old.
+            let cursor = match client.fetch_current_cursor().await {
+                Err(error) if error.get_code() == Some(ErrorCode::Unavailable) => {
+                    warn_of_retry(&error);
+                    retry_request(async || client.fetch_current_cursor().await).await?
+                }
+                result => result?,
+            };
+            return Ok(client.resume_feed(cursor)?);
+        }
     };
-    Ok(client.follow_feed(first_position))
+    // This request fails on a wrong URL or genesis, which the feed's retries would hide.
+    client.fetch_certified_position().await?;
+    Ok(feed)
 }
 
 /// Prints verified entries, one on each line.
-pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<()> {
+pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<ExitCode> {
     let start = async |config: &TransportConfig| open_feed(arguments, config).await;
     let mut feed = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, start).await?;
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
-        let mut entries = retry_request(async || feed.read_entries().await).await;
+        let mut entries = match retry_request(async || feed.read_entries().await).await {
+            Ok(entries) => entries,
+            Err(rollback) => {
+                print_diagnostic(format_args!("error: {rollback}"));
+                output.print_failure("log_rolled_back", &rollback.to_string());
+                return Ok(ROLLED_BACK_EXIT_CODE.into());
+            }
+        };
         entries.truncate(remaining_count);
         remaining_count -= entries.len();
-        match print_entries(&entries, output) {
+        match print_entries(&entries, arguments.is_printing_cursors.then_some(&feed), output) {
             // The reader has all that it needs, as with `rampart tail | head`.
             Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
             result => result?,
         }
     }
-    Ok(())
+    Ok(ExitCode::SUCCESS)
 }
 
-async fn retry_request<T>(mut request: impl AsyncFnMut() -> Result<T, ClientError>) -> T {
+/// Repeats `request` after every error but a rollback.
+async fn retry_request<T>(
+    mut request: impl AsyncFnMut() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
     let mut has_warned = false;
     loop {
         match request().await {
-            Ok(result) => return result,
+            result @ (Ok(_) | Err(ClientError::RolledBack(_))) => return result,
             Err(error) if !has_warned => warn_of_retry(&error),
             Err(_) => {}
         }
@@ -79,12 +112,16 @@ fn warn_of_retry(error: &ClientError) {
     print_diagnostic(format_args!("warning: {error}; retrying"));
 }
 
-fn print_entries(entries: &[Entry], output: Output) -> io::Result<()> {
+/// Prints `entries`, with their cursors if `feed` is given.
+fn print_entries(entries: &[Entry], feed: Option<&Feed>, output: Output) -> io::Result<()> {
     let mut writer = io::BufWriter::with_capacity(1 << 16, io::stdout().lock());
     for entry in entries {
+        let cursor = feed.and_then(|feed| feed.get_cursor_after(entry.position));
         if output.is_json {
-            serde_json::to_writer(&mut writer, &JsonEntry::from(entry))?;
+            serde_json::to_writer(&mut writer, &JsonLine { entry: entry.into(), cursor })?;
             writeln!(writer)?;
+        } else if let Some(cursor) = cursor {
+            writeln!(writer, "{cursor} {}", describe_entry(entry))?;
         } else {
             writeln!(writer, "{}", describe_entry(entry))?;
         }

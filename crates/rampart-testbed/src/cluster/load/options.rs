@@ -10,6 +10,22 @@ const MAX_RATE: f64 = 10_000_000.0;
 /// The limit of `seconds`: one day.
 const MAX_SECONDS: f64 = 86_400.0;
 
+/// A value of `--public-url`. Its debug form omits any credentials.
+#[derive(Clone, serde::Deserialize)]
+pub struct PublicUrl(pub String);
+
+impl From<String> for PublicUrl {
+    fn from(url: String) -> Self {
+        Self(url)
+    }
+}
+
+impl std::fmt::Debug for PublicUrl {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        rampart_client::redact_credentials(&self.0, &self.0).fmt(formatter)
+    }
+}
+
 /// How the simulated clients behave.
 #[derive(Clone, Debug, Parser, serde::Deserialize)]
 #[command(next_help_heading = "Clients", about = None, long_about = None)]
@@ -34,7 +50,7 @@ pub struct ClientOptions {
     /// JSON request, and also point reads, downloads and subscribers, all over HTTP/1.1.
     /// Give one URL, each with another port or address, for every 5,000 open requests.
     #[arg(long, value_name = "URL[,URL...]", value_delimiter = ',')]
-    pub public_url: Vec<String>,
+    pub public_url: Vec<PublicUrl>,
     /// The index of the public server.
     #[arg(long, default_value_t = 0, requires = "public_url")]
     pub public_server: u16,

@@ -63,7 +63,10 @@ impl Session {
                 reply_timeout,
             };
             let urls = options.public_url.iter();
-            let clients = urls.map(|url| ServerClient::with_config(url, &config));
+            // A comma splits a password, whose first part the client's error could not redact.
+            let message = "--public-url has an invalid URL; write a comma in a password as %2C";
+            let clients =
+                urls.map(|url| ServerClient::with_config(&url.0, &config).ok().context(message));
             PublicClients::new(server, clients.collect::<Result<_, _>>()?).map(Arc::new)
         };
         Ok(Self {
