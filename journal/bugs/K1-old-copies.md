@@ -11,3 +11,4 @@
 - **The first case, rerun:** three of four servers on restored copies no longer fork. Once the fourth is reachable, all hold its log and report `too_many_lost_disks`, which the checker counts as lost liveness.
 - **Cost:** two small synced files at each start and every minute. Two or more moved servers can wait for an absent one until an operator deletes their stamps.
 - **Narrowed in 0.4.0** by [one rule for stamps](../old-disks.md#one-rule-for-stamps) and a wait of 10 s. Rollbacks that keep both stamps remain.
+- **Clients' evidence:** a presented receipt now stops such a federation, before or after it has forked ([clients-evidence.md](../clients-evidence.md)).

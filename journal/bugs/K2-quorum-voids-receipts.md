@@ -29,3 +29,5 @@ Only evidence from outside the three machines separates the runs: server 0's exp
 **Cost.** `sign` and `finish` read the exports that are present. Such a resume needs the option on each server. A moved home counts as lost until its server has signed again.
 
 **Rerun after the fixes of ops3-01.** `plan` refuses the case. After an override there, `sign` refuses on all four servers.
+
+**Clients' evidence.** The steps now refuse to void a receipt that a client has presented to a server or sent to an operator ([clients-evidence.md](../clients-evidence.md)).

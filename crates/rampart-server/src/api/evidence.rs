@@ -83,6 +83,9 @@ async fn wait_for_ledger(
         if is_halted || is_stored || is_reached {
             match assess_checkpoint(api, lease, checkpoint).await? {
                 EvidenceOutcome::Conflicting if !is_halted => {}
+                EvidenceOutcome::Conflicting if !api.handle.0.health.is_halt_durable() => {
+                    return Err(build_unavailable_error("it has failed"));
+                }
                 EvidenceOutcome::Pending if !is_stored => {
                     return Err(build_unavailable_error("it has halted"));
                 }

@@ -59,6 +59,11 @@ impl Health {
         self.halt.get_or_init(|| (code, format!("{error:#}")));
     }
 
+    /// Returns whether the server has halted for a reason that a restart does not remove.
+    pub fn is_halt_durable(&self) -> bool {
+        matches!(self.halt.get(), Some((CauseCode::ForkedLog | CauseCode::CheckpointMismatch, _)))
+    }
+
     pub fn get_halt_reason(&self) -> Option<&str> {
         self.halt.get().map(|(_, reason)| reason.as_str())
     }

@@ -161,8 +161,14 @@ impl Participant {
             || !self.stamp.is_confirmed()
             || self.wal.has_lost_batches()
             || own.detached_round.is_some()
-            // Until an epoch has a commit, the other operators may have refused what it voids.
-|| self.get_head().is_some_and(|head| Some(head.commit_index) == self.forced_epoch.map(Epoch::get_start_index))
+            || self.is_at_start_of_forced_epoch()
+    }
+
+    /// Until such an epoch has a commit, the other operators may have refused what it voids.
+    fn is_at_start_of_forced_epoch(&self) -> bool {
+        let epoch = self.get_log_epoch();
+        Some(epoch) <= self.forced_epoch
+            && self.get_head().is_some_and(|head| head.commit_index == epoch.get_start_index())
     }
 
     /// Returns whether the write-ahead log is known to be empty, stale or damaged.

@@ -2,6 +2,8 @@
 
 use crate::local_federation::*;
 use crate::support::{TestCluster, wait_until};
+use rampart_client::ServerClient;
+use rampart_types::api::{ErrorCode, EvidenceOutcome};
 use rampart_types::{Epoch, Position};
 use serde_json::{Value, json};
 use std::fs;
@@ -90,6 +92,35 @@ fn a_receipt_beyond_a_rolled_back_log_stops_all_commits_until_a_resume() {
     assert_eq!(cluster.fetch_status(1)["commit_index"], status["commit_index"]);
     cluster.restart(0);
     assert_eq!(cluster.resume_after_refusal()["entry"]["position"], 2);
+}
+
+#[test]
+fn events_are_saved_during_a_flood_of_forged_and_of_the_newest_certificates() {
+    let cluster = TestCluster::start(4, 1);
+    cluster.save_vote(0);
+    cluster.wait_until_current(&ALL_SERVERS);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let spawn_sender = |index: usize| {
+        let [source, recipient] =
+            [index, index + 1].map(|it| ServerClient::new(&cluster.get_url(it % 4)).unwrap());
+        runtime.spawn(async move {
+            for _ in 0..50 {
+                let mut certificate = source.get_checkpoint().await.unwrap().body;
+                let outcome = recipient.present_evidence(&certificate).await.unwrap().body.outcome;
+                assert!(matches!(outcome, EvidenceOutcome::Consistent | EvidenceOutcome::Pending));
+                certificate.checkpoint.log_size = Position(1 << 40);
+                let error = recipient.present_evidence(&certificate).await.unwrap_err();
+                assert_eq!(error.get_code(), Some(ErrorCode::InvalidRequest));
+            }
+        })
+    };
+    let senders: Vec<_> = (0..32).map(spawn_sender).collect();
+    while senders.iter().any(|sender| !sender.is_finished()) {
+        cluster.save_vote(0);
+    }
+    senders.into_iter().for_each(|sender| runtime.block_on(sender).unwrap());
+    (0..4).for_each(|index| drop(cluster.save_vote(index)));
 }
 
 /// Returns a federation with `event_count` entries, whose steps get the last certificate of `other`.

@@ -1,5 +1,6 @@
 //! More than `f` lost disks, forks and upgrades, on real processes and on a simulated clock.
 
+mod consent;
 mod evidence;
 mod local_federation;
 mod lost_disks;
