@@ -11,6 +11,7 @@ pub mod ceremony_file;
 pub mod chain;
 pub mod data_directory;
 pub mod evidence;
+pub mod http1_request;
 pub mod peer_message;
 pub mod peer_session;
 pub mod receipt;
@@ -53,6 +54,7 @@ pub const TARGETS: &[Target] = list_targets!(
     chain,
     data_directory,
     evidence,
+    http1_request,
     peer_message,
     peer_session,
     receipt,

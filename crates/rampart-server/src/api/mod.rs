@@ -32,6 +32,8 @@ mod transport;
 
 pub use limits::MIN_DESCRIPTOR_COUNT;
 pub use transport::{ApiListeners, bind_unix_listener, build_stream_runtime};
+#[doc(hidden)]
+pub use transport::{Http1Request, read_http1_requests};
 
 use crate::ServerHandle;
 use crate::pool::{Priority, WorkerPool};

@@ -10,7 +10,7 @@ use httparse::Status;
 use std::io::{self, ErrorKind};
 use std::task::{Poll, ready};
 use std::{future::poll_fn, mem::MaybeUninit, pin::Pin};
-use tokio::io::{AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 const MAX_HEADER_COUNT: usize = 100;
 
@@ -184,6 +184,24 @@ impl<S: Socket> RequestBody for Http1Reader<S> {
         self.framing.remaining_bytes -= length;
         Ok(true)
     }
+}
+
+/// The method, the target and the body of a request.
+pub type Http1Request = (http::Method, http::Uri, Vec<u8>);
+
+/// Returns the requests that the server would read from `socket`. It is public for the fuzz target.
+pub async fn read_http1_requests(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> Vec<Http1Request> {
+    let (mut reader, mut requests) = (Http1Reader::new(socket), Vec::new());
+    let mut read_request = async || {
+        let (head, mut body) = (reader.read_head().await.ok()?, Vec::new());
+        while reader.append_part(&mut body).await.ok()? {}
+        requests.push((head.method, head.uri, body));
+        Some(reader.finish_request())
+    };
+    while read_request().await == Some(true) {}
+    requests
 }
 
 /// Returns the head at the start of `input` with its length, or `None` if it is incomplete.

@@ -13,6 +13,7 @@ mod listener;
 mod stream_threads;
 mod unix_listener;
 
+pub use http1_reader::{Http1Request, read_http1_requests};
 pub use listener::ApiListeners;
 pub(super) use listener::accept_connections;
 pub use stream_threads::build_stream_runtime;
