@@ -38,10 +38,10 @@ const SHARED_REQUEST_COUNT: usize = 2 * MAX_CONNECTION_COUNT;
 /// On a saturated thread, a connection is backlogged after this many submissions without a pause
 /// in its input.
 const BACKLOG_SUBMISSION_COUNT: usize = 8;
-/// A backlogged connection gets one in this many submissions admitted. A refusal costs about a fifth
-/// of a saved event, so a higher value would leave the thread under 80% of its capacity. Flow control
-/// delays whatever the thread can neither admit nor refuse.
-const SUBMISSIONS_PER_ADMISSION: usize = 2;
+/// A backlogged connection gets one in this many submissions refused. A refusal costs a quarter of a
+/// saved event, so a value of 2 leaves only 80% of the thread's capacity (`journal/api-overload.md`).
+/// Flow control delays whatever the thread can neither admit nor refuse.
+const SUBMISSIONS_PER_REFUSAL: usize = 3;
 /// Up to this size, oversized headers get a labelled reply. Beyond it, `h2` refuses them.
 const MAX_DECODED_HEADER_BYTES: u32 = 64 << 10;
 /// The silence after GOAWAY that closes a connection. A request that has crossed it may wait.
@@ -173,7 +173,7 @@ impl RequestDispatcher<'_> {
         count_submission();
         self.backlog_count += 1;
         self.is_backlogged()
-            && !self.backlog_count.is_multiple_of(SUBMISSIONS_PER_ADMISSION)
+            && self.backlog_count.is_multiple_of(SUBMISSIONS_PER_REFUSAL)
             // One refusal in this poll stands for the others, which saves a contended lock.
             && (self.refusal.is_some()
                 || !self.api.sender_usage.lock().is_light_client(self.client_id))
