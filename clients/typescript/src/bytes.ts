@@ -4,6 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import * as portable from "@noble/hashes/utils.js";
 
 // An import statement would make browsers and bundlers resolve the modules.
+/** @internal Its declaration would require `@types/node` in every consumer. */
 export const nodeProcess = (globalThis as { process?: Partial<NodeJS.Process> }).process;
 const nativeHash = nodeProcess?.getBuiltinModule?.("node:crypto").hash;
 const NativeBuffer = nodeProcess?.getBuiltinModule?.("node:buffer").Buffer;

@@ -1,4 +1,5 @@
 import { DeliveredLog } from "./continuity.js";
+import { describeValue } from "./errors.js";
 import { type Account, type EventContent, verifyEvent } from "./event.js";
 import type { Federation } from "./federation.js";
 import { FeedReader } from "./feed.js";
@@ -14,7 +15,7 @@ export type { SubmitOutcome };
 export interface FeedOptions {
   /** Ends the feed. */
   signal?: AbortSignal;
-  /** Receives each failure, after which the feed continues on the next server. */
+  /** Receives each failure, after which the feed continues on the next server. The default warns on the console once all servers have failed. */
   onError?: (error: Error, url: string) => void;
 }
 
@@ -51,7 +52,7 @@ export class Client {
    * Throws a `VerificationError` if it finds within that time that the event itself is invalid.
    */
   async submitEvent(event: SignedEvent, { timeoutMs = 30_000 } = {}): Promise<SubmitOutcome> {
-    if (!(timeoutMs > 0)) throw new RangeError(`timeoutMs is ${timeoutMs}; expected a positive number`);
+    if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) throw new RangeError(`timeoutMs is ${describeValue(timeoutMs)}; expected a positive number`);
     const deadline = performance.now() + timeoutMs;
     const controller = new AbortController();
     const { signal } = controller;

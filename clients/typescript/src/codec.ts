@@ -2,7 +2,7 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { bytesToHex, type ByteWriter } from "./bytes.js";
-import { requireCondition, VerificationError } from "./errors.js";
+import { describeValue, requireCondition, VerificationError } from "./errors.js";
 
 export interface Codec<T> {
   /** Returns a validated copy of a JSON value, with hex in lower case. `path` names it in errors. */
@@ -47,7 +47,7 @@ function defineInteger(byteCount: number): Codec<number> {
   const maximum = Math.min(256 ** byteCount - 1, Number.MAX_SAFE_INTEGER);
   const parse = (value: unknown, path: string) => {
     const isValid = typeof value === "number" && Number.isInteger(value) && value >= 0 && value <= maximum;
-    if (!isValid) throw new VerificationError("malformed", `${path} must be an integer from 0 to ${maximum}`);
+    if (!isValid) throw new VerificationError("malformed", `${path} must be an integer from 0 to ${maximum}, but is ${describeValue(value)}`);
     return value;
   };
   return {
@@ -134,11 +134,25 @@ export function defineOption<T>(item: Codec<T>): Codec<T | null> {
 /** Returns the fields of a JSON object. */
 export function parseObject(value: unknown, path: string): Record<string, unknown> {
   const isObject = typeof value === "object" && value !== null && !Array.isArray(value);
-  requireCondition(isObject, "malformed", `${path} must be an object`);
+  requireCondition(isObject, "malformed", `${path} must be an object, but is ${describeValue(value)}`);
   return value as Record<string, unknown>;
 }
 
+/** Throws if `object` has a field outside `names`. */
+export function rejectUnknownFields(object: Record<string, unknown>, names: string[], path: string): void {
+  rejectFailureReport(object, path);
+  const unknownName = Object.keys(object).find((name) => !names.includes(name));
+  requireCondition(unknownName === undefined, "malformed", `${path} has the unknown field ${unknownName}`);
+}
+
+/** Throws if a caller has passed an error reply of the API, or the output of a failed command. */
+export function rejectFailureReport({ outcome, code = outcome, message }: Record<string, unknown>, path: string): void {
+  if (typeof code === "string" && typeof message === "string") throw new VerificationError("malformed", `${path} reports a failure: ${code}: ${message}`);
+}
+
 /** A JSON object with exactly `fields`, whose binary forms are concatenated in that order. */
+export function defineStruct<Fields extends Record<string, Codec<unknown>>>(fields: Fields): Codec<{ [Name in keyof Fields]: ValueOf<Fields[Name]> }>;
+// Callers must not infer `T` from this signature: declaration files would have `any` for its nested fields.
 export function defineStruct<T extends object>(fields: { [Name in keyof T]: Codec<T[Name]> }): Codec<T> {
   const names = Object.keys(fields) as (keyof T & string)[];
   const buildObject = (getField: (name: keyof T & string) => unknown) => {
@@ -149,8 +163,7 @@ export function defineStruct<T extends object>(fields: { [Name in keyof T]: Code
   return {
     parse(value, path) {
       const object = parseObject(value, path);
-      const unknownName = Object.keys(object).find((name) => !Object.hasOwn(fields, name));
-      requireCondition(unknownName === undefined, "malformed", `${path} has the unknown field ${unknownName}`);
+      rejectUnknownFields(object, names, path);
       return buildObject((name) => fields[name].parse(object[name], `${path}.${name}`));
     },
     encode(writer, value) {

@@ -36,7 +36,7 @@ export class ApiError extends Error {
 
   constructor(
     readonly status: number,
-    /** The API's stable code. It is undefined if the reply is not the API's own. */
+    /** The API's stable code. A proxy's reply has one only with the status 413 or 429. */
     readonly code: string | undefined,
     message: string,
     readonly retryAfterMs = 0,

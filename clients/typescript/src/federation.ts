@@ -1,7 +1,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ByteWriter, computeHash } from "./bytes.js";
-import { parseObject, TEXT, U8, U64 } from "./codec.js";
+import { parseObject, rejectFailureReport, TEXT, U8, U64 } from "./codec.js";
 import { requireCondition } from "./errors.js";
 import { type Certificate, CHECKPOINT, type Quorum, SERVERS } from "./formats.js";
 import { type Genesis, selectGenesisCodec } from "./genesis.js";
@@ -28,7 +28,8 @@ export class Federation {
 
   /** Takes the parsed JSON of a genesis file, or of a reply of `GET /v1/genesis`. */
   constructor(genesis: unknown) {
-    const fields = Object.entries(parseObject(genesis, "genesis"));
+    rejectFailureReport(parseObject(genesis, "genesis"), "genesis");
+    const fields = Object.entries(genesis as object);
     const unlabelled = fields.filter(([name]) => !LABEL_FIELD_NAMES.includes(name));
     const codec = selectGenesisCodec(genesis);
     this.genesis = codec.parse(Object.fromEntries(unlabelled), "genesis");
@@ -41,7 +42,7 @@ export class Federation {
 
   /** Throws unless `certificate` names this federation's servers. */
   checkCommittee({ checkpoint }: Certificate): void {
-    const message = `committee_digest is ${checkpoint.committee_digest}; expected ${this.committeeDigest}`;
+    const message = `the certificate is of another federation than the genesis: committee_digest is ${checkpoint.committee_digest}; expected ${this.committeeDigest}`;
     requireCondition(checkpoint.committee_digest === this.committeeDigest, "committee_digest", message);
   }
 

@@ -2,6 +2,7 @@
 
 import { ByteReader } from "./codec.js";
 import { type DeliveredLog, isEpochStart } from "./continuity.js";
+import { ApiError, VerificationError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { type Certificate, type Entry, PAGE_HEADER } from "./formats.js";
 import { MAX_JSON_BYTES, type Reply, REPLY_TIMEOUT_MS } from "./http.js";
@@ -9,7 +10,7 @@ import type { ComputeRoot } from "./merkle.js";
 import { fetchCheckpoint, type PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
-import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
+import { computeRetryDelay, createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 import { verifyPageInSteps } from "./verify.js";
 import { TimeoutError } from "./transport.js";
 
@@ -107,6 +108,10 @@ export class FeedReader {
   private epochPoll?: Promise<void>;
   /** The error that has ended the feed. */
   private finalError?: Error;
+  /** The last error of each server that has failed since the last useful page. */
+  private readonly failures = new Map<string, unknown>();
+  /** For each server, the value of `performance.now` at which its `Retry-After` ends. */
+  private readonly retryTimes = new Map<string, number>();
 
   constructor(
     private readonly federation: Federation,
@@ -176,7 +181,7 @@ export class FeedReader {
       await this.handleOverdueRequests();
       if (this.controller.signal.aborted) break;
       const url = this.servers.urls[0]!;
-      if (!requests.has(url) && this.readClock() >= nextRequestTime) {
+      if (!requests.has(url) && this.readClock() >= nextRequestTime && performance.now() >= (this.retryTimes.get(url) ?? 0)) {
         this.requestPage(url, { limit: this.limit, isHedge: false });
         // Servers that fail at once must not cause a busy loop.
         nextRequestTime = this.readClock() + RETRY_DELAY_MS;
@@ -283,7 +288,7 @@ export class FeedReader {
     const { signal } = this.controller;
     try {
       if ("error" in result) throw result.error;
-      const { body, isCurrent } = result.reply;
+      const { body, state, isCurrent } = result.reply;
       if (this.readClock() < startTime + REPLY_TIMEOUT_MS) {
         this.replyTimeouts.delete(url);
         this.restartedUrls.delete(url);
@@ -304,15 +309,29 @@ export class FeedReader {
         this.limit = Math.min(2 * limit, MAX_PAGE_ENTRY_COUNT);
         this.progressTime = Math.min(this.readClock(), this.changeTime + ROTATION_INTERVAL_MS);
       }
+      if (state && !isCurrent && entries.length === 0) throw new ApiError(503, "unavailable", `${url} is ${state}, so its log may be incomplete`);
+      this.failures.clear();
       if (!isCurrent) this.replaceServer(url);
       return entries.slice(this.position - firstPosition);
     } catch (error) {
       if (signal.aborted) return [];
       if (error instanceof TimeoutError) this.raiseReplyTimeout(url);
       this.replaceServer(url);
-      this.onError?.(error as Error, url);
+      if (error instanceof ApiError) this.retryTimes.set(url, performance.now() + computeRetryDelay(error));
+      this.reportFailure(url, error as Error);
       return [];
     }
+  }
+
+  /** Without `onError`, it warns once when all servers have failed in a row. A wrong genesis ends the feed. */
+  private reportFailure(url: string, error: Error): void {
+    const isFirstFailure = !this.failures.has(url);
+    const errors = [...this.failures.set(url, error).values()];
+    const isForeign = (failure: unknown) => failure instanceof VerificationError && failure.reason === "committee_digest";
+    // Among `f + 1` servers, or all listed ones, one is correct.
+    if (this.position === this.log.firstPosition && errors.filter(isForeign).length > this.countHedgeServers()) throw error;
+    if (this.onError) this.onError(error, url);
+    else if (isFirstFailure && errors.length === this.servers.urls.length) console.warn(`rampart-client: the feed retries after ${url}: ${JSON.stringify(error.message)}`);
   }
 
   /** Throws unless `certificate` is of the latest known epoch and consistent with the delivered log. A proven rollback ends the feed. */

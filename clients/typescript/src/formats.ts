@@ -83,9 +83,9 @@ export type SignedEvent = ValueOf<typeof EVENT>;
 export type Quorum = ValueOf<typeof QUORUM>;
 export type Checkpoint = ValueOf<typeof CHECKPOINT>;
 export type Certificate = ValueOf<typeof CERTIFICATE>;
-export type EventEntry = ValueOf<typeof EVENT_ENTRY>;
-export type DayEndEntry = ValueOf<typeof DAY_END_ENTRY>;
-/** `"event" in entry` tells the two forms apart. */
+export type EventEntry = ValueOf<typeof EVENT_ENTRY> & { kind: EventKind };
+export type DayEndEntry = ValueOf<typeof DAY_END_ENTRY> & { kind: "day_end" };
+/** `entry.kind`, or `"event" in entry`, tells the two forms apart. */
 export type Entry = EventEntry | DayEndEntry;
 
 /** The proof that an entry is saved. */

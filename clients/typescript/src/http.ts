@@ -9,6 +9,8 @@ import { type HttpRequest, type HttpResponse, openResponse, TimeoutError } from 
 export const REPLY_TIMEOUT_MS = 5000;
 /** The size limit of JSON replies, which are parsed in one step. The largest receipt has about 40 KB. */
 export const MAX_JSON_BYTES = 64 << 10;
+/** The API's codes for the refusals of a proxy, whose replies have no label. */
+const PROXY_CODES: Record<number, string> = { 413: "too_large", 429: "overloaded" };
 
 export interface RequestOptions extends HttpRequest {
   /** Limits the total duration: the request itself only times out when no byte arrives. */
@@ -90,8 +92,12 @@ async function readBody(response: HttpResponse, maxBytes: number, onProgress: (b
 
 function buildApiError(response: HttpResponse, body: Uint8Array): ApiError {
   const { status } = response;
-  // A proxy's error has no label, and does not tell whether the server got the request.
-  if (!response.getHeader("Rampart-State")) return new ApiError(status, undefined, `HTTP status ${status} without a label`);
+  const retryAfter = response.getHeader("Retry-After") ?? "";
+  const retryAfterMs = Math.max(0, (/^\d+$/.test(retryAfter) ? 1000 * Number(retryAfter) : Date.parse(retryAfter) - Date.now()) || 0);
+  if (!response.getHeader("Rampart-State")) {
+    const code = PROXY_CODES[status];
+    return new ApiError(status, code, code ? `${code}: a proxy has refused the request with HTTP status ${status}` : `HTTP status ${status} without a label`, retryAfterMs);
+  }
   const { code, message } = parseReply(body);
-  return new ApiError(status, String(code), String(message), 1000 * (Number(response.getHeader("Retry-After")) || 0));
+  return new ApiError(status, String(code), String(message), retryAfterMs);
 }

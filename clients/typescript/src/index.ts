@@ -2,7 +2,7 @@ export { Client, type Feed, type FeedOptions, type SubmitOutcome } from "./clien
 export { ApiError, RollbackError, VerificationError, type VerificationReason } from "./errors.js";
 export { Account, computeEventId, type EventContent, type SigningOptions, verifyEvent } from "./event.js";
 export { Federation } from "./federation.js";
-export type { Certificate, DayEndEntry, Entry, EventEntry, EventKind } from "./formats.js";
+export type { Certificate, Checkpoint, DayEndEntry, Entry, EventEntry, EventKind } from "./formats.js";
 export type { Genesis } from "./genesis.js";
 export type { Receipt, SignedEvent, Verdict } from "./formats.js";
 export { verifyPage, verifyReceipt } from "./verify.js";

@@ -7,7 +7,7 @@ import { CERTIFICATE, type Certificate } from "./formats.js";
 import { parseReply, REPLY_TIMEOUT_MS } from "./http.js";
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
-import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
+import { computeRetryDelay, createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 
 /** The limit on a query in which no server replies as `current`, and some server keeps sending bytes. */
 const QUERY_TIMEOUT_MS = 30_000;
@@ -87,6 +87,7 @@ export class PositionTracker {
       if (isCurrent && ++currentCount > this.federation.maxFaultyCount) controller.abort();
     };
     void sleepFor(EPOCH_POLL_TIMEOUT_MS, AbortSignal.any([signal, callerSignal])).then(() => controller.abort());
+    // One transient error of an honest server must not leave only the reply of a liar.
     await Promise.allSettled(urls.map((url) => askServer(url).catch(() => sleepFor(RETRY_DELAY_MS, signal).then(() => askServer(url)))));
     controller.abort();
   }
@@ -138,7 +139,7 @@ export class PositionTracker {
           if (this.failingUrls.has(url) || performance.now() >= retryDeadline - RETRY_DELAY_MS) throw error;
           if (url === urls[0]) hasPreferredFailed = true;
           checkCompletion();
-          await sleepFor(RETRY_DELAY_MS, signal);
+          await sleepFor(computeRetryDelay(error), signal);
           if (signal.aborted) throw error;
         }
       }

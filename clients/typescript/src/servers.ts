@@ -15,10 +15,10 @@ export class ServerList {
 
   /** A repeated URL counts once. An error omits the URL, because a password in an invalid one cannot be located. */
   static parseUrls(texts: readonly string[]): ServerList {
-    if (!Array.isArray(texts as unknown)) throw new TypeError(`urls is ${describeValue(texts)}; expected an array`);
+    if (!Array.isArray(texts)) throw new TypeError(`urls is ${describeValue(texts)}; expected an array`);
     if (texts.length === 0) throw new RangeError("urls must list at least one server");
     const authorizations = new Map<string, string>();
-    const urls = texts.map((text, index) => {
+    const urls = texts.map((text: string, index) => {
       // With an `@` in the path, the parser would take the start of a password for a port.
       if (!/^https?:\/\/[^/\\?#]+(\/[^@?#]*)?$/.test(text) || !URL.canParse(text)) {
         throw new RangeError(`urls[${index}] is invalid; expected http://HOST:PORT or https://HOST, with any password or @ in a path percent-encoded`);

@@ -9,7 +9,7 @@ import { parseReply, type Reply } from "./http.js";
 import { fetchCheckpoint, type PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { runSteps, timeSlicer } from "./steps.js";
-import { createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
+import { computeRetryDelay, createSharedController, MAX_RETRY_DELAY_MS, RETRY_DELAY_MS, sleepFor } from "./timers.js";
 import { verifyAbsenceStatement, verifyReceiptInSteps } from "./verify.js";
 
 const SUBMIT_WAIT_MS = 5000;
@@ -19,8 +19,6 @@ const HEDGE_DELAY_MS = 5000;
 const MAX_LATE_HEDGE_SIZE = 8;
 /** The length of a body in hex from which the client's uplink is a plausible cause of a late reply. */
 const LARGE_BODY_LENGTH = 8192;
-/** The limit on `Retry-After`. */
-const MAX_RETRY_DELAY_MS = 2000;
 
 export type SubmitOutcome =
   /** The event has a position, and the receipt is verified. The entry's verdict may be a rejection. */
@@ -152,14 +150,14 @@ export class Submission {
   /** Returns the delay before the next request to `url`, or undefined if there is none. */
   private async recordFailure(url: string, error: Error): Promise<number | undefined> {
     this.error = error;
-    if (!(error instanceof ApiError) || error.code === undefined) {
+    if (!(error instanceof ApiError) || (error.code === undefined && error.status !== 401 && error.status !== 403)) {
       // A browser does not tell a refused connection from one that broke after the request.
       this.mayBeAdmitted = true;
-      return RETRY_DELAY_MS;
+      return computeRetryDelay(error);
     }
     if (error.status === 410) return this.recordExpiry(url).then(() => undefined, () => MAX_RETRY_DELAY_MS);
-    if (error.status === 400 || error.status === 413) return undefined;
-    return Math.max(RETRY_DELAY_MS, Math.min(error.retryAfterMs, MAX_RETRY_DELAY_MS));
+    if ([400, 401, 403, 413].includes(error.status)) return undefined;
+    return computeRetryDelay(error);
   }
 
   /** Counts the signer of the server's statement as a witness, if it covers the expiry position. Throws if the request fails. */

@@ -49,7 +49,7 @@ const nodeHttps = nodeProcess?.getBuiltinModule?.("node:https");
 export async function openResponse(url: string, request: HttpRequest, signal: AbortSignal): Promise<HttpResponse> {
   const nodeModule = url.startsWith("https:") ? nodeHttps : nodeHttp;
   if (!nodeModule) return openFetchResponse(url, request, signal);
-  const headers = { ...request.headers, "Accept-Encoding": "identity" };
+  const headers = { ...request.headers, "Accept-Encoding": "identity", "User-Agent": "rampart-client-typescript" };
   const lookup: LookupFunction = (hostname, options, callback) => {
     const result = lookUpHost(hostname, options);
     request.onLookup?.(result);

@@ -3,7 +3,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { bytesToHex, ByteWriter, computeHash, hashBytes } from "./bytes.js";
-import { ByteReader, parseObject, U8, U16, U32, U64 } from "./codec.js";
+import { ByteReader, parseObject, rejectUnknownFields, U8, U16, U32, U64 } from "./codec.js";
 import { requireCondition, VerificationError } from "./errors.js";
 import { checkEventContent, computeEventId, verifyEventSignature } from "./event.js";
 import type { Federation } from "./federation.js";
@@ -23,7 +23,7 @@ const POSSIBLE_VERDICTS: Record<EventKind, Verdict[]> = {
   control: ["accepted", "unauthorized", "approved", "enacted"],
 };
 
-/** Checks every field of a receipt's JSON, and returns the receipt. Throws a `VerificationError`. */
+/** Checks every field of a receipt's JSON, alone or in an API reply, and returns the receipt. Throws a `VerificationError`. */
 export function verifyReceipt(federation: Federation, json: unknown): Receipt {
   return runSteps(verifyReceiptInSteps(federation, json));
 }
@@ -101,12 +101,17 @@ export function computeLeafHash(entry: Entry): string {
 }
 
 function parseReceipt(json: unknown): Receipt {
-  const { entry, proof, certificate, ...unknownFields } = parseObject(json, "receipt");
-  const [unknownName] = Object.keys(unknownFields);
-  requireCondition(unknownName === undefined, "malformed", `receipt has the unknown field ${unknownName}`);
+  const reply = parseObject(json, "receipt");
+  const isPending = "id" in reply && "state" in reply && !("code" in reply);
+  requireCondition(!isPending, "malformed", "the reply is about a pending event; submit the same event again for its receipt");
+  // With a top-level `entry`, a reader could mistake that for the verified one.
+  const receipt = "receipt" in reply && !("entry" in reply) ? parseObject(reply.receipt, "receipt") : reply;
+  rejectUnknownFields(receipt, ["entry", "proof", "certificate"], "receipt");
+  const { entry, proof, certificate } = receipt;
   const entryCodec = "day_end" in parseObject(entry, "entry") ? formats.DAY_END_ENTRY : formats.EVENT_ENTRY;
   return {
-    entry: entryCodec.parse(entry, "entry"),
+    // `verifyContent` checks that `kind` matches the form.
+    entry: entryCodec.parse(entry, "entry") as Entry,
     proof: formats.PROOF.parse(proof, "proof"),
     certificate: formats.CERTIFICATE.parse(certificate, "certificate"),
   };

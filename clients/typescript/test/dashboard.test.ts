@@ -58,7 +58,7 @@ test("dashboard follows a live server and keeps markup as text", TEST_OPTIONS, a
   const [position, day, kind, verdict, , , body] = await page.locator("#entries td").allTextContents();
   assert.deepEqual([position, day, kind, verdict, body], ["1", "0", "post", "accepted", MARKUP]);
   assert.equal(await page.locator("#entries td.body *").count(), 0);
-  assert.equal(await page.title(), "Rampart");
+  assert.match(await page.title(), /\(index \d+\) · Rampart$/);
   await page.locator("#latency", { hasText: /ms$/ }).waitFor();
 
   cluster.sendSignal(3, "SIGKILL");
@@ -95,7 +95,7 @@ test("dashboard shows 400 servers and a proof of misbehaviour", TEST_OPTIONS, as
   assert.equal(await page.locator("#dag .vertex").count(), 2);
   assert.equal(await page.locator("#peers.compact .connected").count(), 397);
   assert.deepEqual(await page.locator("#peers .equivocator").allTextContents(), [`7: ${MARKUP}`]);
-  assert.equal(await page.title(), "Rampart");
+  assert.match(await page.title(), /\(index \d+\) · Rampart$/);
 });
 
 test("dashboard looks up entries and accounts behind a TLS proxy with a path prefix", TEST_OPTIONS, async (context) => {
@@ -263,4 +263,23 @@ test("dashboard keeps a focused row that is older than the page only while the l
     assert.equal(await page.evaluate(() => document.activeElement?.textContent), "1");
     assert.deepEqual(await showLog(30, { ...post, ...replacement }), ["30"]);
   }
+});
+
+test("dashboard limits a long body, keeps a selection, and shows a query as it was typed", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  await submitEvent(cluster, 0, "post", "a\n".repeat(8192));
+  const page = await openPage(context);
+  await page.goto(`${cluster.urls[1]}/#1`);
+  await readLookup(page, /^Entry/);
+  assert.ok((await page.locator("#lookup").boundingBox())!.height < 1000);
+
+  await page.locator("#entries .verdict").selectText();
+  await Promise.all(Array.from({ length: 11 }, () => submitEvent(cluster, 0, "vote", "")));
+  await page.locator("#entries .position", { hasText: "12" }).waitFor();
+  assert.equal(await page.evaluate(() => getSelection()!.toString()), "accepted");
+  assert.match(await page.title(), /index 1/);
+
+  await submitLookup(page, "né 100%41");
+  await readLookup(page, /expected a position from 1/);
+  assert.equal(await page.getByRole("searchbox").inputValue(), "né 100%41");
 });

@@ -8,6 +8,10 @@ use std::time::Duration;
 
 /// The number of characters of a server's text that an error displays.
 const MAX_DISPLAYED_CHARACTER_COUNT: usize = 1000;
+/// The limit on `Retry-After`, so that a liar cannot suspend the retries on other servers.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The delay after a transient refusal without a longer `Retry-After`.
+pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Escapes the unprintable characters of `text`, so that it cannot control a terminal.
 pub fn escape_text(text: &str) -> String {
@@ -23,6 +27,16 @@ pub fn escape_text(text: &str) -> String {
 
 fn format_server_text(text: impl ToString) -> String {
     escape_text(&text.to_string().chars().take(MAX_DISPLAYED_CHARACTER_COUNT).collect::<String>())
+}
+
+/// Returns the code that corresponds to the status of a proxy's refusal.
+fn convert_status(http_status: u16) -> Option<ErrorCode> {
+    let codes = [ErrorCode::TooLarge, ErrorCode::Overloaded, ErrorCode::Unavailable];
+    codes.into_iter().find(|code| code.get_http_status() == http_status)
+}
+
+fn describe_status(http_status: u16) -> &'static str {
+    convert_status(http_status).map_or("access denied", ErrorCode::as_str)
 }
 
 /// The reason that a call failed.
@@ -61,6 +75,9 @@ pub enum ErrorCause {
     /// The server answered with an error.
     #[error("{}", format_server_text(&.0.error))]
     Refused(Box<RefusedReply>),
+    /// A proxy has refused the request. Unless the status is 503, the server has not received it.
+    #[error("{}: a proxy has refused the request with HTTP status {http_status}", describe_status(*http_status))]
+    ProxyRefused { http_status: u16, retry_after: Option<Duration> },
     /// The reply is not in the API's format, as when a proxy answers.
     #[error("invalid reply: {}", format_server_text(.0))]
     InvalidReply(String),
@@ -100,18 +117,53 @@ impl ClientError {
         }
     }
 
-    /// Returns the code if the server sent an error reply.
+    /// Returns the code if the server sent an error reply, or its proxy an equivalent status.
     pub fn get_code(&self) -> Option<ErrorCode> {
-        self.get_refused_reply().map(|reply| reply.error.code)
+        match self.get_cause()? {
+            ErrorCause::ProxyRefused { http_status, .. } => convert_status(*http_status),
+            _ => self.get_refused_reply().map(|reply| reply.error.code),
+        }
+    }
+
+    /// Returns the delay before a retry if the server, or its proxy, has no capacity at present.
+    pub fn get_overload_delay(&self) -> Option<Duration> {
+        let reply = self.get_refused_reply();
+        let is_overload = reply.is_none_or(|reply| reply.error.code == ErrorCode::Overloaded);
+        self.get_retry_delay().filter(|_| is_overload)
+    }
+
+    /// Returns the limited `Retry-After` of a refusal. A proxy's 429 always has a delay.
+    pub(crate) fn get_retry_delay(&self) -> Option<Duration> {
+        let delay = match self.get_cause()? {
+            ErrorCause::ProxyRefused { http_status: 429, retry_after: None } => MIN_RETRY_DELAY,
+            ErrorCause::ProxyRefused { retry_after, .. } => (*retry_after)?,
+            _ => self.get_refused_reply()?.retry_after?,
+        };
+        Some(delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
     }
 
     /// Returns whether a submission that failed this way may have been admitted all the same.
     pub fn is_outcome_unknown(&self) -> bool {
-        !matches!(self.get_cause(), None | Some(ErrorCause::Connect(_) | ErrorCause::Refused(_)))
+        !matches!(
+            self.get_cause(),
+            None | Some(
+                ErrorCause::Connect(_)
+                    | ErrorCause::Refused(_)
+                    | ErrorCause::ProxyRefused { http_status: ..500, .. }
+            )
+        )
     }
 }
 
 impl ErrorCause {
+    /// Returns the refusal that stands for the reply of a server that is not `current`.
+    pub(crate) fn from_outdated_label(label: Label) -> Self {
+        let message = format!("no listed server is current; this one is {}", label.state);
+        let error = ErrorReply::new(ErrorCode::Unavailable, message);
+        let http_status = error.code.get_http_status();
+        Self::Refused(Box::new(RefusedReply { http_status, label, error, retry_after: None }))
+    }
+
     pub(crate) fn from_invalid_reply(reason: impl ToString) -> Self {
         Self::InvalidReply(reason.to_string())
     }

@@ -3,7 +3,7 @@
 use crate::continuity::{DeliveredLog, check_epoch};
 use crate::page_size::PageSize;
 use crate::{ClientError, ErrorCause, FederationClient, Rollback};
-use rampart_types::api::{FeedCursor, Label, Labelled, MAX_WAIT_MS, PageTree};
+use rampart_types::api::{FeedCursor, Label, Labelled, MAX_WAIT_MS, PageTree, ServerState};
 use rampart_types::{CommitCertificate, CommitIndex, Entry, Position};
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -21,6 +21,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 struct ServerSlot {
     request: Option<OpenRequest>,
     has_failed: bool,
+    /// The end of the `Retry-After` of its last reply.
+    retry_time: Option<Instant>,
     /// Part of a request's timeout, which grows when a single entry has timed out.
     wait: Duration,
 }
@@ -86,7 +88,8 @@ impl Feed {
         next_position: Position,
         cursor: Option<FeedCursor>,
     ) -> Self {
-        let slot = ServerSlot { request: None, has_failed: false, wait: POLL_WAIT };
+        let slot =
+            ServerSlot { request: None, has_failed: false, retry_time: None, wait: POLL_WAIT };
         Self {
             next_position,
             delivered_log: DeliveredLog::new(client.get_federation().id, cursor),
@@ -127,7 +130,8 @@ impl Feed {
 
     /// Waits for the next entries and returns at least one.
     ///
-    /// Fails when all servers have failed in a row. Neither an error nor cancelling this future
+    /// Fails when all servers in a row have failed, or have no entry and are not `current`.
+    /// Neither an error nor cancelling this future
     /// moves the cursor, so the call can be repeated. Only [`ClientError::RolledBack`] is final.
     pub async fn read_entries(&mut self) -> Result<Vec<Entry>, ClientError> {
         if self.hedge_time.is_none() {
@@ -258,8 +262,11 @@ impl Feed {
         let (client, first_position) = (self.client.clone(), self.next_position);
         self.slots[server_index].request =
             Some(OpenRequest { start_time: Instant::now(), is_overtaken: false });
-        let wait = self.slots[server_index].wait;
+        let ServerSlot { wait, retry_time, .. } = self.slots[server_index];
         self.requests.spawn(async move {
+            if let Some(time) = retry_time {
+                sleep_until(time).await;
+            }
             let (server, start_time) = (&client.servers[server_index], Instant::now());
             // Each request needs a total timeout, or a trickling server would keep its slot for ever.
             let page = server.get_page(first_position, requested_count, wait).await;
@@ -281,19 +288,27 @@ impl Feed {
             let result = self.check_page(&page.body).map(|()| page);
             self.client.servers[reply.server_index].attribute_error(result)
         });
+        let result = result.and_then(|Labelled { label, body }| {
+            self.label = Some(label);
+            let (entry_count, byte_count) = (body.entries.len() as u64, body.byte_count);
+            let entries = self.take_new_entries(body);
+            // Such a server's empty page does not mean that the log is idle.
+            if entry_count == 0 && label.state != ServerState::Current {
+                let server = &self.client.servers[reply.server_index];
+                return server.attribute_error(Err(ErrorCause::from_outdated_label(label)));
+            }
+            Ok((entry_count, byte_count, entries))
+        });
         let slot = &mut self.slots[reply.server_index];
         (slot.request, slot.has_failed) = (None, result.is_err() && self.rollback.is_none());
+        let retry_delay = result.as_ref().err().and_then(ClientError::get_retry_delay);
+        slot.retry_time = retry_delay.map(|delay| Instant::now() + delay);
         let (entry_count, byte_count, entries) = match result {
-            Ok(Labelled { label, body }) => {
+            Err(_) if !self.slots.iter().all(|slot| slot.has_failed) => (0, 0, Vec::new()),
+            result => {
                 self.clear_failures();
-                self.label = Some(label);
-                (body.entries.len() as u64, body.byte_count, self.take_new_entries(body))
+                result?
             }
-            Err(error) if self.slots.iter().all(|slot| slot.has_failed) => {
-                self.clear_failures();
-                return Err(error);
-            }
-            Err(_) => (0, 0, Vec::new()),
         };
         let is_expired_poll = entry_count == 0 && reply.duration >= HEDGE_INTERVAL;
         let now = Instant::now();

@@ -1,9 +1,9 @@
 //! The end of the log, found without trusting any one server.
 
 use crate::continuity::check_epoch;
-use crate::{ClientError, ErrorCause, FederationClient, RefusedReply};
+use crate::{ClientError, ErrorCause, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
-use rampart_types::api::{ErrorCode, ErrorReply, FeedCursor, Label, ServerState};
+use rampart_types::api::{ErrorCode, FeedCursor, Label, ServerState};
 use rampart_types::{Checkpoint, Epoch, Position, merkle::MerkleFrontier};
 use std::sync::MutexGuard;
 use std::{collections::BTreeSet, time::Duration};
@@ -34,7 +34,7 @@ impl FederationClient {
     /// With fewer, the other servers get 3 s after the first, or a third of the submit timeout if
     /// that is less. The preferred server is replaced unless it replies as `current`.
     pub async fn fetch_certified_position(&self) -> Result<Position, ClientError> {
-        self.poll_checkpoints().await?;
+        self.poll_despite_overload().await?;
         Ok(self.get_known_position())
     }
 
@@ -43,7 +43,7 @@ impl FederationClient {
     /// If none does within the attempt timeout after the first replies, a server that takes part in
     /// the live rounds suffices, as on a very slow network. Otherwise the code is `unavailable`.
     pub async fn fetch_current_position(&self) -> Result<Position, ClientError> {
-        let mut result = self.poll_checkpoints().await?;
+        let mut result = self.poll_despite_overload().await?;
         let deadline = Instant::now() + self.retry_config.attempt_timeout;
         while result.label.state != ServerState::Current {
             if Instant::now() + self.retry_config.retry_delay >= deadline {
@@ -82,11 +82,20 @@ impl FederationClient {
                 return Ok(self.get_known_position());
             }
         }
-        let code = ErrorCode::Unavailable;
-        let message = format!("no listed server is current; this one is {}", label.state);
-        let (http_status, error) = (code.get_http_status(), ErrorReply { code, message, id: None });
-        let reply = RefusedReply { http_status, label, error, retry_after: None };
-        self.servers[server_index].attribute_error(Err(ErrorCause::Refused(Box::new(reply))))
+        self.servers[server_index].attribute_error(Err(ErrorCause::from_outdated_label(label)))
+    }
+
+    /// Repeats a poll that an overloaded server or proxy has refused, within the attempt timeout.
+    async fn poll_despite_overload(&self) -> Result<CheckpointPoll, ClientError> {
+        let config = self.retry_config;
+        let deadline = Instant::now() + config.attempt_timeout.min(config.submit_timeout);
+        loop {
+            let result = self.poll_checkpoints().await;
+            match result.as_ref().err().and_then(ClientError::get_overload_delay) {
+                Some(delay) if Instant::now() + delay < deadline => sleep(delay).await,
+                _ => return result,
+            }
+        }
     }
 
     async fn poll_checkpoints(&self) -> Result<CheckpointPoll, ClientError> {

@@ -1,6 +1,7 @@
 //! The failover and retries of one request's events.
 
 use crate::attempt::Attempt;
+use crate::error::MIN_RETRY_DELAY;
 use crate::request_size::LARGE_REQUEST_BYTES;
 use crate::{ClientError, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -14,8 +15,6 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-/// The limit on a server's `Retry-After`, so that a liar cannot suspend the retries on others.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The time by which the last reply may exceed the submit timeout.
 const FINAL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time from the last outcome of a reply to the end of its body.
@@ -385,9 +384,7 @@ impl<'a> Submission<'a> {
     }
 
     fn record_error(&mut self, attempt: &Attempt, error: &ClientError) {
-        if let Some(retry_after) = error.get_refused_reply().and_then(|reply| reply.retry_after) {
-            self.retry_delay = self.retry_delay.max(retry_after.min(MAX_RETRY_DELAY));
-        }
+        self.retry_delay = self.retry_delay.max(error.get_retry_delay().unwrap_or_default());
         let refusal = Refusal { code: error.get_code(), message: error.to_string().into() };
         // An error after the first frame is never a definite one, so no attempt is answered twice.
         self.record_refusal(&attempt.event_indexes, &refusal, !error.is_outcome_unknown());
@@ -406,7 +403,7 @@ impl<'a> Submission<'a> {
     /// Ends the retries of those events whose refusal does not depend on trusting one server.
     fn handle_refusal(&mut self, attempt: &Attempt, indexes: &[usize], code: ErrorCode) {
         if code.is_transient() {
-            self.retry_delay = self.retry_delay.max(Duration::from_secs(1));
+            self.retry_delay = self.retry_delay.max(MIN_RETRY_DELAY);
             return;
         }
         let (weak_quorum, epoch) = (self.client.get_weak_quorum(), self.client.get_known_epoch());

@@ -4,9 +4,13 @@ use crate::{ErrorCause, RefusedReply};
 use bytes::{Bytes, BytesMut};
 use rampart_types::api::{DAY_HEADER, ErrorReply, Label, POSITION_HEADER, STATE_HEADER};
 use rampart_types::{Day, Position};
-use reqwest::{Response, Url, header::RETRY_AFTER};
+use reqwest::{Response, Url};
 use std::sync::{Arc, LazyLock};
-use std::{net::IpAddr, str::FromStr, time::Duration};
+use std::{
+    net::IpAddr,
+    str::FromStr,
+    time::{Duration, SystemTime},
+};
 
 /// The size limit of a reply or stream message. It admits the largest page in JSON.
 pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
@@ -101,6 +105,7 @@ pub(crate) fn build_http_client(
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let mut builder = reqwest::Client::builder()
         .tls_backend_preconfigured(tls)
+        .user_agent(concat!("rampart-client/", env!("CARGO_PKG_VERSION")))
         // A lying server must not send the client to another host.
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(config.compute_handshake_timeout(url).unwrap_or(config.connect_timeout))
@@ -127,18 +132,21 @@ fn is_loopback(url: &Url) -> bool {
 /// Returns the label of a successful reply, or the error that the reply holds.
 pub(crate) async fn check_response(response: Response) -> Result<(Label, Response), ErrorCause> {
     let status = response.status();
+    let retry_after = read_retry_after(&response);
     let label = read_label(&response).ok_or_else(|| {
         let reason = format!("HTTP status {status} without Rampart's label headers");
-        match status.as_u16() {
+        match (status.as_u16(), retry_after) {
+            (http_status @ (401 | 403 | 413 | 429), _) | (http_status @ 503, Some(_)) => {
+                ErrorCause::ProxyRefused { http_status, retry_after }
+            }
             // A proxy has lost its connection to the server, or has timed out.
-            502..=504 => ErrorCause::Transport(reason),
+            (502..=504, _) => ErrorCause::Transport(reason),
             _ => ErrorCause::InvalidReply(reason),
         }
     })?;
     if status.is_success() {
         return Ok((label, response));
     }
-    let retry_after = parse_header(&response, RETRY_AFTER.as_str()).map(Duration::from_secs);
     let error: ErrorReply = parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES).await?)?;
     let reply = RefusedReply { http_status: status.as_u16(), label, error, retry_after };
     Err(ErrorCause::Refused(Box::new(reply)))
@@ -170,6 +178,15 @@ pub(crate) async fn read_chunk(
 
 pub(crate) fn parse_json<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, ErrorCause> {
     serde_json::from_slice(bytes).map_err(ErrorCause::from_invalid_reply)
+}
+
+/// Reads `Retry-After`, which is a number of seconds or a date.
+fn read_retry_after(response: &Response) -> Option<Duration> {
+    let name = "retry-after";
+    parse_header(response, name).map(Duration::from_secs).or_else(|| {
+        let time = SystemTime::from(parse_header::<httpdate::HttpDate>(response, name)?);
+        Some(time.duration_since(SystemTime::now()).unwrap_or_default())
+    })
 }
 
 fn read_label(response: &Response) -> Option<Label> {

@@ -6,6 +6,7 @@ pub mod cluster;
 mod commands;
 pub mod output;
 pub mod resume;
+mod saved_output;
 pub mod signal;
 
 pub use ceremony::read_accounts;

@@ -1,6 +1,6 @@
 //! Results on stdout; errors and progress bars on stderr.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rampart_client::{escape_text, redact_credentials};
 use rampart_types::{Entry, EntryContent, EventHeader};
@@ -10,6 +10,10 @@ use std::{
     io::{self, Write},
     process::ExitCode,
 };
+
+/// The exit code that a shell reports for a process that `SIGPIPE` has ended.
+const CLOSED_PIPE_EXIT_CODE: u8 = 141;
+const STDOUT_FAILURE: &str = "cannot write to standard output";
 
 /// The output format that the user selected.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +35,11 @@ impl Output {
 
     /// Prints `error` with its causes and returns the exit code of a failed command.
     pub fn report_error(self, error: &anyhow::Error) -> ExitCode {
+        let kind = error.downcast_ref().map(io::Error::kind);
+        if kind == Some(io::ErrorKind::BrokenPipe) && error.downcast_ref() == Some(&STDOUT_FAILURE)
+        {
+            return CLOSED_PIPE_EXIT_CODE.into();
+        }
         let message = format!("{error:#}");
         print_diagnostic(format_args!("error: {message}"));
         self.print_failure("command_failed", &message);
@@ -71,7 +80,8 @@ pub fn parse_arguments<T: clap::Parser>(output: Output) -> T {
 
 /// Prints one line on stdout. Unlike `println!`, it returns an error if the pipe is closed.
 pub fn print_line(text: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    // With one write, a reader such as `head` cannot close the pipe within a short result.
+    io::stdout().write_all(format!("{text}\n").as_bytes()).context(STDOUT_FAILURE)
 }
 
 /// Prints `text` on stderr. It may quote a file or a server, so unprintable characters are escaped

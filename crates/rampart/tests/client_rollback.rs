@@ -216,6 +216,19 @@ async fn witnesses_of_a_later_epoch_prove_an_expiry() {
     assert!(matches!(servers.client.submit(&sign_expired_event()).await, SubmitOutcome::Expired));
 }
 
+#[tokio::test]
+async fn an_empty_page_of_a_server_without_a_quorum_is_an_error_and_not_an_idle_log() {
+    let log = build_old_log();
+    let federation = log.federation.clone();
+    let url = start_mock_server(move |line| {
+        Some(build_reply(200, "no_quorum", &build_body(&log, 0, line)))
+    });
+    let mut feed = FederationClient::new(federation, [url]).unwrap().follow_feed(Position(1));
+    read_cursors(&mut feed, 8).await;
+    let result = tokio::time::timeout(Duration::from_secs(60), feed.read_entries()).await.unwrap();
+    assert!(result.unwrap_err().to_string().contains("no_quorum"));
+}
+
 #[test]
 fn tail_resumes_from_a_printed_cursor_and_exits_with_5_after_a_rollback() {
     let servers = MockServers::start([build_old_log()]);

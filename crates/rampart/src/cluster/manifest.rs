@@ -1,8 +1,9 @@
 //! The file `cluster.json`.
 
 use super::{ServerProcess, stop_servers};
+use crate::saved_output::parse_saved_output;
 use anyhow::{Context, Result};
-use rampart_server::files::{read_json, read_text};
+use rampart_server::files::read_json;
 use rampart_storage::atomic_file::replace_file;
 use rampart_types::{Federation, ServerIndex};
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,5 @@ impl Cluster {
 
 /// Reads and validates the genesis file at `path`.
 pub fn read_federation(path: &Path) -> Result<Federation> {
-    Federation::from_json(&read_text(path)?)
-        .with_context(|| format!("{} is not a valid genesis file", path.display()))
+    parse_saved_output(path, "genesis file", Federation::from_json)
 }

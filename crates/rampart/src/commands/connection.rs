@@ -20,7 +20,33 @@ const GENESIS_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The factor by which a command extends its timeouts after they have ended its first requests.
 const TIMEOUT_GROWTH_FACTOR: u32 = 4;
 /// The number of such extensions in a command without `--timeout-seconds`.
-pub(super) const DEFAULT_EXTENSION_COUNT: u32 = 1;
+const DEFAULT_EXTENSION_COUNT: u32 = 1;
+
+/// Runs the first requests of a command without `--timeout-seconds`.
+pub(super) async fn retry_first_requests<T>(
+    start: impl AsyncFn(&TransportConfig) -> Result<T>,
+) -> Result<T> {
+    let request = async || retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, &start).await;
+    retry_while_overloaded(RetryConfig::default().attempt_timeout, request).await
+}
+
+/// Repeats `request` after the delay that an overloaded server or proxy asks for, within `timeout`.
+pub(super) async fn retry_while_overloaded<T>(
+    timeout: Duration,
+    request: impl AsyncFn() -> Result<T>,
+) -> Result<T> {
+    let start_time = Instant::now();
+    loop {
+        let result = request().await;
+        let error = result.as_ref().err().and_then(|error| error.downcast_ref());
+        match error.and_then(ClientError::get_overload_delay) {
+            Some(delay) if start_time.elapsed() + delay < timeout => {
+                tokio::time::sleep(delay).await
+            }
+            _ => return result,
+        }
+    }
+}
 
 /// Runs `start` with the default timeouts. While it times out, as on a slow link, repeats it with
 /// longer ones, up to `max_extension_count` times.
@@ -36,7 +62,9 @@ pub(super) async fn retry_with_longer_timeouts<T>(
         // `unavailable` is the result of the wait for a `current` server.
         let error = result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>());
         let has_request_failed = error.is_some_and(|error| {
-            error.get_cause().is_some() && error.get_code() != Some(ErrorCode::Unavailable)
+            error.get_cause().is_some()
+                && error.get_code() != Some(ErrorCode::Unavailable)
+                && error.get_overload_delay().is_none()
         });
         if !has_request_failed || start_time.elapsed() < config.connect_timeout {
             return result;

@@ -1,6 +1,6 @@
 //! `rampart keygen`, and the account key file.
 
-use crate::{files, output::Output};
+use crate::{files, output::Output, saved_output::parse_saved_output};
 use anyhow::{Result, ensure};
 use clap::Args;
 use rampart_server::generate_seed;
@@ -46,7 +46,8 @@ pub fn run_keygen(arguments: &KeygenArguments, output: Output) -> Result<()> {
 
 /// Reads the key file at `path`.
 pub(super) fn read_key_file(path: &Path) -> Result<AccountSigner> {
-    let KeyFile { version, account, secret_seed } = files::read_json(path, "account key file")?;
+    let KeyFile { version, account, secret_seed } =
+        parse_saved_output(path, "account key file", |text| serde_json::from_str(text))?;
     let (signer, path) = (AccountSigner::from_seed(secret_seed.0), path.display());
     ensure!(
         version == KEY_FILE_VERSION,

@@ -1,5 +1,6 @@
 //! `rampart present`.
 
+use super::connection::retry_first_requests;
 use crate::{files::read_text, output::Output};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
@@ -54,7 +55,10 @@ pub async fn run_present(arguments: PresentArguments, output: Output) -> Result<
     let mut results = Vec::new();
     for (path, certificate) in certificates {
         let (file, checkpoint) = (path.display().to_string(), certificate.checkpoint);
-        let reply = arguments.server.present_evidence(&certificate).await;
+        let reply = retry_first_requests(async |config| {
+            Ok(arguments.server.clone_with_config(config)?.present_evidence(&certificate).await?)
+        })
+        .await;
         let outcome = reply.with_context(|| format!("cannot present {file}"))?.body.outcome;
         let (commit_index, log_size) = (checkpoint.commit_index, checkpoint.log_size);
         results.push(PresentedCertificate { file, commit_index, log_size, outcome });

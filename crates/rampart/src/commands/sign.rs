@@ -1,6 +1,6 @@
 //! `rampart sign`.
 
-use super::connection::{ConnectionArguments, DEFAULT_EXTENSION_COUNT, retry_with_longer_timeouts};
+use super::connection::{ConnectionArguments, retry_first_requests};
 use super::keygen::read_key_file;
 use crate::output::print_line;
 use anyhow::Result;
@@ -32,7 +32,7 @@ pub struct SignArguments {
 pub async fn run_sign(arguments: SignArguments) -> Result<()> {
     let account = read_key_file(&arguments.key_path)?;
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
-    let event = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, async |config| {
+    let event = retry_first_requests(async |config| {
         let client = arguments.connection.connect(config, RetryConfig::default()).await?;
         Ok(client.sign_event(&account, arguments.kind, &body).await?)
     })

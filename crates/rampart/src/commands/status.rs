@@ -1,6 +1,6 @@
 //! `rampart status`.
 
-use super::connection::{DEFAULT_EXTENSION_COUNT, retry_with_longer_timeouts};
+use super::connection::retry_first_requests;
 use crate::output::{Output, create_progress_bar};
 use anyhow::{Result, bail};
 use clap::Args;
@@ -23,7 +23,7 @@ pub struct StatusArguments {
 
 /// Prints a server's status.
 pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<()> {
-    let status = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, async |config| {
+    let status = retry_first_requests(async |config| {
         let server = arguments.server.clone_with_config(config)?;
         match arguments.is_watching {
             true => watch_catch_up(&server).await,

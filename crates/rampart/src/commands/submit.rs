@@ -1,10 +1,10 @@
 //! `rampart submit`.
 
-use super::connection::{ConnectionArguments, retry_with_longer_timeouts};
+use super::connection::{ConnectionArguments, retry_while_overloaded, retry_with_longer_timeouts};
 use super::{keygen::read_key_file, sign::build_kind_parser};
 use crate::{
-    files::read_json,
     output::{Output, describe_entry, print_diagnostic, print_line},
+    saved_output::parse_saved_output,
     signal::ShutdownSignals,
 };
 use anyhow::{Context, Result};
@@ -17,7 +17,8 @@ use rampart_types::{
     Event, EventError, EventKind,
     api::{ErrorCode, FieldError, JsonEvent},
 };
-use serde_json::json;
+use serde::Deserialize;
+use serde_json::{Value, json};
 use std::{ffi::OsString, fmt::Display, path::PathBuf, process::ExitCode, time::Duration};
 use tokio::time::{Instant, error::Elapsed, timeout, timeout_at};
 
@@ -108,7 +109,7 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
 /// Prints the event on stderr, because the caller has not received an outcome that may be "saved".
 fn report_lost_result(event: &Event, error: anyhow::Error) -> Result<ExitCode> {
     print_diagnostic(format_args!(
-        "unknown: cannot write to standard output: {error:#}; retry this event with --event, \
+        "unknown: {error:#}; retry this event with --event, \
          and do not sign anew:\n{}",
         serde_json::to_string(&JsonEvent::from(event))?
     ));
@@ -117,8 +118,10 @@ fn report_lost_result(event: &Event, error: anyhow::Error) -> Result<ExitCode> {
 
 /// Returns the event, and a client whose submit timeout is what remains of `--timeout-seconds`.
 async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, Event)> {
-    let signed_event: Option<JsonEvent> =
-        arguments.event_path.map(|path| read_json(&path, "signed event")).transpose()?;
+    let signed_event: Option<JsonEvent> = arguments
+        .event_path
+        .map(|path| parse_saved_output(&path, "signed event", parse_event))
+        .transpose()?;
     let account = arguments.key_path.map(|path| read_key_file(&path)).transpose()?;
     let total_timeout = Duration::from_secs(arguments.timeout_seconds);
     let deadline = Instant::now() + total_timeout;
@@ -132,7 +135,7 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
         Duration::ZERO
     };
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
-    let preparation = retry_with_longer_timeouts(MAX_EXTENSION_COUNT, async |config| {
+    let prepare = async |config: &TransportConfig| {
         let connect_timeout = config.connect_timeout.max(min_connect_timeout);
         let reply_timeout = config.reply_timeout.max(min_reply_timeout);
         let config = TransportConfig { connect_timeout, reply_timeout, ..*config };
@@ -151,10 +154,23 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
             _ => unreachable!("the parser requires --key and --kind without --event"),
         };
         Ok((client.with_retry_config(create_retry_config()), event))
+    };
+    let preparation = retry_while_overloaded(total_timeout, async || {
+        retry_with_longer_timeouts(MAX_EXTENSION_COUNT, &prepare).await
     });
     timeout_at(deadline, preparation)
         .await
         .context("no reply of a current server within --timeout-seconds")?
+}
+
+/// Parses an event, or the one within an unknown outcome, an entry or a receipt.
+fn parse_event(text: &str) -> serde_json::Result<JsonEvent> {
+    let json: Value = text.parse()?;
+    let pointers = ["/event", "/entry/event", "/receipt/entry/event"];
+    match pointers.iter().find_map(|pointer| json.pointer(pointer)) {
+        Some(event) if json.get("signature").is_none() => JsonEvent::deserialize(event),
+        _ => serde_json::from_str(text),
+    }
 }
 
 /// Returns the code of a failure before the submission that is a refusal: an event that every
@@ -175,7 +191,9 @@ fn classify_refusal(error: &anyhow::Error) -> Option<ErrorCode> {
 fn report_refusal(output: Output, code: ErrorCode, cause: impl Display) -> Result<ExitCode> {
     print_diagnostic(format_args!("refused: {cause}"));
     if output.is_json {
-        print_line(json!({ "outcome": "refused", "code": code, "message": cause.to_string() }))?;
+        // The exit code and stderr report the refusal even if stdout fails.
+        let _ =
+            print_line(json!({ "outcome": "refused", "code": code, "message": cause.to_string() }));
     }
     Ok(REFUSED_EXIT_CODE.into())
 }

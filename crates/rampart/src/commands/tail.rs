@@ -1,14 +1,16 @@
 //! `rampart tail`.
 
-use super::connection::{ConnectionArguments, DEFAULT_EXTENSION_COUNT, retry_with_longer_timeouts};
+use super::connection::{ConnectionArguments, retry_first_requests};
 use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
 use rampart_client::{ClientError, Feed, FeedCursor, RetryConfig, TransportConfig};
 use rampart_types::api::{ErrorCode, JsonEntry};
 use rampart_types::{Entry, MAX_JSON_INTEGER, Position};
+use rustix::event::{PollFd, PollFlags, poll};
 use serde::Serialize;
 use std::{
+    collections::HashSet,
     io::{self, ErrorKind, Write},
     process::ExitCode,
     time::Duration,
@@ -69,8 +71,22 @@ async fn open_feed(arguments: &TailArguments, config: &TransportConfig) -> Resul
 
 /// Prints verified entries, one on each line.
 pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<ExitCode> {
+    tokio::select! {
+        result = print_feed(arguments, output) => result,
+        Ok(()) = wait_for_closed_pipe() => Ok(ExitCode::SUCCESS),
+    }
+}
+
+/// Returns when stdout has lost its reader, which no write would reveal while the log is idle.
+async fn wait_for_closed_pipe() -> io::Result<()> {
+    let wait = || poll(&mut [PollFd::new(&io::stdout(), PollFlags::empty())], None);
+    tokio::task::spawn_blocking(wait).await??;
+    Ok(())
+}
+
+async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCode> {
     let start = async |config: &TransportConfig| open_feed(arguments, config).await;
-    let mut feed = retry_with_longer_timeouts(DEFAULT_EXTENSION_COUNT, start).await?;
+    let mut feed = retry_first_requests(start).await?;
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let mut entries = match retry_request(async || feed.read_entries().await).await {
@@ -96,14 +112,13 @@ pub async fn run_tail(arguments: &TailArguments, output: Output) -> Result<ExitC
 async fn retry_request<T>(
     mut request: impl AsyncFnMut() -> Result<T, ClientError>,
 ) -> Result<T, ClientError> {
-    let mut has_warned = false;
+    let mut reported_codes = HashSet::new();
     loop {
         match request().await {
             result @ (Ok(_) | Err(ClientError::RolledBack(_))) => return result,
-            Err(error) if !has_warned => warn_of_retry(&error),
+            Err(error) if reported_codes.insert(error.get_code()) => warn_of_retry(&error),
             Err(_) => {}
         }
-        has_warned = true;
         tokio::time::sleep(RECONNECT_DELAY).await;
     }
 }

@@ -2,17 +2,17 @@
 
 use crate::{
     cluster::read_federation,
-    files::read_text,
     output::{Output, describe_entry},
+    saved_output::parse_saved_output,
 };
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, ensure};
 use clap::Args;
-use rampart_client::escape_text;
 use rampart_types::{
     Entry,
-    api::{ConfigurationsReply, Receipt, ReceiptError, ReceiptReply, ReceiptVerifier},
+    api::{ConfigurationsReply, InclusionReply, Label, Receipt, ReceiptReply, ReceiptVerifier},
 };
 use serde::{Deserialize, de::IgnoredAny};
+use serde_json::{Map, Value};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -51,17 +51,13 @@ pub(super) fn verify_receipt_file(
 ) -> Result<(Receipt, Entry)> {
     let verifier = ReceiptVerifier::new(Arc::new(read_federation(genesis_path)?))?;
     for path in chain_paths {
-        extend_chain(&verifier, &read_text(path)?)
-            .map_err(|error| anyhow!(escape_text(&error.to_string())))
-            .with_context(|| {
-                format!("{} is not a valid chain of configurations", path.display())
-            })?;
+        parse_saved_output(path, "chain of configurations", |text| extend_chain(&verifier, text))?;
     }
-    parse_receipt(&read_text(receipt_path)?)
-        .and_then(|receipt| verifier.verify_receipt(&receipt).map(|entry| (receipt, entry)))
-        // The error can quote a field name, whose line breaks must not start a line of output.
-        .map_err(|error| anyhow!(escape_text(&error.to_string())))
-        .with_context(|| format!("{} is not a valid receipt", receipt_path.display()))
+    parse_saved_output(receipt_path, "receipt", |text| {
+        let receipt = parse_receipt(text)?;
+        let entry = verifier.verify_receipt(&receipt)?;
+        anyhow::Ok((receipt, entry))
+    })
 }
 
 fn extend_chain(verifier: &ReceiptVerifier, text: &str) -> Result<()> {
@@ -69,18 +65,37 @@ fn extend_chain(verifier: &ReceiptVerifier, text: &str) -> Result<()> {
     Ok(verifier.extend_chain(reply.configurations)?)
 }
 
-fn parse_receipt(text: &str) -> Result<Receipt, ReceiptError> {
+/// Returns the receipt in a reply of `GET /v1/proofs/inclusion`.
+fn parse_inclusion_reply(text: &str) -> Result<Receipt> {
+    let InclusionReply { position, log_size, certificate, .. } = serde_json::from_str(text)?;
+    ensure!(certificate.is_some(), "the proof has no certificate; request it without log_size");
+    let mut fields: Map<_, _> = serde_json::from_str(text)?;
+    for name in Label::FIELD_NAMES.into_iter().chain(["position", "log_size"]) {
+        fields.remove(name);
+    }
+    let receipt = Receipt::from_json(&Value::from(fields).to_string())?;
+    ensure!(
+        (position, log_size) == (receipt.entry.position, receipt.certificate.checkpoint.log_size),
+        "position or log_size differs from that of the entry or the certificate"
+    );
+    Ok(receipt)
+}
+
+fn parse_receipt(text: &str) -> Result<Receipt> {
     #[derive(Deserialize)]
     struct Shape {
         entry: Option<IgnoredAny>,
         receipt: Option<IgnoredAny>,
+        log_size: Option<IgnoredAny>,
     }
     match serde_json::from_str(text) {
         // With a top-level `entry`, a reader could mistake that for the verified one.
-        Ok(Shape { entry: None, receipt: Some(_) }) => serde_json::from_str::<ReceiptReply>(text)
-            .and_then(|_| serde_json::from_str::<serde_json::Value>(text))
-            .map_err(|error| ReceiptError::Malformed(error.to_string()))
-            .and_then(|reply| Receipt::from_json(&reply["receipt"].to_string())),
-        _ => Receipt::from_json(text),
+        Ok(Shape { entry: None, receipt: Some(_), .. }) => {
+            // Unlike `Value`, the typed reply refuses a repeated field.
+            serde_json::from_str::<ReceiptReply>(text)?;
+            Ok(Receipt::from_json(&text.parse::<Value>()?["receipt"].to_string())?)
+        }
+        Ok(Shape { entry: Some(_), log_size: Some(_), .. }) => parse_inclusion_reply(text),
+        _ => Ok(Receipt::from_json(text)?),
     }
 }

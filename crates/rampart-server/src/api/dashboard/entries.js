@@ -46,30 +46,36 @@ function createRow({ position, day, kind, id, event, verdict = "" }) {
 
 const getRowPosition = (row) => Number(row.querySelector(".position a").title);
 
-const getFocusedRow = () => getElement("entries").querySelector("a:focus-visible")?.closest("tr");
+const isRowInUse = (row) => row.querySelector("a:focus-visible") || (!getSelection().isCollapsed && getSelection().containsNode(row, true));
 
-/** Renders `entries`, newest first. A row with a keyboard-focused link stays, after any newer rows, if the log still has its entry. */
+/**
+ * Renders `entries`, newest first. An unchanged row keeps its element, and so the focus and the selection.
+ * An older row that has either one stays, after the newer rows, if the log still has its entry.
+ */
 export async function renderEntries(entries, isSameFederation) {
   const table = getElement("entries");
   const entriesByPosition = new Map(entries.map((entry) => [entry.position, entry]));
-  let activeRow;
+  const isOlder = (row) => getRowPosition(row) < entries[0]?.position;
+  // A selection that starts above the rows includes every new one, and would keep them without limit.
+  const isSelectionBounded = () => getSelection().isCollapsed || table.contains(getSelection().getRangeAt(0).startContainer.parentNode);
+  const isRetained = (row) => isSameFederation && isOlder(row) && isRowInUse(row) && (isSelectionBounded() || row.matches(":focus-within"));
   for (;;) {
-    activeRow = isSameFederation ? getFocusedRow() : undefined;
-    const position = activeRow && getRowPosition(activeRow);
-    if (position < entries[0]?.position && !entriesByPosition.has(position)) {
+    const position = [...table.children].filter(isRetained).map(getRowPosition).find((position) => !entriesByPosition.has(position));
+    if (position) {
       entriesByPosition.set(position, (await fetchJson(`v1/entries?from=${position}&limit=1`)).entries[0]);
     } else if (table.querySelector("a:active")) {
-      // Replacing the row of a pressed link would lose the click.
+      // Moving the row of a pressed link would lose the click.
       await new Promise((resolve) => setTimeout(resolve, PRESS_CHECK_INTERVAL_MS));
     } else {
       break;
     }
   }
-  const activeEntry = activeRow && entriesByPosition.get(getRowPosition(activeRow));
-  const focusedRow = activeEntry && createRow(activeEntry).isEqualNode(activeRow) ? activeRow : undefined;
-  const focusedPosition = focusedRow ? getRowPosition(focusedRow) : 0;
-  const createRows = (isIncluded) => entries.filter(isIncluded).toReversed().map(createRow);
-  [...table.children].filter((row) => row !== focusedRow).forEach((row) => row.remove());
-  table.prepend(...createRows(({ position }) => position > focusedPosition));
-  table.append(...createRows(({ position }) => position < focusedPosition));
+  for (const row of [...table.children]) {
+    const entry = (!isOlder(row) || isRetained(row)) && entriesByPosition.get(getRowPosition(row));
+    if (!entry || !createRow(entry).isEqualNode(row)) row.remove();
+  }
+  for (const entry of entries) {
+    const nextRow = [...table.children].find((row) => getRowPosition(row) <= entry.position) ?? null;
+    if (!nextRow || getRowPosition(nextRow) < entry.position) table.insertBefore(createRow(entry), nextRow);
+  }
 }

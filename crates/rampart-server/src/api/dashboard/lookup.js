@@ -81,8 +81,17 @@ function renderFields(fields) {
   getElement("lookup-result").replaceChildren(...Object.entries(fields).flatMap(createField));
 }
 
+/** Returns the decoded fragment. A hand-written link may have an invalid escape, which stays as it is. */
+function readQuery() {
+  try {
+    return decodeURIComponent(location.hash.slice(1));
+  } catch {
+    return location.hash.slice(1);
+  }
+}
+
 async function showLookup() {
-  const query = location.hash.slice(1);
+  const query = readQuery();
   const handleResult = (result) => {
     // A slow earlier lookup must not replace the result of a later one.
     if (poller !== queryPoller) return;
@@ -120,7 +129,7 @@ export function installLookup() {
     event.preventDefault();
     const text = getElement("query").value.trim();
     const hasThousandsSeparators = /^\d{1,3}([\s,]\d{3})+$/.test(text);
-    history.pushState(null, "", `#${hasThousandsSeparators ? text.replace(/\D/g, "") : text}`);
+    history.pushState(null, "", `#${hasThousandsSeparators ? text.replace(/\D/g, "") : encodeURIComponent(text)}`);
     showLookup();
   });
   window.addEventListener("hashchange", showLookup);

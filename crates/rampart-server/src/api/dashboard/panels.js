@@ -48,6 +48,7 @@ export function renderStatus(status, diagnostics, entriesPerSecond) {
     ...(disk ? [`${(disk.free_bytes / 1e9).toFixed(1)} GB free`] : []),
   ];
   setText("identity", identity.join(" · "));
+  document.title = `${identity[0]} · Rampart`;
 
   setText("position", formatNumber(status.committed_position));
   const rate = entriesPerSecond >= 0 ? `${formatNumber(entriesPerSecond)} entries/s · ` : "";
@@ -75,15 +76,14 @@ export function renderPeers({ peers, round, equivocators, server_index: ownIndex
     if (!server.is_connected) return Number.isInteger(server.mismatched_protocol_version) ? "incompatible" : "disconnected";
     return server.latest_round + MAX_ROUND_LAG < round ? "behind" : "connected";
   };
-  const items = servers.map((server) =>
-    createElement("li", {
-      className: getCondition(server),
-      textContent: describeServer(server),
-      title: `${describeServer(server)} (${getCondition(server)}, latest round ${server.latest_round})`,
-    }),
-  );
-  getElement("peers").classList.toggle("compact", servers.length > MAX_NAMED_PEER_COUNT);
-  getElement("peers").replaceChildren(...items);
+  const list = getElement("peers");
+  if (list.children.length !== servers.length) list.replaceChildren(...servers.map((_, index) => createElement("li", { id: `peer-${index}` })));
+  for (const [index, server] of servers.entries()) {
+    const title = `${describeServer(server)} (${getCondition(server)}, latest round ${server.latest_round})`;
+    Object.assign(list.children[index], { className: getCondition(server), title });
+    setText(`peer-${index}`, describeServer(server));
+  }
+  list.classList.toggle("compact", servers.length > MAX_NAMED_PEER_COUNT);
   const { connected_count: connected, total_count: total, required_count: required } = peers;
   setText("peer-summary", `${connected} of ${total} connected · a quorum needs ${required}`);
 
