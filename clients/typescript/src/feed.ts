@@ -418,9 +418,11 @@ export class FeedReader {
       if (certificate.checkpoint.log_size === this.position - 1) this.logEndPosition = this.position;
       const isNewOffer = certificate.checkpoint.log_size >= this.position && !this.offers.has(url);
       if (isNewOffer) this.offers.set(url, { certificate, time: this.readClock() });
-    } catch {
+    } catch (error) {
       this.offers.delete(url);
       this.restartedUrls.delete(url);
+      // Each further probe of this server could cost another pairing check.
+      if (error instanceof VerificationError && error.reason === "certificate_signature") return;
     }
     this.excludedProbeUrls.delete(url);
   }

@@ -96,6 +96,19 @@ test("an abandoned or reversed resume causes no rollback error", TEST_OPTIONS, a
   assert.equal((await client.followFeed(cursor, { signal: controller.signal, onError: () => controller.abort() }).next()).done, true);
 });
 
+test("a forged certificate of a later epoch neither ends a feed nor outdates the true log", TEST_OPTIONS, async (context) => {
+  const forgedReply = forkLog(3, 1).buildCheckpointReply().replace('"commit_index":1,', `"commit_index":${EPOCH_1 + 1},`);
+  let forgeryCount = 0;
+  const urls = await startServers(context, [
+    (request, response) => (request.url === "/v1/checkpoint" ? sendJson(response, 200, oldLog.buildCheckpointReply()) : oldLog.servePage(request, response)),
+    (_, response) => ++forgeryCount && sendJson(response, 200, forgedReply),
+  ]);
+  const feed = new Client(oldLog.federation, urls).followFeed(1, { signal: AbortSignal.timeout(6000), onError: assert.ifError });
+  assert.equal((await readCursors(feed, 9)).length, 8);
+  // The first poll repeats its request once, and one probe follows.
+  assert.equal(forgeryCount, 3);
+});
+
 test("the position for signing falls with a rollback, and no replay restores it", TEST_OPTIONS, async (context) => {
   const logs = [oldLog, oldLog];
   const client = await connectClient(context, logs);
