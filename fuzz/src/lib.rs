@@ -9,6 +9,7 @@ pub mod api_reply;
 pub mod batch;
 pub mod ceremony_file;
 pub mod chain;
+pub mod control_record;
 pub mod data_directory;
 pub mod evidence;
 pub mod http1_request;
@@ -52,6 +53,7 @@ pub const TARGETS: &[Target] = list_targets!(
     batch,
     ceremony_file,
     chain,
+    control_record,
     data_directory,
     evidence,
     http1_request,

@@ -14,6 +14,7 @@ mod credentials;
 mod error;
 mod federation;
 mod feed;
+mod membership;
 mod page_size;
 mod position;
 mod request_size;

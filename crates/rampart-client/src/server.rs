@@ -270,7 +270,7 @@ impl ServerClient {
         self.get_limited_json(path, MAX_SMALL_REPLY_BYTES).await
     }
 
-    async fn get_limited_json<T: DeserializeOwned>(
+    pub(crate) async fn get_limited_json<T: DeserializeOwned>(
         &self,
         path: &str,
         max_bytes: usize,

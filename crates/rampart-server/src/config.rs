@@ -57,6 +57,8 @@ pub struct Config {
     pub version: u32,
     /// Where other servers connect.
     pub peer_listen_address: SocketAddr,
+    /// The address that this server announces in the log. Peers dial it in turn with their `peers`.
+    pub public_address: Option<PeerAddress>,
     /// Where clients connect.
     #[serde(default = "get_default_api_address")]
     pub api_listen_address: SocketAddr,
@@ -154,6 +156,7 @@ impl Config {
         Self {
             version: CONFIG_VERSION,
             peer_listen_address,
+            public_address: None,
             api_listen_address,
             api_socket_path: None,
             peers,
@@ -302,9 +305,14 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 22] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 23] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
+    (
+        "public_address",
+        "\"a.example.org:7100\"",
+        "The address that this server announces to its peers through the log. Default: none.",
+    ),
     ("api_listen_address", "", "Where clients connect, over plain HTTP."),
     (
         "api_socket_path",
@@ -398,7 +406,9 @@ impl FromStr for PeerAddress {
                 .and_then(|(_, port)| port.parse().ok()),
         };
         match port {
-            Some(1..) => Ok(Self(text.to_owned())),
+            Some(1..) if text.len() <= rampart_types::MAX_ADDRESS_BYTES => {
+                Ok(Self(text.to_owned()))
+            }
             _ => Err(ConfigError::InvalidPeerAddress(text.to_owned())),
         }
     }

@@ -225,6 +225,7 @@ impl Drivers {
                     }
                     LedgerOutput::Job(job) => self.spawn_ledger_job(job),
                     LedgerOutput::Served(block) => self.handle.publish_block(block),
+                    LedgerOutput::Control(state) => self.handle.publish_control_state(state),
                     LedgerOutput::Status(status) => *shared.ledger_status.lock() = status.into(),
                     LedgerOutput::Halted(reason) => self.handle_ledger_halt(reason),
                 }

@@ -8,6 +8,7 @@ use crate::{Config, read_clock};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rampart_core::consensus::{Admission, ConsensusInput, ConsensusStatus};
+use rampart_core::ledger::control::ControlState;
 use rampart_core::ledger::{CertifiedBlock, LedgerStatus, ServedBlock};
 use rampart_core::protocol::Commit;
 use rampart_core::{Context, Timestamp};
@@ -65,6 +66,7 @@ pub(crate) struct SharedState {
     pub consensus_status: Mutex<Arc<ConsensusStatus>>,
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
     pub health: Health,
+    control_state: Mutex<Option<Arc<ControlState>>>,
     head: watch::Sender<ServedHead>,
     blocks: broadcast::Sender<Arc<CertifiedBlock>>,
     commits: broadcast::Sender<OrderedBatches>,
@@ -95,6 +97,7 @@ impl ServerHandle {
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,
+                control_state: Mutex::default(),
                 head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
                 blocks: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
                 commits: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
@@ -214,6 +217,22 @@ impl ServerHandle {
     /// Returns the latest snapshot of the ledger.
     pub fn get_ledger_status(&self) -> Arc<LedgerStatus> {
         self.0.ledger_status.lock().clone()
+    }
+
+    /// Returns the certified control state, which is at least as new as the label. It is `None`
+    /// until the ledger has restored it after the start.
+    pub fn get_control_state(&self) -> Option<Arc<ControlState>> {
+        self.0.control_state.lock().clone()
+    }
+
+    /// Makes `state` visible to the API, and its addresses to the diallers.
+    pub(crate) fn publish_control_state(&self, state: Arc<ControlState>) {
+        for (index, member) in self.get_federation().configuration.iter_members() {
+            let announcement = state.get_announcement(&member.identity_key);
+            let address = announcement.and_then(|it| it.address.as_ref()?.parse().ok());
+            self.0.peers.set_announced_address(index, address);
+        }
+        *self.0.control_state.lock() = Some(state);
     }
 
     /// Returns the links to all other servers, in index order.

@@ -114,7 +114,7 @@ impl Audit<'_> {
     pub fn run(&self, application: Box<dyn Application>) -> Result<AuditReport, AuditError> {
         let hash_seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
         let mut replay = Replay {
-            executor: Executor::new(self.federation.get_parameters(), application, hash_seed),
+            executor: Executor::new(self.federation, application, hash_seed),
             frontier: MerkleFrontier::default(),
             leaf_hashes: Vec::new(),
             committee_digest: self.federation.compute_committee_digest(),
@@ -345,6 +345,10 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
                 ("day", checkpoint.day == self.executor.get_day()),
                 ("committee_digest", checkpoint.committee_digest == self.committee_digest),
                 ("resume_digest", checkpoint.resume_digest == state.resume_state.compute_digest()),
+                (
+                    "control state",
+                    state.resume_state.control == self.executor.get_control_state().get_summary(),
+                ),
             ];
             if let Some((field, _)) = comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
                 return Err(AuditError::Checkpoint {

@@ -2,7 +2,8 @@
 
 use crate::ceremony;
 use crate::commands::{
-    audit, cluster, confirm_intact, demo, keygen, present, sign, status, submit, tail, verify,
+    audit, cluster, confirm_intact, demo, keygen, member, present, proposal, sign, status, submit,
+    tail, verify,
 };
 use crate::output::{Output, parse_arguments};
 use crate::resume;
@@ -39,6 +40,12 @@ enum Command {
     /// Found a federation with other operators
     #[command(subcommand)]
     Genesis(ceremony::GenesisCommand),
+    /// Propose changes of members and parameters, and vote on them
+    #[command(subcommand)]
+    Proposal(proposal::ProposalCommand),
+    /// List the members, and announce this member's address
+    #[command(subcommand)]
+    Member(member::MemberCommand),
     /// Continue the log in a new epoch, after an upgrade from 0.1.0 or more than f lost disks
     #[command(subcommand)]
     Resume(resume::ResumeCommand),
@@ -98,6 +105,8 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Cluster(command) => block_on(cluster::run_cluster_command(command, output))?,
         Command::Init(arguments) => ceremony::run_init(arguments, output)?,
         Command::Genesis(command) => ceremony::run_genesis(command, output)?,
+        Command::Proposal(command) => block_on(proposal::run_proposal_command(command, output))?,
+        Command::Member(command) => block_on(member::run_member_command(command, output))?,
         Command::Resume(command) => resume::run_resume(command, output)?,
         Command::Run { home } => run_daemon(&Home::new(home), output)?,
         Command::ConfirmIntact(arguments) => confirm_intact::run_confirm_intact(arguments, output)?,

@@ -2,7 +2,7 @@
 
 use super::effects::Effects;
 use super::log::Log;
-use super::{Application, CertifiedBlock, LedgerStore, StoreError};
+use super::{Application, CertifiedBlock, HaltReason, LedgerStore, StoreError};
 use crate::Context;
 use crate::protocol::{Commit, LogPrefix};
 use rampart_types::{
@@ -14,6 +14,8 @@ use rampart_types::{
 pub struct EpochStart {
     log: Log,
     checkpoint: Checkpoint,
+    /// That of an empty DAG, with the control state after the entries of `checkpoint`.
+    resume_state: ResumeState,
 }
 
 impl EpochStart {
@@ -41,6 +43,12 @@ impl EpochStart {
         commits.into_iter().for_each(|commit| log.enqueue_commit(Box::new(commit)));
         while log.get_executed_index() < index {
             log.rebuild_replay_set(&mut Effects::default())?;
+            (log.control.restore_state(&*log.store, &mut Effects::default())).map_err(
+                |reason| match reason {
+                    HaltReason::Store(error) => error,
+                    reason => StoreError::Io(reason.to_string()),
+                },
+            )?;
             if let Some(range) = log.store.get_corrupt_ranges().pop() {
                 return Err(StoreError::Corrupt(range));
             }
@@ -49,7 +57,8 @@ impl EpochStart {
         let last_commit = log.executed_commits.back().expect("the empty commit is executed");
         let checkpoint =
             Checkpoint { commit_index: epoch.get_start_index(), ..last_commit.checkpoint };
-        Ok(Self { log, checkpoint })
+        let resume_state = last_commit.resume_state.clone();
+        Ok(Self { log, checkpoint, resume_state })
     }
 
     /// Returns the checkpoint that `q` servers sign in order to start the epoch.
@@ -60,19 +69,23 @@ impl EpochStart {
     /// Drops the replayed commits after the log of `planned`. Returns whether the checkpoint is
     /// `planned` afterwards, and otherwise changes nothing.
     pub fn shorten_to(&mut self, planned: Checkpoint) -> bool {
-        let is_planned = |it: Checkpoint| {
-            let Checkpoint { log_size, log_root, day, .. } = it;
-            planned == Checkpoint { log_size, log_root, day, ..self.checkpoint }
-        };
-        let last_index = self.log.executed_commits.iter().position(|it| is_planned(it.checkpoint));
-        let has_planned_head =
-            self.log.store.get_head().is_some_and(|head| is_planned(head.certificate.checkpoint));
-        let Some(commit_count) = last_index.map(|it| it + 1).or(has_planned_head.then_some(0))
-        else {
-            return false;
-        };
+        let head = self
+            .log
+            .store
+            .get_head()
+            .map(|head| (0, head.certificate.checkpoint, head.resume_state.control));
+        let commits = (1..).zip(&self.log.executed_commits);
+        let ends = commits.map(|(count, it)| (count, it.checkpoint, it.resume_state.control));
+        let planned_end = ends.chain(head).find_map(|(commit_count, checkpoint, control)| {
+            let Checkpoint { log_size, log_root, day, .. } = checkpoint;
+            let resume_state = ResumeState { control, ..ResumeState::default() };
+            let resume_digest = resume_state.compute_digest();
+            (planned == Checkpoint { log_size, log_root, day, resume_digest, ..self.checkpoint })
+                .then_some((commit_count, resume_state))
+        });
+        let Some((commit_count, resume_state)) = planned_end else { return false };
         self.log.executed_commits.truncate(commit_count);
-        self.checkpoint = planned;
+        (self.checkpoint, self.resume_state) = (planned, resume_state);
         true
     }
 
@@ -88,7 +101,7 @@ impl EpochStart {
     /// Makes the entries durable with `quorum`, the verified signature of the checkpoint.
     pub fn store_block(mut self, quorum: QuorumSignature) -> Result<(), StoreError> {
         let certificate = CommitCertificate { checkpoint: self.checkpoint, quorum };
-        let state = CertifiedState { certificate, resume_state: ResumeState::default() };
+        let state = CertifiedState { certificate, resume_state: self.resume_state };
         let mut block = CertifiedBlock { entries: Vec::new(), leaf_hashes: Vec::new(), state };
         for commit in self.log.executed_commits {
             block.entries.extend(commit.entries);

@@ -1,13 +1,14 @@
 //! Gives ordered events their positions, days and verdicts (L2, L3).
 
+use super::control::{ControlState, LogTime};
 use super::replay_set::{ReplayKey, ReplaySet};
 use super::{Application, RegistrationLookup, StoreError};
 use foldhash::quality::FixedState;
 use rampart_types::{
-    AccountKey, Day, DayEnd, Entry, EntryContent, Event, EventHeader, EventKind, Parameters,
-    Position, Verdict,
+    AccountKey, Day, DayEnd, Entry, EntryContent, Event, EventKind, Federation, Position, Verdict,
 };
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
 
 /// The result of executing an ordered event.
 #[derive(Debug, PartialEq, Eq)]
@@ -30,6 +31,7 @@ pub struct Executor {
     log_size: Position,
     day: Day,
     replay_set: ReplaySet,
+    control_state: Arc<ControlState>,
     /// Accepted registrations that the caller's [`RegistrationLookup`] does not see yet.
     new_registrations: HashMap<AccountKey, Day, FixedState>,
     /// The keys of `new_registrations` with their positions, in order.
@@ -38,13 +40,14 @@ pub struct Executor {
 
 impl Executor {
     /// Returns the executor of an empty log. `hash_seed` must be secret; it never affects results.
-    pub fn new(parameters: &Parameters, application: Box<dyn Application>, hash_seed: u64) -> Self {
-        let hasher = FixedState::with_seed(hash_seed);
+    pub fn new(federation: &Federation, application: Box<dyn Application>, hash_seed: u64) -> Self {
+        let (parameters, hasher) = (federation.get_parameters(), FixedState::with_seed(hash_seed));
         Self {
             application,
             replay_window: parameters.replay_window,
             log_size: Position(0),
             day: Day(0),
+            control_state: ControlState::new(&federation.genesis),
             replay_set: ReplaySet::new(parameters.replay_window, Position(0), hasher.clone()),
             new_registrations: HashMap::with_hasher(hasher),
             registration_positions: VecDeque::new(),
@@ -59,6 +62,16 @@ impl Executor {
     /// Returns the day of the next entry.
     pub fn get_day(&self) -> Day {
         self.day
+    }
+
+    /// Returns the control state after the last entry.
+    pub fn get_control_state(&self) -> &Arc<ControlState> {
+        &self.control_state
+    }
+
+    /// Sets the control state after [`Self::advance_to`].
+    pub(super) fn set_control_state(&mut self, state: Arc<ControlState>) {
+        self.control_state = state;
     }
 
     /// Loads into the CPU cache what executing `events` reads in the replay set.
@@ -79,13 +92,16 @@ impl Executor {
         if !self.replay_set.insert(event) {
             return Ok(EventOutcome::Duplicate);
         }
-        let verdict = self.decide_verdict(&header, self.day, &|account| match self
-            .new_registrations
-            .get(account)
-        {
+        let get_day = |account: &_| match self.new_registrations.get(account) {
             Some(day) => Ok(Some(i64::from(day.0))),
             None => get_registration_day(account),
-        })?;
+        };
+        let verdict = match header.kind {
+            EventKind::Control => {
+                self.control_state.execute_event(event, LogTime { position, day: self.day })
+            }
+            _ => self.application.decide_verdict(&header, self.day, &get_day)?,
+        };
         if (header.kind, verdict) == (EventKind::Registration, Verdict::Accepted) {
             self.new_registrations.entry(header.account).or_insert(self.day);
             self.registration_positions.push_back((position, header.account));
@@ -95,23 +111,12 @@ impl Executor {
         Ok(EventOutcome::Appended(Entry { position, day: self.day, content }))
     }
 
-    fn decide_verdict(
-        &self,
-        header: &EventHeader,
-        day: Day,
-        get_registration_day: RegistrationLookup<'_>,
-    ) -> Result<Verdict, StoreError> {
-        match header.kind {
-            EventKind::Control => Ok(Verdict::Unauthorized),
-            _ => self.application.decide_verdict(header, day, get_registration_day),
-        }
-    }
-
     /// Appends a `day_end` entry. The caller has verified its certificate for the current day.
     pub fn end_day(&mut self, day_end: DayEnd) -> Entry {
         let content = EntryContent::DayEnd(Box::new(day_end));
         let entry = Entry { position: self.log_size + 1, day: self.day, content };
         self.advance_to(entry.position, self.day + 1);
+        self.control_state.apply_entry(&entry);
         entry
     }
 
@@ -131,7 +136,10 @@ impl Executor {
                 continue;
             };
             let (header, received_verdict) = (event.get_header(), *verdict);
-            *verdict = self.decide_verdict(&header, day, &|account| {
+            if header.kind == EventKind::Control {
+                continue;
+            }
+            *verdict = self.application.decide_verdict(&header, day, &|account| {
                 Ok(get_registration_day(account)?.or(registration_days.get(account).copied()))
             })?;
             has_changed |= *verdict != received_verdict;

@@ -68,6 +68,9 @@ pub enum LedgerOutput {
     Job(LedgerJob),
     /// Entries that are durable and visible in the store. Blocks come in order, without gaps.
     Served(ServedBlock),
+    /// The certified control state: once it is restored after the start, and after each change. It
+    /// precedes the `Served` outputs of the entries that changed it.
+    Control(Arc<super::control::ControlState>),
     /// The state for the API and metrics: in the first poll, when the day or `verified_day`
     /// changes, and otherwise about once a second.
     Status(Box<LedgerStatus>),

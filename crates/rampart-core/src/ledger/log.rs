@@ -1,5 +1,6 @@
 //! The log: stored certified blocks, followed by executed commits that wait for a certificate.
 
+use super::control::{ControlState, ControlTracker};
 use super::effects::Effects;
 use super::executor::PREFETCHED_EVENT_COUNT;
 use super::job::Work;
@@ -39,7 +40,8 @@ impl From<&CertifiedState> for LogHead {
 
 pub(super) struct ExecutedCommit {
     pub checkpoint: Checkpoint,
-    resume_state: ResumeState,
+    pub resume_state: ResumeState,
+    control_state: Arc<ControlState>,
     pub entries: Vec<Entry>,
     pub leaf_hashes: Vec<Digest>,
     own_vertex_created_at: Option<Timestamp>,
@@ -53,6 +55,8 @@ pub(super) struct Log {
     /// The day of the last synced block.
     served_day: Day,
     executor: Executor,
+    /// Has the control state at `head`.
+    pub control: ControlTracker,
     /// `false` after a fork, when only downloads extend the log.
     is_executing: bool,
     /// The Merkle frontier after the last executed commit.
@@ -84,12 +88,12 @@ impl Log {
         hash_seed: u64,
     ) -> Result<Self, StoreError> {
         let head = store.get_head().as_ref().map(LogHead::from).unwrap_or_default();
-        let mut executor =
-            Executor::new(context.federation.get_parameters(), application, hash_seed);
+        let mut executor = Executor::new(&context.federation, application, hash_seed);
         executor.advance_to(head.log_size, head.day);
         Ok(Self {
             committee_digest: context.federation.compute_committee_digest(),
             spans: Spans::new(context.federation.get_parameters().replay_window),
+            control: ControlTracker::open(&context.federation, &*store)?,
             span_collectors: Default::default(),
             unstored_spans: Vec::new(),
             context,
@@ -191,6 +195,10 @@ impl Log {
     pub fn execute_commits(&mut self, effects: &mut Effects) -> Result<(), StoreError> {
         let executed_index = self.get_executed_index();
         while self.queued_commits.pop_front_if(|commit| commit.index <= executed_index).is_some() {}
+        let Some(stored_control_state) = self.control.get_state() else { return Ok(()) };
+        if self.executed_commits.is_empty() {
+            self.executor.set_control_state(stored_control_state.clone());
+        }
         let mut event_count = 0;
         while !self.is_rebuilding_replay_set()
             && let Some(commit) = self.queued_commits.front()
@@ -274,6 +282,9 @@ impl Log {
         }
         leaf_hashes.extend(entries[leaf_hashes.len()..].iter().map(Entry::compute_leaf_hash));
         self.frontier.extend(&leaf_hashes);
+        let control_state = self.executor.get_control_state().clone();
+        let resume_state =
+            ResumeState { control: control_state.get_summary(), ..commit.resume_state };
         let checkpoint = Checkpoint {
             commit_index: commit.index,
             gc_round: commit.gc_round,
@@ -281,10 +292,17 @@ impl Log {
             log_root: self.frontier.compute_root(),
             day: self.executor.get_day(),
             committee_digest: self.committee_digest,
-            resume_digest: commit.resume_state.compute_digest(),
+            resume_digest: resume_state.compute_digest(),
         };
-        let Commit { resume_state, own_vertex_created_at, .. } = commit;
-        Ok(ExecutedCommit { checkpoint, resume_state, entries, leaf_hashes, own_vertex_created_at })
+        let own_vertex_created_at = commit.own_vertex_created_at;
+        Ok(ExecutedCommit {
+            checkpoint,
+            resume_state,
+            control_state,
+            entries,
+            leaf_hashes,
+            own_vertex_created_at,
+        })
     }
 
     /// Appends the executed commits up to a verified `certificate`. Does nothing unless its
@@ -303,6 +321,7 @@ impl Log {
             return Err(HaltReason::CheckpointMismatch(commit_index));
         }
         let resume_state = last_commit.resume_state.clone();
+        let control_state = last_commit.control_state.clone();
         let state = CertifiedState { certificate: certificate.clone(), resume_state };
         let mut block = CertifiedBlock { entries: Vec::new(), leaf_hashes: Vec::new(), state };
         let mut own_vertex_created_at = None;
@@ -315,6 +334,7 @@ impl Log {
             }
             own_vertex_created_at = own_vertex_created_at.max(commit.own_vertex_created_at);
         }
+        self.control.apply_block(&block, Some(control_state))?;
         Ok(self.append_block(block, own_vertex_created_at)?)
     }
 
@@ -351,14 +371,15 @@ impl Log {
         let stored_count = block.entries.partition_point(|e| e.position <= self.head.log_size);
         block.entries.drain(..stored_count);
         block.leaf_hashes.drain(..stored_count);
-        if !self.is_executing {
-            return Ok(self.append_block(block, None)?);
-        }
         let executed_hashes = self.executed_commits.iter().flat_map(|commit| &commit.leaf_hashes);
         for (index, leaf_hash) in executed_hashes.enumerate() {
             if block.leaf_hashes.get(index) != Some(leaf_hash) {
                 return Err(HaltReason::EntryMismatch(self.head.log_size + 1 + index as u64));
             }
+        }
+        self.control.apply_block(&block, None)?;
+        if !self.is_executing {
+            return Ok(self.append_block(block, None)?);
         }
         self.executed_commits.clear();
         self.executor.advance_to(new_head.log_size, new_head.day);

@@ -234,6 +234,8 @@ impl Ledger {
         }
         self.repair.poll(log, sources, effects)?;
         log.rebuild_replay_set(effects)?;
+        log.control.restore_state(&*log.store, effects)?;
+        log.control.publish_state(record_writer, effects);
         log.execute_commits(effects)?;
         log.store_replay_keys()?;
         self.missing_proofs.poll(log, record_writer, sources, effects)?;

@@ -2,6 +2,7 @@
 //! days and catches up from peers.
 
 mod application;
+pub mod control;
 mod day;
 mod effects;
 mod epoch_start;

@@ -55,6 +55,8 @@ pub enum DayRecordKey {
     Halt,
     /// The keys of a span of large entries in the replay window, by its index in a ring.
     ReplayKeys(u64),
+    /// One of two copies of the control state, with the position that it follows.
+    ControlState(u64),
     /// The last presented certificate that the log did not reach at once.
     Evidence,
 }

@@ -164,8 +164,10 @@ fn check_events(
     let max_expiry_position = position + 1 + handle.get_federation().get_parameters().replay_window;
     let decide = |event: VerifiedEvent, logged: Option<Outcome>| match logged {
         Some(outcome) => Check::Decided(outcome),
-        None if event.get_kind() == EventKind::Control => build_refusal(ErrorCode::Unauthorized),
         None if event.get_header().expiry_position <= max_expiry_position => {
+            if let Err(code) = super::control::check_authorization(handle, label, &event) {
+                return build_refusal(code);
+            }
             let age = AccountAge::look_up(handle, &event, label.day);
             Check::Admissible(event, age)
         }
@@ -249,7 +251,10 @@ fn register_events(
             } else if is_new && !(has_room && pending.has_room(submission.uses_reserve)) {
                 waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
             } else if is_new
-                && let Err(error) = quotas.admit_event(&event, age, is_congested, timestamp)
+                && let Err(error) = match event.get_kind() {
+                    EventKind::Control => api.control_quotas.lock().admit_event(&event, timestamp),
+                    _ => quotas.admit_event(&event, age, is_congested, timestamp),
+                }
             {
                 waiter.notify(Outcome::BeyondQuota(error));
             } else {

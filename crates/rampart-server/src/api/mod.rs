@@ -5,12 +5,14 @@
 
 mod admission;
 mod chunk_cache;
+mod control;
 mod dashboard;
 mod events;
 mod evidence;
 mod fair_queue;
 mod limits;
 mod live_window;
+mod membership;
 mod metrics;
 mod outcome_channel;
 mod pending;
@@ -50,11 +52,12 @@ use tokio::sync::mpsc;
 /// What all requests share.
 struct Api {
     handle: ServerHandle,
-    /// Signs statements of absence.
+    /// Signs statements of absence and automatic records.
     signer: Arc<ServerSigner>,
     limits: limits::ApiLimits,
     shares: Arc<ShareTable>,
     quotas: Arc<Mutex<quotas::Quotas>>,
+    control_quotas: Mutex<control::ControlQuotas>,
     sender_usage: Mutex<sender_usage::SenderUsage>,
     signature_checker: signature_check::SignatureChecker,
     metrics: metrics::ApiMetrics,
@@ -92,6 +95,7 @@ pub async fn serve(
     let api = Arc::new(Api {
         shares: ShareTable::new(limits.max_connection_count, |class| limits.get_share_limit(class)),
         quotas: Arc::new(Mutex::new(quotas::Quotas::new(config, server_count))),
+        control_quotas: Mutex::new(control::ControlQuotas::new(server_count)),
         sender_usage: Mutex::default(),
         signature_checker: signature_check::SignatureChecker::new(),
         metrics: metrics::ApiMetrics::register(&handle),
@@ -115,6 +119,7 @@ pub async fn serve(
     });
     tokio::try_join!(
         transport::accept_connections(listeners, &api, stream_runtime),
+        control::submit_own_records(&api).map(Ok),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
         quotas::measure_log(&api, api.handle.subscribe_blocks(), debt_file_pool, Arc::new(home))
             .map(Ok),

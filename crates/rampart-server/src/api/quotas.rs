@@ -57,6 +57,8 @@ pub(super) enum QuotaError {
         "this server's queue is half full, and the rest is reserved for accounts that add less"
     )]
     HeavyAccount,
+    #[error("the key has exceeded its quota of control events")]
+    ControlKey,
 }
 
 /// One rate, applied to this server's admissions and to the log.
@@ -182,7 +184,9 @@ impl Quotas {
     }
 
     fn is_exempt(&self, event: &Event) -> bool {
-        Some(event.get_body().len() as u64) <= self.max_exempt_body_bytes
+        // Control events have their own quotas.
+        event.get_kind() == rampart_types::EventKind::Control
+            || Some(event.get_body().len() as u64) <= self.max_exempt_body_bytes
     }
 
     fn get_young_quota(&mut self, event: &Event) -> &mut YoungQuota {

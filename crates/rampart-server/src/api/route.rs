@@ -3,7 +3,7 @@
 use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
-use super::{Api, dashboard, events, evidence, metrics, reads, status, stream};
+use super::{Api, dashboard, events, evidence, membership, metrics, reads, status, stream};
 use http::{Method, Uri};
 use rampart_types::api::{
     ErrorCode, ErrorReply, MAX_BULK_REQUEST_BYTES, MAX_EVIDENCE_REQUEST_BYTES,
@@ -30,6 +30,9 @@ pub(super) enum Route {
     Status,
     Diagnostics,
     Genesis,
+    Configurations,
+    Members,
+    Proposals,
     Liveness,
     Readiness,
     Metrics,
@@ -72,6 +75,9 @@ impl Route {
             ("/v1", "status") => Self::Status,
             ("/v1", "diagnostics") => Self::Diagnostics,
             ("/v1", "genesis") => Self::Genesis,
+            ("/v1", "configurations") => Self::Configurations,
+            ("/v1", "members") => Self::Members,
+            ("/v1", "proposals") => Self::Proposals,
             ("", "livez") => Self::Liveness,
             ("", "readyz") => Self::Readiness,
             ("", "metrics") => Self::Metrics,
@@ -93,6 +99,8 @@ impl Route {
                 | Status
                 | Diagnostics
                 | Genesis
+                | Members
+                | Proposals
         )
     }
 
@@ -111,9 +119,13 @@ impl Route {
             Self::Submission => RequestClass::Write,
             Self::EntryStream | Self::CheckpointStream => RequestClass::Stream,
             Self::Entries if reads::is_live_page(api, head) => RequestClass::LivePage,
-            Self::Entries | Self::Day | Self::Diagnostics | Self::Genesis | Self::Evidence => {
-                RequestClass::History
-            }
+            Self::Entries
+            | Self::Day
+            | Self::Diagnostics
+            | Self::Genesis
+            | Self::Evidence
+            | Self::Members
+            | Self::Proposals => RequestClass::History,
             Self::Status | Self::Liveness | Self::Readiness | Self::Metrics => RequestClass::Health,
             // A browser's submission waits for its preflight.
             Self::Preflight if head.uri.path() == "/v1/events" => RequestClass::Write,
@@ -143,6 +155,9 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::Status => Ok(status::get_status(api)),
         Route::Diagnostics => status::get_diagnostics(api, request).await,
         Route::Genesis => status::get_genesis(api, request).await,
+        Route::Configurations => membership::get_configurations(api, request),
+        Route::Members => membership::get_members(api, request).await,
+        Route::Proposals => membership::get_proposals(api, request).await,
         Route::Liveness => Ok(status::get_liveness(api)),
         Route::Readiness => Ok(status::get_readiness(api)),
         Route::Metrics => Ok(metrics::get_metrics(api)),

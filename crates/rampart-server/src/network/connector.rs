@@ -9,7 +9,7 @@ use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
 use rampart_types::ServerIndex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
@@ -38,8 +38,8 @@ struct Connector {
     dial_slots: Semaphore,
     link_budgets: Mutex<Vec<TokenBucket>>,
     resolver: Resolver,
-    /// The last resolved addresses of each peer.
-    listed_sources: Mutex<Vec<Vec<Source>>>,
+    /// What the configured and the announced address of each peer last resolved to.
+    listed_sources: Mutex<Vec<[Vec<Source>; 2]>>,
 }
 
 /// The dialling end of one pair.
@@ -47,8 +47,10 @@ struct Dialler {
     connector: Arc<Connector>,
     peer: ServerIndex,
     address: PeerAddress,
-    /// The addresses at which attempts have started without yielding a link, the oldest first.
-    tried_addresses: Mutex<Vec<SocketAddr>>,
+    attempt_count: AtomicUsize,
+    /// For the configured and the announced address: the socket addresses at which attempts have
+    /// started without yielding a link, the oldest first.
+    tried_addresses: Mutex<[Vec<SocketAddr>; 2]>,
 }
 
 /// Spawns one task that accepts, and one that dials each peer.
@@ -69,7 +71,7 @@ pub(super) fn spawn_tasks(
         dial_slots: Semaphore::new(DIAL_SLOT_COUNT),
         link_budgets: Mutex::new(vec![link_budget; server_count]),
         resolver: Resolver::new()?,
-        listed_sources: Mutex::new(vec![Vec::new(); server_count]),
+        listed_sources: Mutex::new(vec![Default::default(); server_count]),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(connector.clone().accept_connections(listener));
@@ -81,6 +83,7 @@ pub(super) fn spawn_tasks(
             connector: connector.clone(),
             peer: ServerIndex(index as u16),
             address: setup.addresses[index].clone(),
+            attempt_count: AtomicUsize::new(0),
             tried_addresses: Mutex::default(),
         };
         tasks.spawn(dialler.maintain_link());
@@ -109,7 +112,8 @@ impl Connector {
                     tracing::debug!(%error, "refused an incoming peer connection");
                 }
             });
-            let is_listed = self.listed_sources.lock().iter().any(|list| list.contains(&source));
+            let is_listed =
+                self.listed_sources.lock().iter().flatten().any(|list| list.contains(&source));
             if unauthenticated.add_handshake(source, is_listed, task) {
                 self.counters.failed_handshakes.inc();
             }
@@ -146,13 +150,14 @@ impl Connector {
 
 impl Dialler {
     async fn maintain_link(self) {
-        let (peer, address) = (self.peer, &self.address);
+        let peer = self.peer;
         let Connector { peers, settings, .. } = &*self.connector;
         let mut backoff = MIN_DIAL_BACKOFF;
         let mut is_error_logged = false;
         loop {
             if self.wait_for_dial_slot().await {
                 let result = Box::pin(self.dial()).await;
+                let (_, address) = self.select_address(self.attempt_count.load(Relaxed));
                 let mismatch = result.as_ref().err().and_then(HandshakeError::get_mismatch);
                 peers.set_mismatch(peer, mismatch);
                 match result {
@@ -183,6 +188,15 @@ impl Dialler {
         }
     }
 
+    /// Returns the configured address (index 0) or the announced one (index 1). Attempts alternate,
+    /// because either can be outdated, and the configured one can be a private route.
+    fn select_address(&self, attempt_number: usize) -> (usize, PeerAddress) {
+        match self.connector.peers.get_announced_address(self.peer) {
+            Some(address) if attempt_number % 2 == 1 && address != self.address => (1, address),
+            _ => (0, self.address.clone()),
+        }
+    }
+
     /// Returns whether the peer still needs a link.
     async fn wait_for_dial_slot(&self) -> bool {
         let _slot = self.connector.dial_slots.acquire().await;
@@ -207,11 +221,13 @@ impl DialTarget for Dialler {
     type Link = oneshot::Receiver<()>;
 
     async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        let addresses = self.connector.resolver.resolve_address(&self.address).await?;
+        let (address_index, address) =
+            self.select_address(self.attempt_count.fetch_add(1, Relaxed) + 1);
+        let addresses = self.connector.resolver.resolve_address(&address).await?;
         let sources = addresses.iter().map(|address| address.ip().into());
-        self.connector.listed_sources.lock()[self.peer.as_usize()] =
+        self.connector.listed_sources.lock()[self.peer.as_usize()][address_index] =
             sources.take(MAX_LISTED_SOURCE_COUNT).collect();
-        Ok(order_addresses(addresses, &mut self.tried_addresses.lock()))
+        Ok(order_addresses(addresses, &mut self.tried_addresses.lock()[address_index]))
     }
 
     async fn attempt_link(
@@ -222,7 +238,9 @@ impl DialTarget for Dialler {
         let socket = TcpStream::connect(&addresses[..]).await?;
         is_connected.store(true, Relaxed);
         let link = self.connector.establish_link(socket, Some(self.peer)).await?;
-        self.tried_addresses.lock().retain(|it| Some(it) != addresses.first());
+        for tried_addresses in &mut *self.tried_addresses.lock() {
+            tried_addresses.retain(|it| Some(it) != addresses.first());
+        }
         Ok(link)
     }
 

@@ -1,6 +1,6 @@
 //! The state of each link that other threads read.
 
-use crate::read_clock;
+use crate::{PeerAddress, read_clock};
 use rampart_core::Timestamp;
 use rampart_types::{Committee, ServerIndex, ServerSet};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
@@ -46,10 +46,12 @@ struct PeerState {
     incarnations: parking_lot::Mutex<[u64; 2]>,
     /// Until when its report of a second process with this server's key counts.
     duplicate_report_deadline: parking_lot::Mutex<Timestamp>,
+    /// The address of the peer's latest announcement in the log.
+    announced_address: parking_lot::Mutex<Option<PeerAddress>>,
     link_lost: Notify,
 }
 
-/// Written by the network thread and the connector only.
+/// Written by the network thread and the connector, except for the announced addresses.
 pub(crate) struct PeerTable {
     committee: Committee,
     peers: Vec<PeerState>,
@@ -63,6 +65,14 @@ impl PeerTable {
     }
 
     /// Returns the status of every server, in index order.
+    pub(super) fn get_announced_address(&self, peer: ServerIndex) -> Option<PeerAddress> {
+        self.peers[peer.as_usize()].announced_address.lock().clone()
+    }
+
+    pub fn set_announced_address(&self, peer: ServerIndex, address: Option<PeerAddress>) {
+        *self.peers[peer.as_usize()].announced_address.lock() = address;
+    }
+
     pub fn list_statuses(&self) -> impl Iterator<Item = PeerStatus> {
         self.committee.iter().zip(&self.peers).map(|(index, peer)| PeerStatus {
             index,

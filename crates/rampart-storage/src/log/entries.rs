@@ -165,6 +165,7 @@ pub(super) fn format_day_record_name(key: DayRecordKey) -> String {
         DayRecordKey::Halt => "halt".to_owned(),
         DayRecordKey::Evidence => "evidence".to_owned(),
         DayRecordKey::ReplayKeys(index) => format!("replay-keys-{index}"),
+        DayRecordKey::ControlState(slot) => format!("control-state-{slot}"),
         DayRecordKey::Proof(day) => format!("day-proof-{day}"),
     }
 }

@@ -25,6 +25,9 @@ pub struct SimulateArguments {
     /// Draws separate settings for each server, and requires progress while load and faults continue.
     #[arg(long)]
     sustained: bool,
+    /// Adds random proposals, votes, requests and announcements to the load.
+    #[arg(long)]
+    control_events: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, value_name = "J")]
     jobs: Option<usize>,
@@ -72,6 +75,9 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         CURRENT_SEED.set(Some(seed));
         let draw = if arguments.sustained { Scenario::draw_sustained } else { Scenario::draw };
         let mut scenario = draw(seed, arguments.servers);
+        if arguments.control_events {
+            scenario = scenario.with_control_events();
+        }
         scenario.planted_bug = arguments.planted_bug;
         tracing::info!("{scenario:#?}");
         let server_count = scenario.committee.get_size();

@@ -414,6 +414,9 @@ impl Simulation {
                 }
                 LedgerOutput::Job(job) => self.start_ledger_job(server, job),
                 LedgerOutput::Served(served) => self.serve_block(server, &served)?,
+                LedgerOutput::Control(state) => {
+                    self.get_process(server).view.control_state = Some(state)
+                }
                 LedgerOutput::Status(status) => {
                     self.checker
                         .observe_invalid_replies(server, status.counters.invalid_reply_count)?;

@@ -52,6 +52,8 @@ pub struct Keys {
     pub federation: Arc<Federation>,
     pub verifier: Arc<dyn Verifier>,
     pub signers: Vec<Arc<RecordingSigner>>,
+    /// The servers' identity keys, if they are real.
+    pub identity_signers: Vec<AccountSigner>,
     model: Option<ModelKeys>,
 }
 
@@ -86,7 +88,17 @@ impl Keys {
                 record(Box::new(ServerSigner::new(&federation, secrets).expect("dealt keys match")))
             });
             let signers = signers.collect();
-            return Self { federation, verifier: Arc::new(verifier), signers, model: None };
+            let identity_signers = secrets
+                .iter()
+                .map(|it| AccountSigner::from_seed(*it.get_identity_seed()))
+                .collect();
+            return Self {
+                federation,
+                verifier: Arc::new(verifier),
+                signers,
+                identity_signers,
+                model: None,
+            };
         }
         let create_member = |index| GenesisServer {
             name: format!("server-{index}"),
@@ -107,7 +119,13 @@ impl Keys {
             scenario.planted_bug == Some(PlantedBug::SkipEventVerification);
         let signers = scenario.committee.iter();
         let signers = signers.map(|index| record(Box::new(model.create_signer(index)))).collect();
-        Self { federation, verifier: Arc::new(model.clone()), signers, model: Some(model) }
+        Self {
+            federation,
+            verifier: Arc::new(model.clone()),
+            signers,
+            identity_signers: Vec::new(),
+            model: Some(model),
+        }
     }
 
     /// Returns the context of every server, in index order.
@@ -139,14 +157,29 @@ impl Keys {
         nonce: Nonce,
         body: &[u8],
     ) -> Event {
-        let federation_id = &self.federation.id;
+        let signer = self.model.is_none().then(|| AccountSigner::for_test_account(account_index));
+        let account = signer.as_ref().map_or_else(
+            || ModelKeys::derive_account_key(account_index),
+            AccountSigner::get_account_key,
+        );
+        let header = EventHeader { account, kind, expiry_position, nonce };
+        self.sign_header(&header, body, signer.as_ref())
+    }
+
+    /// Returns an event with a valid signature. Only real keys need the `signer` of its account.
+    pub fn sign_header(
+        &self,
+        header: &EventHeader,
+        body: &[u8],
+        signer: Option<&AccountSigner>,
+    ) -> Event {
+        let (federation_id, EventHeader { kind, expiry_position, nonce, .. }) =
+            (&self.federation.id, *header);
         match &self.model {
             Some(model) => {
-                let account = ModelKeys::derive_account_key(account_index);
-                let header = EventHeader { account, kind, expiry_position, nonce };
-                Event::new(federation_id, &header, body, |message| model.sign_event(message))
+                Event::new(federation_id, header, body, |message| model.sign_event(message))
             }
-            None => AccountSigner::for_test_account(account_index).sign_event(
+            None => signer.expect("real keys have a signer").sign_event(
                 federation_id,
                 kind,
                 expiry_position,

@@ -7,6 +7,7 @@
 mod attack_search;
 mod checker;
 mod command;
+mod control_load;
 mod convergence;
 mod driver;
 mod event_queue;

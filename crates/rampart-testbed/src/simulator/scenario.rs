@@ -140,6 +140,8 @@ pub struct Scenario {
     /// See [`crate::byzantine::LiarPlan::with_onset_round`].
     pub onset_round: Option<Round>,
     pub load: Load,
+    /// See [`Self::with_control_events`].
+    pub control_events_per_second: f64,
     pub faults: Vec<Fault>,
     /// The time at which all faults end. Liars and the adversarial scheduler continue.
     pub fault_duration: Duration,
@@ -226,6 +228,7 @@ impl Scenario {
                 liar_load_start: Duration::ZERO,
                 burst_factor: 1.0,
             },
+            control_events_per_second: 0.0,
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
             phases: Vec::new(),

@@ -85,6 +85,8 @@ impl Clock {
 pub struct ProcessView {
     pub consensus: ConsensusStatus,
     pub ledger: LedgerStatus,
+    /// The certified control state, once the ledger has restored it.
+    pub control_state: Option<std::sync::Arc<rampart_core::ledger::control::ControlState>>,
     /// The checkpoint of the served log.
     pub served: Option<Checkpoint>,
     /// The last checkpoint that the ledger has executed.

@@ -54,6 +54,7 @@ pub enum Action {
     /// The peers of a server notice its crash.
     UpdateLinks(ServerIndex),
     SubmitNewEvent,
+    SubmitControlEvent,
     Resubmit(VerifiedEvent),
     BeginFault(usize),
     EndFault(usize, Option<RuleId>),
@@ -79,6 +80,8 @@ pub struct Simulation {
     pub(super) shared_data: Option<SharedData>,
     pub(super) scheduler: Option<AdversarialScheduler>,
     pub(super) workload: Workload,
+    /// Created for the first control event.
+    pub(super) control_load: Option<super::control_load::ControlLoad>,
     pub(super) checker: Checker,
     pub(super) sent_messages: Option<Vec<SentMessage>>,
     /// Whether the scenario's faults are over.
@@ -111,6 +114,7 @@ impl Simulation {
             scheduler,
             workload: Workload::new(&scenario, create_random(seed, 5)),
             checker: Checker::new(&scenario, keys.federation.clone(), keys.verifier.clone()),
+            control_load: None,
             sent_messages: None,
             is_healed: false,
             intact_server: None,
@@ -123,6 +127,9 @@ impl Simulation {
             simulation.queue.push(fault.start, Action::BeginFault(index));
         }
         simulation.queue.push(Duration::ZERO, Action::SubmitNewEvent);
+        if simulation.scenario.control_events_per_second > 0.0 {
+            simulation.queue.push(Duration::ZERO, Action::SubmitControlEvent);
+        }
         for server in committee.iter() {
             simulation.start_server(server)?;
         }
@@ -211,6 +218,7 @@ impl Simulation {
             }
             Action::UpdateLinks(server) => self.update_links(server),
             Action::SubmitNewEvent => self.submit_new_event(),
+            Action::SubmitControlEvent => self.submit_control_event(),
             Action::Resubmit(event) => self.resubmit_event(event),
             Action::BeginFault(_) | Action::EndFault(..) if self.is_healed => {}
             Action::BeginFault(index) => self.begin_fault(index)?,

@@ -2,6 +2,7 @@
 
 use crate::federation::{IMPORTED_ACCOUNT, TestFederation};
 use crate::serving::corrupt_event;
+use rampart_core::ledger::control::ControlState;
 use rampart_core::ledger::{AccountRules, CertifiedBlock, DayRecordKey, LedgerStore};
 use rampart_storage::audit::{Audit, AuditError, AuditReport};
 use rampart_storage::{StorageConfig, open_log_read_only, open_storage};
@@ -41,6 +42,8 @@ fn audit_block(
     let mut frontier = MerkleFrontier::default();
     leaf_hashes.iter().for_each(|leaf_hash| frontier.push(*leaf_hash));
     let day_ends = entries.iter().filter(|entry| matches!(entry.content, EntryContent::DayEnd(_)));
+    let control = ControlState::new(&test.federation.genesis).get_summary();
+    let resume_state = ResumeState { control, ..ResumeState::default() };
     let certificate = test.sign_checkpoint(Checkpoint {
         commit_index: CommitIndex(1),
         gc_round: Round(0),
@@ -48,9 +51,9 @@ fn audit_block(
         log_root: frontier.compute_root(),
         day: Day(day_ends.count() as u32),
         committee_digest: test.federation.compute_committee_digest(),
-        resume_digest: ResumeState::default().compute_digest(),
+        resume_digest: resume_state.compute_digest(),
     });
-    let mut state = CertifiedState { certificate, resume_state: ResumeState::default() };
+    let mut state = CertifiedState { certificate, resume_state };
     alter_state(&mut state);
     store.append(&CertifiedBlock { entries, leaf_hashes, state }).unwrap();
     store.sync().unwrap();
@@ -154,5 +157,21 @@ fn false_days_fail() {
     assert_eq!(
         audit_block(|test, _| vec![certify_false_proof(test).1; 2], |_| {}),
         "entry at position 2 names day 0; expected 1"
+    );
+}
+
+#[test]
+fn control_state_is_recomputed_and_compared() {
+    let mut federation = TestFederation::start(4, 3);
+    crate::control::pass_proposal(&mut federation);
+    (0..2).for_each(|_| _ = federation.finish_day());
+    assert_eq!(run_audit(&federation, 0).unwrap().entry_count, 5);
+    let drop_control_state = |state: &mut CertifiedState| {
+        state.resume_state = ResumeState::default();
+        state.certificate.checkpoint.resume_digest = state.resume_state.compute_digest();
+    };
+    assert_eq!(
+        audit_block(|_, _| Vec::new(), drop_control_state),
+        "control state of commit 1 does not match the stored log"
     );
 }

@@ -28,6 +28,8 @@ pub struct TestFederation {
     pub federation: Arc<Federation>,
     /// The certificate of each commit that [`Self::commit`] has made.
     pub certificates: Vec<CommitCertificate>,
+    /// The servers' identity keys, which sign control events.
+    pub identity_signers: Vec<AccountSigner>,
     next_nonce: Cell<u64>,
 }
 
@@ -72,7 +74,15 @@ impl TestFederation {
         });
         let mut network = Network::new(servers.collect(), accounts);
         (0..running_count).for_each(|index| network.start(index));
-        Self { network, federation, certificates: Vec::new(), next_nonce: Cell::new(0) }
+        let identity_signers =
+            secrets.iter().map(|it| AccountSigner::from_seed(*it.get_identity_seed())).collect();
+        Self {
+            network,
+            federation,
+            certificates: Vec::new(),
+            identity_signers,
+            next_nonce: Cell::new(0),
+        }
     }
 
     /// Returns the log size of the last commit.

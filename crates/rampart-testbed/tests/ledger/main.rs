@@ -3,6 +3,7 @@
 mod audit;
 mod catch_up;
 mod congestion;
+mod control;
 mod day_proofs;
 mod days;
 mod epochs;

@@ -1,5 +1,6 @@
 //! Drives ledger machines on a simulated clock and network.
 
+use rampart_core::ledger::control::ControlState;
 use rampart_core::ledger::{
     AccountRules, HaltReason, JobKind, Ledger, LedgerConfig, LedgerInput, LedgerOutput,
     LedgerStatus, ServedBlock,
@@ -54,6 +55,7 @@ pub struct Process {
     pub served_blocks: Vec<ServedBlock>,
     pub day_certificate: Option<DayCertificate>,
     pub status: LedgerStatus,
+    pub control_state: Option<Arc<ControlState>>,
     pub halt_reason: Option<HaltReason>,
 }
 
@@ -128,6 +130,7 @@ impl Network {
             served_blocks: Vec::new(),
             day_certificate: None,
             status: LedgerStatus::default(),
+            control_state: None,
             halt_reason: None,
         });
         self.poll(index);
@@ -295,6 +298,7 @@ impl Network {
                 }
                 process.served_blocks.push(served);
             }
+            LedgerOutput::Control(state) => process.control_state = Some(state),
             LedgerOutput::Status(status) => process.status = *status,
             LedgerOutput::Report(LedgerReport::Downloaded { .. } | LedgerReport::Evidence(_)) => {}
             LedgerOutput::Halted(reason) => process.halt_reason = Some(reason),

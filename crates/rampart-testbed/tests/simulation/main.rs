@@ -3,6 +3,7 @@
 mod absences;
 mod bandwidth;
 mod certificates;
+mod control;
 mod days;
 mod delays;
 mod distance;

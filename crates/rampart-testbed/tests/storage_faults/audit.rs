@@ -41,7 +41,9 @@ fn write_quiet_log(commit_count: u64, alter_state: fn(&mut CertifiedState)) -> M
     let mut frontier = MerkleFrontier::default();
     frontier.push(entries[0].compute_leaf_hash());
     for commit_index in (1..=commit_count).map(CommitIndex) {
-        let resume_state = ResumeState::default();
+        let control =
+            rampart_core::ledger::control::ControlState::new(&federation.genesis).get_summary();
+        let resume_state = ResumeState { control, ..ResumeState::default() };
         let checkpoint = Checkpoint {
             commit_index,
             gc_round: Default::default(),

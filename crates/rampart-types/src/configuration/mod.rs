@@ -149,6 +149,14 @@ impl Configuration {
         Committee::new(self.members.len()).expect("the member count was validated")
     }
 
+    /// Returns the number of members below which no change may go (M3).
+    pub fn get_min_member_count(&self) -> u64 {
+        match self.parameters.get(MIN_MEMBER_COUNT_NAME) {
+            Some(ParameterValue::Integer(count)) => *count,
+            _ => compute_min_member_count(self.members.len()),
+        }
+    }
+
     /// Returns the index of the member with `id`.
     pub fn find_member(&self, id: &MemberId) -> Option<ServerIndex> {
         self.iter_members().find(|(_, member)| member.id == *id).map(|(index, _)| index)

@@ -88,6 +88,11 @@ impl OperatorSecrets {
         IdentityKey(self.derive_signing_key().get_public_key())
     }
 
+    /// Returns the identity key as the signer of control events.
+    pub fn to_account_signer(&self) -> super::AccountSigner {
+        super::AccountSigner::from_seed(self.identity_seed)
+    }
+
     /// Returns 32 secret bytes that are specific to `context` and `input`.
     pub(super) fn derive_seed(&self, context: &str, input: &[u8]) -> [u8; 32] {
         blake3::derive_key(context, &[&self.identity_seed, input].concat())

@@ -55,6 +55,11 @@ impl ServerSigner {
         Ok(Self { federation_id, epoch, server_index, identity_key, certificate_key, coin_share })
     }
 
+    /// Returns the identity key as the signer of control events.
+    pub fn to_account_signer(&self) -> super::AccountSigner {
+        super::AccountSigner::from_seed(self.identity_key.get_seed())
+    }
+
     /// Returns the member's index in the configuration.
     pub fn get_server_index(&self) -> ServerIndex {
         self.server_index

@@ -9,6 +9,7 @@ mod report;
 
 pub use account_csv::read_accounts;
 pub use init::{InitArguments, run_init};
+pub(crate) use plan::read_descriptor;
 
 use crate::output::Output;
 use anyhow::Result;

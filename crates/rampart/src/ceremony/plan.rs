@@ -185,7 +185,8 @@ pub(super) fn run_calibrate(arguments: DayArguments, output: Output) -> Result<(
     )
 }
 
-fn read_descriptor(path: &Path) -> Result<Signed<Descriptor>> {
+/// Reads a descriptor and verifies its signatures.
+pub(crate) fn read_descriptor(path: &Path) -> Result<Signed<Descriptor>> {
     let descriptor: Signed<Descriptor> = files::read_json(path, "descriptor")?;
     descriptor.validate().with_context(|| format!("{} is invalid", path.display()))?;
     Ok(descriptor)

@@ -441,7 +441,7 @@ impl Process {
                     }
                     while self.maintenance.run_step().unwrap() {}
                 }
-                LedgerOutput::Status(_) => {}
+                LedgerOutput::Status(_) | LedgerOutput::Control(_) => {}
                 LedgerOutput::Halted(reason) => panic!("server {index} halts: {reason}"),
             }
         }

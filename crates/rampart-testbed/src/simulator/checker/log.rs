@@ -1,6 +1,7 @@
 //! Checks every served entry against an independent replay of the ledger's rules (L1 to L4, D4).
 
 use crate::{byzantine::LIAR_ACCOUNT_INDEX, simulator::model_crypto::ModelKeys};
+use rampart_core::ledger::control::ControlState;
 use rampart_types::crypto::{AccountSigner, Verifier};
 use rampart_types::day_proof::{DayProver, compute_first_seed, compute_next_seed};
 use rampart_types::merkle::MerkleFrontier;
@@ -23,6 +24,7 @@ pub struct LogChecker {
     /// The root and the day after each number of entries, from 0.
     prefixes: Vec<(Digest, Day)>,
     registration_days: HashMap<AccountKey, Day>,
+    pub control_state: Arc<ControlState>,
     day: Day,
     day_seed: Digest,
 }
@@ -37,6 +39,7 @@ impl LogChecker {
         let frontier = MerkleFrontier::default();
         Self {
             day_seed: compute_first_seed(&federation.id),
+            control_state: ControlState::new(&federation.genesis),
             federation,
             verifier,
             submitted_events: HashMap::new(),
@@ -68,6 +71,7 @@ impl LogChecker {
             }
             EntryContent::DayEnd(day_end) => self.check_day_end(day_end)?,
         }
+        self.control_state.apply_entry(entry);
         self.entries.push(entry.clone());
         self.frontier.push(entry.compute_leaf_hash());
         self.prefixes.push((self.frontier.compute_root(), self.day));
@@ -99,6 +103,10 @@ impl LogChecker {
         })?;
         let age = self.registration_days.get(&header.account).map(|day| self.day.0 - day.0);
         let expected = match (header.kind, age) {
+            (EventKind::Control, _) if self.control_state.is_authorized(&header.account) => {
+                Verdict::Accepted
+            }
+            (EventKind::Control, _) => Verdict::Unauthorized,
             (EventKind::Registration, Some(_)) => Verdict::AlreadyRegistered,
             (EventKind::Registration, None) => {
                 self.registration_days.insert(header.account, self.day);

@@ -130,6 +130,11 @@ impl Checker {
         self.signing.get_sent_round(server)
     }
 
+    /// Returns the control state after the longest served log.
+    pub fn get_control_state(&self) -> &rampart_core::ledger::control::ControlState {
+        &self.log.control_state
+    }
+
     pub(super) fn observe_submission(&mut self, event: &Event) {
         self.log.submitted_events.insert(event.get_id(), event.clone());
     }

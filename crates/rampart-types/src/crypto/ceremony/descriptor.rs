@@ -5,7 +5,7 @@ use crate::crypto::{OperatorSecrets, bls, is_strong_key};
 use crate::{
     BlsPublicKey, BlsSignature, FederationId, GenesisServer, IdentityKey, build_server_message,
 };
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// The limit on the number of characters in a participant's name.
@@ -14,7 +14,7 @@ pub const MAX_NAME_LENGTH: usize = 64;
 const NO_PLAN_ID: FederationId = FederationId([0; 32]);
 
 /// An operator's name, address and public keys.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Descriptor {
     pub name: String,
@@ -72,6 +72,12 @@ impl Descriptor {
             proof_of_possession: self.proof_of_possession,
             coin_key,
         }
+    }
+}
+
+impl From<&Descriptor> for crate::Member {
+    fn from(descriptor: &Descriptor) -> Self {
+        Self::from(&descriptor.to_member(BlsPublicKey::default()))
     }
 }
 

@@ -3,7 +3,7 @@
 use super::CEREMONY_VERSION;
 use crate::crypto::{OperatorSecrets, ed25519::SignedMessage, messages::build_digest_message};
 use crate::{Digest, Epoch, FederationId, IdentityKey, Signature, encode};
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// A kind of ceremony message.
@@ -13,7 +13,7 @@ pub trait Message: BorshSerialize {
 }
 
 /// A message with its author's signature, which this type does not check.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signed<T> {
     /// Equals [`CEREMONY_VERSION`].

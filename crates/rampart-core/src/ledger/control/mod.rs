@@ -1,0 +1,17 @@
+//! The control state: the result of the log's control records (M2 to M4). See `docs/membership.md`.
+
+mod change;
+mod members;
+mod proposal;
+mod queue;
+mod state;
+mod submitter;
+#[cfg(test)]
+mod tests;
+mod tracker;
+
+pub use change::{ChangeError, plan_proposal, verify_descriptors};
+pub use proposal::*;
+pub use state::ControlState;
+pub use submitter::RecordSubmitter;
+pub(super) use tracker::ControlTracker;

@@ -1,0 +1,164 @@
+//! Keeps the control state of the stored log, across downloads and restarts.
+//!
+//! Two stored copies alternate. They only shorten a start: the state counts once it has the digest
+//! that the log's last certificate covers, so a copy may be missing, ahead of the log, or from a
+//! discarded branch.
+
+use super::ControlState;
+use crate::ledger::day::RecordWriter;
+use crate::ledger::effects::Effects;
+use crate::ledger::log::ignore_corruption;
+use crate::ledger::{
+    CertifiedBlock, DayRecordKey, HaltReason, LedgerOutput, LedgerStore, StoreError,
+};
+use crate::protocol::MAX_CHUNK_BYTES;
+use rampart_types::{
+    CertifiedState, ControlSummary, Entry, Federation, FederationId, Position, encode,
+};
+use std::sync::Arc;
+
+/// A start reads one replay window of entries in any case. The control state adds this fraction.
+const COPIES_PER_REPLAY_WINDOW: u64 = 16;
+/// Keeps a tiny replay window from causing a write for every commit.
+const MIN_COPY_INTERVAL: u64 = 1024;
+
+/// The result of the entries up to `position`.
+struct StateCopy {
+    position: Position,
+    state: Arc<ControlState>,
+    /// The index of the day record that holds the copy from which `state` descends.
+    slot: u64,
+}
+
+pub(in crate::ledger) struct ControlTracker {
+    federation_id: FederationId,
+    current: StateCopy,
+    /// Whether `current` is the certified state at the end of the stored log.
+    is_restored: bool,
+    /// Where to start again if `current` does not lead to the certified digest, the newest last.
+    older_copies: Vec<StateCopy>,
+    copy_interval: u64,
+    last_copy_position: Position,
+    reported_summary: Option<ControlSummary>,
+}
+
+impl ControlTracker {
+    pub fn open(federation: &Federation, store: &dyn LedgerStore) -> Result<Self, StoreError> {
+        let state = ControlState::new(&federation.genesis);
+        let (log_size, summary) = match store.get_head() {
+            Some(head) => (head.certificate.checkpoint.log_size, head.resume_state.control),
+            None => (Position(0), state.get_summary()),
+        };
+        let mut copies = vec![StateCopy { position: Position(0), state, slot: 1 }];
+        for slot in 0..2 {
+            let record = store.read_day_record(DayRecordKey::ControlState(slot))?;
+            if let Some((position, state)) = record.and_then(|it| borsh::from_slice(&it).ok()) {
+                copies.push(StateCopy { position, state, slot });
+            }
+        }
+        let certified_state =
+            copies.iter().map(|copy| &copy.state).find(|it| it.get_summary() == summary).cloned();
+        copies.retain(|copy| copy.position <= log_size);
+        copies.sort_by_key(|copy| copy.position);
+        let mut current = copies.pop().expect("the state of the empty log is retained");
+        let (last_copy_position, is_restored) = (current.position, certified_state.is_some());
+        if let Some(state) = certified_state {
+            (current.position, current.state) = (log_size, state);
+        }
+        let replay_window = federation.get_parameters().replay_window;
+        Ok(Self {
+            federation_id: federation.id,
+            current,
+            is_restored,
+            older_copies: if is_restored { Vec::new() } else { copies },
+            copy_interval: (replay_window / COPIES_PER_REPLAY_WINDOW).max(MIN_COPY_INTERVAL),
+            last_copy_position,
+            reported_summary: None,
+        })
+    }
+
+    /// Returns the state at the end of the stored log, or `None` until it is restored.
+    pub fn get_state(&self) -> Option<&Arc<ControlState>> {
+        self.is_restored.then_some(&self.current.state)
+    }
+
+    /// Applies one chunk of stored entries, unless the state is restored.
+    pub fn restore_state(
+        &mut self,
+        store: &dyn LedgerStore,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        if self.is_restored {
+            return Ok(());
+        }
+        let head = store.get_head().expect("the state of an empty log is restored at once");
+        let (first, last) = (self.current.position + 1, head.certificate.checkpoint.log_size);
+        if first <= last {
+            // A corrupt range is read again at a later poll, after its repair.
+            let result = store.read_encoded_entries(first..=last, MAX_CHUNK_BYTES);
+            let Some((bytes, _)) = ignore_corruption(result)? else { return Ok(()) };
+            let entries = Entry::decode_all(&self.federation_id, first, bytes)
+                .map_err(|error| StoreError::Io(format!("stored {error}")))?;
+            self.apply_entries(&entries);
+        }
+        effects.schedule_poll(effects.now);
+        if self.current.position < last {
+            return Ok(());
+        }
+        if let Err(reason) = self.check_digest(&head) {
+            self.current = self.older_copies.pop().ok_or(reason)?;
+            self.last_copy_position = self.current.position;
+        } else {
+            (self.is_restored, self.older_copies) = (true, Vec::new());
+        }
+        Ok(())
+    }
+
+    /// Follows `block`, before it is stored. `executed_state` is the state after it, if this server
+    /// has executed its commits.
+    pub fn apply_block(
+        &mut self,
+        block: &CertifiedBlock,
+        executed_state: Option<Arc<ControlState>>,
+    ) -> Result<(), HaltReason> {
+        if !self.is_restored {
+            return Ok(());
+        }
+        let previous = (self.current.position, self.current.state.clone());
+        match executed_state {
+            Some(state) => self.current.state = state,
+            None => self.apply_entries(&block.entries),
+        }
+        self.current.position = block.state.certificate.checkpoint.log_size;
+        // After a proven fork, downloads continue beyond an error.
+        self.check_digest(&block.state)
+            .inspect_err(|_| (self.current.position, self.current.state) = previous)
+    }
+
+    /// Reports a changed state, and stores a copy once in each interval.
+    pub fn publish_state(&mut self, writer: &mut RecordWriter, effects: &mut Effects) {
+        let Some(state) = self.get_state().cloned() else { return };
+        let StateCopy { position, slot, .. } = &mut self.current;
+        if *position >= self.last_copy_position + self.copy_interval {
+            (self.last_copy_position, *slot) = (*position, 1 - *slot);
+            writer.queue_record(DayRecordKey::ControlState(*slot), encode(&(*position, &state)));
+        }
+        if self.reported_summary.replace(state.get_summary()) != self.reported_summary {
+            effects.outputs.push(LedgerOutput::Control(state));
+        }
+    }
+
+    fn apply_entries(&mut self, entries: &[Entry]) {
+        entries.iter().for_each(|entry| self.current.state.apply_entry(entry));
+        self.current.position = self.current.position + entries.len() as u64;
+    }
+
+    fn check_digest(&self, certified: &CertifiedState) -> Result<(), HaltReason> {
+        match self.current.state.get_summary() == certified.resume_state.control {
+            true => Ok(()),
+            false => {
+                Err(HaltReason::CheckpointMismatch(certified.certificate.checkpoint.commit_index))
+            }
+        }
+    }
+}

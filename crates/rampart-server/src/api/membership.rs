@@ -1,0 +1,162 @@
+//! `GET /v1/configurations`, `/v1/members` and `/v1/proposals`.
+
+use super::Api;
+use super::reply::{self, ApiResult};
+use super::request::Request;
+use http::StatusCode;
+use rampart_core::ledger::control::{ControlState, Progress, Stage};
+use rampart_types::api::{
+    ChangeStatus, ConfigurationsReply, ErrorCode, ErrorReply, MemberStatus, MembersReply,
+    ProgressStatus, ProposalStatus, ProposalsReply, RequestStatus, StageName,
+};
+use rampart_types::crypto::ceremony::{Descriptor, Signed};
+use rampart_types::{Action, ConfigurationNumber, EventId, MemberId, ServerSet};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+const PENDING_REASON: &str = "its change has started, and waits for the switch to the next \
+                              configuration, which this release cannot perform";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChainParameters {
+    #[serde(default, rename = "after")]
+    _after: ConfigurationNumber,
+}
+
+/// A server runs only configuration 0, so its chain has no transition.
+pub(super) fn get_configurations(api: &Api, request: &Request) -> ApiResult {
+    request.head.parse_query::<ChainParameters>()?;
+    let configuration_number = api.handle.get_federation().configuration.number;
+    let reply = ConfigurationsReply { configuration_number, configurations: Vec::new() };
+    Ok(reply::build_json(api.handle.get_label(), StatusCode::OK, &reply))
+}
+
+pub(super) async fn get_members(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let peers = api.handle.list_peers().into_iter().filter(|peer| peer.is_connected);
+    let connected =
+        peers.map(|peer| peer.index).chain([api.handle.get_context().own_index]).collect();
+    describe_state(api, request, move |state| describe_members(state, connected)).await
+}
+
+pub(super) async fn get_proposals(api: &Arc<Api>, request: &Request) -> ApiResult {
+    describe_state(api, request, describe_proposals).await
+}
+
+/// Encodes the result of `describe` on a pool thread. The state is at least as new as the label.
+async fn describe_state<T: Serialize>(
+    api: &Arc<Api>,
+    request: &Request,
+    describe: impl FnOnce(&ControlState) -> T + Send + 'static,
+) -> ApiResult {
+    let label = api.handle.get_label();
+    let state = api.handle.get_control_state().ok_or_else(|| {
+        ErrorReply::new(
+            ErrorCode::Unavailable,
+            "this server is reading the control state from its log",
+        )
+    })?;
+    let build_reply = move || reply::build_json(label, StatusCode::OK, describe(&state));
+    api.read_log(&request.lease, move |_| Ok(build_reply())).await
+}
+
+fn describe_members(state: &ControlState, connected: ServerSet) -> MembersReply {
+    let configuration = state.get_configuration();
+    let members = configuration.iter_members().map(|(index, member)| {
+        let announcement = state.get_announcement(&member.identity_key);
+        MemberStatus {
+            index,
+            member: member.clone(),
+            address: announcement.and_then(|it| it.address.clone()),
+            highest_version: announcement
+                .map_or(configuration.protocol_version, |it| it.highest_version),
+            is_connected: connected.contains(index),
+        }
+    });
+    MembersReply {
+        configuration_number: configuration.number,
+        protocol_version: configuration.protocol_version,
+        is_dormant: state.is_dormant(),
+        parameters: configuration.parameters.clone(),
+        members: members.collect(),
+    }
+}
+
+fn describe_proposals(state: &ControlState) -> ProposalsReply {
+    let mut proposals: Vec<_> = state.get_proposals().iter().collect();
+    proposals.sort_by_key(|(_, proposal)| proposal.progress.queued_at.position);
+    let proposals = proposals.into_iter().map(|(member_id, proposal)| {
+        let silent_actions =
+            proposal.actions.iter().filter(|action| state.lacks_announcement(action));
+        let silent = silent_actions.filter_map(Action::get_descriptor);
+        ProposalStatus {
+            progress: describe_progress(state, proposal.id, member_id, &proposal.progress, silent),
+            actions: proposal.actions.to_vec(),
+            yes_votes: proposal.yes_votes.iter().collect(),
+            no_votes: proposal.no_votes.iter().collect(),
+        }
+    });
+    let mut requests: Vec<_> = state.get_requests().iter().collect();
+    requests.sort_by_key(|(_, request)| request.progress.queued_at.position);
+    let requests = requests.into_iter().map(|(member_id, request)| {
+        let silent =
+            request.action.get_descriptor().filter(|it| state.get_announced_id(it).is_none());
+        RequestStatus {
+            progress: describe_progress(state, request.id, member_id, &request.progress, silent),
+            action: (*request.action).clone(),
+        }
+    });
+    ProposalsReply {
+        quorum: state.get_configuration().get_committee().get_quorum(),
+        proposals: proposals.collect(),
+        requests: requests.collect(),
+        pending_change: state.get_pending_change().map(|pending| ChangeStatus {
+            id: pending.id,
+            start_position: pending.start_position,
+            abort_day: pending.abort_day,
+            change: (*pending.change).clone(),
+        }),
+    }
+}
+
+fn describe_progress<'a>(
+    state: &ControlState,
+    id: EventId,
+    member_id: &MemberId,
+    progress: &Progress,
+    silent_descriptors: impl IntoIterator<Item = &'a Signed<Descriptor>>,
+) -> ProgressStatus {
+    let configuration = state.get_configuration();
+    let silent_names: Vec<_> = silent_descriptors.into_iter().map(|it| &it.content.name).collect();
+    let (stage, reason) = match &progress.stage {
+        Stage::Voting => {
+            let quorum = configuration.get_committee().get_quorum();
+            (StageName::Voting, format!("it waits for {quorum} yes votes"))
+        }
+        Stage::Queued if !silent_names.is_empty() => {
+            (StageName::Queued, format!("it waits for the announcements of {silent_names:?}"))
+        }
+        Stage::Queued if state.get_pending_change().is_some() => {
+            (StageName::Queued, "it waits for the end of the pending change".to_owned())
+        }
+        Stage::Queued => {
+            (StageName::Queued, "it waits for the next day's change of requests".to_owned())
+        }
+        Stage::Pending => (StageName::Pending, PENDING_REASON.to_owned()),
+        Stage::Void(error) => (StageName::Void, error.to_string()),
+        Stage::Activated(number) => {
+            (StageName::Activated, format!("it is part of configuration {number}"))
+        }
+    };
+    let index =
+        configuration.find_member(member_id).expect("only members have proposals or requests");
+    let member_name = configuration.members[index.as_usize()].name.clone();
+    ProgressStatus {
+        id,
+        member_id: *member_id,
+        member_name,
+        stage,
+        reason,
+        expiry_day: progress.expiry_day,
+    }
+}

@@ -1,0 +1,102 @@
+//! The records that control events carry (M2).
+
+use crate::crypto::ceremony::{Descriptor, Signed};
+use crate::{AccountKey, EventId, MemberId, ParameterValue};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The limit on the actions of one proposal. The body's size limit admits about 45 descriptors.
+pub const MAX_ACTION_COUNT: usize = 480;
+/// The length of the longest DNS name with a port.
+pub const MAX_ADDRESS_BYTES: usize = 253 + ":65535".len();
+
+/// The body of a control event. The Borsh tags are stored in the log, so append new variants.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// Opens a proposal, with its signer's yes vote.
+    Propose(Vec<Action>),
+    /// Names the proposal by its event ID, because a resume can reuse a position.
+    Vote {
+        proposal_id: EventId,
+        is_yes: bool,
+    },
+    /// Needs no vote. The member's operator key signs it.
+    Request {
+        member_id: MemberId,
+        action: RequestAction,
+    },
+    Announce(Announcement),
+}
+
+/// One part of a proposal.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Add(Box<Signed<Descriptor>>),
+    Remove(MemberId),
+    /// Removes a member only together with the addition of another, which gets its own ID.
+    Replace {
+        member_id: MemberId,
+        descriptor: Box<Signed<Descriptor>>,
+    },
+    SetParameter {
+        name: String,
+        value: ParameterValue,
+    },
+    SetProtocolVersion(u32),
+}
+
+/// What a member's operator may decide alone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestAction {
+    /// The member keeps its ID and its name.
+    RotateKeys(Box<Signed<Descriptor>>),
+    SetOperatorKey(AccountKey),
+    Leave,
+}
+
+/// What a server states about itself.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    /// The member to which the signing key belongs, or is to belong.
+    pub member_id: MemberId,
+    /// The `HOST:PORT` at which peers reach the server. `None` keeps the announced one.
+    pub address: Option<String>,
+    /// The highest protocol version that the server's program implements.
+    pub highest_version: u32,
+}
+
+impl Record {
+    /// Returns the record in the `body` of a control event, or `None` if it is malformed.
+    pub fn decode(body: &[u8]) -> Option<Self> {
+        borsh::from_slice(body).ok().filter(|record| match record {
+            Self::Propose(actions) => (1..=MAX_ACTION_COUNT).contains(&actions.len()),
+            Self::Announce(Announcement { address: Some(address), .. }) => {
+                (1..=MAX_ADDRESS_BYTES).contains(&address.len())
+                    && address.bytes().all(|byte| byte.is_ascii_graphic())
+            }
+            _ => true,
+        })
+    }
+}
+
+impl Action {
+    /// Returns the descriptor of the member that joins.
+    pub fn get_descriptor(&self) -> Option<&Signed<Descriptor>> {
+        match self {
+            Self::Add(descriptor) | Self::Replace { descriptor, .. } => Some(descriptor),
+            _ => None,
+        }
+    }
+}
+
+impl RequestAction {
+    /// Returns the descriptor of the new keys.
+    pub fn get_descriptor(&self) -> Option<&Signed<Descriptor>> {
+        match self {
+            Self::RotateKeys(descriptor) => Some(descriptor),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! How an operator's command reads the control state and submits a record.
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use rampart_client::{FederationClient, ServerClient, SubmitOutcome};
+use rampart_server::Home;
+use rampart_types::crypto::AccountSigner;
+use rampart_types::{
+    Configuration, EventId, EventKind, MAX_BODY_BYTES, Member, Record, ServerIndex, encode,
+};
+use std::net::Ipv4Addr;
+use std::{path::PathBuf, sync::Arc};
+
+/// Selects the member that signs, and the server that answers.
+#[derive(Args)]
+pub struct HomeArguments {
+    /// The member's home
+    #[arg(long = "home", value_name = "HOME")]
+    home_directory: PathBuf,
+    /// The API of a server that you trust [default: that of the home's server]
+    #[arg(long = "server", value_name = "URL")]
+    server_url: Option<String>,
+}
+
+/// Selects the server that answers a command that signs nothing.
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+pub struct ListArguments {
+    /// The home of the server to ask
+    #[arg(long = "home", value_name = "HOME")]
+    home_directory: Option<PathBuf>,
+    /// The API of the server to ask
+    #[arg(long = "server", value_name = "URL")]
+    server_url: Option<String>,
+}
+
+impl ListArguments {
+    pub(super) fn create_client(self) -> Result<ServerClient> {
+        let home = Home::new(self.home_directory.unwrap_or_default());
+        Ok(ServerClient::new(&select_url(self.server_url, &home)?)?)
+    }
+}
+
+fn select_url(server_url: Option<String>, home: &Home) -> Result<String> {
+    if let Some(url) = server_url {
+        return Ok(url);
+    }
+    let mut address = home.read_config()?.api_listen_address;
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    Ok(format!("http://{address}"))
+}
+
+/// A member's identity key, and a server that was current when the session opened.
+pub(super) struct ControlSession {
+    pub home: Home,
+    pub server: ServerClient,
+    /// The newest configuration of the server's verified chain.
+    pub configuration: Configuration,
+    pub own_index: ServerIndex,
+    client: FederationClient,
+    signer: AccountSigner,
+}
+
+impl ControlSession {
+    pub async fn open(arguments: HomeArguments) -> Result<Self> {
+        let home = Home::new(arguments.home_directory);
+        let signer = AccountSigner::from_seed(*home.read_secrets()?.get_identity_seed());
+        let url = select_url(arguments.server_url, &home)?;
+        let server = ServerClient::new(&url)?;
+        let client = FederationClient::new(Arc::new(home.read_federation()?), [url])?;
+        client.fetch_current_position().await?;
+        let configuration = fetch_configuration(&client, &server).await?;
+        let key = signer.get_account_key();
+        let (own_index, _) = (configuration.iter_members())
+            .find(|(_, member)| member.identity_key.0 == key.0)
+            .with_context(|| format!("the home's identity key {key} is not that of a member"))?;
+        Ok(Self { home, server, configuration, own_index, client, signer })
+    }
+
+    pub fn get_own_member(&self) -> &Member {
+        &self.configuration.members[self.own_index.as_usize()]
+    }
+
+    /// Returns the ID of the event of `record` once its receipt is verified.
+    pub async fn submit_record(&self, record: &Record) -> Result<EventId> {
+        let body = encode(record);
+        ensure!(
+            body.len() <= MAX_BODY_BYTES,
+            "the record has {} bytes, but the limit is {MAX_BODY_BYTES}; split it",
+            body.len()
+        );
+        let event = self.client.sign_event(&self.signer, EventKind::Control, &body).await?;
+        match self.client.submit(&event).await {
+            SubmitOutcome::Saved(_) => Ok(event.get_id()),
+            SubmitOutcome::Expired => bail!("the record has expired unsaved; repeat the command"),
+            SubmitOutcome::Refused(refusal) => bail!("the record was refused: {refusal}"),
+            SubmitOutcome::Unknown(refusal) => {
+                bail!("the record may still be saved, so check `list` before a retry: {refusal}")
+            }
+        }
+    }
+}
+
+async fn fetch_configuration(
+    client: &FederationClient,
+    server: &ServerClient,
+) -> Result<Configuration> {
+    let verifier = client.get_verifier();
+    let get_latest = || verifier.get_chain().get_latest_configuration().clone();
+    loop {
+        let known_number = get_latest().number;
+        verifier
+            .extend_chain(server.get_configurations(known_number).await?.body.configurations)?;
+        if get_latest().number == known_number {
+            return Ok(get_latest());
+        }
+    }
+}

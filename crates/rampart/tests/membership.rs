@@ -1,0 +1,163 @@
+//! Proposals, votes and announcements through the commands and the API of real servers.
+
+mod support;
+
+use rampart::cluster::find_free_ports;
+use rampart_client::ServerClient;
+use rampart_server::{Config, Home};
+use rampart_types::api::ErrorCode;
+use rampart_types::crypto::AccountSigner;
+use rampart_types::{EventKind, MAX_BODY_BYTES, Nonce, Position};
+use serde_json::{Value, json};
+use std::{fs, time::Duration};
+use support::command::{CommandResult, run_rampart};
+use support::{TestCluster, wait_until};
+
+/// Runs `arguments` with the home of server `index`.
+fn run_as(cluster: &TestCluster, index: usize, arguments: &str) -> CommandResult {
+    run_rampart(cluster.get_directory(), &format!("{arguments} --home server-{index}"))
+}
+
+fn fetch_list(cluster: &TestCluster, index: usize, command: &str) -> Value {
+    run_as(cluster, index, &format!("{command} list --json")).expect_json(0)
+}
+
+fn create_descriptor(cluster: &TestCluster, home: &str, name: &str) {
+    let arguments = format!("init --home {home} --name {name} --address 127.0.0.1:1");
+    run_rampart(cluster.get_directory(), &arguments).expect_success();
+}
+
+fn edit_config(cluster: &TestCluster, index: usize, edit: impl FnOnce(&mut Config)) {
+    let home = Home::new(cluster.get_home(index));
+    let mut config = home.read_config().unwrap();
+    edit(&mut config);
+    home.write_config(&config).unwrap();
+}
+
+#[test]
+fn proposal_passes_and_survives_a_restart_a_lost_disk_and_an_audit() {
+    let mut cluster = TestCluster::start(4, 0);
+    let create = "proposal create --remove server-3 --set min_member_count=3 --json";
+    let proposal = run_as(&cluster, 0, create).expect_json(0);
+    assert_eq!((&proposal["stage"], &proposal["yes_votes"]), (&json!("voting"), &json!([0])));
+    let vote = format!("proposal vote {}", proposal["id"].as_str().unwrap());
+    run_as(&cluster, 1, &format!("{vote} yes")).expect_success();
+    assert_eq!(run_as(&cluster, 0, create).expect_json(0)["yes_votes"], json!([0, 1]));
+    run_as(&cluster, 3, &format!("{vote} no")).expect_success();
+    let text = run_as(&cluster, 2, &format!("{vote} yes")).expect_success();
+    for expected in
+        ["remove \"server-3\"", "3 yes, 1 no", "pending: ", "this release cannot perform"]
+    {
+        assert!(text.contains(expected), "{text}");
+    }
+    run_as(&cluster, 0, "proposal create --set gc_depth=50").expect_failure(1, "has passed");
+
+    let expected = fetch_list(&cluster, 2, "proposal");
+    assert_eq!(expected["committed_position"], 4, "no automatic record precedes them");
+    cluster.wipe(3);
+    (0..4).for_each(|index| cluster.restart(index));
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    for index in 0..4 {
+        let actual = fetch_list(&cluster, index, "proposal");
+        assert_eq!(actual["proposals"], expected["proposals"]);
+        assert_eq!(actual["pending_change"], expected["pending_change"]);
+    }
+    assert_eq!(run_as(&cluster, 1, &format!("{vote} no --json")).expect_json(0)["stage"], "void");
+    run_as(&cluster, 1, &format!("{vote} yes")).expect_failure(1, "is void");
+    cluster.kill(1);
+    assert_eq!(run_as(&cluster, 1, "audit --json").expect_json(0)["entry_count"], 5);
+}
+
+#[test]
+fn invalid_proposal_is_refused_with_its_cause_and_takes_no_position() {
+    let cluster = TestCluster::start(1, 0);
+    create_descriptor(&cluster, "new", "omega");
+    create_descriptor(&cluster, "same-name", "server-0");
+    let text = fs::read_to_string(cluster.get_directory().join("new/descriptor.json")).unwrap();
+    fs::write(cluster.get_directory().join("altered.json"), text.replace("omega", "psi")).unwrap();
+    for (options, exit_code, cause) in [
+        ("--json", 2, "required arguments"),
+        ("--add absent.json", 1, "absent.json"),
+        ("--add altered.json", 1, "altered after signing"),
+        ("--add same-name/descriptor.json", 1, "another member has the name \"server-0\""),
+        ("--add new/descriptor.json --add new/descriptor.json", 1, "repeats a key"),
+        ("--remove beta", 1, "no member has the name or ID \"beta\""),
+        ("--remove server-0", 1, "leaves 0 members, but min_member_count is 1"),
+        ("--replace server-0", 2, "separated by ="),
+        ("--set gc_depth=5", 1, "gc_depth is 5; expected 12 to 1000"),
+        ("--set gc_depth=many", 2, "expected an unsigned integer"),
+        ("--set gc_depth=40", 1, "changes nothing"),
+        ("--set colour=1", 1, "unknown field `colour`"),
+        ("--set replay_window=5", 1, "replay_window can never change"),
+        ("--protocol-version 7", 1, "lowers the protocol version"),
+    ] {
+        run_as(&cluster, 0, &format!("proposal create {options}")).expect_failure(exit_code, cause);
+    }
+    let vote = format!("proposal vote {} yes", "0".repeat(64));
+    run_as(&cluster, 0, &vote).expect_failure(1, "is unknown, replaced or expired");
+    run_as(&cluster, 0, "member set-address host").expect_failure(2, "expected HOST:PORT");
+    assert_eq!(fetch_list(&cluster, 0, "member")["committed_position"], 0);
+
+    let text = run_as(&cluster, 0, "proposal create --add new/descriptor.json").expect_success();
+    assert!(text.contains("queued: it waits for the announcements of [\"omega\"]"), "{text}");
+}
+
+#[test]
+fn servers_that_move_at_once_link_through_their_announced_addresses() {
+    let (mut cluster, ports) = (TestCluster::start(2, 0), find_free_ports(2).unwrap());
+    let addresses = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.base_port + offset));
+    run_as(&cluster, 0, &format!("member set-address {}", addresses[0])).expect_success();
+    let wait_for_address = |cluster: &TestCluster, observer, index: usize| {
+        wait_until("the address is announced", || {
+            fetch_list(cluster, observer, "member")["members"][index]["address"] == addresses[index]
+        });
+    };
+    wait_for_address(&cluster, 1, 0);
+    // Afterwards `peers` has only closed ports.
+    for (index, address) in addresses.iter().enumerate() {
+        cluster.kill(index);
+        edit_config(&cluster, index, |config| {
+            config.peer_listen_address = address.parse().unwrap()
+        });
+    }
+    edit_config(&cluster, 1, |config| config.public_address = addresses[1].parse().ok());
+    (0..2).for_each(|index| cluster.start_server(index));
+    cluster.wait_until_current(&[0, 1]);
+    wait_for_address(&cluster, 0, 1);
+    run_as(&cluster, 1, "member set-address 127.0.0.1:1").expect_failure(1, "sets public_address");
+
+    cluster.restart(1);
+    cluster.wait_until_current(&[0, 1]);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(fetch_list(&cluster, 1, "member")["committed_position"], 2);
+}
+
+#[tokio::test]
+async fn only_members_are_admitted_and_each_key_has_its_own_quota() {
+    let cluster = TestCluster::start(4, 1);
+    let server = ServerClient::new(&cluster.get_url(0)).unwrap();
+    let submit_event = async |signer: &AccountSigner, kind, nonce: u64| {
+        let (id, nonce) = (&cluster.federation.id, Nonce(nonce.to_le_bytes()));
+        let event = signer.sign_event(id, kind, Position(1000), nonce, &[0xff; MAX_BODY_BYTES]);
+        server.submit(&event.unwrap(), Duration::from_secs(60)).await.err()
+    };
+    let [flooder, other] = [1, 2].map(|index| {
+        let secrets = Home::new(cluster.get_home(index)).read_secrets().unwrap();
+        AccountSigner::from_seed(*secrets.get_identity_seed())
+    });
+    let account = AccountSigner::for_test_account(0);
+    let error = submit_event(&account, EventKind::Control, 0).await.unwrap();
+    assert_eq!(error.get_code(), Some(ErrorCode::Unauthorized));
+    let mut errors = Vec::new();
+    for nonce in 0..20 {
+        errors.extend(submit_event(&flooder, EventKind::Control, nonce).await);
+    }
+    // The quota refills one event in 16 seconds.
+    assert!((15..=16).contains(&errors.len()), "{errors:?}");
+    assert!(
+        errors.iter().all(|it| it.to_string().contains("quota of control events")),
+        "{errors:?}"
+    );
+    assert!(submit_event(&other, EventKind::Control, 0).await.is_none());
+    assert!(submit_event(&account, EventKind::Post, 0).await.is_none());
+}
