@@ -61,11 +61,11 @@ export type ComputeRoot = (logSize: number) => string | undefined;
 /** Checks the multiproof of consecutive leaves from `firstIndex`, which must all be in the tree. */
 export function* verifyLeafRange(tree: Tree, firstIndex: number, leafHashes: string[], hashes: string[]): Steps<ComputeRoot> {
   const proof = new ProofReader(hashes);
-  /** At the offset of each leaf, the node whose right child starts with that leaf. */
-  const nodeHashes = new Array<string>(leafHashes.length);
+  /** Nodes by the first leaf of their right child. Those within one step are stored only once a root needs them. */
+  const nodeHashes = new Map<number, string>();
   const hashNode = (split: number, left: string, right: string) => {
     const hash = hashChildren(left, right);
-    if (split >= firstIndex && split < firstIndex + leafHashes.length) nodeHashes[split - firstIndex] = hash;
+    nodeHashes.set(split, hash);
     return hash;
   };
   const isOutsideRange = (start: number, end: number) => end <= firstIndex || start >= firstIndex + leafHashes.length;
@@ -73,7 +73,7 @@ export function* verifyLeafRange(tree: Tree, firstIndex: number, leafHashes: str
     if (isOutsideRange(start, end)) return proof.takeHash();
     if (end - start === 1) return leafHashes[start - firstIndex]!;
     const split = findSplit(start, end);
-    return hashNode(split, hashSubtree(start, split), hashSubtree(split, end));
+    return hashChildren(hashSubtree(start, split), hashSubtree(split, end));
   };
   function* hashSubtreeInSteps(start: number, end: number): Steps<string> {
     yield;
@@ -91,7 +91,7 @@ export function* verifyLeafRange(tree: Tree, firstIndex: number, leafHashes: str
       const isPerfect = end - start === 1 || end - split === split - start;
       if (isPerfect && end <= firstIndex) return frontier.takeHash();
       if (end - start === 1) return leafHashes[start - firstIndex]!;
-      if (isPerfect && split >= firstIndex) return nodeHashes[split - firstIndex]!;
+      if (isPerfect) return nodeHashes.get(split) ?? hashNode(split, hashPrefix(start, split), hashPrefix(split, end));
       return hashChildren(hashPrefix(start, split), hashPrefix(split, end));
     };
     return logSize === 0 ? hashBytes(new Uint8Array()) : hashPrefix(0, logSize);

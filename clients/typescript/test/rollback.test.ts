@@ -50,6 +50,12 @@ test("every page determines the roots from before its first entry to its last", 
   }
 });
 
+test("a page of several hashing steps determines every root", () => {
+  const log = new SyntheticLog(4, 3000);
+  const { computeRoot } = runSteps(verifyPageInSteps(log.federation, log.buildPage(700, 2000), 700));
+  for (let size = 2699; size >= 699; size--) assert.equal(computeRoot!(size), log.hashSubtree(0, size).toString("hex"));
+});
+
 test("cursors equal the published vectors, and altered ones are refused", TEST_OPTIONS, async (context) => {
   const readVectors = (name: string): unknown => JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, "docs/vectors", name), "utf8"));
   const { page, cursors: [start, ...expected] } = readVectors("bulk.json") as { page: string; cursors: [string, ...string[]] };
