@@ -28,10 +28,9 @@ use tokio::{task::spawn_blocking, time::timeout};
 const LISTEN_BACKLOG: u32 = 4096;
 /// The descriptors that clients cannot take: 256 for files, and 384 for handshakes of peers.
 const RESERVED_DESCRIPTOR_COUNT: usize = 640;
-/// For a peer's link or a slow attempt to dial it, and for a new attempt.
-const DESCRIPTORS_PER_PEER: usize = 2;
-/// The lookup of a new attempt holds up to three sockets.
-const DESCRIPTORS_PER_NAMED_PEER: usize = 4;
+/// One for a peer's link or a slow attempt to dial it, and three for the DNS lookup of a new attempt.
+/// Any peer can announce a name, whatever `peers` lists.
+const DESCRIPTORS_PER_PEER: usize = 4;
 /// The wait for threads at a stop. Exiting without them is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -183,11 +182,7 @@ fn raise_descriptor_limit(config: &Config) -> Result<usize> {
     // A failure matters only if the limit stays too low, which is checked next.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let peer_counts = config.peers.iter().map(|peer| match peer.as_str().parse::<SocketAddr>() {
-        Ok(_) => DESCRIPTORS_PER_PEER,
-        Err(_) => DESCRIPTORS_PER_NAMED_PEER,
-    });
-    let reserved_count = RESERVED_DESCRIPTOR_COUNT + peer_counts.sum::<usize>();
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_PEER * config.peers.len();
     let required_count = reserved_count + crate::api::MIN_DESCRIPTOR_COUNT;
     anyhow::ensure!(
         limit >= required_count,

@@ -99,11 +99,11 @@ fn a_server_needs_no_new_thread_after_a_long_pause() {
 }
 
 #[test]
-fn a_peer_with_a_name_reserves_descriptors_for_its_lookup() {
+fn every_peer_reserves_descriptors_for_a_lookup() {
     let mut cluster = TestCluster::start(1, 0);
     cluster.kill(0);
     let home = Home::new(cluster.get_home(0));
-    for (address, expected) in [("127.0.0.1:1", "at least 834"), ("localhost:1", "at least 836")] {
+    for (address, expected) in [("127.0.0.1:1", "at least 836"), ("localhost:1", "at least 836")] {
         let mut config = home.read_config().unwrap();
         config.peers = vec![address.parse().unwrap()];
         fs::write(home.get_config_path(), config.to_toml()).unwrap();

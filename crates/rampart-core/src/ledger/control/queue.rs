@@ -148,7 +148,7 @@ impl ControlState {
                 &content,
             ]),
             start_position: now.position,
-            // Four aborts take 30 days, after which the proposal or request has expired.
+            // The shift is at most 3: four aborts take 30 days, which is the whole lifetime.
             abort_day: now.day + (TIMEOUT_DAYS << abort_count),
             change: Arc::new(planned.change),
         })
