@@ -211,6 +211,41 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/GenesisReply" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/configurations:
+    get:
+      operationId: getConfigurations
+      summary: Read the chain of configurations
+      parameters:
+        - { name: after, in: query, schema: { type: integer, minimum: 0, maximum: 4294967295, default: 0 } }
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ConfigurationsReply" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/members:
+    get:
+      operationId: getMembers
+      summary: Read the active configuration
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/MembersReply" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/proposals:
+    get:
+      operationId: getProposals
+      summary: Read the proposals, the requests and the pending change
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ProposalsReply" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
       operationId: getStatus
@@ -491,6 +526,106 @@ components:
         servers: { type: array, items: { $ref: "#/components/schemas/Member" } }
         coin_public_key: { $ref: "#/components/schemas/Hex96" }
         accounts: { oneOf: [{ $ref: "#/components/schemas/ImportedAccounts" }, { type: "null" }] }
+    ConfigurationsReply:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [configuration_number, configurations]
+      properties:
+        configuration_number: { $ref: "#/components/schemas/Count" }
+        configurations: { type: array, items: { $ref: "#/components/schemas/Transition" } }
+    Transition:
+      type: object
+      required: [change, digests, certificate]
+      properties:
+        change: { $ref: "#/components/schemas/ConfigurationChange" }
+        digests: { $ref: "#/components/schemas/ControlDigests" }
+        certificate: { $ref: "#/components/schemas/Certificate" }
+    ControlDigests:
+      type: object
+      required: [control_state, sealed_segment]
+      properties:
+        control_state: { $ref: "#/components/schemas/Hex32" }
+        sealed_segment: { $ref: "#/components/schemas/Hex32" }
+    ConfigurationChange:
+      type: object
+      required: [number, protocol_version, parameters, removed_members, members, dealings_digest]
+      properties:
+        number: { $ref: "#/components/schemas/Count" }
+        protocol_version: { $ref: "#/components/schemas/Count" }
+        parameters: { type: object }
+        removed_members: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+        members: { type: array, items: { $ref: "#/components/schemas/ConfigurationMember" } }
+        dealings_digest: { oneOf: [{ $ref: "#/components/schemas/Hex32" }, { type: "null" }] }
+    ConfigurationMember:
+      type: object
+      required: [id, name, operator_key, identity_key, certificate_key, proof_of_possession]
+      properties:
+        id: { $ref: "#/components/schemas/Hex32" }
+        name: { type: string }
+        operator_key: { $ref: "#/components/schemas/Hex32" }
+        identity_key: { $ref: "#/components/schemas/Hex32" }
+        certificate_key: { $ref: "#/components/schemas/Hex96" }
+        proof_of_possession: { $ref: "#/components/schemas/Hex48" }
+    MembersReply:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [configuration_number, protocol_version, is_dormant, parameters, members]
+      properties:
+        configuration_number: { $ref: "#/components/schemas/Count" }
+        protocol_version: { $ref: "#/components/schemas/Count" }
+        is_dormant: { type: boolean }
+        parameters: { $ref: "#/components/schemas/Parameters" }
+        members: { type: array, items: { $ref: "#/components/schemas/MemberStatus" } }
+    MemberStatus:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/ConfigurationMember" }]
+      required: [index, address, highest_version, is_connected]
+      properties:
+        index: { $ref: "#/components/schemas/Count" }
+        address: { oneOf: [{ type: string }, { type: "null" }] }
+        highest_version: { $ref: "#/components/schemas/Count" }
+        is_connected: { type: boolean }
+    ProposalsReply:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [quorum, proposals, requests, pending_change]
+      properties:
+        quorum: { $ref: "#/components/schemas/Count" }
+        proposals: { type: array, items: { $ref: "#/components/schemas/ProposalStatus" } }
+        requests: { type: array, items: { $ref: "#/components/schemas/RequestStatus" } }
+        pending_change: { oneOf: [{ $ref: "#/components/schemas/ChangeStatus" }, { type: "null" }] }
+    ProgressStatus:
+      type: object
+      required: [id, member_id, member_name, stage, reason, expiry_day]
+      properties:
+        id: { $ref: "#/components/schemas/Hex32" }
+        member_id: { $ref: "#/components/schemas/Hex32" }
+        member_name: { type: string }
+        stage: { enum: [voting, queued, pending, void, activated] }
+        reason: { type: string }
+        expiry_day: { $ref: "#/components/schemas/Count" }
+    ProposalStatus:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/ProgressStatus" }]
+      required: [actions, yes_votes, no_votes]
+      properties:
+        actions: { type: array, items: { type: object, description: "Has one of add, remove, replace, set_parameter and set_protocol_version" } }
+        yes_votes: { type: array, items: { $ref: "#/components/schemas/Count" } }
+        no_votes: { type: array, items: { $ref: "#/components/schemas/Count" } }
+    RequestStatus:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/ProgressStatus" }]
+      required: [action]
+      properties:
+        action: { type: [string, object], description: "leave, or an object with rotate_keys or set_operator_key" }
+    ChangeStatus:
+      type: object
+      required: [id, start_position, abort_day, change]
+      properties:
+        id: { $ref: "#/components/schemas/Hex32" }
+        start_position: { $ref: "#/components/schemas/Count" }
+        abort_day: { $ref: "#/components/schemas/Count" }
+        change: { $ref: "#/components/schemas/ConfigurationChange" }
     StatusReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]
