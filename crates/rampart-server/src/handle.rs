@@ -48,8 +48,8 @@ pub struct ServerView {
     pub label: Label,
     /// The certificate at `label.committed_position`. `None` before the first commit.
     pub certificate: Option<Arc<CommitCertificate>>,
-    /// The served log holds everything that was saved this long ago. `None` while it holds no
-    /// vertex of this process.
+    /// The served log holds everything that was saved this long ago. `None` before the first
+    /// proof of freshness (R5, Z5).
     pub staleness: Option<Duration>,
 }
 
@@ -136,8 +136,11 @@ impl ServerHandle {
 
     /// Returns the current label with its certificate and staleness.
     pub fn get_view(&self) -> ServerView {
+        // The head is read second, so that it includes the log to which `confirmed_at` refers.
+        let confirmed_at = self.0.consensus_status.lock().confirmed_at;
         let ServedHead { certificate, own_vertex_created_at, .. } = self.0.head.borrow().clone();
-        let staleness = own_vertex_created_at.map(|time| read_clock().saturating_sub(time));
+        let staleness =
+            own_vertex_created_at.max(confirmed_at).map(|time| read_clock().saturating_sub(time));
         let quorum = self.get_federation().committee.get_quorum();
         let state = if self.get_halt_reason().is_some() {
             ServerState::Halted

@@ -7,7 +7,7 @@
 //! responder       replay
 //! checkpoint      relay
 //! proposer        availability    mempool
-//! synchronizer    committer       recovery    attestation
+//! synchronizer    committer       recovery    attestation    freshness
 //! common
 //! dag
 //! ```
@@ -18,6 +18,7 @@ mod checkpoint;
 mod committer;
 mod common;
 mod dag;
+mod freshness;
 mod machine;
 mod mempool;
 mod proposer;

@@ -4,7 +4,7 @@ use super::TrafficClass;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use bytes::Bytes;
 use rampart_types::{
-    BatchHeader, BlsSignature, CommitCertificate, CommitIndex, Digest, MAX_GC_DEPTH,
+    BatchHeader, BlsSignature, CommitCertificate, CommitIndex, Digest, MAX_GC_DEPTH, Position,
     QuorumSignature, Round, ServerIndex, ServerSet, SignatureShare, Vertex, VertexId,
 };
 use rand::{Rng, SeedableRng};
@@ -142,6 +142,10 @@ pub enum ConsensusMessage {
     ChainRequest { ids: Vec<VertexId>, round_count: u8 },
     /// The link rate from which the sender derives the author rate that it admits (B5).
     LinkRate { bytes_per_second: u64 },
+    /// Asks for a `FreshnessReport` with the recipient's next vertex (Z5).
+    FreshnessProbe { nonce: u64 },
+    /// When it had received `nonce`, the sender had stored and signed no log longer than `log_size`.
+    FreshnessReport { nonce: u64, log_size: Position },
 }
 
 /// A server's vote on a vertex that it has accepted (V9).

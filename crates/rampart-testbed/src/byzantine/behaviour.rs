@@ -41,9 +41,10 @@ pub enum Behaviour {
     Flood,
     /// Answers no request for vertices, parents, batches or certificates.
     IgnoreRequests,
-    /// Answers a starting server with false rounds and with its oldest or a forged vertex.
+    /// Answers a starting server with false rounds and with its oldest or a forged vertex. Reports an
+    /// empty log to freshness probes.
     FalseRecovery,
-    /// Serves altered entries, day proofs and certificates.
+    /// Serves altered entries, day proofs and certificates, and overstates its log to freshness probes.
     FalseHistory,
     /// Serves no history, or one entry at a time after a long delay.
     StallHistory,

@@ -8,7 +8,7 @@ use super::{delay_queue::DelayQueue, proposer::Proposer};
 use rampart_core::consensus::{Consensus, ConsensusConfig, ConsensusInput, ConsensusOutput};
 use rampart_core::protocol::{ConsensusMessage, Envelope, LedgerReport, Message, PendingWrite};
 use rampart_core::{Context, Machine, Timestamp};
-use rampart_types::{Round, ServerIndex, ServerSet, Statement, Vertex};
+use rampart_types::{Position, Round, ServerIndex, ServerSet, Statement, Vertex};
 use std::{sync::Arc, time::Duration};
 
 /// Filters the inputs and outputs of an honest machine.
@@ -110,6 +110,12 @@ impl LyingConsensus {
             }
             (RecoveryRequest { nonce }, _) if has_behaviour(Behaviour::FalseRecovery) => {
                 Some(build_recovery_reply(&self.plan, &self.archive, sender, *nonce))
+            }
+            (&FreshnessProbe { nonce }, _) if has_behaviour(Behaviour::FalseRecovery) => {
+                Some(FreshnessReport { nonce, log_size: Position(0) })
+            }
+            (&FreshnessProbe { nonce }, _) if has_behaviour(Behaviour::FalseHistory) => {
+                Some(FreshnessReport { nonce, log_size: Position(1 << 40) })
             }
             (CertificateRequest { .. }, _) if has_behaviour(Behaviour::FalseHistory) => {
                 forge_certificate(&self.archive)

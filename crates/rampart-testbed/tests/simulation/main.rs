@@ -9,6 +9,7 @@ mod delays;
 mod distance;
 mod exclusions;
 mod forks;
+mod freshness;
 mod heavy_histories;
 mod latency_limits;
 mod lies;

@@ -125,6 +125,11 @@ impl Effects {
         self.volatile_vertex == Some(*id)
     }
 
+    /// Returns whether this server has signed a vertex that is not durable yet.
+    pub fn has_volatile_vertex(&self) -> bool {
+        self.volatile_vertex.is_some()
+    }
+
     /// Broadcasts this server's new `vertex` after a group commit, which starts `now`.
     pub fn broadcast_vertex(&mut self, vertex: Arc<Vertex>, now: Timestamp) {
         assert!(!self.is_writing, "a vertex is signed while a group commit is outstanding");
@@ -194,12 +199,13 @@ impl Effects {
     }
 
     /// Starts a group commit of the buffered records. Its messages go to `recipients`, of
-    /// which `paused_peers` get no batch.
+    /// which `paused_peers` get no batch. The `attachments` share their writes to the links.
     pub fn start_write(
         &mut self,
         recipients: ServerSet,
         paused_peers: ServerSet,
         prune_round: Option<Round>,
+        attachments: Vec<Envelope>,
     ) {
         let write = WalWrite { records: std::mem::take(&mut self.records), prune_round };
         let mut messages = std::mem::take(&mut self.held_messages);
@@ -210,6 +216,7 @@ impl Effects {
         );
         let envelopes = [Envelope::new(recipients - paused_peers, messages), without_batches]
             .into_iter()
+            .chain(attachments)
             .filter(|envelope| !envelope.recipients.is_empty() && !envelope.messages.is_empty())
             .collect();
         self.push(ConsensusOutput::Write(PendingWrite::new(write, envelopes)));

@@ -226,6 +226,8 @@ pub struct ConsensusStatus {
     /// The vertices that a disk loss may have taken are at or below this round.
     pub signing_floor: Round,
     pub resume_cause: Option<ResumeCause>,
+    /// By the peers' reports, the stored log holds everything that was saved before this time (Z5).
+    pub confirmed_at: Option<Timestamp>,
     /// The highest round with a quorum of accepted vertices.
     pub round: Round,
     /// When `round` last increased.

@@ -117,6 +117,11 @@ impl Timing {
             .min(self.config.max_round_interval.saturating_sub(self.get_pacing_interval()))
     }
 
+    /// Returns whether events are in flight.
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
     /// Selects the pacing interval.
     pub fn set_active(&mut self, is_active: bool) {
         self.is_active = is_active;

@@ -28,6 +28,7 @@ impl Consensus {
             ConsensusInput::CpuWait(duration) => self.view.timing.add_cpu_wait(duration),
             ConsensusInput::Verified(result) => self.handle_verification(result),
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
+                self.freshness.observe_executed(checkpoint.log_size);
                 self.certifier.add_checkpoint(&self.view, checkpoint)
             }
             ConsensusInput::Ledger(LedgerReport::Evidence(checkpoint)) => {
@@ -133,6 +134,12 @@ impl Consensus {
                 self.recovery.answer_request(&self.view, &mut self.effects, sender, nonce)
             }
             ConsensusMessage::RecoveryReply(reply) => self.handle_recovery_reply(sender, reply),
+            ConsensusMessage::FreshnessProbe { nonce } => {
+                self.freshness.receive_probe(sender, nonce)
+            }
+            ConsensusMessage::FreshnessReport { nonce, log_size } => {
+                self.freshness.receive_report(sender, nonce, log_size)
+            }
             ConsensusMessage::DiskLost => self.recovery.add_lost_disk(&self.view, sender),
             request @ (ConsensusMessage::VerticesRequest { .. }
             | ConsensusMessage::VersionsRequest(_)
@@ -228,6 +235,7 @@ impl Consensus {
         }
         self.mempool.observe_stored(checkpoint.commit_index);
         self.delivery.skip_to(checkpoint);
+        self.observe_stored_freshness(checkpoint);
         self.stored = StoredCommit {
             index: checkpoint.commit_index,
             resume_state: state.resume_state.clone(),

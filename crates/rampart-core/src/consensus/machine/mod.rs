@@ -3,6 +3,7 @@
 
 mod congestion;
 mod forwarding;
+mod freshness;
 mod inputs;
 mod pause;
 mod poll;
@@ -20,6 +21,7 @@ use crate::consensus::checkpoint::{CatchUpController, Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Effects, View};
 use crate::consensus::dag::Dag;
+use crate::consensus::freshness::Freshness;
 use crate::consensus::mempool::{LinkRates, Mempool};
 use crate::consensus::proposer::{ProposalWait, Proposer, SlowDisks};
 use crate::consensus::recovery::Recovery;
@@ -29,7 +31,7 @@ use crate::link::DownlinkMeter;
 use crate::protocol::TwinCharge;
 use crate::{Machine, Timestamp};
 use pause::StoredCommit;
-use rampart_types::{BatchHeader, Round, Vertex, VertexId};
+use rampart_types::{BatchHeader, CommitIndex, Round, Vertex, VertexId};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// When the periodic work last ran or next runs.
@@ -68,6 +70,9 @@ pub struct Consensus {
     delivery: Delivery,
     certifier: Certifier,
     catch_up: CatchUpController,
+    freshness: Freshness,
+    /// The first ordered commit whose history holds a vertex of this process.
+    first_own_commit: Option<CommitIndex>,
     downlink: DownlinkMeter,
     schedule: Schedule,
     /// Vertices of the write-ahead log that lack a parent in the DAG, with their twin parents.

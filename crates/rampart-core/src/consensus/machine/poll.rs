@@ -44,7 +44,8 @@ impl Consensus {
         let is_following = self.catch_up.is_following();
         self.batch_pauses.send_requests(&self.view, &mut self.effects, is_following);
         let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
-        self.report_status(has_advanced);
+        let is_confirmed = self.freshness.confirm_probes();
+        self.report_status(has_advanced || is_confirmed);
         self.schedule_next_poll();
     }
 
@@ -90,8 +91,9 @@ impl Consensus {
             self.mempool.observe_commit(self.view.now);
             self.mempool.expire_batches(commit.gc_round);
             let own_round = self.committer.find_latest_round(self.view.context.own_index);
-            self.delivery
-                .push(commit, own_round.and_then(|round| self.proposer.get_creation_time(round)));
+            let created_at = own_round.and_then(|round| self.proposer.get_creation_time(round));
+            self.first_own_commit = self.first_own_commit.or(created_at.and(Some(commit.index)));
+            self.delivery.push(commit, created_at);
         }
         self.coins.send_combined(&self.view, &mut self.effects);
         self.delivery.deliver_commits(
@@ -142,10 +144,15 @@ impl Consensus {
             }
         }
         self.certifier.start_write(self.view.now);
+        let attachments = match self.effects.has_volatile_vertex() {
+            true => self.take_freshness_envelopes(!self.view.timing.is_active()),
+            false => Vec::new(),
+        };
         self.effects.start_write(
             self.view.get_other_servers(),
             self.batch_pauses.get_paused_peers(),
             starts_segment.then_some(floor),
+            attachments,
         );
     }
 

@@ -49,6 +49,8 @@ impl Consensus {
             delivery: Delivery::default(),
             certifier: Certifier::default(),
             catch_up: Default::default(),
+            freshness: Freshness::new(context.own_index, committee.get_quorum(), random.next_u64()),
+            first_own_commit: None,
             downlink: DownlinkMeter::new(committee, config.upload_bytes_per_second),
             schedule: Schedule {
                 last_stall_check_at: now,

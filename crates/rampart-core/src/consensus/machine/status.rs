@@ -48,6 +48,7 @@ impl Consensus {
             is_waiting_for_absent_peers: self.recovery.get_deadline().is_some(),
             signing_floor: self.recovery.get_signing_floor(),
             resume_cause: self.recovery.find_resume_cause(&self.view),
+            confirmed_at: self.freshness.get_confirmation_time(),
             round: dag.get_quorum_round(),
             round_advanced_at: self.view.timing.get_round_advanced_at(),
             round_interval: self.view.timing.get_round_interval(),

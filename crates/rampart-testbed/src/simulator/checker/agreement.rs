@@ -1,5 +1,5 @@
 //! Checks that honest servers sign and serve one checkpoint at each index (P1, P2), and that
-//! freshness claims are true (R5).
+//! freshness claims are true (R5, Z5).
 
 use super::Violation;
 use rampart_types::{Checkpoint, CommitIndex, ServerIndex, ServerSet};
@@ -67,6 +67,21 @@ impl AgreementChecker {
                 Err(Violation::StaleClaim { server, served: index, fresh_at, saved })
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Checks that the `served` log holds all entries that were certifiable before `fresh_at`.
+    pub fn check_confirmation(
+        &self,
+        server: ServerIndex,
+        served: Option<Checkpoint>,
+        fresh_at: Duration,
+    ) -> Result<(), Violation> {
+        let saved = self.get_certifiable_index(fresh_at);
+        let (served, size) = served.map(|it| (it.commit_index, it.log_size)).unwrap_or_default();
+        match self.checkpoints.get(&saved).is_some_and(|it| it.checkpoint.log_size > size) {
+            true => Err(Violation::StaleClaim { server, served, fresh_at, saved }),
+            false => Ok(()),
         }
     }
 

@@ -289,6 +289,7 @@ impl Checker {
         }
     }
 
+    /// Checks the queue sizes and the freshness claim in the latest status of `process`.
     pub(super) fn observe_queues(
         &self,
         server: ServerIndex,
@@ -296,6 +297,10 @@ impl Checker {
     ) -> Result<(), Violation> {
         if self.liars.contains(server) {
             return Ok(());
+        }
+        if let Some(reading) = process.view.consensus.confirmed_at {
+            let fresh_at = process.clock.to_simulated_time(reading);
+            self.agreement.check_confirmation(server, process.view.served, fresh_at)?;
         }
         bounds::check_queues(&self.federation, server, process)
     }

@@ -54,7 +54,7 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
     };
     assert_eq!([(); 4].map(|_| append_and_poll(&mut server)), [None, Some(2), None, Some(2)]);
 
-    server.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
+    server.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None, Vec::new());
     assert_eq!([(); 2].map(|_| append_and_poll(&mut server)), [None, None]);
     server.handle_input(Timestamp::ZERO, ConsensusInput::WriteCompleted);
     assert_eq!(append_and_poll(&mut server), Some(3));
@@ -64,7 +64,7 @@ fn large_batches_are_written_ahead_unless_a_group_commit_is_outstanding() {
 fn verification_waits_for_the_next_proposal_during_a_write_and_has_an_imprecise_timer() {
     let fixture = Fixture::with_size(100);
     let mut server = start_proposing_server(&fixture);
-    server.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None);
+    server.effects.start_write(ServerSet::EMPTY, ServerSet::EMPTY, None, Vec::new());
     let bytes = fixture.sign_event().as_bytes().clone();
     let vertex = fixture.sign_vertex(1, &[], |it| it.batch = Some(BatchHeader::compute(&bytes)));
     for message in [ConsensusMessage::Vertex(vertex), ConsensusMessage::Batch(Payload(bytes))] {
