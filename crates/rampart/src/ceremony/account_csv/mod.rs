@@ -46,7 +46,7 @@ pub fn read_accounts(source: impl Read) -> Result<AccountTable> {
     text.by_ref().take(MAX_HEADER_OFFSET).read_to_end(&mut prefix)?;
     let layout = find_layout(&prefix)?;
     let (mut rows, mut summary) = (Vec::new(), TableSummary::new(&layout));
-    let mut alignment = ColumnAlignment::default();
+    let (mut alignment, mut other_header_row) = (ColumnAlignment::default(), None);
     let records = create_reader(layout.delimiter, prefix.chain(text)).into_byte_records();
     for (record, row_number) in records.zip(1..) {
         let record = record?;
@@ -55,12 +55,26 @@ pub fn read_accounts(source: impl Read) -> Result<AccountTable> {
         let account = layout.parse_row(&record, may_be_title);
         match account.with_context(|| format!("row {row_number}"))? {
             Some((key, age)) => {
+                if let Some(other_row) = other_header_row
+                    && row_number <= layout.header_record_index
+                {
+                    bail!(
+                        "rows {other_row} and {} name different age columns; keep one header, and \
+                         give every row its order of columns",
+                        layout.header_record_index + 1
+                    );
+                }
                 alignment.record_row(&layout, &record, row_number);
                 summary.record_age(age);
                 rows.push((key, row_number, age));
             }
             None if row_number == layout.header_record_index + 1 => {}
-            None => summary.record_skipped_row(&layout, &record, row_number),
+            None => {
+                if find_column(&record, &AGE_NAMES)?.is_some_and(|it| it != layout.age_column) {
+                    other_header_row = Some(row_number);
+                }
+                summary.record_skipped_row(&layout, &record, row_number);
+            }
         }
     }
     ensure!(!rows.is_empty(), "the table has no accounts");

@@ -87,6 +87,15 @@ fn ambiguous_and_invalid_tables_are_rejected_with_the_cause() {
 }
 
 #[test]
+fn concatenated_tables_with_different_age_columns_are_refused() {
+    let text = expand_keys("pubkey,karma,age\n$0,7,365\nkey,age,karma\n$1,1095,8\n");
+    let message = read_accounts(text.as_bytes()).unwrap_err().to_string();
+    assert!(message.contains("rows 1 and 3 name different age columns"), "{message}");
+    let titled_text = expand_keys("Members,sorted by,age\nkey,age\n$0,365\n");
+    assert_eq!(read_accounts(titled_text.as_bytes()).unwrap().accounts, [(get_key(0), 365)]);
+}
+
+#[test]
 fn age_before_a_numeric_column_is_not_a_digit_group() {
     for template in ["key,age,score\n$0,5,120\n$1,730,12", "key,age,score\n$0,5,120\n$1,730,"] {
         let table = read_accounts(expand_keys(template).as_bytes()).unwrap();
