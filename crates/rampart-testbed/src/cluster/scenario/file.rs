@@ -191,6 +191,7 @@ pub(super) enum Step {
     ExpectLog {
         servers: ServerList,
         text: String,
+        timeout_ms: Option<u64>,
     },
     /// Waits until one of `servers` names all `equivocators`.
     ExpectEquivocators {

@@ -71,7 +71,10 @@ impl Runner {
                 };
                 self.wait_for_all(servers, has_reason).await?;
             }
-            Step::ExpectLog { servers, text } => self.expect_log(servers, text).await?,
+            Step::ExpectLog { servers, text, timeout_ms } => {
+                let timeout = timeout_ms.map_or(EXPECTATION_TIMEOUT, Duration::from_millis);
+                self.expect_log(servers, text, timeout).await?
+            }
             Step::ExpectEquivocators { servers, equivocators } => {
                 let names_all = |status: &Labelled<Status>| {
                     equivocators.iter().all(|server| status.body.equivocators.contains(&server))
@@ -109,13 +112,18 @@ impl Runner {
         }
     }
 
-    async fn expect_log(&mut self, servers: &ServerList, text: &str) -> Result<()> {
+    async fn expect_log(
+        &mut self,
+        servers: &ServerList,
+        text: &str,
+        timeout: Duration,
+    ) -> Result<()> {
         let started_at = Instant::now();
         for server in servers.iter() {
             while !self.faults.cluster.read_log(server)?.contains(text) {
                 ensure!(
-                    started_at.elapsed() < EXPECTATION_TIMEOUT,
-                    "server {server} has not logged {text:?} in {EXPECTATION_TIMEOUT:?}"
+                    started_at.elapsed() < timeout,
+                    "server {server} has not logged {text:?} in {timeout:?}"
                 );
                 self.faults.cluster.check_processes()?;
                 tokio::time::sleep(POLL_INTERVAL).await;
