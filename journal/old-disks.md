@@ -41,9 +41,16 @@ So the flags are deleted. `data/` is confirmed if both stamps are the files that
 Rejected on paper:
 
 - A checksum alone. It detects the flipped bit, and the sole server still stops.
-- Requiring the command for every home without stamps. It needs no modification times, but stops every upgrade in place from 0.2.0, and every move that follows the manual of 0.3.0.
-  So a current `data/` whose two stamps were deleted still starts once all servers answer.
+- Requiring the command for every home without stamps. It needs no modification times, but stops every upgrade in place from 0.2.0.
+  So `cp -r` backups of 0.2.0 still start once all servers answer: on four processes, three of them beside an intact server that had stopped at the backup voided a receipt.
 - A setting that overrules everything. A home that has recorded another `data/` knows better.
+
+An independent test on four processes, by a model, found two mistakes in the first version:
+
+| Mistake | Effect | Fix |
+|---|---|---|
+| Any home without both stamps passed for an upgrade | Three backups that omitted `stamp.json` voided a receipt | The first opening of format 2 or 3 records the upgrade in the stamp of `data/`. Any other home has lost its stamps |
+| A home with `confirm_intact` started a new series, which it could not keep | In read-only homes a replaced volume stayed unconfirmed, and the second replacement stopped commits. Overlays of stamped homes stopped at their third start | With the setting, a renewal continues the home's series |
 
 ## The wait for absent servers
 

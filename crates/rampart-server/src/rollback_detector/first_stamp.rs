@@ -7,8 +7,8 @@ use anyhow::Result;
 use std::fs;
 
 impl RollbackDetector {
-    /// Records that the locked `data/` of `home` is new or restored, because opening its storage
-    /// removes the evidence of both.
+    /// Records that the locked `data/` of `home` is new, restored or from a release without stamps,
+    /// because opening its storage removes the evidence of each.
     pub(crate) fn write_first_stamp(home: &Home) -> Result<()> {
         let files = read_stamp_files(home);
         if is_new_data(home, files) {
@@ -17,6 +17,9 @@ impl RollbackDetector {
         } else if is_restored_old_data(home, files[0]) {
             // A stamp without a series matches no home.
             Stamp { has_old_format: true, ..Stamp::default() }
+                .write_file(&get_stamp_paths(home)[0])?;
+        } else if files == [StampFile::Missing; 2] && has_old_format(home) {
+            Stamp { has_old_format: true, is_upgrade_pending: true, ..Stamp::default() }
                 .write_file(&get_stamp_paths(home)[0])?;
         }
         Ok(())
@@ -40,6 +43,15 @@ pub(super) fn is_restored_old_data(home: &Home, data_file: StampFile) -> bool {
             Some(stamp) => !stamp.has_old_format,
             None => are_all_files_copies(home),
         }
+}
+
+/// Returns whether `home` has had no stamps yet. One whose `data/` has a later format has lost them.
+pub(super) fn is_unstamped_old_data(home: &Home, files: [StampFile; 2]) -> bool {
+    match files {
+        [StampFile::Missing, StampFile::Missing] => has_old_format(home),
+        [StampFile::Original(stamp), StampFile::Missing] => stamp.is_upgrade_pending,
+        _ => false,
+    }
 }
 
 /// Returns whether release 0.1.0 or 0.2.0 was the last to open `data/`. They write no stamps.

@@ -29,7 +29,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The reason that `data/` is unconfirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
-    #[error("neither data/ nor the home has a {STAMP_FILE_NAME}")]
+    #[error("data/ is from a release that writes no {STAMP_FILE_NAME}")]
     Unstamped,
     #[error("data/ is a copy")]
     Copied,
@@ -72,6 +72,8 @@ impl RollbackDetector {
             None
         } else if first_stamp::is_restored_old_data(home, files[0]) {
             Some(Doubt::Copied)
+        } else if first_stamp::is_unstamped_old_data(home, files) {
+            Some(Doubt::Unstamped)
         } else {
             compare_stamps(files)
         };
@@ -133,12 +135,13 @@ impl RollbackDetector {
 
     /// Records that `data/` has all that this server has signed, and returns whether that is durable.
     pub fn renew_files(&mut self) -> bool {
-        let result = match (self.doubt, self.series_id) {
+        // A home that declares `confirm_intact` may refuse or discard the stamp of a new series.
+        let keeps_series =
+            self.is_declared_intact || matches!(self.doubt, None | Some(Doubt::Unwritable));
+        let result = match self.series_id.filter(|_| keeps_series) {
             // `data/` is first, so a failure leaves it one generation ahead and still confirmed.
-            (None | Some(Doubt::Unwritable), Some(series_id)) => {
-                self.write_stamps(series_id, get_stamp_paths(&self.home))
-            }
-            _ => self.start_series(),
+            Some(series_id) => self.write_stamps(series_id, get_stamp_paths(&self.home)),
+            None => self.start_series(),
         };
         // A home that declares `confirm_intact` may be read-only on purpose.
         if let (Err(error), false) = (&result, self.is_declared_intact) {
@@ -172,7 +175,6 @@ fn compare_stamps([data_file, home_file]: [StampFile; 2]) -> Option<Doubt> {
     let is_data_copied = matches!(data_file, StampFile::Copy(_));
     let home_stamp = match home_file {
         StampFile::Original(stamp) => stamp,
-        StampFile::Missing if data_file == StampFile::Missing => return Some(Doubt::Unstamped),
         _ if is_data_copied => return Some(Doubt::Copied),
         _ => return Some(Doubt::HomeStampLost),
     };

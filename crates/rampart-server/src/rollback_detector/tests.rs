@@ -186,6 +186,28 @@ fn the_setting_confirms_data_in_a_home_from_an_image_at_every_start() {
 }
 
 #[test]
+fn the_setting_confirms_a_recovered_volume_in_a_read_only_home() {
+    let test = TestHome::create();
+    test.declare_intact();
+    test.make_home_read_only();
+    fs::remove_file(&test.data_path).unwrap();
+    assert_eq!(test.start_server(), Some(Doubt::Replaced));
+    RollbackDetector::open(&test.home).renew_files();
+    assert_eq!([(); 3].map(|()| test.start_server()), [None; 3]);
+}
+
+#[test]
+fn the_setting_confirms_data_in_a_home_that_reverts_to_its_original_stamp() {
+    let test = TestHome::create();
+    test.declare_intact();
+    for _ in 0..3 {
+        let roll_back = test.take_snapshot(&test.home_path);
+        assert_eq!([test.start_server(), test.start_server()], [None; 2]);
+        roll_back();
+    }
+}
+
+#[test]
 fn data_of_a_release_without_stamps_is_only_suspected_in_place() {
     let test = TestHome::create_with_old_format();
     assert_eq!(RollbackDetector::read(&test.home).get_disk_copy(), Some(DiskCopy::Suspected));
@@ -218,7 +240,16 @@ fn a_backup_without_stamps_that_is_extracted_over_a_stamped_home_is_detected() {
 fn a_backup_of_a_new_home_without_stamps_is_unconfirmed() {
     let test = TestHome::create_unstamped();
     replace_with_copy(&test.data_path.with_file_name("new-server"));
-    test.expect_doubt_until_confirmation(Doubt::Unstamped);
+    test.expect_doubt_until_confirmation(Doubt::HomeStampLost);
+}
+
+#[test]
+fn a_backup_that_omits_both_stamps_is_no_upgrade() {
+    let test = TestHome::create();
+    assert_eq!(test.start_server(), None);
+    get_stamp_paths(&test.home).iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert_eq!(RollbackDetector::read(&test.home).get_disk_copy(), Some(DiskCopy::Detected));
+    test.expect_doubt_until_confirmation(Doubt::HomeStampLost);
 }
 
 #[test]
