@@ -33,11 +33,12 @@ pub(super) fn start_threads(core_count: usize) -> io::Result<Vec<Handle>> {
             .enable_io()
             .enable_time()
             .build()?;
-        let handle = runtime.handle().clone();
+        // A failed `spawn` would drop an owned runtime, which panics in an asynchronous caller.
+        let runtime = &*Box::leak(Box::new(runtime));
         thread::Builder::new()
             .name("api".into())
             .spawn(move || runtime.block_on(pending::<()>()))?;
-        Ok(handle)
+        Ok(runtime.handle().clone())
     };
     (0..(core_count * 3 / 4).clamp(1, MAX_THREAD_COUNT)).map(start_thread).collect()
 }
