@@ -144,8 +144,10 @@ impl Consensus {
             }
         }
         self.certifier.start_write(self.view.now);
+        // Before the first commits of a federation, no peer reports.
+        let is_idle = !self.view.timing.is_active() && self.first_own_commit.is_some();
         let attachments = match self.effects.has_volatile_vertex() {
-            true => self.take_freshness_envelopes(!self.view.timing.is_active()),
+            true => self.take_freshness_envelopes(is_idle),
             false => Vec::new(),
         };
         self.effects.start_write(
