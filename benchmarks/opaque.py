@@ -24,7 +24,6 @@ def prepare_servers(directory: pathlib.Path, arguments: argparse.Namespace) -> N
         # Opaque events have no signatures that a server could leave to others.
         "verification_load_percent": 1000,
         "worker_thread_count": max(1, 40 // arguments.server_count),
-        "write_payload_once": "true",
     }
     run_command(
         *(TESTBED, "hosts", "prepare", "--dir", directory / "servers", "--hosts", hosts_path, "--host-index", 0),

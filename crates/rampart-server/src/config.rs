@@ -8,8 +8,6 @@ use std::{fmt, net::SocketAddr, ops::RangeInclusive, path::PathBuf, str::FromStr
 
 /// The format version of `config.toml`.
 pub const CONFIG_VERSION: u32 = 1;
-/// Below this size of a group commit's batches, a second copy costs less than a second `fdatasync`.
-const MIN_SHARED_PAYLOAD_BYTES: usize = 64 << 10;
 /// The default freshness bound for rounds up to [`BASE_ROUND_INTERVAL`].
 const BASE_FRESHNESS_BOUND: Duration = Duration::from_secs(5);
 /// The default round interval of 400 servers.
@@ -98,10 +96,8 @@ pub struct Config {
     /// whole benchmark. It is off because it lifts the bound on the log's growth; set it on test
     /// federations. See `journal/account-quotas.md`.
     pub api_quota_exempt_body_bytes: Option<u64>,
-    /// Whether the log refers to the batches that the write-ahead log stored. That halves the bytes
-    /// written under load. It is off because it slows reads of old entries, and a crash can
-    /// leave unordered batches on disk; set it where write bandwidth is the limit. See
-    /// `journal/payload-written-once.md`.
+    /// Has no effect. Files that release 0.3.0 has written may have it.
+    #[serde(skip_serializing)]
     pub write_payload_once: Option<bool>,
     /// Declares that `data/` is never restored from a backup or snapshot, so that a rebuilt or
     /// read-only home needs no `rampart confirm-intact`. It is off because old data then passes for
@@ -278,11 +274,9 @@ impl Config {
         config
     }
 
-    /// Returns the storage defaults with this configuration's overrides.
+    /// Returns the storage settings.
     pub fn build_storage_config(&self) -> StorageConfig {
-        let min_shared_payload_bytes =
-            (self.write_payload_once == Some(true)).then_some(MIN_SHARED_PAYLOAD_BYTES);
-        StorageConfig { min_shared_payload_bytes, ..StorageConfig::default() }
+        StorageConfig::default()
     }
 
     /// Returns the bound of rule R5. Its default follows the configured rounds and not the
@@ -305,7 +299,7 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 23] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 22] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     (
@@ -368,11 +362,6 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 23] = [
         "api_quota_exempt_body_bytes",
         "4096",
         "For benchmarks: bodies up to this size count toward neither quota. Default: all count.",
-    ),
-    (
-        "write_payload_once",
-        "false",
-        "Halves disk writes under load, but slows reads of old entries.",
     ),
     (
         "confirm_intact",

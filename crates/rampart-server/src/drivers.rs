@@ -267,8 +267,13 @@ impl Drivers {
     /// Does the log's background work until the server stops. It runs at normal priority, because
     /// it holds locks that the ledger may wait for.
     pub fn run_maintenance(&self, maintenance: &LogMaintenance) -> Result<()> {
+        let mut scrubber = maintenance.create_scrubber();
         while !self.is_stopped.load(Relaxed) {
-            if !maintenance.run_step().context("cannot maintain the log's indexes")? {
+            let has_scrubbed = scrubber.run_due_step(read_clock()).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot verify a stripe of the log");
+                false
+            });
+            if !maintenance.run_step().context("cannot maintain the log")? && !has_scrubbed {
                 maintenance.wait_for_work(MAINTENANCE_IDLE_TIMEOUT);
             }
         }

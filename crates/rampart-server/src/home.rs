@@ -152,7 +152,7 @@ impl Home {
         let mut federation = federation.clone();
         federation.epoch = epoch;
         let storage =
-            open_storage(disk, &federation, accounts, &secret.0, config.build_storage_config())
+            open_storage(disk, &federation, accounts, &secret.0, own_index.0.into(), config.build_storage_config())
                 .with_context(context)?;
         // The write-ahead log of another member looks like a lost one.
         if !is_used || !storage.wal_contents.get_signing_state().1 {

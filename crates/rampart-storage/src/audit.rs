@@ -48,10 +48,10 @@ pub enum AuditError {
     #[error("no stored certificate covers the entries after position {0}")]
     UncertifiedEntries(Position),
     #[error(
-        "the block after position {0} is corrupt, or was torn by a power loss; \
-         a start of the server replaces it"
+        "file {0} is missing or corrupt, so the log may have been longer; \
+         a start of the server fetches what is missing, and replaces the file"
     )]
-    CorruptTail(Position),
+    UnknownEnd(&'static str),
     #[error("stored proof of day {0} is corrupt")]
     CorruptDayProof(Day),
     #[error("certificate of day {0} is invalid: {1}")]
@@ -70,6 +70,8 @@ pub struct AuditReport {
     pub day_count: u64,
     /// Days whose proof was not stored, so that the audit computed the chain itself.
     pub recomputed_day_count: u64,
+    /// Bytes of torn or corrupt records that the log does not need, such as those that are repaired.
+    pub discarded_bytes: u64,
     pub log_root: Digest,
 }
 
@@ -151,14 +153,15 @@ impl Audit<'_> {
         if replay.last_state.1 != replay.executor.get_log_size() {
             return Err(AuditError::UncertifiedEntries(replay.last_state.1));
         }
-        if self.log.has_corrupt_tail() {
-            return Err(AuditError::CorruptTail(replay.last_state.1));
+        if let Some(name) = self.log.damaged_head_name {
+            return Err(AuditError::UnknownEnd(name));
         }
         Ok(AuditReport {
             certificate_count: replay.state_count,
             entry_count: replay.frontier.get_size(),
             day_count: replay.day_ends.len() as u64,
             recomputed_day_count: self.verify_days(&replay.day_ends)?,
+            discarded_bytes: self.log.count_invalid_bytes()?,
             log_root: replay.frontier.compute_root(),
         })
     }

@@ -3,14 +3,10 @@
 /// Storage tuning. No value is part of a file format, so each can change between starts.
 #[derive(Clone, Copy, Debug)]
 pub struct StorageConfig {
-    /// The length after which the log starts a new segment file.
-    pub segment_bytes: u64,
-    /// The entry bytes after which a frame ends. A lookup reads one whole frame.
-    pub frame_bytes: u16,
     /// The number of entries after which the derived files are flushed.
-    pub snapshot_entry_count: u64,
-    /// The log bytes after which the derived files are flushed, if that comes first.
-    pub snapshot_log_bytes: u64,
+    pub flush_entry_count: u64,
+    /// The entry bytes after which the derived files are flushed, if that comes first.
+    pub flush_bytes: u64,
     /// The number of index runs that one merge combines. At least 2.
     pub merge_fan_in: usize,
     /// The number of newest entries whose inclusion proofs need no disk read.
@@ -28,10 +24,8 @@ pub struct StorageConfig {
 impl Default for StorageConfig {
     fn default() -> Self {
         Self {
-            segment_bytes: 1 << 30,
-            frame_bytes: 32 << 10,
-            snapshot_entry_count: 200_000,
-            snapshot_log_bytes: 64 << 20,
+            flush_entry_count: 200_000,
+            flush_bytes: 64 << 20,
             merge_fan_in: 8,
             recent_leaf_count: 100_000,
             cached_tail_bytes: 8 << 20,
@@ -45,10 +39,8 @@ impl StorageConfig {
     /// Returns sizes at which a few hundred entries reach every code path.
     pub fn small() -> Self {
         Self {
-            segment_bytes: 16 << 10,
-            frame_bytes: 1 << 10,
-            snapshot_entry_count: 32,
-            snapshot_log_bytes: 16 << 10,
+            flush_entry_count: 32,
+            flush_bytes: 16 << 10,
             merge_fan_in: 2,
             recent_leaf_count: 16,
             cached_tail_bytes: 4 << 10,

@@ -1,10 +1,9 @@
 //! Creates and opens a data directory.
 
 use crate::{
-    AccountFile, Disk, LogMaintenance, LogReader, LogStore, StorageConfig, Wal,
+    AccountFile, DirectorySecret, Disk, LogMaintenance, LogReader, LogStore, StorageConfig, Wal,
     checksum::{append_checksum, compute_file_seed, read_file, strip_checksum, write_file},
     log::{LogOptions, recover_log},
-    payload_store::PayloadStore,
     unreadable_pages::{PAGE_BYTES, ZeroFillDisk},
 };
 use rampart_core::ledger::StoreError;
@@ -13,9 +12,7 @@ use rampart_types::{Epoch, Federation, FederationId, encode};
 use std::{io, sync::Arc};
 
 /// The format version of a data directory.
-pub const FORMAT_VERSION: u8 = 4;
-/// The oldest version that opens. All its files are valid in the current version too.
-const MIN_FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 5;
 /// Holds the format version and the federation ID.
 const FORMAT_FILE_NAME: &str = "format";
 /// An empty file that distinguishes a new server from one that has lost its data.
@@ -28,10 +25,7 @@ pub enum OpenError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error(
-        "data directory has format version {0}; this release reads versions \
-         {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
-    )]
+    #[error("data directory has format version {0}; this release reads version {FORMAT_VERSION}")]
     UnsupportedVersion(u8),
     #[error("data directory belongs to federation {actual}, but genesis has the ID {expected}")]
     FederationMismatch { expected: FederationId, actual: FederationId },
@@ -76,66 +70,63 @@ pub fn initialize_data_directory(disk: &dyn Disk) -> io::Result<()> {
 
 /// Recovers a data directory. All data in the result is durable.
 ///
-/// `secret` must be the same on every start of a server, and unknown to others. It keeps clients
-/// from forging headers of either log in event bodies and from choosing index collisions.
+/// `seed` must be unknown to others. It gives the directory its secret, unless that has one (G3).
 pub fn open_storage(
     disk: Arc<dyn Disk>,
     federation: &Federation,
     accounts: AccountFile,
-    secret: &[u8; 32],
+    seed: &[u8; 32],
+    member_id: u32,
     config: StorageConfig,
 ) -> Result<Storage, OpenError> {
     // The write-ahead log must distinguish an unreadable page from one that was never written.
     let wal_disk = disk.clone();
     let disk = Arc::new(ZeroFillDisk::new(disk));
-    if read_format_version(&*disk, federation)? != Some(FORMAT_VERSION) {
-        let mut bytes = encode(&(FORMAT_VERSION, federation.id));
-        append_checksum(&mut bytes, 0, compute_file_seed(FORMAT_FILE_NAME));
-        write_file(&*disk, FORMAT_FILE_NAME, &bytes)?;
+    if !check_format_file(&*disk, federation)? {
+        write_format_file(&*disk, federation)?;
     }
     let _retry_scope = disk.enter_retry_scope();
     // A crashed process may have left directory changes that are visible but not durable.
     disk.sync_directory()?;
     let files = disk.list_files()?;
     let is_new = files.contains_key(NEW_SERVER_FILE_NAME);
-    let key_material = [*secret, federation.id.0].concat();
-    let keys = blake3::derive_key("rampart storage keys v1", &key_material);
-    let log_salt = blake3::derive_key("rampart log salt v1", &key_material).as_chunks().0[0];
-    let wal_salt = u64::from_le_bytes(keys.as_chunks().0[0]);
-    let hash_key = keys.as_chunks().0[1];
-
-    let payloads = Arc::new(PayloadStore::open(disk.clone(), &files, config));
-    payloads.sync_tail()?;
-    let (mut wal, mut wal_contents, restored_batches) =
-        Wal::open(wal_disk, payloads.clone(), &files, wal_salt, is_new)?;
+    let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(seed));
+    secret.write(&*disk)?;
+    let payloads = Arc::new(crate::payload_store::PayloadStore::open(disk.clone(), &files, config));
+    let (mut wal, mut wal_contents, _) =
+        Wal::open(wal_disk, payloads, &files, secret.compute_wal_salt(member_id), is_new)?;
     if wal_contents.get_epoch().unwrap_or_default() < federation.epoch {
         // The directory is empty or an old copy, so the server may have signed in its epoch.
         wal_contents = wal.start_epoch(federation.epoch, true)?;
     }
-    let options = LogOptions {
-        federation,
-        accounts,
-        config,
-        hash_key,
-        is_new,
-        salt: Some(log_salt),
-        payloads: Some(payloads.clone()),
-    };
-    let mut is_log_complete = true;
-    let log_store = recover_log(disk.clone(), options, &mut |cause| {
-        is_log_complete = false;
+    let options =
+        LogOptions { disk: disk.clone(), federation, accounts, secret, config, is_writable: true };
+    let log = recover_log(options)?;
+    if let Some(cause) = log.loss_cause {
         tracing::warn!("stored log is incomplete and will be fetched from peers: {cause}");
-        Ok(())
-    })?;
-    if is_log_complete {
-        payloads.release_restored_batches(log_store.list_unreferenced_ranges(&restored_batches));
     }
+    let log_store = log.store;
     if is_new {
         disk.remove_file(NEW_SERVER_FILE_NAME)?;
         disk.sync_directory()?;
     }
     let (log_reader, maintenance) = (log_store.create_reader(), log_store.create_maintenance());
     Ok(Storage { wal, wal_contents, log_store, log_reader, maintenance })
+}
+
+/// Recovers only the log of a directory, and ignores all other files.
+pub fn open_log(
+    disk: Arc<dyn Disk>,
+    federation: &Federation,
+    accounts: AccountFile,
+    secret: &DirectorySecret,
+    config: StorageConfig,
+) -> Result<LogStore, OpenError> {
+    let (disk, secret) = (Arc::new(ZeroFillDisk::new(disk)), *secret);
+    let _retry_scope = disk.enter_retry_scope();
+    let options =
+        LogOptions { disk: disk.clone(), federation, accounts, secret, config, is_writable: true };
+    Ok(recover_log(options)?.store)
 }
 
 /// Opens the log as it is now, without modifying the directory. A server may be running on it.
@@ -145,18 +136,26 @@ pub fn open_log_read_only(
     accounts: AccountFile,
 ) -> Result<LogReader, OpenError> {
     let disk = Arc::new(ZeroFillDisk::new(disk));
-    read_format_version(&*disk, federation)?;
-    let options = LogOptions {
-        federation,
-        accounts,
-        config: StorageConfig::default(),
-        hash_key: [0; 16],
-        is_new: disk.list_files()?.contains_key(NEW_SERVER_FILE_NAME),
-        salt: None,
-        payloads: None,
-    };
-    let log = recover_log(disk, options, &mut |cause| Err(OpenError::DamagedLog(cause)))?;
-    Ok(log.create_reader())
+    check_format_file(&*disk, federation)?;
+    let is_new = disk.list_files()?.contains_key(NEW_SERVER_FILE_NAME);
+    // Each segment's header has its salt too.
+    let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(&[0; 32]));
+    let config = StorageConfig::default();
+    let log =
+        recover_log(LogOptions { disk, federation, accounts, secret, config, is_writable: false })?;
+    if let Some(cause) = log.loss_cause {
+        return Err(OpenError::DamagedLog(cause));
+    }
+    let mut reader = log.store.create_reader();
+    reader.damaged_head_name = log.damaged_head_name.filter(|_| !is_new);
+    Ok(reader)
+}
+
+/// Durably marks a directory as one of `federation` in [`FORMAT_VERSION`].
+pub fn write_format_file(disk: &dyn Disk, federation: &Federation) -> io::Result<()> {
+    let mut bytes = encode(&(FORMAT_VERSION, federation.id));
+    append_checksum(&mut bytes, 0, compute_file_seed(FORMAT_FILE_NAME));
+    write_file(disk, FORMAT_FILE_NAME, &bytes)
 }
 
 /// Distinguishes an outage of the device from damaged pages: fails unless an uncached read of the
@@ -170,20 +169,20 @@ pub(crate) fn check_disk_readable(disk: &dyn Disk) -> io::Result<()> {
     }
 }
 
-/// Returns `None` if the format file is missing or corrupt, and an error if it names an
+/// Returns `false` if the format file is missing or corrupt, and an error if it names an
 /// unsupported version or another federation.
-fn read_format_version(disk: &dyn Disk, federation: &Federation) -> Result<Option<u8>, OpenError> {
+fn check_format_file(disk: &dyn Disk, federation: &Federation) -> Result<bool, OpenError> {
     let bytes = read_file(disk, FORMAT_FILE_NAME)?;
     match strip_checksum(&bytes, compute_file_seed(FORMAT_FILE_NAME)) {
-        Some([version @ MIN_FORMAT_VERSION..=FORMAT_VERSION, id @ ..]) => {
+        Some([FORMAT_VERSION, id @ ..]) => {
             match id.try_into().map(FederationId) {
                 Ok(actual) if actual != federation.id => {
                     Err(OpenError::FederationMismatch { expected: federation.id, actual })
                 }
-                result => Ok(result.ok().map(|_| *version)),
+                result => Ok(result.is_ok()),
             }
         }
         Some([version, ..]) => Err(OpenError::UnsupportedVersion(*version)),
-        _ => Ok(None),
+        _ => Ok(false),
     }
 }

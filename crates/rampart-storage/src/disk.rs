@@ -66,3 +66,27 @@ pub trait DiskFile: Send + Sync {
     /// beyond either end of `range` may stay. Writeback of the other pages starts, without a wait.
     fn evict_cache(&self, range: Range<u64>) -> io::Result<()>;
 }
+
+/// Opens or creates a file. On a file system that has become read-only, only its reads succeed.
+pub(crate) fn open_or_create_file(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+    disk.open_file(name).or_else(|error| match error.kind() {
+        io::ErrorKind::NotFound => disk.create_file(name),
+        io::ErrorKind::ReadOnlyFilesystem => disk.open_file_read_only(name),
+        _ => Err(error),
+    })
+}
+
+pub(crate) fn remove_file_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Makes the next read of a file come from the device.
+pub(crate) fn evict_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.open_file_read_only(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|file| file.evict_cache(0..file.get_length()?)),
+    }
+}

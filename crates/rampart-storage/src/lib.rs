@@ -1,4 +1,4 @@
-//! Write-ahead log, log segments, indexes and snapshots.
+//! Write-ahead log, log segments and their indexes.
 //!
 //! [`open_storage`] recovers a data directory. This crate starts no thread and reads no clock, so
 //! the simulator runs it unchanged. `docs/storage.md` describes the file formats.
@@ -12,10 +12,18 @@ mod data_directory;
 #[cfg(target_os = "linux")]
 mod direct_writer;
 mod disk;
+mod error;
 mod file_disk;
+mod index;
 mod log;
+mod overlay_disk;
+mod payload_segments;
 mod payload_store;
 mod read_retries;
+mod registrations;
+mod secret;
+mod segment;
+mod tree;
 mod unreadable_pages;
 mod wal;
 
@@ -24,5 +32,6 @@ pub use config::StorageConfig;
 pub use data_directory::*;
 pub use disk::{Disk, DiskFile};
 pub use file_disk::FileDisk;
-pub use log::{LogMaintenance, LogReader, LogStore};
+pub use log::{LogMaintenance, LogReader, LogStore, Scrubber};
+pub use secret::DirectorySecret;
 pub use wal::Wal;

@@ -4,7 +4,7 @@
 //! The pages of unordered batches are deallocated. While too many other bytes are unreferenced, the
 //! store takes no batches.
 
-use crate::{Disk, StorageConfig, log::Segments};
+use crate::{Disk, StorageConfig, payload_segments::Segments};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_types::Round;
@@ -118,7 +118,7 @@ impl PayloadStore {
         let start_offset = self.get_length();
         let segment_start = self.segments.get_last_start();
         if segment_start
-            .is_none_or(|start| start_offset - start >= self.config.segment_bytes.max(1))
+            .is_none_or(|start| start_offset - start >= 1 << 30)
         {
             self.sync_tail()?;
             self.segments.create_segment(start_offset)?;

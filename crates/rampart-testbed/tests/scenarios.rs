@@ -69,7 +69,7 @@ define_scenario_tests! {
     restored_server_waits_for_peers: "restored-disk-isolated",
     corrupted_files_are_repaired: "corrupted-disk",
     damaged_logs_of_more_than_f_servers_are_repaired: "damaged-logs",
-    payload_store_survives_faults: "payload-written-once",
+    large_events_survive_disk_faults: "large-events",
     twin_process_is_named: "twin-process",
     torn_tail_loses_nothing_saved: "torn-tail",
     forged_headers_in_torn_tails_are_no_lost_disks: "forged-tail",

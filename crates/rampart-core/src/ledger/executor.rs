@@ -7,7 +7,7 @@ use foldhash::quality::FixedState;
 use rampart_types::{
     AccountKey, Day, DayEnd, Entry, EntryContent, Event, EventKind, Federation, Position, Verdict,
 };
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 /// The result of executing an ordered event.
@@ -118,36 +118,6 @@ impl Executor {
         self.advance_to(entry.position, self.day + 1);
         self.control_state.apply_entry(&entry);
         entry
-    }
-
-    /// Gives `entries` the days and verdicts that follow from their order, and returns whether any has
-    /// changed. `day` and `get_registration_day` describe the log before them.
-    pub(super) fn recompute_entries(
-        &self,
-        entries: &mut [Entry],
-        mut day: Day,
-        get_registration_day: RegistrationLookup<'_>,
-    ) -> Result<bool, StoreError> {
-        let (mut registration_days, mut has_changed) = (BTreeMap::new(), false);
-        for entry in entries {
-            has_changed |= std::mem::replace(&mut entry.day, day) != day;
-            let EntryContent::Event { event, verdict } = &mut entry.content else {
-                day = day + 1;
-                continue;
-            };
-            let (header, received_verdict) = (event.get_header(), *verdict);
-            if header.kind == EventKind::Control {
-                continue;
-            }
-            *verdict = self.application.decide_verdict(&header, day, &|account| {
-                Ok(get_registration_day(account)?.or(registration_days.get(account).copied()))
-            })?;
-            has_changed |= *verdict != received_verdict;
-            if (header.kind, *verdict) == (EventKind::Registration, Verdict::Accepted) {
-                registration_days.entry(header.account).or_insert(i64::from(day.0));
-            }
-        }
-        Ok(has_changed)
     }
 
     /// Moves to the end of a longer log. The caller passes each skipped entry of the last replay

@@ -131,5 +131,15 @@ pub struct LedgerStatus {
     pub is_rebuilding_replay_set: bool,
     /// The checkpoint of a presented certificate that is durable, until the log reaches it.
     pub unreached_checkpoint: Option<Checkpoint>,
+    /// The first damaged range that a request to all reachable peers has not repaired.
+    pub unrepaired_range: Option<UnrepairedRange>,
     pub counters: LedgerCounters,
+}
+
+/// The result of a failed attempt to repair stored entries (G6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnrepairedRange {
+    pub first_missing_position: Position,
+    /// Whether each missing entry had a copy, but no selection of them had the certified root.
+    pub has_conflicting_copies: bool,
 }

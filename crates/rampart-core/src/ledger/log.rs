@@ -235,13 +235,6 @@ impl Log {
         Ok(registration_days)
     }
 
-    /// Recomputes the days and verdicts of `entries`, which follow the head, and returns whether any
-    /// has changed.
-    pub fn recompute_entries(&self, entries: &mut [Entry]) -> Result<bool, StoreError> {
-        let get_registration_day = |account: &_| self.store.get_registration_day(account);
-        self.executor.recompute_entries(entries, self.head.day, &get_registration_day)
-    }
-
     fn execute_commit(
         &mut self,
         commit: Commit,

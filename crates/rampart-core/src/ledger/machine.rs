@@ -9,7 +9,7 @@ use super::log::Log;
 use super::sync::{CatchUp, Repair, Serving, Sources};
 use super::{
     Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
-    LedgerStore, SalvagedEntries, StoreError,
+    LedgerStore, StoreError,
 };
 use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
@@ -152,6 +152,8 @@ impl Ledger {
             return Ok(());
         }
         if let Some((request, byte_count)) = message.get_answered_request()
+            // A repair asks several peers for one range, and tracks those requests itself.
+            && !matches!(request, DataRequest::UnverifiedEntries(_))
             && !sources.accept_reply(request, sender, byte_count, effects.now)
         {
             return Ok(());
@@ -179,9 +181,8 @@ impl Ledger {
             LedgerMessage::Entries { range, chunk } => {
                 self.catch_up.handle_chunk(sender, range, chunk, effects);
             }
-            LedgerMessage::UnverifiedEntries { range, entries, is_intact } => {
-                let entries = SalvagedEntries { bytes: entries.0, is_intact };
-                self.repair.handle_entries(&self.log, sender, range, entries, sources, effects);
+            LedgerMessage::UnverifiedEntries { range, runs } => {
+                self.repair.handle_reply(sender, range, runs, sources, effects);
             }
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
@@ -201,7 +202,7 @@ impl Ledger {
             }
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 if let DataRequest::UnverifiedEntries(range) = request {
-                    self.repair.handle_refusal(sender, range, effects.now);
+                    self.repair.handle_reply(sender, range, Vec::new(), sources, effects);
                 }
                 sources.handle_refusal(request, sender, effects.now)
             }
@@ -279,6 +280,7 @@ impl Ledger {
             catch_up_target: self.catch_up.get_target_size(),
             is_rebuilding_replay_set: self.log.is_rebuilding_replay_set(),
             unreached_checkpoint: self.evidence.get_unreached_checkpoint(&self.record_writer),
+            unrepaired_range: self.repair.get_unrepaired_range(),
             counters: self.effects.counters,
         };
         let state = (

@@ -25,23 +25,12 @@ pub struct CertifiedBlock {
     pub state: CertifiedState,
 }
 
-/// Encoded entries that nothing has verified against a certificate.
-#[derive(Debug)]
-pub struct SalvagedEntries {
-    pub bytes: Bytes,
-    /// If `false`, the entries are well-formed, but their frame fails its checksum or may be part
-    /// of an event body. If the damage hides their positions, they can start before the requested
-    /// range and end after it.
-    pub is_intact: bool,
-}
-
-/// The comparison of a repair's entries with the digest in a stored frame header.
-#[derive(Debug)]
-pub struct FrameComparison {
-    pub positions: RangeInclusive<Position>,
-    pub is_equal: bool,
-    /// If `false`, the header may be part of an event body.
-    pub is_proven: bool,
+/// Consecutive entries in the encoding of [`Entry::encode_into`].
+#[derive(Debug, Default)]
+pub struct EntryRun {
+    pub first_position: Position,
+    pub entry_count: u64,
+    pub bytes: Vec<u8>,
 }
 
 /// Small values that the ledger stores beside the log, in its own encoding.
@@ -150,28 +139,26 @@ pub trait LedgerStore: Send {
     /// Returns the first intact state that an earlier process has stored behind a damaged block.
     fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError>;
 
-    /// Returns entries from the start of `positions` on, from a corrupt frame, or from one behind a damaged
-    /// block. It is only for a repair, which verifies it.
-    fn salvage_entries(
+    /// Returns the intact entries among `positions`, also those behind a damaged block, which
+    /// nothing has verified. Stops after the entry that reaches `max_bytes`.
+    fn read_intact_entries(
         &self,
-        _positions: RangeInclusive<Position>,
-    ) -> Result<Option<SalvagedEntries>, StoreError> {
-        Ok(None)
-    }
+        positions: RangeInclusive<Position>,
+        max_bytes: usize,
+    ) -> Result<Vec<EntryRun>, StoreError>;
 
-    /// Compares `leaf_hashes`, which follow the last appended block, with each frame among them that
-    /// an earlier process has stored and whose header is intact.
-    fn compare_detached_frames(
-        &self,
-        _leaf_hashes: &[Digest],
-    ) -> Result<Vec<FrameComparison>, StoreError> {
-        Ok(Vec::new())
-    }
-
-    /// Returns the ranges that any reader has found corrupt and that are not repaired yet.
+    /// Returns, for each stripe in which a read has found corrupt entries that are not repaired yet,
+    /// the range from the first to the last of them.
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>>;
 
-    /// Rewrites one corrupt range from unverified `entries`. Returns `false` and changes nothing
-    /// unless they are exactly the range's entries according to the certified Merkle root.
-    fn repair_entries(&mut self, entries: &[Entry]) -> Result<bool, StoreError>;
+    /// Reads a corrupt range, or the block that ends at [`LedgerStore::find_detached_state`], and
+    /// returns the positions without an intact entry.
+    fn find_missing_positions(
+        &self,
+        positions: RangeInclusive<Position>,
+    ) -> Result<Vec<Position>, StoreError>;
+
+    /// Takes unverified `candidates` for missing positions of one such range, in ascending order.
+    /// Durably stores those that are provably the certified entries, and returns their positions.
+    fn repair_entries(&mut self, candidates: &[Entry]) -> Result<Vec<Position>, StoreError>;
 }

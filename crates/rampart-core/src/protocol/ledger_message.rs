@@ -8,6 +8,8 @@ use std::ops::RangeInclusive;
 
 /// A [`LogChunk`] ends with the entry that reaches this size.
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// No server ends a reply with entries below this size unless it has no more of the range.
+pub const MIN_FULL_REPLY_BYTES: usize = 64 << 10;
 
 /// The positions from `first` to `last`, both included.
 #[derive(
@@ -79,11 +81,11 @@ pub enum LedgerMessage {
     PrefixProof(Box<PrefixProof>),
     /// Halts the recipient, which passes it on.
     ForkProof(Box<ForkProof>),
-    /// Answers [`DataRequest::UnverifiedEntries`] with a non-empty prefix of `range`. Unless
-    /// `is_intact`, some of the entries may be corrupt.
-    UnverifiedEntries { range: PositionRange, entries: Payload, is_intact: bool },
     /// A client's certificate that the sender's log has not reached (R7).
     Evidence(Box<CommitCertificate>),
+    /// Answers [`DataRequest::UnverifiedEntries`] with the sender's intact entries of `range`, as
+    /// ascending runs with their first positions. Below [`MIN_FULL_REPLY_BYTES`] it has all of them.
+    UnverifiedEntries { range: PositionRange, runs: Vec<(Position, Payload)> },
 }
 
 impl LedgerMessage {
@@ -95,8 +97,9 @@ impl LedgerMessage {
                 Some((DataRequest::Entries(*range), chunk.entries.0.len()))
             }
             Self::DayProof { day, proof } => Some((DataRequest::DayProof(*day), proof.0.len())),
-            Self::UnverifiedEntries { range, entries, .. } => {
-                Some((DataRequest::UnverifiedEntries(*range), entries.0.len()))
+            Self::UnverifiedEntries { range, runs } => {
+                let byte_count = runs.iter().map(|(_, entries)| entries.0.len()).sum();
+                Some((DataRequest::UnverifiedEntries(*range), byte_count))
             }
             _ => None,
         }

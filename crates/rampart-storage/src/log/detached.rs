@@ -1,291 +1,232 @@
-//! Keeps the blocks behind a damaged one until the log reaches them again.
+//! The records beyond the head. They stay in their files until the log reaches them (G6).
 //!
-//! The Merkle tree cannot grow past a damaged block, and a copy from a peer need not have the same
-//! length. The first append after the start therefore moves the rest of the log to detached files.
+//! A start replays them up to the last certificate before the first gap.
 
-use super::extents::{Extent, find_max_position, iter_extents};
-use super::{Log, LogTip, frame::FrameHeader, frame_scanner::FrameScanner};
-use crate::{Disk, DiskFile};
+use super::manifest::LogTip;
+use crate::segment::{RunCollector, Segment, SegmentSet, StateRow};
 use rampart_core::ledger::CertifiedBlock;
-use rampart_types::{CertifiedState, Entry, Position};
-use std::{collections::BTreeMap, io};
+use rampart_types::{CertifiedState, CommitIndex, Entry, Position};
+use std::{collections::BTreeMap, io, sync::Arc};
 
-const FILE_PREFIX: &str = "detached-";
-const TEMPORARY_FILE_NAME: &str = "detached.tmp";
-const COPY_BYTES: usize = 1 << 20;
+/// Consecutive commits are replayed as one block while it has at most this many entries.
+const MAX_JOINED_ENTRY_COUNT: u64 = 256;
 
-pub(super) struct DetachedFiles(Vec<DetachedFile>);
-
-/// A former segment, or its part from the last state of the log on.
-struct DetachedFile {
-    /// The log offset that the first byte had.
-    start_offset: u64,
-    /// Distinguishes files with the same `start_offset`.
-    number: u64,
-    /// The log has all whole blocks before this offset, which may be inside an event body.
-    next_offset: u64,
-    /// A proven frame boundary before which the log has all entries.
-    proven_offset: u64,
-    /// The log size from which `proven_offset` can advance.
-    next_proven_size: Position,
-    /// The file has nothing to offer until the log has this size.
-    required_size: Position,
-    /// The log's size when it was first seen beyond `start_offset`.
-    max_preceding_size: Option<Position>,
+pub(super) struct DetachedRecords {
+    segments: Arc<SegmentSet>,
+    /// The highest position of a record in each file that may have detached ones, by its first
+    /// position. Imported or repaired entries can make these ranges overlap.
+    last_positions: BTreeMap<Position, Position>,
+    /// The state of the head file at the start.
+    recorded_head: Option<Arc<CertifiedState>>,
+    /// The commit after which no block is complete.
+    blocked_index: Option<CommitIndex>,
 }
 
-impl DetachedFiles {
-    /// Returns the detached files among `files`.
-    pub fn new(files: &BTreeMap<String, u64>) -> Self {
-        Self(files.keys().filter_map(|name| DetachedFile::parse_name(name)).collect())
+/// A detached state, with its row unless it is the recorded head.
+type StateSource = ((Position, CommitIndex), Option<(Arc<Segment>, StateRow)>);
+
+impl DetachedRecords {
+    pub fn new(segments: Arc<SegmentSet>, recorded_head: Option<Arc<CertifiedState>>) -> Self {
+        Self { segments, last_positions: BTreeMap::new(), recorded_head, blocked_index: None }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Scans `segment` from `start_offset` on for records.
+    pub fn scan_segment(&mut self, segment: &Segment, start_offset: u64) -> io::Result<()> {
+        let last_entry_position = segment.rebuild_tables(start_offset)?;
+        let last_state_size = segment.select_states(|rows| rows.last().map(|row| row.log_size))?;
+        self.add_position(segment, last_entry_position.max(last_state_size.unwrap_or_default()));
+        Ok(())
     }
 
-    /// Durably shortens the log to `tip`. Only a tail without a state or an entry is deleted.
-    pub fn detach_tail(&mut self, log: &Log, tip: &LogTip) -> io::Result<()> {
-        let (end_offset, log_size) = (tip.end_offset, tip.get_log_size());
-        let _retry_scope = log.disk.enter_retry_scope();
-        while let Some(start) = log.segments.get_last_start().filter(|start| *start > end_offset) {
-            log.segments.rename_last(&self.add_file(start))?;
+    /// Notes that `segment` has a record of `position`.
+    pub fn add_position(&mut self, segment: &Segment, position: Position) {
+        let first_position = segment.get_first_position();
+        let last_position = self.last_positions.entry(first_position).or_insert(first_position - 1);
+        (*last_position, self.blocked_index) = (position.max(*last_position), None);
+    }
+
+    /// Returns the highest position of a detached record in `segment`, or 0.
+    pub fn get_last_position(&self, segment: &Segment) -> Position {
+        self.last_positions.get(&segment.get_first_position()).copied().unwrap_or_default()
+    }
+
+    /// Returns the file that has had, or else should get, the detached entry at `position`.
+    pub fn select_segment(&self, position: Position) -> io::Result<Arc<Segment>> {
+        match self.last_positions.range(..=position).next_back() {
+            Some((first_position, _)) => self.segments.open_segment(*first_position),
+            None => Ok(self.segments.find_segment(position)?.0),
         }
-        if log.segments.get_last_start().is_none() {
-            return log.segments.create_segment(0);
-        }
-        let follows_marker = log.has_marked_head(tip);
-        let scanner = FrameScanner { follows_marker, ..log.create_tail_scanner(end_offset)? };
-        let file_length = end_offset - scanner.start_offset;
-        if scanner.contains_header(end_offset, FrameHeader::is_state)?
-            || find_max_position(&scanner, end_offset, log_size, true)? > log_size
-        {
-            // The last state gives the file its first position and its format version.
-            let head_length = tip.head.as_ref().map_or(0, |_| end_offset - tip.head_offset);
-            let file = log.disk.create_file(TEMPORARY_FILE_NAME)?;
-            file.write_at(0, &log.segments.read_at(tip.head_offset, head_length as usize)?)?;
-            copy_tail(&*scanner.file, file_length, &*file, head_length)?;
-            log.disk.rename_file(TEMPORARY_FILE_NAME, &self.add_file(end_offset - head_length))?;
-            log.disk.sync_directory()?;
-        }
-        scanner.file.set_length(file_length)?;
-        scanner.file.sync()
     }
 
-    /// Returns a block that extends `tip` to its certified root. If `is_tip_durable`, deletes
-    /// the files whose contents the log has.
-    pub fn read_block(
-        &mut self,
-        log: &Log,
-        tip: &LogTip,
-        is_tip_durable: bool,
-    ) -> io::Result<Option<CertifiedBlock>> {
-        let _retry_scope = log.disk.enter_retry_scope();
-        let is_reached = |file: &DetachedFile| file.required_size <= tip.get_log_size();
-        for file in self.0.iter_mut().filter(|file| is_reached(file)) {
-            if let Some(block) = file.read_block(log, tip)? {
-                return Ok(Some(block));
-            }
-        }
-        for file in self.0.extract_if(.., |file| is_tip_durable && is_reached(file)) {
-            log.disk.remove_file(&file.format_name())?;
-        }
-        Ok(None)
-    }
-
-    /// Iterates over the files, each with the offset of its first frame that the log may lack.
-    pub fn iter_scanners(
-        &self,
-        log: &Log,
-    ) -> impl Iterator<Item = io::Result<(FrameScanner, u64)>> {
-        self.0.iter().map(|file| Ok((file.open_scanner(log)?, file.proven_offset)))
-    }
-
-    /// Forgets all files, and returns their names.
-    pub fn take_names(&mut self) -> Vec<String> {
-        self.0.drain(..).map(|file| file.format_name()).collect()
-    }
-
-    /// Sets the offset in the payload store of each event of `entries` to which a detached frame
-    /// refers, so that the log does not store it a second time.
-    pub fn find_event_offsets(
-        &self,
-        log: &Log,
-        entries: &[Entry],
-        event_offsets: &mut [Option<u64>],
-    ) -> io::Result<()> {
-        let Some(last_entry) = entries.last().filter(|_| log.payloads.get_length() > 0) else {
-            return Ok(());
-        };
-        for file in self.0.iter().filter(|file| file.required_size <= last_entry.position) {
-            let (scanner, mut offset) = (file.open_scanner(log)?, file.next_offset);
-            while let Some(header) = scanner.find_header(offset)?
-                && *header.get_positions().start() <= last_entry.position
-            {
-                offset = header.get_end_offset();
-                if header.last_position >= entries[0].position
-                    && let Some(frame) = scanner.read_frame(header)?
-                {
-                    log.copy_event_offsets(&frame, entries, event_offsets)?;
-                }
+    /// Forgets the files whose records precede `synced_size`, and removes those that are no segments.
+    pub fn release_files(&mut self, synced_size: Position) -> io::Result<()> {
+        for (first, _) in self.last_positions.extract_if(..=synced_size, |_, it| *it < synced_size) {
+            if self.segments.find_segment(first)?.0.get_first_position() != first {
+                self.segments.remove_segment(first, None)?;
             }
         }
         Ok(())
     }
 
-    /// Registers a new file, and returns its name.
-    fn add_file(&mut self, start_offset: u64) -> String {
-        let number = self.0.iter().map(|file| file.number + 1).max().unwrap_or(0);
-        let file = DetachedFile::new(start_offset, number);
-        let name = file.format_name();
-        self.0.push(file);
-        name
-    }
-}
-
-impl DetachedFile {
-    fn new(start_offset: u64, number: u64) -> Self {
-        Self {
-            start_offset,
-            number,
-            next_offset: start_offset,
-            proven_offset: start_offset,
-            next_proven_size: Position(0),
-            required_size: Position(0),
-            max_preceding_size: None,
-        }
-    }
-
-    fn parse_name(name: &str) -> Option<Self> {
-        let (start_offset, number) = name.strip_prefix(FILE_PREFIX)?.split_once('-')?;
-        let file = Self::new(start_offset.parse().ok()?, number.parse().ok()?);
-        (file.format_name() == name).then_some(file)
-    }
-
-    fn format_name(&self) -> String {
-        format!("{FILE_PREFIX}{:020}-{}", self.start_offset, self.number)
-    }
-
-    fn open_scanner(&self, log: &Log) -> io::Result<FrameScanner> {
-        let file = log.disk.open_file_read_only(&self.format_name())?;
-        let unsalted_states = Some(log.unsalted_states.clone());
-        Ok(FrameScanner {
-            file,
-            start_offset: self.start_offset,
-            salt: log.salt,
-            unsalted_states,
-            follows_marker: false,
-        })
-    }
-
-    fn advance_proven_offset(
-        &mut self,
-        scanner: &FrameScanner,
-        log_size: Position,
-    ) -> io::Result<()> {
-        if log_size < self.next_proven_size {
-            return Ok(());
-        }
-        for extent in iter_extents(scanner, self.proven_offset, log_size, false) {
-            let Extent::Frame(header) = extent? else { continue };
-            if header.get_preceding_size() > log_size {
-                self.next_proven_size = header.get_preceding_size();
-                return Ok(());
-            }
-            self.proven_offset = header.offset;
-        }
-        self.next_proven_size = Position(u64::MAX);
-        Ok(())
-    }
-
-    /// Returns the entries from `tip` to the next intact state. Otherwise sets `required_size`
-    /// above the size of `tip`, unless the file has no later entry.
-    fn read_block(&mut self, log: &Log, tip: &LogTip) -> io::Result<Option<CertifiedBlock>> {
-        let scanner = self.open_scanner(log)?;
-        let get_index = |state: &CertifiedState| state.certificate.checkpoint.commit_index;
-        let (log_size, mut offset) = (tip.get_log_size(), self.next_offset);
-        self.advance_proven_offset(&scanner, log_size)?;
-        // The log size at the end of the first missing or corrupt frame.
-        let (mut entries, mut damage_end) = (Vec::new(), None::<Position>);
-        while let Some(header) = scanner.find_header(offset)? {
-            let preceding_size = header.get_preceding_size();
-            if header.last_position <= log_size {
-                // Any earlier frame beyond `log_size` was part of an event body.
-                (entries, damage_end) = (Vec::new(), None);
-            }
-            if entries.is_empty() && damage_end.is_none() && preceding_size <= log_size {
-                self.next_offset = header.offset;
-            }
-            offset = header.get_end_offset();
-            if preceding_size < log_size && header.last_position <= log_size {
-                continue;
-            }
-            if preceding_size > log_size + entries.len() as u64 {
-                damage_end.get_or_insert(preceding_size);
-            }
-            if let Some(size) = damage_end {
-                if header.is_state() {
-                    damage_end = Some(size.min(header.last_position));
-                    break;
+    /// Continues `collector` through the detached entries up to `last_position`.
+    pub fn read_runs(&self, collector: &mut RunCollector, last_position: Position) -> io::Result<()> {
+        while !collector.is_complete(last_position) {
+            let position = collector.next_position;
+            let next_first = self.last_positions.range(position + 1..).next().map(|(it, _)| *it);
+            let files = self.last_positions.range(..=position).filter(|(_, it)| **it >= position);
+            match (&files.collect::<Vec<_>>()[..], next_first) {
+                ([], None) => break,
+                ([], Some(next_first)) => collector.next_position = next_first,
+                ([(first, last)], _) => {
+                    let last = last_position.min(**last).min(next_first.map_or(**last, |it| it - 1));
+                    collector.read_segment(&*self.segments.open_segment(**first)?, last)?;
                 }
-                continue;
-            }
-            let frame = log.expand_frame(header, scanner.read_frame(header)?)?;
-            if !header.is_state() {
-                match frame.and_then(|frame| frame.decode_entries(&log.federation_id)) {
-                    Some(decoded) => {
-                        entries.extend(decoded.into_iter().filter(|it| it.position > log_size))
+                (files, _) => {
+                    let mut entry = None;
+                    for (first, _) in files {
+                        let segment = self.segments.open_segment(**first)?;
+                        segment.visit_payloads(position..=position, |_, payload| {
+                            entry = payload.map(<[u8]>::to_vec).or(entry.take())
+                        })?;
                     }
-                    None => damage_end = Some(header.last_position),
+                    collector.add_entry(position, entry.as_deref());
                 }
-            } else if let Some(state) = frame.and_then(|frame| frame.decode_state())
-                && Some(get_index(&state)) > tip.head.as_deref().map(get_index)
-            {
-                self.required_size = header.last_position;
-                let leaf_hashes = Entry::compute_leaf_hashes(&entries);
-                let block = CertifiedBlock { entries, leaf_hashes, state };
-                return Ok(tip.extend_tree(&block).is_ok().then_some(block));
             }
         }
-        self.required_size = damage_end.unwrap_or(log_size + entries.len() as u64);
-        if self.required_size <= log_size {
-            // Entries can follow a damaged header without any state behind them.
-            if tip.end_offset > self.start_offset {
-                self.max_preceding_size.get_or_insert(log_size);
+        Ok(())
+    }
+
+    /// Returns the first or last state that follows `tip` and has at most `max_size` entries.
+    fn locate_state(
+        &self,
+        tip: &LogTip,
+        max_size: Position,
+        is_first: bool,
+    ) -> io::Result<Option<StateSource>> {
+        let (log_sizes, head_index) = (tip.get_log_size()..=max_size, tip.get_commit_index());
+        // A recorded head beyond all records only proves a loss.
+        let stored_size = self.last_positions.values().fold(tip.get_log_size(), |a, b| a.max(*b));
+        let checkpoint = self.recorded_head.as_ref().map(|it| it.certificate.checkpoint);
+        let mut found: Option<StateSource> = checkpoint
+            .filter(|it| it.commit_index > head_index && it.log_size <= stored_size)
+            .filter(|it| log_sizes.contains(&it.log_size))
+            .map(|it| ((it.log_size, it.commit_index), None));
+        for first_position in self.last_positions.range(..=max_size + 1).map(|(it, _)| *it) {
+            if is_first && found.as_ref().is_some_and(|((size, _), _)| *size + 1 < first_position) {
+                break;
             }
-            let preceding_size = self.max_preceding_size.unwrap_or(log_size);
-            self.required_size =
-                find_max_position(&scanner, self.proven_offset, preceding_size, false)?;
+            let segment = self.segments.open_segment(first_position)?;
+            let row = segment.select_states(|rows| {
+                let rows = &rows[rows.partition_point(|it| it.log_size < *log_sizes.start())..];
+                let rows = &rows[..rows.partition_point(|it| it.log_size <= max_size)];
+                let mut rows = rows.iter().copied().filter(|it| it.commit_index > head_index);
+                if is_first { rows.next() } else { rows.next_back() }
+            })?;
+            if let Some(row) = row
+                && found.as_ref().is_none_or(|(key, _)| (row.get_key() < *key) == is_first)
+            {
+                found = Some((row.get_key(), Some((segment, row))));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Like [`Self::locate_state`], but reads the state, and skips corrupt ones.
+    pub fn find_state(
+        &self,
+        tip: &LogTip,
+        max_size: Position,
+        is_first: bool,
+    ) -> io::Result<Option<CertifiedState>> {
+        while let Some((_, source)) = self.locate_state(tip, max_size, is_first)? {
+            let Some((segment, row)) = source else {
+                return Ok(self.recorded_head.as_deref().cloned());
+            };
+            if let Some(state) = segment.read_state(row)? {
+                return Ok(Some(state));
+            }
         }
         Ok(None)
     }
+
+    /// Returns a block that extends `tip` to its certified root.
+    pub fn read_block(&mut self, tip: &LogTip) -> io::Result<Option<CertifiedBlock>> {
+        if self.blocked_index == Some(tip.get_commit_index()) {
+            return Ok(None);
+        }
+        let block = self.assemble_block(tip)?;
+        self.blocked_index = block.is_none().then(|| tip.get_commit_index());
+        Ok(block)
+    }
+
+    fn assemble_block(&self, tip: &LogTip) -> io::Result<Option<CertifiedBlock>> {
+        let Some(next_state) = self.find_state(tip, Position(u64::MAX), true)? else {
+            return Ok(None);
+        };
+        let (log_size, next_size) = (tip.get_log_size(), next_state.certificate.checkpoint.log_size);
+        let mut collector = RunCollector::new(log_size + 1, usize::MAX);
+        self.read_runs(&mut collector, next_size.max(log_size + MAX_JOINED_ENTRY_COUNT))?;
+        let run = collector.runs.into_iter().find(|run| run.first_position == log_size + 1);
+        let run = run.unwrap_or_default();
+        if log_size + run.entry_count < next_size {
+            return Ok(None);
+        }
+        // The first state of an epoch must reach its own segment.
+        let last_state = self.find_state(tip, log_size + run.entry_count, false)?.filter(|it| {
+            it.certificate.checkpoint.commit_index.get_epoch() == tip.get_commit_index().get_epoch()
+        });
+        let mut entries = self.segments.decode_entries(log_size + 1, run.bytes.into())?;
+        let mut leaf_hashes = Entry::compute_leaf_hashes(&entries);
+        for state in last_state.into_iter().chain([next_state]) {
+            let entry_count = (state.certificate.checkpoint.log_size.0 - log_size.0) as usize;
+            if tip.extend_to(&leaf_hashes[..entry_count], &state).is_some() {
+                entries.truncate(entry_count);
+                leaf_hashes.truncate(entry_count);
+                return Ok(Some(CertifiedBlock { entries, leaf_hashes, state }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether a detached state within the verified `block` is of another branch.
+    pub fn contradicts_block(&self, tip: &LogTip, block: &CertifiedBlock) -> io::Result<bool> {
+        let checkpoint = &block.state.certificate.checkpoint;
+        Ok(self.find_state(tip, checkpoint.log_size, false)?.is_some_and(|state| {
+            let other = &state.certificate.checkpoint;
+            let entry_count = (other.log_size.0 - tip.get_log_size().0) as usize;
+            other.log_root != checkpoint.log_root
+                && tip.extend_to(&block.leaf_hashes[..entry_count], &state).is_none()
+        }))
+    }
+
+    /// Moves all records beyond `tip` to files whose names start with `name_prefix`, and returns the
+    /// number of those.
+    pub fn archive_records(&mut self, tip: &LogTip, name_prefix: &str) -> io::Result<usize> {
+        let (log_size, mut file_count) = (tip.get_log_size(), 0);
+        let is_kept = |it: &StateRow| it.log_size <= log_size && it.commit_index <= tip.get_commit_index();
+        self.recorded_head = None;
+        while let Some((first_position, last_position)) = self.last_positions.pop_last() {
+            let (segment, segment_end) = self.segments.find_segment(first_position)?;
+            if segment.get_first_position() != first_position {
+                self.segments.remove_segment(first_position, Some(name_prefix))?;
+            } else if last_position > log_size || !segment.select_states(|it| it.iter().all(is_kept))? {
+                segment.copy_tail(find_tail_offset(&segment, log_size)?, name_prefix)?;
+                let is_kept = |rows: &[_], index: usize| is_kept(&rows[index]);
+                segment.rewrite_file(log_size.min(segment_end), is_kept, false)?;
+            } else {
+                continue;
+            }
+            file_count += 1;
+        }
+        Ok(file_count)
+    }
 }
 
-impl Log {
-    /// Returns whether the header of the last state of `tip` is readable and has the marker.
-    pub(super) fn has_marked_head(&self, tip: &LogTip) -> bool {
-        let header = self.segments.read_header(tip.head_offset).unwrap_or_default();
-        let header = header.filter(|_| tip.head.is_some());
-        header.zip(self.salt).is_some_and(|(header, salt)| header.has_marker(&salt))
-    }
-
-    /// Returns a scanner of the segment that holds `offset`, which is not before the end of the log.
-    pub(super) fn create_tail_scanner(&self, offset: u64) -> io::Result<FrameScanner> {
-        let unsalted_states = Some(self.unsalted_states.clone());
-        Ok(FrameScanner { unsalted_states, ..self.segments.create_scanner(offset, self.salt)? })
-    }
-}
-
-/// Durably copies `source` from `start_offset` on to `destination_offset` of `destination`.
-fn copy_tail(
-    source: &dyn DiskFile,
-    start_offset: u64,
-    destination: &dyn DiskFile,
-    destination_offset: u64,
-) -> io::Result<()> {
-    for offset in (start_offset..source.get_length()?).step_by(COPY_BYTES) {
-        let bytes = source.read_at(offset, COPY_BYTES)?;
-        destination.write_at(destination_offset + offset - start_offset, &bytes)?;
-    }
-    destination.sync()
+/// Returns the offset of the first state of `log_size`, or 0 if a later state precedes it.
+pub(super) fn find_tail_offset(segment: &Segment, log_size: Position) -> io::Result<u64> {
+    segment.select_states(|rows| {
+        let rows = &rows[rows.partition_point(|row| row.log_size < log_size)..];
+        let first_row = rows.iter().min_by_key(|row| row.get_offsets().start);
+        first_row.filter(|row| row.log_size == log_size).map_or(0, |row| row.get_offsets().start)
+    })
 }

@@ -1,145 +1,68 @@
-//! The log of certified entries.
+//! The log of certified entries, composed of its segments and of what derives from them.
 //!
-//! The segments and the payload store are the only source of truth. The frame index, the Merkle
-//! nodes and the key indexes are derived from them, flushed by [`LogMaintenance`] and rebuilt when
-//! damaged.
+//! [`LogStore`] is the only writer of records, [`LogReader`] serves the synced ones, and
+//! [`LogMaintenance`] flushes, compacts and scrubs in the background.
 
+mod day_records;
 mod detached;
-mod detached_states;
-mod entries;
-mod entry_search;
-mod extents;
-mod frame;
-mod frame_index;
-mod frame_scanner;
-mod key_index;
+mod head_file;
 mod maintenance;
-mod payload_references;
-mod proofs;
+mod manifest;
 mod reader;
-mod record_file;
 mod recovery;
-mod replay;
-mod run;
-mod salvage;
-mod segments;
-mod shared_frame;
-mod snapshot;
+mod scrubber;
 mod store;
-mod synced_end;
-mod tree;
-mod unsalted_states;
-mod validation;
 
 pub use maintenance::LogMaintenance;
 pub use reader::LogReader;
 pub(crate) use recovery::{LogOptions, recover_log};
-pub(crate) use segments::Segments;
+pub use scrubber::Scrubber;
 pub use store::LogStore;
 
-use crate::{
-    AccountFile, StorageConfig, payload_store::PayloadStore, unreadable_pages::ZeroFillDisk,
-};
-use frame::{FrameHeader, StateSalt};
-use key_index::{AccountIndex, IdIndex};
-use parking_lot::{Condvar, Mutex, RwLock};
+use crate::error::{LogError, LogResult};
+use crate::index::IdIndex;
+use crate::registrations::Registrations;
+use crate::segment::SegmentSet;
+use crate::tree::{NodeReader, Tree};
+use crate::{AccountFile, Disk, StorageConfig};
+use bytes::Bytes;
+use day_records::DayRecords;
+use maintenance::FlushQueue;
+use manifest::LogTip;
+use parking_lot::RwLock;
 use rampart_core::ledger::StoreError;
-use rampart_types::{Day, FederationId, Position};
-use record_file::RecordFile;
-use snapshot::LogTip;
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    io,
-    ops::RangeInclusive,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
-};
-use synced_end::{SyncedEnd, SyncedEndFile};
+use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Position};
+use std::sync::{Arc, OnceLock};
+use std::{io, ops::RangeInclusive};
 
-/// The state that the writer, the readers and maintenance share. Only `maintenance_state`,
-/// `sync_lock` and `synced_end_file` are locked during disk operations, and readers take none.
+/// The components that the writer, the readers and maintenance share. Each method sees the log only
+/// up to its `tip`.
 struct Log {
-    disk: Arc<ZeroFillDisk>,
+    disk: Arc<dyn Disk>,
     config: StorageConfig,
-    federation_id: FederationId,
     replay_window: u64,
+    segments: Arc<SegmentSet>,
+    tree: Tree,
+    ids: Arc<IdIndex>,
     imported_accounts: AccountFile,
-    is_writable: bool,
-    /// `None` in a read-only log.
-    salt: Option<StateSalt>,
-    unsalted_states: Arc<unsalted_states::UnsaltedStateVerifier>,
-    segments: Segments,
-    payloads: Arc<PayloadStore>,
-    frames: RecordFile<FrameHeader>,
-    /// The index and the last position of the oldest record of `frames` that the start has checked.
-    first_checked_frame: OnceLock<(u64, Position)>,
-    tree: tree::Tree,
-    ids: IdIndex,
-    accounts: AccountIndex,
-    /// The position of each day's `day_end` entry.
-    day_end_positions: RwLock<Vec<Position>>,
-    /// The synced part of the log. All other fields may run ahead of it.
+    registrations: Registrations,
+    /// By day.
+    day_ends: RwLock<Vec<(Position, DayEnd)>>,
+    day_records: DayRecords,
+    /// The synced part of the log. All components may run ahead of it.
     served_tip: RwLock<Arc<LogTip>>,
-    /// The frames that failed their checksum, by first position.
-    corrupt_frames: Mutex<BTreeMap<Position, FrameHeader>>,
-    /// The day of the last proof that a reader found absent or corrupt.
-    unreadable_proof_day: Mutex<Option<Day>>,
-    /// The files of replay keys that maintenance has yet to make durable.
-    unsynced_file_names: Mutex<BTreeSet<String>>,
-    /// The tips that await a snapshot. Each has one frozen table in each key index.
-    pending_tips: Mutex<VecDeque<Arc<LogTip>>>,
-    maintenance_signal: Condvar,
-    maintenance_state: Mutex<maintenance::MaintenanceState>,
-    /// Whether the start has stopped at a frame that is complete and corrupt.
-    has_corrupt_tail: AtomicBool,
-    /// Whether the next start must replay the whole log.
-    is_snapshot_invalid: AtomicBool,
-    /// Of two concurrent fsyncs of a file, only one would report a write error.
-    sync_lock: Mutex<()>,
-    /// `None` in a read-only log.
-    synced_end_file: Option<Mutex<SyncedEndFile>>,
+    flush_queue: FlushQueue,
     /// The first failed write, which ends all writing.
     failure: OnceLock<StoreError>,
 }
 
-#[derive(Debug, thiserror::Error)]
-enum LogError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error("index of positions {} to {} is damaged and is being rebuilt", .0.start(), .0.end())]
-    DamagedRun(RangeInclusive<Position>),
-}
-
-type LogResult<T> = Result<T, LogError>;
-
-impl From<LogError> for StoreError {
-    fn from(error: LogError) -> Self {
-        match error {
-            LogError::Store(error) => error,
-            error => Self::Io(error.to_string()),
-        }
-    }
+fn convert_io_error(error: io::Error) -> StoreError {
+    LogError::from(error).into()
 }
 
 impl Log {
     fn get_served_tip(&self) -> Arc<LogTip> {
         self.served_tip.read().clone()
-    }
-
-    fn accepts_writes(&self) -> bool {
-        self.is_writable && self.failure.get().is_none()
-    }
-
-    /// Makes the segment that ends at or contains `end_offset` durable.
-    fn sync_segment(&self, end_offset: u64) -> Result<(), StoreError> {
-        let _guard = self.sync_lock.lock();
-        self.guard_write(|| Ok(self.segments.locate(end_offset - 1)?.0.sync()?))
-    }
-
-    /// Records that the log is durable up to `end`.
-    fn record_synced_end(&self, end: SyncedEnd) -> io::Result<()> {
-        self.synced_end_file.as_ref().map_or(Ok(()), |file| file.lock().advance_record(end))
     }
 
     /// Runs `write` unless an earlier write has failed, and records its failure.
@@ -151,5 +74,62 @@ impl Log {
             error @ StoreError::Corrupt(_) => error,
             error => self.failure.get_or_init(|| error).clone(),
         })
+    }
+
+    fn read_encoded_entries(
+        &self,
+        tip: &LogTip,
+        positions: RangeInclusive<Position>,
+        max_bytes: usize,
+    ) -> Result<(Bytes, u64), StoreError> {
+        let (first, last) = positions.into_inner();
+        let positions = first.max(Position(1))..=last.min(tip.get_log_size());
+        Ok(self.segments.read_encoded_entries(positions, max_bytes)?)
+    }
+
+    fn read_tree<T>(
+        &self,
+        tip: &LogTip,
+        read: impl FnOnce(&mut NodeReader) -> LogResult<T>,
+    ) -> Result<T, StoreError> {
+        let result = read(&mut NodeReader::new(&self.tree, tip.get_log_size(), &tip.subtree_roots));
+        if let Err(error @ LogError::WrongRoot(_)) = &result {
+            tracing::error!("{error}; restart the server, which then fetches them again");
+            self.invalidate_manifest().map_err(convert_io_error)?;
+        }
+        Ok(result?)
+    }
+
+    /// Returns the day and the position of a registration, or `-age` and 0 for an imported account.
+    fn find_registration(
+        &self,
+        tip: &LogTip,
+        account: &AccountKey,
+    ) -> Result<Option<(i64, Position)>, StoreError> {
+        if let Some(age) = self.imported_accounts.get_age(account).map_err(convert_io_error)? {
+            return Ok(Some((-i64::from(age), Position(0))));
+        }
+        let row = self.registrations.find_registration(account);
+        Ok(row.filter(|it| it.position <= tip.get_log_size()).map(|it| (it.day.0.into(), it.position)))
+    }
+
+    /// Skips corrupt states, because any later certificate covers the same entries.
+    fn find_state(
+        &self,
+        tip: &LogTip,
+        min_log_size: Position,
+    ) -> Result<Option<CertifiedState>, StoreError> {
+        if min_log_size > tip.get_log_size() {
+            return Ok(None);
+        }
+        let state = self.segments.find_state(min_log_size..=tip.get_log_size());
+        Ok((state.map_err(convert_io_error)?)
+            .filter(|it| it.certificate.checkpoint.commit_index <= tip.get_commit_index())
+            .or_else(|| tip.head.as_deref().cloned()))
+    }
+
+    fn get_day_end(&self, tip: &LogTip, day: Day) -> Option<(Position, DayEnd)> {
+        let day_end = self.day_ends.read().get(day.0 as usize).cloned();
+        day_end.filter(|(position, _)| *position <= tip.get_log_size())
     }
 }

@@ -1,218 +1,153 @@
-//! Opens the log from its snapshot and replays the rest (R1).
+//! Opens the log from its manifest and replays the later records (R1).
 
-use super::{
-    Log, LogStore, LogTip,
-    detached::DetachedFiles,
-    frame::StateSalt,
-    key_index::{KeyIndex, extract_id, extract_registration},
-    maintenance::MaintenanceState,
-    record_file::RecordFile,
-    replay::{ReplayEnd, Replayer},
-    run::is_run_file_name,
-    segments::Segments,
-    snapshot::{FRAME_INDEX_FILE_NAME, SNAPSHOT_FILE_NAME, Snapshot, TREE_FILE_NAME},
-    synced_end::{SyncedEnd, SyncedEndFile},
-    tree::{Tree, count_stored_nodes},
-    unsalted_states::UnsaltedStateVerifier,
-    validation::are_record_files_valid,
-};
-use crate::{
-    AccountFile, Disk, OpenError, StorageConfig, checksum::read_sealed_file,
-    payload_store::PayloadStore, unreadable_pages::ZeroFillDisk,
-};
-use rampart_types::{Federation, encode, merkle::MerkleFrontier};
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::{Arc, atomic::Ordering},
-};
-
-const SEGMENT_FILE_PREFIX: &str = "log-";
+use super::day_records::DayRecords;
+use super::detached::{DetachedRecords, find_tail_offset};
+use super::head_file::{HeadFile, get_commit_index};
+use super::maintenance::FlushQueue;
+use super::manifest::{MANIFEST_FILE_NAME, Manifest};
+use super::{Log, LogStore};
+use crate::checksum::read_sealed_file;
+use crate::error::{LogError, LogResult};
+use crate::index::{IdIndex, IndexCompactor, IndexDescriptor};
+use crate::overlay_disk::OverlayDisk;
+use crate::registrations::Registrations;
+use crate::segment::{SegmentSet, TEMPORARY_NAMES, list_stored_segments};
+use crate::tree::Tree;
+use crate::unreadable_pages::ZeroFillDisk;
+use crate::{AccountFile, DirectorySecret, Disk, OpenError, StorageConfig};
+use rampart_core::ledger::{LedgerStore, StoreError};
+use rampart_types::{Federation, Position, merkle::MerkleFrontier};
+use std::{io, sync::Arc};
 
 pub(crate) struct LogOptions<'a> {
+    pub disk: Arc<ZeroFillDisk>,
     pub federation: &'a Federation,
     pub accounts: AccountFile,
+    pub secret: DirectorySecret,
     pub config: StorageConfig,
-    /// The index key to use if no snapshot supplies one.
-    pub hash_key: [u8; 16],
-    /// Whether the first segment is allowed to be missing.
-    pub is_new: bool,
-    /// The salt of new state frames. `None` opens the log read-only.
-    pub salt: Option<StateSalt>,
-    /// The store that the write-ahead log uses, if that is open.
-    pub payloads: Option<Arc<PayloadStore>>,
+    /// If `false`, no file changes, and a server may be running on the directory.
+    pub is_writable: bool,
 }
 
-/// Recovers the log. It ends before the first damaged block, and `report_loss` is called with
-/// the cause if that block was durable.
-pub(crate) fn recover_log(
-    disk: Arc<ZeroFillDisk>,
-    mut options: LogOptions,
-    report_loss: &mut dyn FnMut(String) -> Result<(), OpenError>,
-) -> Result<LogStore, OpenError> {
-    let is_writable = options.salt.is_some();
+pub(crate) struct RecoveredLog {
+    pub store: LogStore,
+    /// Why the log ends before a commit that was durable.
+    pub loss_cause: Option<String>,
+    /// A head file that was missing or corrupt, so that a loss may be undetected.
+    pub damaged_head_name: Option<&'static str>,
+}
+
+/// Recovers the log. It ends at the last certificate before the first missing entry (G6).
+pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError> {
+    let disk: Arc<dyn Disk> = match options.is_writable {
+        true => options.disk.clone(),
+        false => Arc::new(OverlayDisk::new(options.disk.clone())),
+    };
     // The listing follows these two reads, so that it covers both while a server is writing.
-    let synced_end = SyncedEnd::read_record(&*disk)?;
-    let mut snapshot = read_sealed_file::<Snapshot>(&*disk, SNAPSHOT_FILE_NAME)?;
-    let files = &disk.list_files()?;
-    let (segments, stored_length) = Segments::new(disk.clone(), SEGMENT_FILE_PREFIX, files);
-    let log_length = segments.get_first_gap().unwrap_or(stored_length);
-    let payloads = match &options.payloads {
-        Some(payloads) => payloads.clone(),
-        // A second listing covers every frame of the first, even while a server is writing.
-        None => PayloadStore::open(disk.clone(), &disk.list_files()?, options.config).into(),
-    };
-    let last_start = segments.get_last_start();
-    if last_start.is_none() && !options.is_new {
-        report_loss("the data directory has no log segment".to_owned())?;
-    }
-    if let Some(Snapshot { tip, .. }) = &snapshot {
-        let lacks_payloads = payloads.has_gap() || tip.payload_length > payloads.get_length();
-        if lacks_payloads || !contains_tip(&segments, log_length, tip)? {
-            report_loss(format!("data before position {} is missing", tip.get_log_size()))?;
-            snapshot = None;
-        } else if !are_record_files_valid(&*disk, files, &segments, tip)? {
-            tracing::warn!("file frames or tree does not match the snapshot; replaying the log");
-            snapshot = None;
+    let (head_file, head_records) = HeadFile::open(&*disk)?;
+    let manifest = read_sealed_file::<Manifest>(&*disk, MANIFEST_FILE_NAME)?;
+    let files = disk.list_files()?;
+    let (log, manifest) = match manifest.map(|it| Ok((open_log(&disk, &options, &it)?, it))) {
+        Some(Ok(result)) => result,
+        Some(Err(LogError::Io(error))) => return Err(error.into()),
+        _ => {
+            if options.is_writable && files.contains_key(MANIFEST_FILE_NAME) {
+                tracing::warn!("{MANIFEST_FILE_NAME} is corrupt or does not match the log; replaying the log");
+                disk.remove_file(MANIFEST_FILE_NAME)?;
+                disk.sync_directory()?;
+            }
+            let manifest = Manifest {
+                tip: Arc::default(),
+                segment_positions: vec![Position(1)],
+                id_index: IndexDescriptor::new(options.secret.compute_index_key()),
+                day_ends: Vec::new(),
+            };
+            (open_log(&disk, &options, &manifest).map_err(StoreError::from)?, manifest)
         }
-    }
-    if is_writable {
-        remove_unused_files(&*disk, files, snapshot.as_ref())?;
-        payloads.fill_gaps()?;
-    }
-    let snapshot =
-        snapshot.unwrap_or_else(|| Snapshot { hash_key: options.hash_key, ..Snapshot::default() });
-    if let Some(last_start) = last_start.filter(|_| is_writable) {
-        // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
-        // Evicting only from the snapshot's end would keep the folio that contains that offset.
-        let (file, _) = segments.locate(last_start)?;
-        file.sync()?;
-        file.evict_cache(0..file.get_length()?)?;
-    }
-
-    let log = open_log(disk, segments, payloads, snapshot, synced_end, &mut options)?;
-    log.rebuild_last_frame_records();
-    log.validate_runs();
-    log.check_required_frame_records();
-    if log.is_snapshot_invalid.load(Ordering::SeqCst) {
-        tracing::warn!("file frames cannot be rebuilt from the frame headers; replaying the log");
-        // The snapshot is empty now, so the recursion ends.
-        let options = LogOptions { accounts: log.imported_accounts, ..options };
-        return recover_log(log.disk, options, report_loss);
-    }
-    let log = Arc::new(log);
-    let mut store = LogStore::new(log.clone(), DetachedFiles::new(files));
-    let replayer = Replayer { log: &log, log_length };
-    let replay_end = replayer.replay_blocks(&mut store)?;
-    log.has_corrupt_tail.store(replay_end == ReplayEnd::CorruptFrame, Ordering::Relaxed);
-    let end_offset = store.tip.end_offset;
-    let end = SyncedEnd::from_tip(&store.tip);
-    let lost_end = synced_end.filter(|synced_end| *synced_end > end);
-    if replay_end == ReplayEnd::WrongRoot
-        || (replay_end == ReplayEnd::CorruptFrame && lost_end.is_some())
-        || replayer.is_durable(&store.tip, end_offset)?
-    {
-        report_loss(format!("the block after position {} is corrupt", end.log_size))?;
-    } else if let Some(lost_end) = lost_end {
-        report_loss(format!(
-            "the log ends at commit {} and position {}, but was durable up to commit {} and \
-             position {}",
-            end.commit_index, end.log_size, lost_end.commit_index, lost_end.log_size
-        ))?;
-    }
-    log.record_synced_end(end)?;
-    if is_writable && last_start.is_none() {
-        log.segments.create_segment(0)?;
-    }
-    store.has_unused_tail = end_offset < stored_length;
-    Ok(store)
-}
-
-fn contains_tip(segments: &Segments, log_length: u64, tip: &LogTip) -> io::Result<bool> {
-    let Some(head) = tip.head.as_ref().filter(|_| tip.end_offset <= log_length) else {
-        return Ok(false);
     };
-    let Some(header) = segments.read_header(tip.head_offset)? else { return Ok(false) };
-    Ok(segments.read_frame(header)?.is_some_and(|frame| frame.payload == encode(head)))
-}
-
-/// Removes a rejected snapshot, and the runs that `snapshot` does not list.
-fn remove_unused_files(
-    disk: &dyn Disk,
-    files: &BTreeMap<String, u64>,
-    snapshot: Option<&Snapshot>,
-) -> io::Result<()> {
-    if snapshot.is_none() && files.contains_key(SNAPSHOT_FILE_NAME) {
-        disk.remove_file(SNAPSHOT_FILE_NAME)?;
-        disk.sync_directory()?;
-    }
-    let runs =
-        snapshot.iter().flat_map(|snapshot| snapshot.id_runs.iter().chain(&snapshot.account_runs));
-    let used_names: Vec<_> = runs.filter_map(|run| run.get_file_name()).collect();
-    for name in files.keys() {
-        if is_run_file_name(name) && !used_names.contains(name) {
+    for name in files.keys().filter(|_| options.is_writable) {
+        if manifest.id_index.is_obsolete_file(name) || TEMPORARY_NAMES.contains(&name.as_str()) {
             disk.remove_file(name)?;
         }
     }
-    Ok(())
+
+    let (flushed_size, recorded_head) = (manifest.tip.get_log_size(), head_records.get_newest());
+    let mut detached = DetachedRecords::new(log.segments.clone(), recorded_head.clone());
+    let (flushed_segment, _) = log.segments.find_segment(flushed_size + 1)?;
+    let mut first_positions = list_stored_segments(&files);
+    first_positions.insert(flushed_segment.get_first_position());
+    for first_position in first_positions.range(flushed_segment.get_first_position()..) {
+        let segment = log.segments.open_segment(*first_position)?;
+        // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
+        segment.sync_records()?;
+        segment.evict_records(0..segment.get_file_length())?;
+        detached.scan_segment(&segment, find_tail_offset(&segment, flushed_size)?)?;
+    }
+    let recorded_index = get_commit_index(&recorded_head);
+    let mut store = LogStore::new(log.into(), &options, detached, head_file, recorded_index)?;
+    let find_loss = |store: &LogStore| {
+        let head = store.get_head().map(|head| head.certificate.checkpoint);
+        let (commit_index, log_size) = head.map(|it| (it.commit_index, it.log_size)).unwrap_or_default();
+        if store.find_detached_state()?.is_some() {
+            return Ok(Some(format!("the block after position {log_size} is corrupt")));
+        }
+        let lost_head = recorded_head.as_ref().filter(|_| recorded_index > commit_index);
+        Ok::<_, StoreError>(lost_head.map(|lost_head| {
+            format!(
+                "the log ends at commit {commit_index} and position {log_size}, but was durable up \
+                 to commit {recorded_index} and position {}",
+                lost_head.certificate.checkpoint.log_size
+            )
+        }))
+    };
+    store.replay_blocks(None)?;
+    if find_loss(&store)?.is_some() {
+        // A repair can leave later entries before the state from which the scan has started.
+        store.replay_blocks(Some(&flushed_segment))?;
+    }
+    let (loss_cause, damaged_head_name) = (find_loss(&store)?, head_records.find_damaged_name());
+    Ok(RecoveredLog { store, loss_cause, damaged_head_name })
 }
 
-fn open_log(
-    disk: Arc<ZeroFillDisk>,
-    segments: Segments,
-    payloads: Arc<PayloadStore>,
-    snapshot: Snapshot,
-    synced_end: Option<SyncedEnd>,
-    options: &mut LogOptions,
-) -> io::Result<Log> {
-    let LogOptions { federation, config, salt, .. } = *options;
-    let is_writable = salt.is_some();
-    let Snapshot { tip, hash_key, .. } = snapshot;
-    let (log_size, tip) = (tip.get_log_size().0, Arc::new(tip));
+/// Fails with another error than [`LogError::Io`] if `manifest` does not fit the stored records.
+fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> LogResult<Log> {
+    let LogOptions { federation, secret, config, .. } = *options;
+    let (parameters, tip) = (federation.get_parameters(), manifest.tip.clone());
+    let (log_size, stripe_entry_count) = (tip.get_log_size(), parameters.stripe_entry_count);
+    let positions = manifest.segment_positions.clone();
+    let segments = SegmentSet::new(disk.clone(), secret, federation.id, stripe_entry_count, positions);
+    let segments = Arc::new(segments);
     let frontier =
-        MerkleFrontier::new(log_size, tip.subtree_roots.clone()).map_err(io::Error::other)?;
-    let nodes =
-        RecordFile::open(&*disk, TREE_FILE_NAME, count_stored_nodes(log_size), is_writable)?;
-    let mut maintenance_state = MaintenanceState::default();
-    maintenance_state.files.flushed_tip = tip.clone();
-    maintenance_state.files.hash_key = hash_key;
-    maintenance_state.files.next_file_number = snapshot.next_file_number;
+        MerkleFrontier::new(log_size.0, tip.subtree_roots.clone()).map_err(io::Error::other)?;
+    if log_size >= segments.get_first_position() {
+        let has_state = || {
+            let state = segments.find_state(log_size..=log_size)?;
+            io::Result::Ok(state.is_some_and(|state| tip.extend_to(&[], &state).is_some()))
+        };
+        if !has_state()? {
+            // The state table may be stale.
+            segments.find_segment(log_size)?.0.rebuild_tables(0)?;
+            has_state()?.then_some(()).ok_or(LogError::WrongRoot(log_size))?;
+        }
+    }
+    let prefix = (tip.registrations, log_size);
+    let ids = Arc::new(IdIndex::open(&**disk, &config, &manifest.id_index)?);
+    let compactor =
+        IndexCompactor::new(disk.clone(), config, ids.clone(), segments.clone(), &manifest.id_index);
+    let recent_leaf_count = config.recent_leaf_count;
     Ok(Log {
+        disk: disk.clone(),
         config,
-        federation_id: federation.id,
-        replay_window: federation.get_parameters().replay_window,
-        imported_accounts: std::mem::take(&mut options.accounts),
-        is_writable,
-        salt,
-        unsalted_states: UnsaltedStateVerifier::new(federation.genesis.clone()).into(),
+        replay_window: parameters.replay_window,
+        tree: Tree::new(disk.clone(), segments.clone(), stripe_entry_count, &frontier, recent_leaf_count),
+        ids,
+        imported_accounts: options.accounts.clone(),
+        registrations: Registrations::open(&**disk, &secret.compute_index_key(), &segments, prefix)?,
         segments,
-        payloads,
-        frames: RecordFile::open(&*disk, FRAME_INDEX_FILE_NAME, tip.frame_count, is_writable)?,
-        first_checked_frame: Default::default(),
-        tree: Tree::new(nodes, &frontier, config.recent_leaf_count),
-        ids: KeyIndex::open(&*disk, &config, &snapshot.id_runs, &hash_key, extract_id)?,
-        accounts: KeyIndex::open(
-            &*disk,
-            &config,
-            &snapshot.account_runs,
-            &hash_key,
-            extract_registration,
-        )?,
-        day_end_positions: snapshot.day_end_positions.into(),
-        served_tip: tip.into(),
-        corrupt_frames: Default::default(),
-        unreadable_proof_day: Default::default(),
-        unsynced_file_names: Default::default(),
-        pending_tips: Default::default(),
-        maintenance_signal: Default::default(),
-        maintenance_state: maintenance_state.into(),
-        has_corrupt_tail: Default::default(),
-        is_snapshot_invalid: Default::default(),
-        sync_lock: Default::default(),
-        synced_end_file: (is_writable.then(|| SyncedEndFile::open(&*disk, synced_end)))
-            .transpose()?
-            .map(Into::into),
+        day_ends: manifest.day_ends.clone().into(),
+        day_records: DayRecords::new(disk.clone()),
+        served_tip: tip.clone().into(),
+        flush_queue: FlushQueue::new(tip, compactor),
         failure: Default::default(),
-        disk,
     })
 }

@@ -1,273 +1,247 @@
 //! The log's only writer.
 
-use super::{
-    Log, LogError, LogMaintenance, LogReader, LogResult, LogTip,
-    detached::DetachedFiles,
-    entries::format_day_record_name,
-    frame::{FrameHeader, HEADER_BYTES, encode_entries, encode_sync_field, hash_leaves},
-    proofs::NodeReader,
-    shared_frame::{encode_frame_payload, find_event_offsets},
-    synced_end::SyncedEnd,
-};
-use crate::{
-    Disk,
-    checksum::{replace_sealed_contents, write_sealed_file, write_sealed_file_unsynced},
-    file_disk::MAX_FOLIO_BYTES,
-};
-use borsh::BorshSerialize;
+mod repair;
+
+use super::detached::DetachedRecords;
+use super::head_file::HeadFile;
+use super::manifest::LogTip;
+use super::{Log, LogMaintenance, LogOptions, LogReader, convert_io_error};
+use crate::error::LogResult;
+use crate::file_disk::MAX_FOLIO_BYTES;
+use crate::segment::Segment;
+use crate::unreadable_pages::ZeroFillDisk;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rampart_core::ledger::{
-    CertifiedBlock, DayRecordKey, FrameComparison, LedgerStore, PendingSync, SalvagedEntries,
-    StoreError,
+    CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, PendingSync, StoreError,
 };
 use rampart_types::{
-    AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EntryContent, Event, EventKind,
-    Position, merkle::MerkleFrontier,
+    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch, Event,
+    Position, encode,
 };
 use std::ops::{Range, RangeInclusive};
-use std::{collections::BTreeMap, io, sync::Arc, sync::atomic::AtomicU64};
+use std::{collections::BTreeMap, sync::Arc};
 
-/// The limit on snapshots that wait for maintenance. Beyond it, the writer flushes by itself.
-const MAX_PENDING_TIP_COUNT: usize = 3;
-/// The size at which encoded frames are written, so that the buffer stays in the CPU cache.
-const WRITE_BUFFER_BYTES: usize = 512 << 10;
+/// The day and the tag of an encoded entry.
+const ENTRY_PREFIX_BYTES: usize = 5;
 
 /// The durable log of certified entries.
 pub struct LogStore {
-    pub(super) log: Arc<Log>,
+    log: Arc<Log>,
+    retrying_disk: Arc<ZeroFillDisk>,
+    is_writable: bool,
+    /// The parameter `segment_bytes`.
+    max_segment_bytes: u64,
     /// The end of the last appended block.
-    pub(super) tip: Arc<LogTip>,
-    synced_offset: u64,
-    /// The tip that the outstanding fsync covers, and whether it gets a snapshot.
-    frozen_tip: Option<(Arc<LogTip>, bool)>,
-    /// The last tip at which the key indexes were frozen for a snapshot.
-    snapshot_tip: Arc<LogTip>,
-    /// The offset at which the page cache was last trimmed.
+    tip: Arc<LogTip>,
+    /// The newest segment. Only it may hold unsynced records.
+    segment: Arc<Segment>,
+    has_unsynced_records: bool,
+    /// The offset in `segment` at which the page cache was last trimmed.
     evicted_offset: u64,
-    buffer: Vec<u8>,
-    /// Whether torn or damaged bytes follow `tip`. They stay in place until the first append.
-    pub(super) has_unused_tail: bool,
-    pub(super) detached_files: DetachedFiles,
-    /// The number of pseudorandom draws among damaged entries, which seeds the next one.
-    pub(super) salvage_count: AtomicU64,
+    /// The tip that the outstanding fsync covers, and whether it gets flushed.
+    frozen_tip: Option<(Arc<LogTip>, bool)>,
+    /// The last tip at which the ID index was frozen for a flush.
+    flush_tip: Arc<LogTip>,
+    detached: DetachedRecords,
+    syncer: Arc<Syncer>,
+    /// The commit in the head file. It exceeds the tip's until the log has regained what it lost.
+    recorded_index: CommitIndex,
 }
 
-/// The tree's growth by a block whose root is verified.
-pub(super) struct TreeExtension {
-    frontier: MerkleFrontier,
-    interior_levels: Vec<Vec<Digest>>,
+/// Runs fsyncs on any thread.
+struct Syncer {
+    log: Arc<Log>,
+    /// Also orders the fsyncs. Of two concurrent ones of a file, only one would report a write error.
+    head_file: Mutex<HeadFile>,
 }
 
-impl LogTip {
-    /// Checks that `block` follows the tip and has the certified root.
-    pub(super) fn extend_tree(&self, block: &CertifiedBlock) -> io::Result<TreeExtension> {
-        let (log_size, checkpoint) = (self.get_log_size(), &block.state.certificate.checkpoint);
-        let mut frontier = MerkleFrontier::new(log_size.0, self.subtree_roots.clone())
-            .map_err(io::Error::other)?;
-        let interior_levels = frontier.extend(&block.leaf_hashes);
-        let positions = block.entries.iter().map(|entry| entry.position.0);
-        if !positions.eq(log_size.0 + 1..=frontier.get_size())
-            || frontier.get_size() != checkpoint.log_size.0
-            || frontier.compute_root() != checkpoint.log_root
-        {
-            return Err(io::Error::other(format!(
-                "block of commit {} does not extend log size {log_size} to its certified root",
-                checkpoint.commit_index
-            )));
-        }
-        Ok(TreeExtension { frontier, interior_levels })
+impl Syncer {
+    fn sync_segment(&self, segment: &Segment) -> Result<(), StoreError> {
+        let _guard = self.head_file.lock();
+        self.log.guard_write(|| Ok(segment.sync_records()?))
     }
+}
+
+/// Returns the size with which `entry` counts toward the end of its segment (G1).
+fn count_entry_bytes(entry: &Entry) -> u64 {
+    let content_bytes = match &entry.content {
+        EntryContent::Event { event, .. } => event.as_bytes().len(),
+        EntryContent::DayEnd(day_end) => encode(day_end).len(),
+    };
+    (ENTRY_PREFIX_BYTES + content_bytes) as u64
+}
+
+fn format_archive_prefix(epoch: Epoch) -> String {
+    format!("archived-{epoch}-")
 }
 
 impl LogStore {
-    pub(super) fn new(log: Arc<Log>, detached_files: DetachedFiles) -> Self {
+    pub(super) fn new(
+        log: Arc<Log>,
+        options: &LogOptions,
+        detached: DetachedRecords,
+        head_file: HeadFile,
+        recorded_index: CommitIndex,
+    ) -> std::io::Result<Self> {
         let tip = log.get_served_tip();
-        let (synced_offset, evicted_offset) = (tip.end_offset, tip.end_offset);
-        Self {
-            log,
+        let (segment, _) = log.segments.find_segment(tip.get_log_size() + 1)?;
+        Ok(Self {
+            retrying_disk: options.disk.clone(),
+            is_writable: options.is_writable,
+            max_segment_bytes: options.federation.get_parameters().segment_bytes,
+            evicted_offset: segment.get_file_length(),
+            segment,
+            has_unsynced_records: false,
             frozen_tip: None,
-            snapshot_tip: tip.clone(),
+            flush_tip: tip.clone(),
             tip,
-            synced_offset,
-            evicted_offset,
-            buffer: Vec::new(),
-            has_unused_tail: false,
-            detached_files,
-            salvage_count: AtomicU64::new(0),
-        }
-    }
-
-    pub(crate) fn create_reader(&self) -> LogReader {
-        LogReader(self.log.clone())
-    }
-
-    pub(crate) fn create_maintenance(&self) -> LogMaintenance {
-        LogMaintenance(self.log.clone())
-    }
-
-    /// Adds a written block to the derived state. `headers` ends with its state frame.
-    pub(super) fn index_block(
-        &mut self,
-        block: &CertifiedBlock,
-        extension: TreeExtension,
-        headers: &[FrameHeader],
-    ) {
-        let log = &*self.log;
-        log.frames.append(headers.iter().copied());
-        log.tree.append(self.tip.get_log_size().0, &block.leaf_hashes, &extension.interior_levels);
-        log.ids.insert_entries(&block.entries);
-        // This loop is short, so the cache misses on the events overlap.
-        let is_registration = |entry: &&Entry| {
-            entry.get_event().map(Event::get_kind) == Some(EventKind::Registration)
-        };
-        let registrations: Vec<_> = block.entries.iter().filter(is_registration).cloned().collect();
-        log.accounts.insert_entries(&registrations);
-        for entry in &block.entries {
-            if let EntryContent::DayEnd(_) = entry.content {
-                log.day_end_positions.write().push(entry.position);
-            }
-        }
-        let state_header = headers.last().expect("a block has a state frame");
-        self.tip = Arc::new(LogTip {
-            head: Some(Arc::new(block.state.clone())),
-            head_offset: state_header.offset,
-            end_offset: state_header.get_end_offset(),
-            frame_count: self.tip.frame_count + headers.len() as u64,
-            payload_length: log.payloads.get_length(),
-            subtree_roots: extension.frontier.get_subtree_roots().to_vec(),
-        });
-    }
-
-    /// Selects the tip for the next [`Self::publish_frozen_tip`]. Returns whether a snapshot is due;
-    /// later blocks then go to new tables of the key indexes.
-    pub(super) fn freeze_tip(&mut self) -> bool {
-        assert!(self.frozen_tip.is_none(), "the previous fsync is outstanding");
-        let (log, tip) = (&*self.log, &self.tip);
-        let entry_count = tip.get_log_size().0 - self.snapshot_tip.get_log_size().0;
-        // A replay reads the frames, and the events to which they refer.
-        let byte_count = (tip.end_offset + tip.payload_length)
-            - (self.snapshot_tip.end_offset + self.snapshot_tip.payload_length);
-        let is_snapshot_due = log.is_writable
-            && (entry_count >= log.config.snapshot_entry_count.max(1)
-                || byte_count >= log.config.snapshot_log_bytes);
-        if is_snapshot_due {
-            log.ids.freeze_table();
-            log.accounts.freeze_table();
-            self.snapshot_tip = tip.clone();
-        }
-        self.frozen_tip = Some((tip.clone(), is_snapshot_due));
-        is_snapshot_due
-    }
-
-    /// Shows the frozen tip, which must be durable, to readers, and schedules its snapshot.
-    pub(super) fn publish_frozen_tip(&mut self) -> LogResult<()> {
-        let Some((tip, is_snapshot_due)) = self.frozen_tip.take() else { return Ok(()) };
-        let log = &*self.log;
-        self.synced_offset = tip.end_offset;
-        *log.served_tip.write() = tip.clone();
-        if !is_snapshot_due {
-            return Ok(());
-        }
-        log.pending_tips.lock().push_back(tip);
-        log.maintenance_signal.notify_one();
-        if log.pending_tips.lock().len() > MAX_PENDING_TIP_COUNT {
-            let state = &mut log.maintenance_state.lock();
-            log.guard_write(|| log.flush_pending_tip(state))?;
-        }
-        Ok(())
-    }
-
-    fn append_block(&mut self, block: &CertifiedBlock) -> LogResult<()> {
-        let extension = self.tip.extend_tree(block)?;
-        if std::mem::take(&mut self.has_unused_tail) {
-            self.detached_files.detach_tail(&self.log, &self.tip)?;
-        }
-        let (mut file, mut file_offset) = self.log.segments.locate(self.tip.end_offset)?;
-        if file_offset >= self.log.config.segment_bytes.max(1) {
-            // Only the newest segment may hold unsynced bytes.
-            if self.synced_offset < self.tip.end_offset {
-                self.log.sync_segment(self.tip.end_offset)?;
-            }
-            file.evict_cache(0..file_offset)?;
-            self.log.segments.create_segment(self.tip.end_offset)?;
-            (file, file_offset) = self.log.segments.locate(self.tip.end_offset)?;
-        }
-        let mut headers = Vec::<FrameHeader>::new();
-        let mut entry_index = 0;
-        let mut event_offsets = find_event_offsets(&self.log.payloads, &block.entries);
-        self.detached_files.find_event_offsets(&self.log, &block.entries, &mut event_offsets)?;
-        while !headers.last().is_some_and(FrameHeader::is_state) {
-            let offset = headers.last().map_or(self.tip.end_offset, FrameHeader::get_end_offset);
-            let header = self.encode_next_frame(block, &event_offsets, entry_index, offset);
-            entry_index += header.entry_count as usize;
-            headers.push(header);
-            if header.is_state() || self.buffer.len() >= WRITE_BUFFER_BYTES {
-                file.write_at(file_offset, &self.buffer)?;
-                file_offset += self.buffer.len() as u64;
-                self.buffer.clear();
-            }
-        }
-        self.index_block(block, extension, &headers);
-        Ok(())
-    }
-
-    /// Encodes the frame that starts at `entry_index`, or the state frame after the last entry.
-    fn encode_next_frame(
-        &mut self,
-        block: &CertifiedBlock,
-        event_offsets: &[Option<u64>],
-        entry_index: usize,
-        offset: u64,
-    ) -> FrameHeader {
-        let salt = self.log.salt.unwrap_or_default();
-        let header = FrameHeader {
-            offset,
-            sync_field: encode_sync_field(&salt, offset, self.synced_offset),
-            last_position: block.state.certificate.checkpoint.log_size,
-            leaves_digest: salt,
-            ..FrameHeader::default()
-        };
-        header.encode_frame(&mut self.buffer, |header, buffer| {
-            match &block.entries[entry_index..] {
-                [] => block.state.serialize(buffer).expect("encoding into memory cannot fail"),
-                entries => {
-                    let (offsets, frame_bytes) =
-                        (&event_offsets[entry_index..], self.log.config.frame_bytes);
-                    let count = encode_frame_payload(entries, offsets, frame_bytes, buffer);
-                    header.entry_count = count as u32;
-                    header.last_position = entries[count - 1].position;
-                    header.leaves_digest = hash_leaves(&block.leaf_hashes[entry_index..][..count]);
-                }
-            }
+            detached,
+            syncer: Arc::new(Syncer { log: log.clone(), head_file: head_file.into() }),
+            recorded_index,
+            log,
         })
     }
 
-    fn rewrite_frame(&self, entries: &[Entry]) -> LogResult<bool> {
-        let Some(first_position) = entries.first().map(|entry| entry.position) else {
-            return Ok(false);
-        };
-        let Some(header) = self.log.corrupt_frames.lock().get(&first_position).copied() else {
-            return Ok(false);
-        };
-        // The digest was computed from leaves that had been verified against a certified root.
-        let leaf_hashes: Vec<_> = entries.iter().map(Entry::compute_leaf_hash).collect();
-        if hash_leaves(&leaf_hashes) != header.leaves_digest {
-            return Ok(false);
+    pub fn create_reader(&self) -> LogReader {
+        LogReader { log: self.log.clone(), damaged_head_name: None }
+    }
+
+    pub fn create_maintenance(&self) -> LogMaintenance {
+        LogMaintenance(self.log.clone())
+    }
+
+    /// Returns the last intact state that this disk holds beyond the end of the log.
+    pub fn find_last_detached_state(&self) -> Result<Option<CertifiedState>, StoreError> {
+        let _retry_scope = self.retrying_disk.enter_retry_scope();
+        self.detached.find_state(&self.tip, Position(u64::MAX), false).map_err(convert_io_error)
+    }
+
+    /// Moves the records and day proofs beyond the end of the log to `archived-EPOCH-NAME`, because
+    /// `epoch` may continue the log differently. Returns the number of files.
+    pub fn archive_detached_files(&mut self, epoch: Epoch) -> Result<usize, StoreError> {
+        let disk = self.retrying_disk.clone();
+        let _retry_scope = disk.enter_retry_scope();
+        let file_count = self.log.clone().guard_write(|| self.archive_records(epoch))?;
+        let day = self.tip.head.as_ref().map_or(Day(0), |it| it.certificate.checkpoint.day);
+        Ok(file_count + self.archive_day_proofs(epoch, day)?)
+    }
+
+    /// Like [`Self::archive_detached_files`], but renames only the proofs of the days after `day`.
+    pub fn archive_day_proofs(&self, epoch: Epoch, day: Day) -> Result<usize, StoreError> {
+        let prefix = format_archive_prefix(epoch);
+        self.log.guard_write(|| Ok(self.log.day_records.archive_proofs(&prefix, day)?))
+    }
+
+    fn archive_records(&mut self, epoch: Epoch) -> LogResult<usize> {
+        self.syncer.sync_segment(&self.segment)?;
+        let mut head_file = self.syncer.head_file.lock();
+        for _ in 0..2 {
+            head_file.write_record(&self.tip.head)?.sync()?;
         }
-        let mut bytes = Vec::new();
-        let new_header = header.encode_frame(&mut bytes, |_, buffer| {
-            encode_entries(entries, u16::MAX, buffer);
-        });
-        if new_header == header {
-            let (file, file_offset) = self.log.segments.locate(header.offset)?;
-            file.write_at(file_offset, &bytes)?;
-            file.sync()?;
-        } else {
-            self.log.write_patch(header, &bytes[HEADER_BYTES..])?;
+        self.recorded_index = self.tip.get_commit_index();
+        let archive = || self.detached.archive_records(&self.tip, &format_archive_prefix(epoch));
+        Ok(self.log.flush_queue.run_exclusively(archive)?)
+    }
+
+    /// Appends all complete detached blocks, which are durable, after a scan of all of `segment`.
+    pub(super) fn replay_blocks(&mut self, segment: Option<&Segment>) -> Result<(), StoreError> {
+        if let Some(segment) = segment {
+            self.detached.scan_segment(segment, 0).map_err(convert_io_error)?;
         }
-        self.log.corrupt_frames.lock().remove(&first_position);
-        self.log.maintenance_signal.notify_one();
-        Ok(true)
+        let (maintenance, mut flush_count) = (self.create_maintenance(), 0);
+        while let Some(block) = self.detached.read_block(&self.tip).map_err(convert_io_error)? {
+            self.append(&block)?;
+            if self.is_flush_due() {
+                self.sync()?;
+                flush_count += 1;
+                // Each run holds a descriptor. An ordinary start is shorter, and waits for no merge.
+                while flush_count % self.log.config.merge_fan_in == 0 && maintenance.run_step()? {}
+            }
+        }
+        self.sync()
+    }
+
+    fn is_flush_due(&self) -> bool {
+        let (tip, flush_tip, config) = (&self.tip, &self.flush_tip, &self.log.config);
+        self.is_writable
+            && (tip.get_log_size() >= flush_tip.get_log_size() + config.flush_entry_count.max(1)
+                || tip.entry_bytes >= flush_tip.entry_bytes.saturating_add(config.flush_bytes.max(1)))
+    }
+
+    fn append_block(&mut self, block: &CertifiedBlock) -> LogResult<()> {
+        let (extension, checkpoint) = (self.tip.extend_tree(block)?, block.state.certificate.checkpoint);
+        if self.is_writable && self.detached.contradicts_block(&self.tip, block)? {
+            tracing::warn!("archiving stored records that contradict the certified log");
+            self.archive_records(checkpoint.commit_index.get_epoch())?;
+        }
+        let (log, mut tip) = (self.log.clone(), LogTip::clone(&self.tip));
+        let (CertifiedBlock { entries, leaf_hashes, state }, mut first_index) = (block, 0);
+        for (index, entry) in entries.iter().enumerate() {
+            if tip.segment_entry_bytes >= self.max_segment_bytes
+                && *log.segments.get_stripe(entry.position, entry.position).start() == entry.position
+            {
+                let indexes = first_index..index;
+                self.append_records(&entries[indexes.clone()], &leaf_hashes[indexes], None)?;
+                self.start_segment(entry.position)?;
+                (first_index, tip.segment_entry_bytes) = (index, 0);
+            }
+            let byte_count = count_entry_bytes(entry);
+            tip.entry_bytes += byte_count;
+            tip.segment_entry_bytes += byte_count;
+            if let EntryContent::DayEnd(day_end) = &entry.content {
+                log.day_ends.write().push((entry.position, DayEnd::clone(day_end)));
+            }
+        }
+        // Any other commit without entries needs only the head file.
+        let is_redundant = entries.is_empty()
+            && tip.head.as_ref().map(|it| it.certificate.checkpoint).is_some_and(|previous| {
+                previous.commit_index.get_epoch() == checkpoint.commit_index.get_epoch()
+                    && previous.committee_digest == checkpoint.committee_digest
+            });
+        let stored_state = Some(state).filter(|_| !is_redundant);
+        self.append_records(&entries[first_index..], &leaf_hashes[first_index..], stored_state)?;
+        log.tree.append_leaves(tip.get_log_size().0, leaf_hashes, &extension.interior_levels)?;
+        log.ids.insert_entries(entries);
+        tip.registrations = log.registrations.append_entries(tip.registrations, entries)?;
+        tip.subtree_roots = extension.frontier.get_subtree_roots().to_vec();
+        tip.head = Some(Arc::new(state.clone()));
+        self.tip = Arc::new(tip);
+        Ok(())
+    }
+
+    /// Writes the records that the newest segment lacks.
+    fn append_records(
+        &mut self,
+        entries: &[Entry],
+        leaf_hashes: &[Digest],
+        state: Option<&CertifiedState>,
+    ) -> LogResult<()> {
+        let (segment, old_length) = (&self.segment, self.segment.get_file_length());
+        let stored_end = self.detached.get_last_position(segment);
+        segment.append_records(entries, leaf_hashes, state, stored_end)?;
+        self.has_unsynced_records |= segment.get_file_length() > old_length;
+        Ok(())
+    }
+
+    fn start_segment(&mut self, first_position: Position) -> LogResult<()> {
+        if self.has_unsynced_records {
+            self.syncer.sync_segment(&self.segment)?;
+        }
+        self.segment.evict_records(0..self.segment.get_file_length())?;
+        (self.segment, self.evicted_offset) = (self.log.segments.start_segment(first_position)?, 0);
+        Ok(())
+    }
+
+    /// Returns the offsets of the newest segment that leave the page cache after its next fsync.
+    fn take_aged_range(&mut self) -> Range<u64> {
+        let (length, cached_bytes) = (self.segment.get_file_length(), self.log.config.cached_tail_bytes);
+        let added_bytes = length.saturating_sub(self.evicted_offset);
+        if added_bytes < cached_bytes / 4 {
+            return 0..0;
+        }
+        self.evicted_offset = length;
+        select_aged_range(length, added_bytes, cached_bytes)
     }
 }
 
@@ -288,33 +262,46 @@ impl LedgerStore for LogStore {
     }
 
     fn append(&mut self, block: &CertifiedBlock) -> Result<(), StoreError> {
+        let disk = self.retrying_disk.clone();
+        let _retry_scope = disk.enter_retry_scope();
         self.log.clone().guard_write(|| self.append_block(block))
     }
 
     fn start_sync(&mut self) -> PendingSync {
-        let (log, end_offset) = (self.log.clone(), self.tip.end_offset);
-        if self.synced_offset == end_offset || log.failure.get().is_some() {
+        let (log, tip) = (self.log.clone(), self.tip.clone());
+        let commit_index = tip.get_commit_index();
+        if Arc::ptr_eq(&tip, &log.get_served_tip()) {
             return PendingSync(Box::new(move || log.guard_write(|| Ok(()))));
         }
-        self.freeze_tip();
-        let synced_end = SyncedEnd::from_tip(&self.tip);
-        let cached_bytes = log.config.cached_tail_bytes;
-        let added_bytes = end_offset - self.evicted_offset;
-        let is_eviction_due = added_bytes >= cached_bytes / 4;
-        if is_eviction_due {
-            self.evicted_offset = end_offset;
+        // One fsync covers the head, and the head file never forgets a lost commit.
+        let is_head_in_segment = self.has_unsynced_records || commit_index < self.recorded_index;
+        let state = tip.head.as_deref().filter(|_| is_head_in_segment);
+        if let Err(error) = log.guard_write(|| self.append_records(&[], &[], state)) {
+            return PendingSync(Box::new(|| Err(error)));
         }
+        assert!(self.frozen_tip.is_none(), "the previous fsync is outstanding");
+        self.frozen_tip = Some((tip.clone(), self.is_flush_due()));
+        if self.is_flush_due() {
+            log.ids.freeze_table();
+            self.flush_tip = tip.clone();
+        }
+        let is_newest = commit_index > self.recorded_index;
+        self.recorded_index = self.recorded_index.max(commit_index);
+        let has_records = std::mem::take(&mut self.has_unsynced_records);
+        let (syncer, segment, aged_range) =
+            (self.syncer.clone(), self.segment.clone(), self.take_aged_range());
         PendingSync(Box::new(move || {
-            log.sync_segment(end_offset)?;
+            let mut head_file = syncer.head_file.lock();
             log.guard_write(|| {
-                log.record_synced_end(synced_end)?;
-                if is_eviction_due {
-                    let (file, last_offset) = log.segments.locate(end_offset - 1)?;
-                    file.evict_cache(select_aged_range(
-                        last_offset + 1,
-                        added_bytes,
-                        cached_bytes,
-                    ))?;
+                if has_records {
+                    segment.sync_records()?;
+                    segment.evict_records(aged_range)?;
+                }
+                if is_newest {
+                    let file = head_file.write_record(&tip.head)?;
+                    if !is_head_in_segment {
+                        file.sync()?;
+                    }
                 }
                 Ok(())
             })
@@ -322,21 +309,21 @@ impl LedgerStore for LogStore {
     }
 
     fn complete_sync(&mut self) -> Result<(), StoreError> {
-        self.log.clone().guard_write(|| self.publish_frozen_tip())
+        self.log.guard_write(|| {
+            let Some((tip, is_flush_due)) = self.frozen_tip.take() else { return Ok(()) };
+            *self.log.served_tip.write() = tip.clone();
+            if self.is_writable {
+                self.detached.release_files(tip.get_log_size())?;
+            }
+            if is_flush_due {
+                self.log.schedule_flush(tip)?;
+            }
+            Ok(())
+        })
     }
 
     fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {
-        let log = &*self.log;
-        loop {
-            match log.find_registration(&self.tip, account) {
-                // A verdict depends on the answer, so the ledger waits for the rebuild.
-                Err(LogError::DamagedRun(_)) => {
-                    let state = &mut log.maintenance_state.lock();
-                    log.guard_write(|| log.rebuild_account_run(state))?
-                }
-                result => return Ok(result?.map(|(day, _)| day)),
-            };
-        }
+        Ok(self.log.find_registration(&self.tip, account)?.map(|(day, _)| day))
     }
 
     fn prefetch_accounts(&self, events: &[&Event]) {
@@ -349,11 +336,11 @@ impl LedgerStore for LogStore {
         positions: RangeInclusive<Position>,
         max_bytes: usize,
     ) -> Result<(Bytes, u64), StoreError> {
-        Ok(self.log.read_encoded_entries(&self.tip, positions, max_bytes)?)
+        self.log.read_encoded_entries(&self.tip, positions, max_bytes)
     }
 
     fn read_root(&self, size: Position) -> Result<Digest, StoreError> {
-        NodeReader::new(&self.log, &self.tip).read_subtree_hash(0..size.0)
+        self.log.read_tree(&self.tip, |tree| tree.read_subtree_hash(0..size.0))
     }
 
     fn prove_consistency(
@@ -361,44 +348,37 @@ impl LedgerStore for LogStore {
         old_size: Position,
         new_size: Position,
     ) -> Result<Vec<Digest>, StoreError> {
-        NodeReader::new(&self.log, &self.tip).prove_consistency(old_size, new_size)
+        self.log.read_tree(&self.tip, |tree| tree.prove_consistency(old_size, new_size))
     }
 
     fn find_state(&self, min_log_size: Position) -> Result<Option<CertifiedState>, StoreError> {
-        Ok(self.log.find_state(&self.tip, min_log_size)?)
+        self.log.find_state(&self.tip, min_log_size)
     }
 
     fn read_day_end(&self, day: Day) -> Result<Option<DayEnd>, StoreError> {
-        Ok(self.log.read_day_end(&self.tip, day)?)
+        Ok(self.log.get_day_end(&self.tip, day).map(|(_, day_end)| day_end))
     }
 
     fn read_day_record(&self, key: DayRecordKey) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.log.read_day_record(key)?)
+        self.log.day_records.read_record(key).map_err(convert_io_error)
     }
 
     fn take_unreadable_proof_day(&mut self) -> Option<Day> {
-        self.log.unreadable_proof_day.lock().take()
+        self.log.day_records.take_unreadable_proof_day()
     }
 
     fn write_day_record(&mut self, key: DayRecordKey, value: &[u8]) -> Result<(), StoreError> {
-        let name = format_day_record_name(key);
-        let log = &*self.log;
-        if !matches!(key, DayRecordKey::ReplayKeys(_)) {
-            return log.guard_write(|| Ok(write_sealed_file(&*log.disk, &name, &value)?));
-        }
-        log.guard_write(|| Ok(write_sealed_file_unsynced(&*log.disk, &name, &value)?))?;
-        log.unsynced_file_names.lock().insert(name);
-        Ok(())
+        self.log.guard_write(|| Ok(self.log.day_records.write_record(key, value)?))
     }
 
     fn start_day_record_write(
         &mut self,
         records: BTreeMap<DayRecordKey, Vec<u8>>,
     ) -> Vec<PendingSync> {
-        let replace_record = |(key, value)| {
-            let (log, name) = (self.log.clone(), format_day_record_name(key));
+        let replace_record = |(key, value): (_, Vec<u8>)| {
+            let log = self.log.clone();
             PendingSync(Box::new(move || {
-                log.guard_write(|| Ok(replace_sealed_contents(&*log.disk, &name, &value)?))
+                log.guard_write(|| Ok(log.day_records.replace_contents(key, &value)?))
             }))
         };
         let log = self.log.clone();
@@ -408,34 +388,36 @@ impl LedgerStore for LogStore {
     }
 
     fn read_detached_block(&mut self) -> Result<Option<CertifiedBlock>, StoreError> {
-        let (log, is_tip_durable) = (&*self.log, self.synced_offset == self.tip.end_offset);
-        log.guard_write(|| Ok(self.detached_files.read_block(log, &self.tip, is_tip_durable)?))
+        let _retry_scope = self.retrying_disk.enter_retry_scope();
+        self.detached.read_block(&self.tip).map_err(convert_io_error)
     }
 
     fn find_detached_state(&self) -> Result<Option<CertifiedState>, StoreError> {
-        self.find_first_detached_state()
+        let _retry_scope = self.retrying_disk.enter_retry_scope();
+        self.detached.find_state(&self.tip, Position(u64::MAX), true).map_err(convert_io_error)
     }
 
-    fn salvage_entries(
+    fn read_intact_entries(
         &self,
         positions: RangeInclusive<Position>,
-    ) -> Result<Option<SalvagedEntries>, StoreError> {
-        Ok(self.salvage_frame(positions)?)
-    }
-
-    fn compare_detached_frames(
-        &self,
-        leaf_hashes: &[Digest],
-    ) -> Result<Vec<FrameComparison>, StoreError> {
-        Ok(self.compare_frame_digests(leaf_hashes)?)
+        max_bytes: usize,
+    ) -> Result<Vec<EntryRun>, StoreError> {
+        self.read_runs(positions, max_bytes).map_err(convert_io_error)
     }
 
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>> {
-        self.log.corrupt_frames.lock().values().map(FrameHeader::get_positions).collect()
+        self.log.segments.list_damaged_ranges()
     }
 
-    fn repair_entries(&mut self, entries: &[Entry]) -> Result<bool, StoreError> {
-        self.log.guard_write(|| self.rewrite_frame(entries))
+    fn find_missing_positions(
+        &self,
+        positions: RangeInclusive<Position>,
+    ) -> Result<Vec<Position>, StoreError> {
+        self.list_missing_positions(positions).map_err(convert_io_error)
+    }
+
+    fn repair_entries(&mut self, candidates: &[Entry]) -> Result<Vec<Position>, StoreError> {
+        self.log.clone().guard_write(|| self.store_verified_entries(candidates))
     }
 }
 

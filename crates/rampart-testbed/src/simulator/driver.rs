@@ -57,10 +57,9 @@ impl Simulation {
         let disk = Arc::new(self.servers[server.as_usize()].disk.clone());
         let secret = Digest::compute_sha256(&[&self.keys.federation.id.0, &server.0.to_le_bytes()]);
         let accounts = AccountFile::default();
-        // Every second server writes large batches to the payload store.
-        let min_shared_payload_bytes = (server.0 % 2 == 1).then_some(512);
-        let config = StorageConfig { min_shared_payload_bytes, ..self.scenario.storage_config };
-        open_storage(disk, &self.keys.federation, accounts, &secret.0, config)
+        let config = self.scenario.storage_config;
+        let federation = super::log_faults::scale_segments(&self.keys.federation, &config);
+        open_storage(disk, &federation, accounts, &secret.0, server.0.into(), config)
     }
 
     fn create_process(&mut self, server: ServerIndex, storage: Storage) -> Result<Process, String> {

@@ -3,16 +3,29 @@
 use super::network::draw_uniform;
 use super::scenario::{choose, create_random};
 use super::{CrashKind, Fault, FaultKind, ROUND_INTERVAL, Scenario, Simulation};
-use crate::forged_frames::{forge_group_headers, forge_state_header};
+use crate::forged_frames::{forge_distant_record, forge_group_headers};
 use crate::memory_disk::MemoryDisk;
-use rampart_storage::{Disk, OpenError, Storage};
-use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, ServerIndex, ServerSet};
+use rampart_storage::{Disk, OpenError, Storage, StorageConfig};
+use rampart_types::{EVENT_OVERHEAD_BYTES, Entry, Federation, ServerIndex, ServerSet};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{io, time::Duration};
 
 const SECTOR_BYTES: u64 = 512;
 const PAGE_BYTES: u64 = 4096;
+const MANIFEST_NAME: &str = "index-manifest";
+const REDUNDANT_FILE_PREFIXES: [&str; 8] =
+    ["offsets-", "nodes-", "states-", "tree-", "ids-", "accounts", "secret-", MANIFEST_NAME];
+
+/// Returns `federation` with segments and stripes as small as the other sizes of `config`. Its ID stays.
+pub(super) fn scale_segments(federation: &Federation, config: &StorageConfig) -> Federation {
+    let mut federation = federation.clone();
+    let parameters = &mut federation.parameters;
+    parameters.segment_bytes = parameters.segment_bytes.min(config.flush_bytes);
+    parameters.stripe_entry_count =
+        parameters.stripe_entry_count.min(config.flush_entry_count.next_power_of_two());
+    federation
+}
 
 /// Draws the log faults of `scenario` from a random stream of their own.
 pub(super) fn draw_log_faults(scenario: &Scenario) -> Vec<Fault> {
@@ -69,7 +82,7 @@ impl Simulation {
     }
 
     /// Cuts the power of `servers`, and flips a bit of a different event in the log of each. The
-    /// events are adjacent, so they often share a frame, and a quorum has served each of them.
+    /// events are adjacent, so they often share a stripe, and a quorum has served each of them.
     pub fn damage_different_entries(&mut self, servers: ServerSet) {
         let intact_servers = self.scenario.get_honest_set()
             - self.checker.get_faulty_servers()
@@ -107,7 +120,7 @@ impl Simulation {
         for server in servers.iter() {
             self.modify_disk(server, |disk, random| {
                 damage_page(disk, &["wal-"], random)?;
-                damage_page(disk, &["frames", "tree", "index-", "snapshot"], random)
+                damage_page(disk, &REDUNDANT_FILE_PREFIXES, random)
             });
         }
     }
@@ -120,7 +133,7 @@ impl Simulation {
         let disk = self.get_disk(server);
         let random = &mut create_random(self.scenario.seed, !disk.get_operation_count());
         if random.random_bool(0.25) {
-            let name_prefix = choose(random, &["log-", "payload-", "wal-", "frames", "snapshot"]);
+            let name_prefix = choose(random, &["entries-", "head-", "wal-", "offsets-", MANIFEST_NAME]);
             disk.set_read_outage(name_prefix, Duration::from_secs(random.random_range(1..=7)));
         }
         let result = self.open_server_storage(server);
@@ -162,7 +175,7 @@ fn damage_page(
 
 fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
     let files = disk.list_files()?;
-    let segments = files.iter().filter(|(name, length)| name.starts_with("log-") && **length > 0);
+    let segments = files.iter().filter(|(name, length)| name.starts_with("entries-") && **length > 0);
     let Some((name, length)) = segments.choose(random) else { return Ok(()) };
     let (file, offset) = (disk.open_file(name)?, random.random_range(0..*length));
     match random.random_range(0..5) {
@@ -173,20 +186,20 @@ fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
     }
     // A separate random stream keeps this fault from replacing any of the others.
     if offset.is_multiple_of(3) {
-        damage_page(disk, &["log-", "payload-"], &mut create_random(offset, 0))?;
+        damage_page(disk, &["entries-"], &mut create_random(offset, 0))?;
     }
-    if files.contains_key("snapshot") && random.random() {
-        disk.remove_file("snapshot")?;
+    if files.contains_key(MANIFEST_NAME) && random.random() {
+        disk.remove_file(MANIFEST_NAME)?;
     }
     file.sync().and(disk.sync_directory())
 }
 
-/// Flips a bit of the signature `bytes` where the log or its payload store holds it, and at times
+/// Flips a bit of the signature `bytes` where the log holds it, and at times
 /// one in each byte of its event's fields.
 fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8], random: &mut ChaCha8Rng) -> io::Result<()> {
     let files = disk.list_files()?;
     for (name, length) in
-        files.iter().filter(|it| it.0.starts_with("log-") || it.0.starts_with("payload-"))
+        files.iter().filter(|it| it.0.starts_with("entries-"))
     {
         let contents = disk.open_file(name)?.read_at(0, *length as usize)?;
         if let Some(offset) = contents.windows(bytes.len()).position(|window| window == bytes) {
@@ -198,21 +211,17 @@ fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8], random: &mut ChaCha8Rng) -> io
             }
         }
     }
-    if files.contains_key("snapshot") && random.random() {
-        disk.remove_file("snapshot")?;
+    if files.contains_key(MANIFEST_NAME) && random.random() {
+        disk.remove_file(MANIFEST_NAME)?;
     }
     disk.sync_directory()
 }
 
 fn append_forged_bodies(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
     let files = disk.list_files()?;
-    let parse_segment = |(name, length): (&String, &u64)| {
-        Some((name.strip_prefix("log-")?.parse::<u64>().ok()?, name.clone(), *length))
-    };
-    if let Some((start_offset, name, length)) = files.iter().filter_map(parse_segment).max() {
-        let offset = start_offset + length + random.random_range(100..SECTOR_BYTES);
-        let body = forge_state_header(offset, [0; 16]);
-        disk.open_file(&name)?.write_at(offset - start_offset, &body)?;
+    if let Some((name, length)) = files.iter().rfind(|(name, _)| name.starts_with("entries-")) {
+        let offset = length + random.random_range(100..SECTOR_BYTES);
+        disk.open_file(name)?.write_at(offset, &forge_distant_record())?;
     }
     for (name, length) in files.iter().filter(|(name, _)| name.starts_with("wal-")) {
         let offset = length.next_multiple_of(PAGE_BYTES) + PAGE_BYTES;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_core::Context;
 use rampart_core::consensus::{PayloadPurpose, VerificationJob, VerificationResult};
-use rampart_core::ledger::{CertifiedBlock, DayRecordKey, LedgerStore, PendingSync, StoreError};
+use rampart_core::ledger::{CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, PendingSync, StoreError};
 use rampart_storage::{AccountFile, LogStore, Storage, StorageConfig, open_storage};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
@@ -50,7 +50,7 @@ impl SharedData {
     /// Returns an empty log.
     pub fn new(federation: &Federation) -> Self {
         let (disk, config) = (Arc::new(MemoryDisk::new()), StorageConfig::default());
-        let storage = open_storage(disk, federation, AccountFile::default(), &[0; 32], config);
+        let storage = open_storage(disk, federation, AccountFile::default(), &[0; 32], 0, config);
         let log = SharedLog {
             storage: storage.expect("a new disk has no faults"),
             frontiers: HashMap::from([(Position(0), MerkleFrontier::default())]),
@@ -238,7 +238,22 @@ impl LedgerStore for LogPrefix {
         Vec::new()
     }
 
-    fn repair_entries(&mut self, _: &[Entry]) -> Result<bool, StoreError> {
-        Ok(false)
+    fn read_intact_entries(
+        &self,
+        _: RangeInclusive<Position>,
+        _: usize,
+    ) -> Result<Vec<EntryRun>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn find_missing_positions(
+        &self,
+        _: RangeInclusive<Position>,
+    ) -> Result<Vec<Position>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn repair_entries(&mut self, _: &[Entry]) -> Result<Vec<Position>, StoreError> {
+        Ok(Vec::new())
     }
 }

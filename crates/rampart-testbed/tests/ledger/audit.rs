@@ -33,7 +33,7 @@ fn audit_block(
     let test = TestFederation::start(4, 0);
     let (disk, accounts) =
         (Arc::new(test.network.servers[0].disk.clone()), test.network.accounts.clone());
-    let storage = open_storage(disk, &test.federation, accounts, &[1; 32], StorageConfig::small());
+    let storage = open_storage(disk, &test.federation, accounts, &[1; 32], 0, StorageConfig::small());
     let mut store = storage.unwrap().log_store;
     let entries: Vec<_> = (create_contents(&test, &mut store).into_iter().zip(1..))
         .map(|(content, position)| Entry { position: Position(position), day: Day(0), content })

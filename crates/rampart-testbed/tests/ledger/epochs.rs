@@ -31,7 +31,7 @@ pub fn open_log_store(federation: &TestFederation, index: usize) -> LogStore {
     let (server, accounts) = (&federation.network.servers[index], &federation.network.accounts);
     let (disk, config) = (Arc::new(server.disk.clone()), StorageConfig::small());
     let storage =
-        open_storage(disk, &server.context.federation, accounts.clone(), &[1; 32], config);
+        open_storage(disk, &server.context.federation, accounts.clone(), &[1; 32], 0, config);
     storage.unwrap().log_store
 }
 

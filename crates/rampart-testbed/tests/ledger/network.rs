@@ -116,7 +116,7 @@ impl Network {
         let server = &mut self.servers[index];
         let (context, disk) = (server.context.clone(), Arc::new(server.disk.clone()));
         let (federation, accounts) = (&context.federation, self.accounts.clone());
-        let storage = open_storage(disk, federation, accounts, &[1; 32], server.storage_config);
+        let storage = open_storage(disk, federation, accounts, &[1; 32], 0, server.storage_config);
         let storage = storage.unwrap();
         let application = Box::new(AccountRules::new(federation.get_parameters()));
         let (config, store) = (server.config.clone(), Box::new(storage.log_store));

@@ -47,7 +47,7 @@ fn vertices_that_only_servers_with_lost_logs_hold_are_replayed() -> TestResult {
     run_rounds(&mut simulation, 8)?;
     for server in build_set(1..4).iter() {
         simulation.crash_server(server, CrashKind::Kill);
-        simulation.get_disk(server).remove_file("log-00000000000000000000").unwrap();
+        simulation.get_disk(server).remove_file("entries-00000000000000000001").unwrap();
         simulation.report_log_loss(server);
     }
     simulation.converge()?;

@@ -45,7 +45,7 @@ fn reopen_after_failed_fsync(disk: &MemoryDisk, backup: &MemoryDisk, name: &str)
     let stale_file = Arc::new(StaleCacheFile { file, folios });
     let disk = Arc::new(StaleCacheDisk { disk: disk.clone(), stale_name: name.into(), stale_file });
     let federation = build_federation(REPLAY_WINDOW);
-    open_storage(disk, &federation, AccountFile::default(), &SECRET, StorageConfig::small())
+    open_storage(disk, &federation, AccountFile::default(), &SECRET, 0, StorageConfig::small())
         .unwrap()
 }
 

@@ -57,7 +57,7 @@ pub fn open_with_payload_limit(
         max_unreferenced_payload_bytes,
         ..StorageConfig::small()
     };
-    open_storage(disk, &federation, AccountFile::default(), &SECRET, config)
+    open_storage(disk, &federation, AccountFile::default(), &SECRET, 0, config)
 }
 
 /// Returns whether a read-only open, as that of an audit, reports the loss of durable blocks.

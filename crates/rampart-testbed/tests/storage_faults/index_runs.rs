@@ -51,7 +51,7 @@ fn small_runs_inside_the_replay_window_are_merged() {
     let (disk, federation) = (create_disk(), build_federation(100_000));
     let (shared_disk, config) = (Arc::new(disk.clone()), StorageConfig::small());
     let mut storage =
-        open_storage(shared_disk, &federation, AccountFile::default(), &SECRET, config).unwrap();
+        open_storage(shared_disk, &federation, AccountFile::default(), &SECRET, 0, config).unwrap();
     let mut generator = BlockGenerator::new(&federation, 53);
     for _ in 0..200 {
         let store = &mut storage.log_store;
@@ -68,7 +68,7 @@ fn truncation_of_open_runs_raises_no_signal_and_heals() {
     let directory = tempfile::tempdir().unwrap();
     let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
     let (accounts, config) = (AccountFile::default(), StorageConfig::small());
-    let mut storage = open_storage(disk.clone(), &federation, accounts, &SECRET, config).unwrap();
+    let mut storage = open_storage(disk.clone(), &federation, accounts, &SECRET, 0, config).unwrap();
     model.append_blocks(&mut storage);
     for name in disk.list_files().unwrap().keys().filter(|name| name.starts_with("index-")) {
         fs::write(directory.path().join(name), b"").unwrap();

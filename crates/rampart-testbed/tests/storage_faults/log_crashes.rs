@@ -226,7 +226,7 @@ fn real_directory_serves_readers_during_writes_and_maintenance() {
     let (bytes, description) = encode_account_file(vec![(AccountKey([1; 32]), 90)]).unwrap();
     let accounts = AccountFile::from_bytes(bytes, &description).unwrap();
     let mut storage =
-        open_storage(disk, &federation, accounts.clone(), &SECRET, StorageConfig::small()).unwrap();
+        open_storage(disk, &federation, accounts.clone(), &SECRET, 0, StorageConfig::small()).unwrap();
     let (reader, is_finished) = (storage.log_reader.clone(), AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {

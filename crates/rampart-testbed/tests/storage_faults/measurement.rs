@@ -31,7 +31,7 @@ fn measure_log_of_30_million_entries() {
     initialize_data_directory(&*disk).unwrap();
     let open = || {
         let config = StorageConfig::default();
-        open_storage(disk.clone(), &federation, AccountFile::default(), &SECRET, config).unwrap()
+        open_storage(disk.clone(), &federation, AccountFile::default(), &SECRET, 0, config).unwrap()
     };
     let mut generator = BlockGenerator::new(&federation, DAY_ENTRY_COUNT);
     let mut storage = open();

@@ -18,7 +18,7 @@ fn write_variant(model: &LogModel, secret: u8, frame_bytes: u16) -> MemoryDisk {
     let config = StorageConfig { frame_bytes, ..StorageConfig::small() };
     let (shared_disk, accounts) = (Arc::new(disk.clone()), AccountFile::default());
     let mut storage =
-        open_storage(shared_disk, &federation, accounts, &[secret; 32], config).unwrap();
+        open_storage(shared_disk, &federation, accounts, &[secret; 32], 0, config).unwrap();
     model.append_blocks(&mut storage);
     while storage.maintenance.run_step().unwrap() {}
     disk

@@ -36,7 +36,7 @@ fn open_home_disk(disk: &MemoryDisk) -> Storage {
     let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
     let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
     let (accounts, config) = (AccountFile::default(), StorageConfig::default());
-    open_storage(Arc::new(disk.clone()), &federation, accounts, &secret.0, config).unwrap()
+    open_storage(Arc::new(disk.clone()), &federation, accounts, &secret.0, 0, config).unwrap()
 }
 
 /// Damages the header of the first entry frame, supplies only its block, and returns the log size.

@@ -31,7 +31,7 @@ fn version_3_directory_opens_with_every_entry_and_without_a_rebuild() {
     let accounts = &home.open_accounts(&federation).unwrap();
     let open_directory = || {
         let disk = Arc::new(FileDisk::open(&home.get_data_directory()).unwrap());
-        open_storage(disk, &federation, accounts.clone(), &secret.0, StorageConfig::default())
+        open_storage(disk, &federation, accounts.clone(), &secret.0, 0, StorageConfig::default())
     };
 
     let read_version = || fs::read(home.get_data_directory().join("format")).unwrap()[0];

@@ -23,8 +23,6 @@ const VERIFICATION_CPU_SHARE: f64 = 0.1;
 const MAX_ROUND_INTERVAL_FACTOR: i64 = 10;
 /// The range of that limit. Other programs can take most of the machine from a small cluster too.
 const MAX_ROUND_INTERVALS_MS: [i64; 2] = [500, 180_000];
-/// From this many servers on one disk, its bandwidth limits the event rate before the CPU does.
-const MIN_SHARED_DISK_SERVER_COUNT: usize = 16;
 /// High enough that no server on loopback forwards events for lack of bandwidth.
 const LOOPBACK_UPLOAD_BYTES_PER_SECOND: i64 = 10_000_000_000;
 /// Quotas within which a few accounts of any age can send the peak workload many times over. Only
@@ -101,9 +99,6 @@ impl FederationSpec {
         if cores_per_server < 1.0 {
             let percent = (VERIFICATION_CPU_SHARE * cores_per_server * 100.0) as i64;
             spec.set_config("verification_load_percent", percent.max(1));
-        }
-        if server_count >= MIN_SHARED_DISK_SERVER_COUNT {
-            spec.set_config("write_payload_once", true);
         }
         Ok(spec)
     }

@@ -49,7 +49,7 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
     drop((entry_bar, day_bar));
 
     let report = result.context("audit failed")?;
-    let text = format!(
+    let mut text = format!(
         "The log is valid.\n  entries       {}\n  certificates  {}\n  day proofs    {} ({} not \
          stored, recomputed)\n  root          {}",
         report.entry_count,
@@ -58,5 +58,11 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
         report.recomputed_day_count,
         report.log_root
     );
+    if report.discarded_bytes > 0 {
+        text += &format!(
+            "\n  discarded     {} B of torn or corrupt records, which the log does not need",
+            report.discarded_bytes
+        );
+    }
     output.print_result(&report, text)
 }

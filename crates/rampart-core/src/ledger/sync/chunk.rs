@@ -16,6 +16,8 @@ pub(in crate::ledger) enum ReplyError {
     ChunkTooLarge(usize),
     #[error("chunk has {actual} entries; expected 1 to {expected}")]
     EntryCount { expected: u64, actual: u64 },
+    #[error("run of entries starts at position {actual}; expected at least {minimum}")]
+    RunPosition { actual: Position, minimum: Position },
     #[error(transparent)]
     Entry(#[from] EntryError),
     #[error("commit certificate is invalid: {0}")]

@@ -1,8 +1,8 @@
-//! The transfer of stored data between servers: catch-up (R3), repair (R1) and serving both.
+//! The transfer of stored data between servers: catch-up (R3), repair (G6) and serving both.
 
 mod catch_up;
 mod chunk;
-mod copy_filter;
+mod copies;
 mod download;
 mod repair;
 mod reply_delays;

@@ -3,14 +3,11 @@
 use crate::ledger::effects::Effects;
 use crate::ledger::fork_detector::prove_prefix;
 use crate::ledger::log::{Log, ignore_read_error};
-use crate::ledger::{DayRecordKey, LedgerConfig, SalvagedEntries, StoreError};
+use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
 use crate::protocol::{
-    DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange,
+    DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, MIN_FULL_REPLY_BYTES, Payload, PositionRange,
 };
 use rampart_types::{Position, ServerIndex};
-
-/// The smallest limit on a chunk.
-const MIN_CHUNK_BYTES: usize = 64 << 10;
 
 pub(in crate::ledger) struct Serving {
     /// Twice the size that equal peers request.
@@ -19,7 +16,7 @@ pub(in crate::ledger) struct Serving {
 
 impl Serving {
     pub fn new(config: &LedgerConfig) -> Self {
-        Self { max_chunk_bytes: (2 * config.chunk_bytes).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) }
+        Self { max_chunk_bytes: (2 * config.chunk_bytes).clamp(MIN_FULL_REPLY_BYTES, MAX_CHUNK_BYTES) }
     }
 
     pub fn answer_request(
@@ -45,12 +42,11 @@ fn read_reply(
     Ok(match request {
         // A resume may have voided these. The requester checks entries against its own log.
         DataRequest::Head | DataRequest::DayProof(_) if !log.has_reached_epoch() => None,
-        DataRequest::UnverifiedEntries(range) => read_unverified_entries(log, range, chunk_bytes)?
-            .map(|SalvagedEntries { bytes, is_intact }| LedgerMessage::UnverifiedEntries {
-                range,
-                entries: Payload(bytes),
-                is_intact,
-            }),
+        DataRequest::UnverifiedEntries(range) => {
+            let runs = log.store.read_intact_entries(range.first..=range.last, chunk_bytes)?;
+            let runs = runs.into_iter().map(|it| (it.first_position, Payload(it.bytes.into())));
+            (runs.len() > 0).then(|| LedgerMessage::UnverifiedEntries { range, runs: runs.collect() })
+        }
         DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
         DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
@@ -58,27 +54,6 @@ fn read_reply(
         DataRequest::DayProof(day) => (log.store.read_day_record(DayRecordKey::Proof(day))?)
             .map(|proof| LedgerMessage::DayProof { day, proof: Payload(proof.into()) }),
     })
-}
-
-/// Returns the stored entries of `range` up to the first corrupt frame, or else what is left of them.
-fn read_unverified_entries(
-    log: &Log,
-    PositionRange { first, last }: PositionRange,
-    chunk_bytes: usize,
-) -> Result<Option<SalvagedEntries>, StoreError> {
-    if first == Position(0) || first > last {
-        return Ok(None);
-    }
-    let (bytes, entry_count) = match log.store.read_encoded_entries(first..=last, chunk_bytes) {
-        Err(StoreError::Corrupt(corrupt)) => {
-            log.store.read_encoded_entries(first..=*corrupt.start() - 1, chunk_bytes)?
-        }
-        result => result?,
-    };
-    match entry_count {
-        0 => log.store.salvage_entries(first..=last),
-        _ => Ok(Some(SalvagedEntries { bytes, is_intact: true })),
-    }
 }
 
 fn read_chunk(

@@ -7,7 +7,7 @@ use crate::link::{PeerTable, RequestPolicy, RequestTracker};
 use crate::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES};
 use crate::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex, ServerSet};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// The smallest chunk, unless the configured size is less. Each one costs a certificate check.
@@ -24,18 +24,16 @@ const MAX_REQUESTS_PER_SOURCE: usize = 4;
 /// can neither take the download's requests nor spoil its ranking.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RequestClass {
-    Repair,
     Download,
     DayProof,
 }
 
 impl RequestClass {
-    const ALL: [Self; 3] = [Self::Repair, Self::Download, Self::DayProof];
+    const ALL: [Self; 2] = [Self::Download, Self::DayProof];
 
     fn classify(request: DataRequest) -> Self {
         match request {
-            DataRequest::UnverifiedEntries(_) => Self::Repair,
-            DataRequest::Head | DataRequest::Entries(_) => Self::Download,
+            DataRequest::Head | DataRequest::Entries(_) | DataRequest::UnverifiedEntries(_) => Self::Download,
             DataRequest::DayProof(_) => Self::DayProof,
         }
     }
@@ -53,9 +51,9 @@ pub(in crate::ledger) struct Sources {
     peers: PeerTable,
     max_faulty_count: usize,
     /// By [`RequestClass`].
-    trackers: [RequestTracker<DataRequest>; 3],
-    /// The requests of the current poll by class, each with the peers that it avoids.
-    needed: [BTreeMap<DataRequest, ServerSet>; 3],
+    trackers: [RequestTracker<DataRequest>; 2],
+    /// The requests of the current poll by class.
+    needed: [BTreeSet<DataRequest>; 2],
     reply_delays: ReplyDelays,
     /// Whether replies take longer than a period, so that the window holds too few of them.
     are_replies_slow: bool,
@@ -73,7 +71,7 @@ impl Sources {
                 .min(MAX_REQUESTS_PER_SOURCE * committee.get_size()),
             peers: PeerTable::new(committee),
             max_faulty_count: committee.get_max_faulty(),
-            trackers: [!seed, seed, seed ^ 1].map(|seed| RequestTracker::new(committee, seed)),
+            trackers: [seed, seed ^ 1].map(|seed| RequestTracker::new(committee, seed)),
             needed: Default::default(),
             reply_delays: ReplyDelays::default(),
             are_replies_slow: false,
@@ -92,15 +90,6 @@ impl Sources {
     /// Returns the connected peers that are not excluded.
     pub fn get_reachable(&self) -> ServerSet {
         self.peers.get_reachable()
-    }
-
-    /// Returns the peers that have been asked after `time`, and have let several requests expire.
-    pub fn list_unresponsive_peers(&self, time: Timestamp) -> ServerSet {
-        self.reply_delays.list_silent_peers(1, time)
-    }
-
-    pub fn get_max_faulty(&self) -> usize {
-        self.max_faulty_count
     }
 
     /// Starts the window of a new download at one full chunk.
@@ -130,12 +119,7 @@ impl Sources {
 
     /// Asks peers for `request` for as long as every poll calls this.
     pub fn request_data(&mut self, request: DataRequest) {
-        self.request_data_avoiding(request, ServerSet::EMPTY);
-    }
-
-    /// Like [`Self::request_data`], but asks none of `avoided_peers`.
-    pub fn request_data_avoiding(&mut self, request: DataRequest, avoided_peers: ServerSet) {
-        self.needed[RequestClass::classify(request) as usize].insert(request, avoided_peers);
+        self.needed[RequestClass::classify(request) as usize].insert(request);
     }
 
     /// Asks a further source for `request` without waiting for the timeout.
@@ -202,7 +186,7 @@ impl Sources {
                 reply_duration: timeout / 4,
                 max_outstanding_count: match class {
                     RequestClass::Download => self.compute_request_limit(),
-                    RequestClass::Repair | RequestClass::DayProof => MIN_REQUEST_COUNT,
+                    RequestClass::DayProof => MIN_REQUEST_COUNT,
                 },
                 max_requests_per_source: match self.are_replies_slow {
                     true => self
@@ -214,10 +198,10 @@ impl Sources {
             };
             let needed = std::mem::take(&mut self.needed[class as usize]);
             let tracker = &mut self.trackers[class as usize];
-            tracker.retain(|request| needed.contains_key(&request));
+            tracker.retain(|request| needed.contains(&request));
             // A request that found no free source takes the next one, because it may block the window.
-            needed.keys().for_each(|request| tracker.insert(*request, now));
-            let get_sources = |request| responsive_peers - needed[&request];
+            needed.iter().for_each(|request| tracker.insert(*request, now));
+            let get_sources = |_| responsive_peers;
             for (peer, request) in tracker.poll_requests(&self.peers, &policy, now, get_sources) {
                 self.reply_delays.record_request(peer, request, now);
                 effects.send(peer, LedgerMessage::Request(request));
@@ -234,7 +218,7 @@ impl Sources {
     /// requests expire is asked once in a timeout, because it would hold up the end of the download.
     fn assess_sources(&mut self, period: Duration, now: Timestamp) -> (Duration, ServerSet) {
         let reachable = self.peers.get_reachable();
-        if self.needed.iter().all(BTreeMap::is_empty) {
+        if self.needed.iter().all(BTreeSet::is_empty) {
             return (2 * period, reachable);
         }
         let delay = self.reply_delays.estimate_delay(reachable, self.max_faulty_count, now);

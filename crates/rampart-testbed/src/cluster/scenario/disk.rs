@@ -1,7 +1,7 @@
 //! Faults of a server's files.
 
 use super::file::TailKind;
-use crate::forged_frames::{forge_group_headers, forge_state_header};
+use crate::forged_frames::{forge_distant_record, forge_group_headers};
 use anyhow::{Context, Result, ensure};
 use std::{
     fs::{self, OpenOptions},
@@ -13,7 +13,7 @@ use std::{
 const BLOCK_BYTES: usize = 4096;
 /// Covers the data and the parity of a small group of the write-ahead log, at any alignment.
 const CORRUPTED_BLOCK_COUNT: usize = 4;
-/// Shorter than a group of the write-ahead log or a frame of the log that holds an event.
+/// Shorter than a group of the write-ahead log or a record of the log that holds an event.
 const TRUNCATED_WRITE_BYTES: usize = 100;
 
 /// Copies the directory tree `source` to `destination`, which it replaces.
@@ -57,7 +57,7 @@ pub(super) fn corrupt_files(directory: &Path, prefix: &str) -> Result<()> {
 /// A killed process loses none of its writes, so the testbed supplies the unsynced tail. It
 /// repeats the start of the file, which looks like a real record.
 pub(super) fn tear_tails(directory: &Path, kind: TailKind) -> Result<()> {
-    let newest_segment = list_files(directory, "log-")?.into_iter().max();
+    let newest_segment = list_files(directory, "entries-")?.into_iter().max();
     for path in list_files(directory, "wal-")?.into_iter().chain(newest_segment) {
         let mut record = fs::read(&path)?;
         record.truncate(TRUNCATED_WRITE_BYTES);
@@ -65,7 +65,7 @@ pub(super) fn tear_tails(directory: &Path, kind: TailKind) -> Result<()> {
             TailKind::Truncated => record,
             TailKind::Zeroed => vec![0; BLOCK_BYTES],
             TailKind::Holed => [vec![0; BLOCK_BYTES], record].concat(),
-            TailKind::Forged => [record, forge_headers(&path)?].concat(),
+            TailKind::Forged => [record, forge_headers(&path)].concat(),
         };
         OpenOptions::new().append(true).open(path)?.write_all(&tail)?;
     }
@@ -73,13 +73,11 @@ pub(super) fn tear_tails(directory: &Path, kind: TailKind) -> Result<()> {
 }
 
 /// Returns the headers that a client, who lacks the salts, can forge for the tail of `path`.
-fn forge_headers(path: &Path) -> Result<Vec<u8>> {
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let Some(segment_offset) = name.strip_prefix("log-") else {
-        return Ok(forge_group_headers(BLOCK_BYTES, [0; 8]));
-    };
-    let end_offset = segment_offset.parse::<u64>()? + fs::metadata(path)?.len();
-    Ok(forge_state_header(end_offset + TRUNCATED_WRITE_BYTES as u64, [0; 16]))
+fn forge_headers(path: &Path) -> Vec<u8> {
+    match path.file_name().unwrap_or_default().to_string_lossy().starts_with("wal-") {
+        true => forge_group_headers(BLOCK_BYTES, [0; 8]),
+        false => forge_distant_record(),
+    }
 }
 
 /// Lists the non-empty files whose name starts with `prefix`. A fault that hits none is an error.

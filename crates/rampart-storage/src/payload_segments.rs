@@ -1,7 +1,5 @@
 //! One byte sequence, stored in files that are named by their first offset.
 
-use super::frame::{Frame, FrameHeader, HEADER_BYTES, StateSalt};
-use super::frame_scanner::FrameScanner;
 use crate::{Disk, DiskFile};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
@@ -106,38 +104,6 @@ impl Segments {
     pub fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (file, file_offset) = self.open_segment(offset, false)?;
         file.read_at(file_offset, length)
-    }
-
-    /// Returns the frame header at `offset`, or `None` if it is corrupt.
-    pub(super) fn read_header(&self, offset: u64) -> io::Result<Option<FrameHeader>> {
-        Ok(FrameHeader::decode(&self.read_at(offset, HEADER_BYTES)?, offset))
-    }
-
-    /// Returns the frame that `header` describes, or `None` if it is corrupt.
-    pub(super) fn read_frame(&self, header: FrameHeader) -> io::Result<Option<Frame>> {
-        Ok(Frame::verify(header, self.read_at(header.offset, header.get_length())?))
-    }
-
-    /// Returns a scanner of the segment that holds `offset`.
-    pub(super) fn create_scanner(
-        &self,
-        offset: u64,
-        salt: Option<StateSalt>,
-    ) -> io::Result<FrameScanner> {
-        let (file, file_offset) = self.locate(offset)?;
-        let start_offset = offset - file_offset;
-        Ok(FrameScanner { file, start_offset, salt, unsalted_states: None, follows_marker: false })
-    }
-
-    /// Durably moves the newest segment out of the sequence.
-    pub fn rename_last(&self, new_name: &str) -> io::Result<()> {
-        let Some(start_offset) = self.get_last_start() else { return Ok(()) };
-        self.disk.rename_file(&format_file_name(self.file_prefix, start_offset), new_name)?;
-        self.disk.sync_directory()?;
-        let mut state = self.state.lock();
-        state.start_offsets.pop();
-        state.open_files.retain(|(start, _), _| *start != start_offset);
-        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@
 //! cache miss, and a hit one small read. The buckets of a small run are in memory. No
 //! file is mapped, because a read error in a mapping is a `SIGBUS`.
 
-use super::{LogError, LogResult};
+use crate::error::{LogError, LogResult};
 use crate::{
     Disk, DiskFile, StorageConfig,
     account_file::select_bucket,
@@ -23,7 +23,7 @@ use std::{
     },
 };
 
-const FILE_PREFIX: &str = "index-";
+const FILE_PREFIX: &str = "ids-";
 const HEADER_BYTES: usize = 64;
 const BUCKET_BYTES: usize = 64;
 /// With 6 filter words, this size gives about 0.2% false positives.
@@ -32,27 +32,30 @@ const FILTER_WORD_COUNT: usize = 6;
 /// The width of stored positions and record indexes.
 const COUNTER_BYTES: usize = 6;
 
-/// A key's hash, the position of its entry, and `N` further bytes.
+/// The hash of an ID, and the position of its entry.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Record<const N: usize> {
+pub(super) struct Record {
     pub hash: u64,
     pub position: Position,
-    pub value: [u8; N],
 }
 
-impl<const N: usize> Record<N> {
-    const BYTES: usize = 8 + COUNTER_BYTES + N;
+impl Record {
+    const BYTES: usize = 8 + COUNTER_BYTES;
+
+    pub fn compute_digest(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(&self.hash.to_le_bytes(), self.position.0)
+    }
 
     fn decode(mut bytes: &[u8]) -> Self {
         let hash = bytes.get_u64_le();
         let position = Position(bytes.get_uint_le(COUNTER_BYTES));
-        Self { hash, position, value: *bytes.first_chunk().expect("the slice holds one record") }
+        Self { hash, position }
     }
 }
 
-/// A run, as the snapshot lists it.
+/// A run, as the manifest lists it.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct RunDescriptor {
+pub(crate) struct RunDescriptor {
     /// `None` for positions that await a rebuild.
     pub file_number: Option<u64>,
     /// The number of merges that the records have been through.
@@ -60,6 +63,9 @@ pub(super) struct RunDescriptor {
     pub record_count: u64,
     pub first_position: Position,
     pub last_position: Position,
+    /// The sum of a hash of each record. It seeds every checksum, so that no page of a run with other
+    /// records, as of another branch or key, is valid.
+    pub content_digest: u64,
 }
 
 /// Returns whether `name` is exactly the file name of some run.
@@ -85,12 +91,12 @@ impl RunDescriptor {
         (self.record_count / MEAN_BUCKET_SIZE + 1) as usize
     }
 
-    fn get_record_offset<const N: usize>(&self, record_index: u64) -> u64 {
-        get_bucket_offset(self.get_bucket_count()) as u64 + record_index * Record::<N>::BYTES as u64
+    fn get_record_offset(&self, record_index: u64) -> u64 {
+        get_bucket_offset(self.get_bucket_count()) as u64 + record_index * Record::BYTES as u64
     }
 
     fn get_bucket_seed(&self, bucket_index: usize) -> u64 {
-        self.file_number.unwrap_or(0).rotate_right(24) ^ bucket_index as u64
+        self.content_digest ^ bucket_index as u64
     }
 }
 
@@ -136,7 +142,7 @@ impl Bucket {
 #[repr(align(64))]
 struct CachedBucket([u8; BUCKET_BYTES]);
 
-pub(super) struct Run<const N: usize> {
+pub(super) struct Run {
     pub descriptor: RunDescriptor,
     /// `None` if the file is missing, or has the wrong length or descriptor.
     file: Option<Arc<dyn DiskFile>>,
@@ -145,13 +151,13 @@ pub(super) struct Run<const N: usize> {
     is_damaged: AtomicBool,
 }
 
-impl<const N: usize> Run<N> {
+impl Run {
     pub fn open(
         disk: &dyn Disk,
         config: &StorageConfig,
         descriptor: RunDescriptor,
     ) -> io::Result<Self> {
-        let expected_length = descriptor.get_record_offset::<N>(descriptor.record_count);
+        let expected_length = descriptor.get_record_offset(descriptor.record_count);
         let header = seal_value(&descriptor, 0);
         let file = match descriptor.get_file_name().map(|name| disk.open_file_read_only(&name)) {
             Some(Ok(file))
@@ -164,7 +170,7 @@ impl<const N: usize> Run<N> {
             _ => None,
         };
         // This covers the runs of levels 0 and 1, which submissions probe.
-        let max_cached_count = 2 * config.merge_fan_in as u64 * config.snapshot_entry_count;
+        let max_cached_count = 2 * config.merge_fan_in as u64 * config.flush_entry_count;
         let mut cached_buckets = Vec::new();
         if let Some(file) = file.as_ref().filter(|_| descriptor.record_count <= max_cached_count) {
             let length = descriptor.get_bucket_count() * BUCKET_BYTES;
@@ -186,7 +192,7 @@ impl<const N: usize> Run<N> {
     }
 
     /// Appends the records with `hash` to `matches`.
-    pub fn find_records(&self, hash: u64, matches: &mut Vec<Record<N>>) -> LogResult<()> {
+    pub fn find_records(&self, hash: u64, matches: &mut Vec<Record>) -> LogResult<()> {
         let file = self.file.as_ref().filter(|_| !self.is_damaged());
         let file = file.ok_or_else(|| self.report_damage())?;
         let bucket_index = select_bucket(hash, self.descriptor.get_bucket_count());
@@ -205,7 +211,7 @@ impl<const N: usize> Run<N> {
     }
 
     /// Returns the records whose hashes are in `hashes`, in order.
-    pub fn read_hash_range(&self, hashes: &RangeInclusive<u64>) -> LogResult<Vec<Record<N>>> {
+    pub fn read_hash_range(&self, hashes: &RangeInclusive<u64>) -> LogResult<Vec<Record>> {
         let file = self.file.as_ref().ok_or_else(|| self.report_damage())?;
         let [first_index, last_index] = [hashes.start(), hashes.end()]
             .map(|hash| select_bucket(*hash, self.descriptor.get_bucket_count()));
@@ -218,10 +224,24 @@ impl<const N: usize> Run<N> {
         Ok(records)
     }
 
+    /// Reads from the device the share of the run that `positions` have of its positions.
+    pub fn verify_share(&self, positions: &RangeInclusive<Position>) -> LogResult<()> {
+        let RunDescriptor { first_position, last_position, .. } = self.descriptor;
+        let get_first_hash = |position: Position| {
+            let index = position.clamp(first_position, last_position + 1).0 - first_position.0;
+            (u128::from(index) << 64) / u128::from(last_position.0 + 1 - first_position.0)
+        };
+        if let Some(file) = self.file.as_ref().filter(|_| *positions.start() <= first_position) {
+            file.evict_cache(0..file.get_length()?)?;
+        }
+        let (start, end) = (get_first_hash(*positions.start()), get_first_hash(*positions.end() + 1));
+        self.read_hash_range(&(start as u64..=(end - 1) as u64)).map(drop)
+    }
+
     /// Evicts the records from the page cache, and keeps the buckets.
     pub fn evict_records(&self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        file.evict_cache(self.descriptor.get_record_offset::<N>(0)..file.get_length()?)
+        file.evict_cache(self.descriptor.get_record_offset(0)..file.get_length()?)
     }
 
     fn decode_bucket(&self, bytes: &[u8], bucket_index: usize) -> LogResult<Bucket> {
@@ -230,21 +250,21 @@ impl<const N: usize> Run<N> {
     }
 
     /// Reads the records of consecutive `buckets`.
-    fn read_records(&self, file: &dyn DiskFile, buckets: &[Bucket]) -> LogResult<Vec<Record<N>>> {
+    fn read_records(&self, file: &dyn DiskFile, buckets: &[Bucket]) -> LogResult<Vec<Record>> {
         let first_index = buckets[0].first_record_index;
         let record_count: u64 = buckets.iter().map(|bucket| u64::from(bucket.record_count)).sum();
         let [start, end] = [first_index, first_index + record_count]
-            .map(|index| self.descriptor.get_record_offset::<N>(index));
+            .map(|index| self.descriptor.get_record_offset(index));
         let bytes = self.read_exact(file, start..end)?;
         let mut rest = &bytes[..];
         for bucket in buckets {
             let records;
-            (records, rest) = rest.split_at(usize::from(bucket.record_count) * Record::<N>::BYTES);
+            (records, rest) = rest.split_at(usize::from(bucket.record_count) * Record::BYTES);
             if compute_checksum(records, 0) != bucket.records_checksum {
                 return Err(self.report_damage());
             }
         }
-        Ok(bytes.chunks(Record::<N>::BYTES).map(Record::decode).collect())
+        Ok(bytes.chunks(Record::BYTES).map(Record::decode).collect())
     }
 
     fn read_exact(&self, file: &dyn DiskFile, range: Range<u64>) -> LogResult<Vec<u8>> {
@@ -263,7 +283,7 @@ impl<const N: usize> Run<N> {
 }
 
 /// Writes a run from records that arrive in hash order.
-pub(super) struct RunWriter<const N: usize> {
+pub(super) struct RunWriter {
     pub descriptor: RunDescriptor,
     file: Arc<dyn DiskFile>,
     /// The number of buckets written.
@@ -271,7 +291,7 @@ pub(super) struct RunWriter<const N: usize> {
     record_index: u64,
 }
 
-impl<const N: usize> RunWriter<N> {
+impl RunWriter {
     pub fn create(disk: &dyn Disk, descriptor: RunDescriptor) -> io::Result<Self> {
         let file = disk.create_file(&descriptor.get_file_name().expect("a new run has a file"))?;
         file.write_at(0, &seal_value(&descriptor, 0))?;
@@ -289,24 +309,23 @@ impl<const N: usize> RunWriter<N> {
     pub fn write_buckets(
         &mut self,
         end_bucket_index: usize,
-        records: &[Record<N>],
+        records: &[Record],
     ) -> io::Result<()> {
         let bucket_count = self.descriptor.get_bucket_count();
-        let records_offset = self.descriptor.get_record_offset::<N>(self.record_index);
-        let mut record_bytes = Vec::with_capacity(records.len() * Record::<N>::BYTES);
+        let records_offset = self.descriptor.get_record_offset(self.record_index);
+        let mut record_bytes = Vec::with_capacity(records.len() * Record::BYTES);
         let mut bucket_bytes = Vec::new();
         let mut records = records.iter().peekable();
         for bucket_index in self.bucket_index..end_bucket_index {
             let mut bucket = Bucket { first_record_index: self.record_index, ..Bucket::default() };
             let start = record_bytes.len();
             let is_member =
-                |record: &&Record<N>| select_bucket(record.hash, bucket_count) == bucket_index;
+                |record: &&Record| select_bucket(record.hash, bucket_count) == bucket_index;
             while let Some(record) = records.next_if(is_member) {
                 let bits = compute_filter_bits(record.hash);
                 bucket.filter.iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
                 record_bytes.extend_from_slice(&record.hash.to_le_bytes());
                 record_bytes.extend_from_slice(&record.position.0.to_le_bytes()[..COUNTER_BYTES]);
-                record_bytes.extend_from_slice(&record.value);
                 self.record_index += 1;
             }
             bucket.record_count = u16::try_from(self.record_index - bucket.first_record_index)

@@ -1,0 +1,123 @@
+//! The unverified copies of missing entries that peers have sent (G6).
+
+use bytes::Bytes;
+use rampart_types::{Position, ServerIndex, ServerSet};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The limit on the distinct copies of one repair. A stripe of the largest entries takes half of it.
+const MAX_COPY_BYTES: usize = 130 << 20;
+
+struct EntryCopy {
+    bytes: Bytes,
+    senders: ServerSet,
+}
+
+/// The index of one copy for each missing position, in order.
+pub(super) type Selection = Vec<u16>;
+
+pub(super) struct Copies {
+    /// Has each position that is still missing.
+    by_position: BTreeMap<Position, Vec<EntryCopy>>,
+    byte_count: usize,
+    /// The peers whose copies are dropped, because one was wrong or they were too large.
+    rejected_peers: ServerSet,
+}
+
+impl Copies {
+    pub fn new(missing_positions: Vec<Position>) -> Self {
+        let by_position = missing_positions.into_iter().map(|it| (it, Vec::new())).collect();
+        Self { by_position, byte_count: 0, rejected_peers: ServerSet::EMPTY }
+    }
+
+    /// Iterates over the missing positions from `first_position` on.
+    pub fn iter_missing(&self, first_position: Position) -> impl DoubleEndedIterator<Item = Position> {
+        self.by_position.range(first_position..).map(|(position, _)| *position)
+    }
+
+    /// Returns whether `bytes` is a new copy of a missing entry.
+    pub fn insert_copy(&mut self, sender: ServerIndex, position: Position, bytes: &[u8]) -> bool {
+        let copies = self.by_position.get_mut(&position);
+        let Some(copies) = copies.filter(|_| !self.rejected_peers.contains(sender)) else {
+            return false;
+        };
+        if let Some(copy) = copies.iter_mut().find(|copy| copy.bytes == bytes) {
+            copy.senders.insert(sender);
+            return false;
+        }
+        let senders = ServerSet::from_iter([sender]);
+        copies.push(EntryCopy { bytes: Bytes::copy_from_slice(bytes), senders });
+        self.byte_count += bytes.len();
+        while self.byte_count > MAX_COPY_BYTES {
+            self.reject_peers(ServerSet::from_iter(self.find_largest_sender()));
+        }
+        true
+    }
+
+    /// Divides the size of each copy among its senders, so that agreeing peers count little.
+    fn find_largest_sender(&self) -> Option<ServerIndex> {
+        let mut byte_counts = BTreeMap::<ServerIndex, usize>::new();
+        for EntryCopy { bytes, senders } in self.by_position.values().flatten() {
+            for sender in senders.iter() {
+                *byte_counts.entry(sender).or_default() += bytes.len() / senders.len();
+            }
+        }
+        byte_counts.into_iter().max_by_key(|(_, byte_count)| *byte_count).map(|(sender, _)| sender)
+    }
+
+    /// Ends the search for `position`, whose entry is `bytes`. Returns the senders of other copies.
+    pub fn remove_position(&mut self, position: Position, bytes: &[u8]) -> ServerSet {
+        let copies = self.by_position.remove(&position).unwrap_or_default();
+        self.byte_count -= copies.iter().map(|copy| copy.bytes.len()).sum::<usize>();
+        let wrong_copies = copies.iter().filter(|copy| copy.bytes != bytes);
+        wrong_copies.fold(ServerSet::EMPTY, |peers, copy| peers | copy.senders)
+    }
+
+    /// Drops all present and future copies of `peers`.
+    pub fn reject_peers(&mut self, peers: ServerSet) {
+        self.rejected_peers = self.rejected_peers | peers;
+        for copies in self.by_position.values_mut() {
+            copies.iter_mut().for_each(|copy| copy.senders = copy.senders - peers);
+            let dropped_copies = copies.extract_if(.., |copy| copy.senders.is_empty());
+            self.byte_count -= dropped_copies.map(|copy| copy.bytes.len()).sum::<usize>();
+        }
+    }
+
+    /// Selects the copy that most of `voters` have sent, unless they have none for some position.
+    /// That is the correct copy wherever `f + 1` servers agree, or only honest ones have replied.
+    pub fn select_by_plurality(&self, voters: ServerSet) -> Option<Selection> {
+        let select_copy = |copies: &Vec<EntryCopy>| {
+            let vote_counts = copies.iter().map(|copy| (copy.senders & voters).len());
+            vote_counts.zip(0..).max().filter(|(count, _)| *count > 0).map(|(_, index)| index)
+        };
+        self.by_position.values().map(select_copy).collect()
+    }
+
+    /// Returns the distinct selections of `voters` without one of them.
+    pub fn select_without_each(&self, voters: ServerSet) -> BTreeSet<Selection> {
+        let subsets = voters.iter().map(|voter| voters - ServerSet::from_iter([voter]));
+        subsets.filter_map(|subset| self.select_by_plurality(subset)).collect()
+    }
+
+    pub fn list_selected_copies(&self, selection: &Selection) -> Vec<(Position, Bytes)> {
+        let pairs = self.by_position.iter().zip(selection);
+        pairs.map(|((position, it), index)| (*position, it[*index as usize].bytes.clone())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_size_limit_drops_the_largest_sender_and_keeps_the_others() {
+        let positions: Vec<_> = (1..=140).map(Position).collect();
+        let (mut copies, large_entry) = (Copies::new(positions.clone()), vec![0; 1 << 20]);
+        for position in positions {
+            copies.insert_copy(ServerIndex(0), position, b"entry");
+            copies.insert_copy(ServerIndex(1), position, &large_entry);
+        }
+        assert_eq!(copies.byte_count, 140 * b"entry".len());
+        let voters = ServerSet::from_iter([0, 1].map(ServerIndex));
+        assert_eq!(copies.select_by_plurality(voters), Some(vec![0; 140]));
+    }
+}

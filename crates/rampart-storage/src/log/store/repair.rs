@@ -1,0 +1,162 @@
+//! Finds missing entries, and stores the copies of peers once they are verified (G6).
+
+use super::LogStore;
+use crate::error::{LogResult, ignore_corruption};
+use crate::segment::{RunCollector, Segment};
+use rampart_core::ledger::{EntryRun, StoreError};
+use rampart_types::merkle::MerkleFrontier;
+use rampart_types::{CertifiedState, Digest, Entry, Position};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+
+/// The entry bytes that a search for missing positions holds at once.
+const MAX_SEARCHED_BYTES: usize = 1 << 20;
+/// The limit on the result of [`LogStore::list_missing_positions`].
+const MAX_MISSING_COUNT: usize = 1 << 18;
+
+impl LogStore {
+    /// Durably stores unverified `entries`, which ascend, and `states` beyond the head. The log takes
+    /// them once it has filled the gaps before them, and if their root is correct.
+    pub fn import_records(
+        &mut self,
+        entries: &[Entry],
+        states: &[CertifiedState],
+    ) -> Result<(), StoreError> {
+        self.log.clone().guard_write(|| {
+            let (segment, log_size) = (self.segment.clone(), self.tip.get_log_size());
+            let entries = &entries[entries.partition_point(|entry| entry.position <= log_size)..];
+            let leaf_hashes = Entry::compute_leaf_hashes(entries);
+            segment.append_records(entries, &leaf_hashes, None, Position(u64::MAX))?;
+            let mut last_position = entries.last().map_or(log_size, |entry| entry.position);
+            for state in states {
+                let checkpoint = &state.certificate.checkpoint;
+                if checkpoint.log_size >= log_size
+                    && checkpoint.commit_index > self.tip.get_commit_index()
+                {
+                    segment.append_records(&[], &[], Some(state), log_size)?;
+                    last_position = last_position.max(checkpoint.log_size);
+                }
+            }
+            self.detached.add_position(&segment, last_position);
+            Ok(self.syncer.sync_segment(&segment)?)
+        })
+    }
+
+    /// Returns the intact entries of `positions`, in the log and beyond it.
+    pub(super) fn read_runs(
+        &self,
+        positions: RangeInclusive<Position>,
+        max_bytes: usize,
+    ) -> io::Result<Vec<EntryRun>> {
+        let (first, last) = positions.into_inner();
+        let first = first.max(self.log.segments.get_first_position());
+        let mut collector = RunCollector::new(first, max_bytes);
+        self.log.segments.read_runs(&mut collector, last.min(self.tip.get_log_size()))?;
+        self.detached.read_runs(&mut collector, last)?;
+        Ok(collector.runs)
+    }
+
+    pub(super) fn list_missing_positions(
+        &self,
+        positions: RangeInclusive<Position>,
+    ) -> io::Result<Vec<Position>> {
+        let ((mut next, last), segments) = (positions.into_inner(), &self.log.segments);
+        if next <= self.tip.get_log_size() {
+            return segments.verify_stripe(segments.get_stripe(next, self.tip.get_log_size()));
+        }
+        let mut gaps = Vec::new();
+        while let runs @ [_, ..] = &self.read_runs(next..=last, MAX_SEARCHED_BYTES)?[..] {
+            for run in runs {
+                gaps.push(next.0..run.first_position.0);
+                next = run.first_position + run.entry_count;
+            }
+        }
+        let positions = gaps.into_iter().flatten().chain(next.0..=last.0);
+        Ok(positions.take(MAX_MISSING_COUNT).map(Position).collect())
+    }
+
+    /// Stores those of `candidates` that have their stored fingerprints, or all if they complete
+    /// their stripe or block to its certified root. Returns the stored positions.
+    pub(super) fn store_verified_entries(&mut self, candidates: &[Entry]) -> LogResult<Vec<Position>> {
+        let leaf_hashes = Entry::compute_leaf_hashes(candidates);
+        let mut matches = Vec::new();
+        for (entry, leaf_hash) in candidates.iter().zip(&leaf_hashes) {
+            let segment = self.select_segment(entry.position)?;
+            matches.push((segment.has_fingerprint(entry.position, leaf_hash)?, segment));
+        }
+        let are_all_verified = matches.iter().all(|(is_match, _)| *is_match)
+            || self.has_certified_root(candidates, &leaf_hashes)?;
+        let mut writes = BTreeMap::<_, (Arc<Segment>, Vec<Entry>, Vec<Digest>)>::new();
+        for (index, (is_match, segment)) in matches.into_iter().enumerate() {
+            if is_match || are_all_verified {
+                let (_, entries, hashes) = (writes.entry(segment.get_first_position()))
+                    .or_insert((segment, Vec::new(), Vec::new()));
+                entries.push(candidates[index].clone());
+                hashes.push(leaf_hashes[index]);
+            }
+        }
+        let (log_size, mut stored_positions) = (self.tip.get_log_size(), Vec::new());
+        for (segment, entries, hashes) in writes.values() {
+            segment.append_records(entries, hashes, None, Position(u64::MAX))?;
+            self.syncer.sync_segment(segment)?;
+            stored_positions.extend(entries.iter().map(|entry| entry.position));
+            let (first, last) = (entries[0].position, entries[entries.len() - 1].position);
+            if last > log_size {
+                self.detached.add_position(segment, last);
+            } else {
+                self.list_missing_positions(first..=last)?;
+                self.log.flush_queue.wake_maintenance();
+            }
+        }
+        Ok(stored_positions)
+    }
+
+    fn select_segment(&self, position: Position) -> io::Result<Arc<Segment>> {
+        match position <= self.tip.get_log_size() {
+            true => Ok(self.log.segments.find_segment(position)?.0),
+            false => self.detached.select_segment(position),
+        }
+    }
+
+    /// Returns whether `candidates` and the intact entries form their stripe, or the next block.
+    fn has_certified_root(&self, candidates: &[Entry], leaf_hashes: &[Digest]) -> LogResult<bool> {
+        let (position, log_size) = (candidates[0].position, self.tip.get_log_size());
+        if position > log_size {
+            let state = self.detached.find_state(&self.tip, Position(u64::MAX), true)?;
+            let Some(state) = state else { return Ok(false) };
+            let positions = log_size + 1..=state.certificate.checkpoint.log_size;
+            let leaf_hashes = self.complete_leaves(positions, candidates, leaf_hashes)?;
+            return Ok(leaf_hashes.is_some_and(|it| self.tip.extend_to(&it, &state).is_some()));
+        }
+        let stripe = self.log.segments.get_stripe(position, log_size);
+        let leaves = stripe.start().0 - 1..stripe.end().0;
+        let Some(leaf_hashes) = self.complete_leaves(stripe, candidates, leaf_hashes)? else {
+            return Ok(false);
+        };
+        let root = self.log.read_tree(&self.tip, |tree| tree.read_subtree_hash(leaves));
+        let Some(root) = ignore_corruption(root.map_err(Into::into))? else {
+            tracing::error!(%position, "an entry and its Merkle nodes are corrupt; restart the server");
+            self.log.invalidate_manifest()?;
+            return Ok(false);
+        };
+        let mut frontier = MerkleFrontier::default();
+        frontier.extend(&leaf_hashes);
+        Ok(frontier.compute_root() == root)
+    }
+
+    /// Returns the leaf hashes of `positions`, unless an entry is missing or a candidate is outside.
+    fn complete_leaves(
+        &self,
+        positions: RangeInclusive<Position>,
+        candidates: &[Entry],
+        candidate_hashes: &[Digest],
+    ) -> io::Result<Option<Vec<Digest>>> {
+        let mut leaf_hashes = BTreeMap::new();
+        for run in self.read_runs(positions.clone(), usize::MAX)? {
+            let entries = self.log.segments.decode_entries(run.first_position, run.bytes.into())?;
+            leaf_hashes.extend((run.first_position.0..).zip(Entry::compute_leaf_hashes(&entries)));
+        }
+        leaf_hashes.extend(candidates.iter().map(|entry| &entry.position.0).zip(candidate_hashes));
+        let is_complete = leaf_hashes.keys().copied().eq(positions.start().0..=positions.end().0);
+        Ok(is_complete.then(|| leaf_hashes.into_values().collect()))
+    }
+}

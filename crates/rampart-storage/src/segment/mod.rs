@@ -1,0 +1,368 @@
+//! The segments, which hold the log's entries and certificates (G1, G2).
+
+mod file;
+mod offsets;
+mod record;
+
+pub(crate) use file::{Segment, StateRow, TEMPORARY_NAMES};
+
+use crate::data_directory::check_disk_readable;
+use crate::disk::remove_file_if_present;
+use crate::error::LogResult;
+use crate::{DirectorySecret, Disk};
+use bytes::Bytes;
+use file::{DERIVED_PREFIXES, ENTRIES_PREFIX, OFFSETS_PREFIX, format_file_name};
+use parking_lot::{Mutex, RwLock};
+use rampart_core::ledger::{EntryRun, StoreError};
+use rampart_types::{CertifiedState, Entry, FederationId, Position};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{io, ops::RangeInclusive, sync::Arc};
+
+/// The number of open segments above which unused ones are closed. Each has three descriptors.
+const MAX_OPEN_SEGMENT_COUNT: usize = 16;
+/// The entry bytes that [`SegmentSet::visit_entries`] holds at once.
+const MAX_VISITED_BYTES: usize = 1 << 20;
+
+/// Finds the segment of a position, and records which positions are damaged.
+pub(crate) struct SegmentSet {
+    disk: Arc<dyn Disk>,
+    secret: DirectorySecret,
+    federation_id: FederationId,
+    stripe_entry_count: u64,
+    /// The first position of each retained segment of the log, ascending.
+    first_positions: RwLock<Vec<Position>>,
+    /// The most recently used one is last. No segment is open twice.
+    open_segments: Mutex<VecDeque<Arc<Segment>>>,
+    /// By stripe index: the range from its first to its last missing position.
+    damaged_ranges: Mutex<BTreeMap<u64, RangeInclusive<Position>>>,
+    /// Keeps readers from scanning for the same damage at once.
+    scan_lock: Mutex<()>,
+}
+
+/// Returns the first position of each segment of which `files` has the records or the offset table.
+pub(crate) fn list_stored_segments(files: &BTreeMap<String, u64>) -> BTreeSet<Position> {
+    let parse_name = |name: &String| {
+        [ENTRIES_PREFIX, OFFSETS_PREFIX].into_iter().find_map(|prefix| {
+            let position = Position(name.strip_prefix(prefix)?.parse().ok()?);
+            (position.0 > 0 && format_file_name(prefix, position) == *name).then_some(position)
+        })
+    };
+    files.keys().filter_map(parse_name).collect()
+}
+
+/// The intact entries that a read has found, and how far it has looked.
+pub(crate) struct RunCollector {
+    pub runs: Vec<EntryRun>,
+    /// The first position that the read has not reached.
+    pub next_position: Position,
+    free_bytes: usize,
+}
+
+impl RunCollector {
+    pub fn new(first_position: Position, max_bytes: usize) -> Self {
+        Self { runs: Vec::new(), next_position: first_position, free_bytes: max_bytes.max(1) }
+    }
+
+    pub fn is_complete(&self, last_position: Position) -> bool {
+        self.next_position > last_position || self.free_bytes == 0
+    }
+
+    /// Continues in `segment` up to `last_position`, or to the entry that reaches the size limit.
+    pub fn read_segment(&mut self, segment: &Segment, last_position: Position) -> io::Result<()> {
+        let positions = self.next_position..=last_position;
+        segment.visit_entries(positions, self.free_bytes, |position, _, payload| {
+            self.add_entry(position, payload)
+        })
+    }
+
+    pub fn add_entry(&mut self, position: Position, payload: Option<&[u8]>) {
+        self.next_position = position + 1;
+        let Some(payload) = payload else { return };
+        self.free_bytes = self.free_bytes.saturating_sub(payload.len());
+        match self.runs.last_mut().filter(|run| run.first_position + run.entry_count == position) {
+            Some(run) => {
+                run.entry_count += 1;
+                run.bytes.extend_from_slice(payload);
+            }
+            None => self.runs.push(EntryRun {
+                first_position: position,
+                entry_count: 1,
+                bytes: payload.to_vec(),
+            }),
+        }
+    }
+}
+
+impl Segment {
+    /// Visits `positions` in order, each with its encoded entry if that is intact.
+    pub fn visit_payloads(
+        &self,
+        positions: RangeInclusive<Position>,
+        mut visit: impl FnMut(Position, Option<&[u8]>),
+    ) -> io::Result<()> {
+        self.visit_entries(positions, usize::MAX, |position, _, payload| visit(position, payload))
+    }
+}
+
+impl SegmentSet {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        secret: DirectorySecret,
+        federation_id: FederationId,
+        stripe_entry_count: u64,
+        first_positions: Vec<Position>,
+    ) -> Self {
+        Self {
+            disk,
+            secret,
+            federation_id,
+            stripe_entry_count,
+            first_positions: first_positions.into(),
+            open_segments: Mutex::default(),
+            damaged_ranges: Mutex::default(),
+            scan_lock: Mutex::default(),
+        }
+    }
+
+    pub fn list_first_positions(&self) -> Vec<Position> {
+        self.first_positions.read().clone()
+    }
+
+    /// Returns the first retained position.
+    pub fn get_first_position(&self) -> Position {
+        self.first_positions.read()[0]
+    }
+
+    /// Returns the number of segments that overlap `positions`.
+    pub fn count_segments(&self, positions: RangeInclusive<Position>) -> usize {
+        let first_positions = self.first_positions.read();
+        let count_started = |position| first_positions.partition_point(|first| first <= position);
+        count_started(positions.end()) - count_started(positions.start()) + 1
+    }
+
+    /// Ends the newest segment before `first_position`, and returns the next one.
+    pub fn start_segment(&self, first_position: Position) -> io::Result<Arc<Segment>> {
+        let segment = self.open_segment(first_position)?;
+        self.first_positions.write().push(first_position);
+        Ok(segment)
+    }
+
+    /// Opens the files of `first_position`, which need not be a boundary of the log.
+    pub fn open_segment(&self, first_position: Position) -> io::Result<Arc<Segment>> {
+        let mut open_segments = self.open_segments.lock();
+        let index = open_segments.iter().rposition(|it| it.get_first_position() == first_position);
+        let segment = match index.and_then(|index| open_segments.remove(index)) {
+            Some(segment) => segment,
+            None => Arc::new(Segment::open(self.disk.clone(), &self.secret, first_position)?),
+        };
+        let is_unused = |it: &Arc<Segment>| Arc::strong_count(it) == 1;
+        while open_segments.len() >= MAX_OPEN_SEGMENT_COUNT
+            && let Some(index) = (0..open_segments.len())
+                .filter(|index| is_unused(&open_segments[*index]))
+                .min_by_key(|index| open_segments[*index].is_dirty())
+        {
+            // All are dirty only during a long replay or after wide damage. Lost tables are rebuilt.
+            if open_segments[index].is_dirty()
+                && let Err(error) = open_segments[index].flush_tables()
+            {
+                tracing::warn!(%error, "cannot flush the tables of a segment");
+            }
+            open_segments.remove(index);
+        }
+        open_segments.push_back(segment.clone());
+        Ok(segment)
+    }
+
+    /// Returns the segment of `position` and its last position. The newest segment has no end.
+    pub fn find_segment(&self, position: Position) -> io::Result<(Arc<Segment>, Position)> {
+        let first_positions = self.first_positions.read();
+        let next_index = first_positions.partition_point(|first| *first <= position);
+        let last_position = first_positions.get(next_index).map_or(Position(u64::MAX), |it| *it - 1);
+        let Some(first_position) = next_index.checked_sub(1).map(|it| first_positions[it]) else {
+            let message = format!("position {position} precedes the first stored segment");
+            return Err(io::Error::other(message));
+        };
+        drop(first_positions);
+        Ok((self.open_segment(first_position)?, last_position))
+    }
+
+    /// Removes the files of `first_position`, which the log does not use. With `archive_prefix`, the
+    /// records are renamed instead.
+    pub fn remove_segment(
+        &self,
+        first_position: Position,
+        archive_prefix: Option<&str>,
+    ) -> io::Result<()> {
+        self.open_segments.lock().retain(|it| it.get_first_position() != first_position);
+        for prefix in DERIVED_PREFIXES {
+            remove_file_if_present(&*self.disk, &format_file_name(prefix, first_position))?;
+        }
+        let name = format_file_name(ENTRIES_PREFIX, first_position);
+        match archive_prefix {
+            Some(prefix) => self.disk.rename_file(&name, &format!("{prefix}{name}"))?,
+            None => self.disk.remove_file(&name)?,
+        }
+        self.disk.sync_directory()
+    }
+
+    /// Reads both copies of the secret from the device, and replaces damaged ones.
+    pub fn verify_secret(&self) -> io::Result<()> {
+        self.secret.write(&*self.disk)
+    }
+
+    /// Makes the changed derived files of all segments durable.
+    pub fn flush_tables(&self) -> io::Result<()> {
+        let segments = self.open_segments.lock().clone();
+        segments.iter().filter(|it| it.is_dirty()).try_for_each(|it| it.flush_tables())
+    }
+
+    /// Continues `collector` up to `last_position`, which must be in the log.
+    pub fn read_runs(&self, collector: &mut RunCollector, last: Position) -> io::Result<()> {
+        while !collector.is_complete(last) {
+            let (segment, segment_end) = self.find_segment(collector.next_position)?;
+            collector.read_segment(&segment, last.min(segment_end))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the encoded entries of `positions`, which must be in the log, and their count. Stops
+    /// after the entry that reaches `max_bytes`.
+    pub fn read_encoded_entries(
+        &self,
+        positions: RangeInclusive<Position>,
+        max_bytes: usize,
+    ) -> LogResult<(Bytes, u64)> {
+        let ((first, last), mut scanned_position) = (positions.into_inner(), Position(0));
+        loop {
+            let mut collector = RunCollector::new(first, max_bytes);
+            self.read_runs(&mut collector, last)?;
+            let mut runs = collector.runs.into_iter().peekable();
+            let run = runs.next_if(|run| run.first_position == first).unwrap_or_default();
+            let missing_position = first + run.entry_count;
+            if missing_position == collector.next_position {
+                return Ok((run.bytes.into(), run.entry_count));
+            }
+            if missing_position <= scanned_position {
+                let next = runs.next().map_or(collector.next_position, |run| run.first_position);
+                self.record_missing_position(missing_position);
+                return Err(StoreError::Corrupt(missing_position..=next - 1).into());
+            }
+            self.scan_for_damage(missing_position, collector.next_position - 1)?;
+            scanned_position = missing_position;
+        }
+    }
+
+    /// Returns the result of [`Self::read_encoded_entries`], decoded.
+    pub fn read_entries(
+        &self,
+        positions: RangeInclusive<Position>,
+        max_bytes: usize,
+    ) -> LogResult<Vec<Entry>> {
+        let first_position = *positions.start();
+        let (bytes, _) = self.read_encoded_entries(positions, max_bytes)?;
+        Ok(self.decode_entries(first_position, bytes)?)
+    }
+
+    pub fn decode_entries(&self, first_position: Position, bytes: Bytes) -> io::Result<Vec<Entry>> {
+        Entry::decode_all(&self.federation_id, first_position, bytes).map_err(io::Error::other)
+    }
+
+    /// Visits all entries of `positions` in chunks.
+    pub fn visit_entries(
+        &self,
+        positions: RangeInclusive<Position>,
+        mut visit: impl FnMut(&[Entry]),
+    ) -> LogResult<()> {
+        let (mut position, last_position) = positions.into_inner();
+        while position <= last_position {
+            let entries = self.read_entries(position..=last_position, MAX_VISITED_BYTES)?;
+            visit(&entries);
+            position = position + entries.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Unless the stripe of `position` is known to be damaged, rebuilds the tables of its segment,
+    /// which may be the cause, and records what is missing. The log reaches at least `log_size`.
+    fn scan_for_damage(&self, position: Position, log_size: Position) -> io::Result<()> {
+        let is_known = || self.damaged_ranges.lock().contains_key(&self.get_stripe_index(position));
+        if is_known() {
+            return Ok(());
+        }
+        let _guard = self.scan_lock.lock();
+        if is_known() {
+            return Ok(());
+        }
+        check_disk_readable(&*self.disk)?;
+        let (segment, segment_end) = self.find_segment(position)?;
+        segment.rebuild_tables(0)?;
+        let last_position = if segment_end.0 == u64::MAX { log_size } else { segment_end };
+        let (first_position, mut missing_count) = (segment.get_first_position(), 0u64);
+        segment.visit_payloads(first_position..=last_position, |position, payload| {
+            if payload.is_none() {
+                self.record_missing_position(position);
+                missing_count += 1;
+            }
+        })?;
+        if missing_count > 0 {
+            let file = format_file_name(ENTRIES_PREFIX, first_position);
+            tracing::warn!(file, missing_count, "stored entries are corrupt");
+        }
+        Ok(())
+    }
+
+    pub fn get_stripe_index(&self, position: Position) -> u64 {
+        (position.0 - 1) / self.stripe_entry_count
+    }
+
+    /// Returns the positions of the stripe of `position`, up to `log_size`.
+    pub fn get_stripe(&self, position: Position, log_size: Position) -> RangeInclusive<Position> {
+        let base = Position(self.get_stripe_index(position) * self.stripe_entry_count);
+        base + 1..=log_size.min(base + self.stripe_entry_count)
+    }
+
+    fn record_missing_position(&self, position: Position) {
+        let mut ranges = self.damaged_ranges.lock();
+        let range = ranges.entry(self.get_stripe_index(position)).or_insert(position..=position);
+        *range = position.min(*range.start())..=position.max(*range.end());
+    }
+
+    pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<Position>> {
+        self.damaged_ranges.lock().values().cloned().collect()
+    }
+
+    /// Reads the `stripe` again, updates its damaged range, and returns its missing positions.
+    pub fn verify_stripe(&self, stripe: RangeInclusive<Position>) -> io::Result<Vec<Position>> {
+        let (stripe_index, mut positions) = (self.get_stripe_index(*stripe.start()), Vec::new());
+        self.find_segment(*stripe.start())?.0.visit_payloads(stripe, |position, payload| {
+            positions.extend(payload.is_none().then_some(position))
+        })?;
+        match positions.first().zip(positions.last()) {
+            Some((first, last)) => self.damaged_ranges.lock().insert(stripe_index, *first..=*last),
+            None => self.damaged_ranges.lock().remove(&stripe_index),
+        };
+        Ok(positions)
+    }
+
+    /// Returns the first intact state whose log size is within `log_sizes`.
+    pub fn find_state(
+        &self,
+        log_sizes: RangeInclusive<Position>,
+    ) -> io::Result<Option<CertifiedState>> {
+        let (mut min_size, max_size) = log_sizes.into_inner();
+        while min_size <= max_size {
+            let (segment, segment_end) = self.find_segment(min_size.max(Position(1)))?;
+            let row = segment.select_states(|rows| {
+                rows.get(rows.partition_point(|row| row.log_size < min_size)).copied()
+            })?;
+            match row.filter(|row| row.log_size <= max_size.min(segment_end)) {
+                Some(row) => match segment.read_state(row)? {
+                    Some(state) => return Ok(Some(state)),
+                    None => min_size = row.log_size + 1,
+                },
+                None => min_size = segment_end.min(max_size) + 1,
+            }
+        }
+        Ok(None)
+    }
+}

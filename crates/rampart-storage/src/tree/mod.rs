@@ -1,0 +1,178 @@
+//! The stored nodes of the Merkle tree (G5).
+//!
+//! Only the nodes of some levels, the *tiers*, are stored. Tier 0 is the leaves, which are computed
+//! from the entries. Tier 1 is in a file of each segment. Tier 2 is the stripe roots, and it and each
+//! higher tier have one file. Memory holds the newest nodes of every level.
+
+mod reader;
+
+pub(crate) use reader::NodeReader;
+
+use crate::checksum::{append_checksum, strip_checksum};
+use crate::disk::open_or_create_file;
+use crate::segment::SegmentSet;
+use crate::{Disk, DiskFile};
+use parking_lot::{Mutex, RwLock};
+use rampart_types::{Digest, Position, merkle::MerkleFrontier};
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::{io, sync::Arc};
+
+/// A hash and its checksum.
+const ROW_BYTES: usize = 36;
+/// The levels between two tiers above the stripes. The 64 children of a node fit one page.
+const UPPER_TIER_HEIGHT: u8 = 6;
+/// Higher levels keep as many nodes in memory as this one. That costs little, and saves the proof of
+/// an older leaf the reads of the upper tiers.
+const MAX_HALVING_LEVEL: u8 = 5;
+/// The limit on nodes added in one hold of the lock that proofs take.
+const MAX_NODES_PER_LOCK: usize = 1024;
+
+pub(crate) struct Tree {
+    disk: Arc<dyn Disk>,
+    segments: Arc<SegmentSet>,
+    stripe_level: u8,
+    /// By tier, from 2.
+    files: Mutex<BTreeMap<u8, Arc<dyn DiskFile>>>,
+    recent_levels: RwLock<Vec<RecentLevel>>,
+    recent_leaf_count: usize,
+}
+
+#[derive(Default)]
+struct RecentLevel {
+    first_index: u64,
+    nodes: VecDeque<Digest>,
+}
+
+impl Tree {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        segments: Arc<SegmentSet>,
+        stripe_entry_count: u64,
+        frontier: &MerkleFrontier,
+        recent_leaf_count: usize,
+    ) -> Self {
+        let size = frontier.get_size();
+        let mut roots = frontier.get_subtree_roots().iter().rev().copied();
+        let create_level = |level: u32| {
+            let node_count = size >> level;
+            let nodes = roots.by_ref().take(node_count as usize % 2).collect();
+            RecentLevel { first_index: node_count & !1, nodes }
+        };
+        let levels = (0..u64::BITS - size.leading_zeros()).map(create_level).collect();
+        Self {
+            disk,
+            segments,
+            stripe_level: stripe_entry_count.ilog2() as u8,
+            files: Mutex::default(),
+            recent_levels: RwLock::new(levels),
+            recent_leaf_count,
+        }
+    }
+
+    fn get_level(&self, tier: u8) -> u8 {
+        match tier {
+            0 => 0,
+            1 => self.stripe_level / 2,
+            _ => self.stripe_level + (tier - 2) * UPPER_TIER_HEIGHT,
+        }
+    }
+
+    /// Appends `leaf_hashes` to a tree of `old_size` leaves, without a sync. `interior_levels` is
+    /// the result of [`MerkleFrontier::extend`].
+    pub fn append_leaves(
+        &self,
+        old_size: u64,
+        leaf_hashes: &[Digest],
+        interior_levels: &[Vec<Digest>],
+    ) -> io::Result<()> {
+        let levels = [leaf_hashes].into_iter().chain(interior_levels.iter().map(Vec::as_slice));
+        let levels: Vec<_> = levels.collect();
+        for (level, nodes) in (0..).zip(&levels) {
+            nodes.chunks(MAX_NODES_PER_LOCK).for_each(|it| self.append_recent_nodes(level, it));
+        }
+        for tier in 1.. {
+            let level = self.get_level(tier);
+            let Some(nodes) = levels.get(usize::from(level)) else { break };
+            self.write_nodes(tier, old_size >> level, nodes)?;
+        }
+        Ok(())
+    }
+
+    fn append_recent_nodes(&self, level: u8, nodes: &[Digest]) {
+        let mut levels = self.recent_levels.write();
+        if usize::from(level) == levels.len() {
+            levels.push(RecentLevel::default());
+        }
+        let recent = &mut levels[usize::from(level)];
+        recent.nodes.extend(nodes);
+        // The extra nodes are the left sibling and a partly expired parent.
+        let kept_count = (self.recent_leaf_count >> level.min(MAX_HALVING_LEVEL)) + 3;
+        let surplus = recent.nodes.len().saturating_sub(kept_count);
+        recent.nodes.drain(..surplus);
+        recent.first_index += surplus as u64;
+    }
+
+    pub fn get_recent_node(&self, level: u8, index: u64) -> Option<Digest> {
+        let levels = self.recent_levels.read();
+        let level = levels.get(usize::from(level))?;
+        level.nodes.get(index.checked_sub(level.first_index)? as usize).copied()
+    }
+
+    /// Makes the tiers from 2 on durable.
+    pub fn sync_files(&self) -> io::Result<()> {
+        let files = self.files.lock().clone();
+        files.values().try_for_each(|file| file.sync())
+    }
+
+    /// Evicts the tiers from 2 on from the page cache.
+    pub fn evict_files(&self) -> io::Result<()> {
+        let files = self.files.lock().clone();
+        files.values().try_for_each(|file| file.evict_cache(0..file.get_length()?))
+    }
+
+    /// Returns the file of a node, its offset, and the number of nodes from it to the file's end.
+    fn locate_node(&self, tier: u8, index: u64) -> io::Result<(Arc<dyn DiskFile>, u64, u64)> {
+        let level = self.get_level(tier);
+        if tier == 1 {
+            let (segment, last_position) = self.segments.find_segment(Position(index << level) + 1)?;
+            let row_index = index - ((segment.get_first_position().0 - 1) >> level);
+            let node_count = (last_position.0 >> level) - index;
+            return Ok((segment.get_nodes_file(), row_index * ROW_BYTES as u64, node_count));
+        }
+        let file = match self.files.lock().entry(tier) {
+            btree_map::Entry::Occupied(slot) => slot.get().clone(),
+            btree_map::Entry::Vacant(slot) => {
+                slot.insert(open_or_create_file(&*self.disk, &format!("tree-{level}"))?).clone()
+            }
+        };
+        Ok((file, index * ROW_BYTES as u64, u64::MAX))
+    }
+
+    fn write_nodes(&self, tier: u8, mut index: u64, mut nodes: &[Digest]) -> io::Result<()> {
+        while !nodes.is_empty() {
+            let (file, offset, max_count) = self.locate_node(tier, index)?;
+            let (mut bytes, part) = (Vec::new(), &nodes[..nodes.len().min(max_count as usize)]);
+            for node in part {
+                let start = bytes.len();
+                bytes.extend_from_slice(&node.0);
+                append_checksum(&mut bytes, start, index);
+                index += 1;
+            }
+            file.write_at(offset, &bytes)?;
+            if tier == 1 {
+                self.segments.find_segment(Position(index << self.get_level(1)))?.0.mark_dirty();
+            }
+            nodes = &nodes[part.len()..];
+        }
+        Ok(())
+    }
+
+    /// Returns `node_count` nodes with one ancestor in the next tier, and `None` for corrupt ones.
+    fn read_nodes(&self, tier: u8, index: u64, node_count: u64) -> io::Result<Vec<Option<Digest>>> {
+        let (file, offset, _) = self.locate_node(tier, index)?;
+        let mut bytes = file.read_at(offset, node_count as usize * ROW_BYTES)?;
+        bytes.resize(node_count as usize * ROW_BYTES, 0);
+        let decode_row = |(row, index)| strip_checksum(row, index)?.try_into().ok().map(Digest);
+        Ok(bytes.chunks(ROW_BYTES).zip(index..).map(decode_row).collect())
+    }
+}

@@ -1,0 +1,189 @@
+//! Reads Merkle nodes, verifies them against the certified frontier, and builds proofs from them.
+
+use super::Tree;
+use crate::error::{LogError, LogResult};
+use rampart_types::merkle::{self, MerkleFrontier, ProveError};
+use rampart_types::{Digest, Entry, Position};
+use std::{collections::BTreeMap, io, ops::Range};
+
+/// Reads the nodes of the tree of `size` leaves. No stale or corrupt file can change a result.
+pub(crate) struct NodeReader<'a> {
+    tree: &'a Tree,
+    size: u64,
+    /// The roots of the maximal perfect subtrees, largest first.
+    subtree_roots: &'a [Digest],
+    /// By tier and index.
+    verified_tiles: BTreeMap<(u8, u64), Tile>,
+}
+
+/// The nodes of one tier below one node of the next, or fewer at the end of the log.
+struct Tile {
+    /// Empty above tier 0.
+    entries: Vec<Entry>,
+    /// The complete nodes of each level, from the tier's up.
+    levels: Vec<Vec<Digest>>,
+    frontier: MerkleFrontier,
+}
+
+impl Tile {
+    fn new(nodes: Vec<Digest>, entries: Vec<Entry>) -> Self {
+        let mut frontier = MerkleFrontier::default();
+        let mut levels = frontier.extend(&nodes);
+        levels.insert(0, nodes);
+        Self { entries, levels, frontier }
+    }
+}
+
+impl<'a> NodeReader<'a> {
+    pub fn new(tree: &'a Tree, size: Position, subtree_roots: &'a [Digest]) -> Self {
+        Self { tree, size: size.0, subtree_roots, verified_tiles: BTreeMap::new() }
+    }
+
+    pub fn prove_inclusion(
+        &mut self,
+        position: Position,
+        log_size: Position,
+    ) -> LogResult<Vec<Digest>> {
+        self.check_size(log_size)?;
+        let read_node = |level, index| self.read_node(level, index);
+        convert_result(merkle::prove_inclusion(position.0.wrapping_sub(1), log_size.0, read_node))
+    }
+
+    pub fn prove_consistency(
+        &mut self,
+        old_size: Position,
+        new_size: Position,
+    ) -> LogResult<Vec<Digest>> {
+        self.check_size(new_size)?;
+        let read_node = |level, index| self.read_node(level, index);
+        convert_result(merkle::prove_consistency(old_size.0, new_size.0, read_node))
+    }
+
+    /// Returns the root of `leaves`, which must be a subtree at some tree size.
+    pub fn read_subtree_hash(&mut self, leaves: Range<u64>) -> LogResult<Digest> {
+        self.check_size(Position(leaves.end))?;
+        let leaf_count = leaves.end.saturating_sub(leaves.start);
+        if leaf_count == 0 || !leaves.start.is_multiple_of(leaf_count.next_power_of_two()) {
+            return Err(io::Error::other(format!("leaves {leaves:?} are not a Merkle subtree")).into());
+        }
+        let level = leaf_count.ilog2() as u8;
+        let left = self.read_node(level, leaves.start >> level)?;
+        if leaf_count.is_power_of_two() {
+            return Ok(left);
+        }
+        let right = self.read_subtree_hash(leaves.start + (1 << level)..leaves.end)?;
+        Ok(merkle::hash_children(&left, &right))
+    }
+
+    fn check_size(&self, size: Position) -> io::Result<()> {
+        let stored_size = Position(self.size);
+        if size > stored_size {
+            return Err(io::Error::other(format!(
+                "log size {size} exceeds the stored {stored_size}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the root of the leaves `index << level .. (index + 1) << level`, which must exist.
+    fn read_node(&mut self, level: u8, index: u64) -> LogResult<Digest> {
+        if let Some(hash) = self.tree.get_recent_node(level, index) {
+            return Ok(hash);
+        }
+        if index.is_multiple_of(2) && index + 1 == self.size >> level {
+            return Ok(self.subtree_roots[index.count_ones() as usize]);
+        }
+        let tier = (1..).take_while(|tier| self.tree.get_level(*tier) <= level).count() as u8;
+        let node_count = 1 << (self.tree.get_level(tier + 1) - level);
+        let relative_level = usize::from(level - self.tree.get_level(tier));
+        let tile = self.read_verified_tile(tier, index / node_count)?;
+        Ok(tile.levels[relative_level][(index % node_count) as usize])
+    }
+
+    /// Returns the entry at `position`, which must exist, from its tile if its proof needs that too.
+    pub fn read_entry(&mut self, position: Position) -> LogResult<Entry> {
+        let (leaf_index, tile_size) = (position.0 - 1, 1 << self.tree.get_level(1));
+        if self.tree.get_recent_node(0, leaf_index).is_some() {
+            return Ok(self.tree.segments.read_entries(position..=position, usize::MAX)?.remove(0));
+        }
+        let tile = self.read_verified_tile(0, leaf_index / tile_size)?;
+        Ok(tile.entries[(leaf_index % tile_size) as usize].clone())
+    }
+
+    /// Verifies the entries of `leaves`, which start at a tile, and all stored nodes above them.
+    /// Returns the leaf hashes.
+    pub fn verify_leaves(&mut self, leaves: Range<u64>) -> LogResult<Vec<Digest>> {
+        let (tile_level, mut leaf_hashes) = (self.tree.get_level(1), Vec::new());
+        for tier in (1..).take_while(|tier| self.tree.get_level(*tier + 1) < u64::BITS as u8) {
+            let tile_index = leaves.start >> self.tree.get_level(tier + 1);
+            if !self.get_node_indexes(tier, tile_index).is_empty() {
+                self.read_verified_tile(tier, tile_index)?;
+            }
+        }
+        for tile_index in leaves.step_by(1 << tile_level).map(|index| index >> tile_level) {
+            leaf_hashes.extend(&self.read_verified_tile(0, tile_index)?.levels[0]);
+            self.verified_tiles.remove(&(0, tile_index));
+        }
+        Ok(leaf_hashes)
+    }
+
+    /// Returns the indexes of the existing nodes of a tile.
+    fn get_node_indexes(&self, tier: u8, tile_index: u64) -> Range<u64> {
+        let level = self.tree.get_level(tier);
+        let height = self.tree.get_level(tier + 1) - level;
+        tile_index << height..((tile_index + 1) << height).min(self.size >> level)
+    }
+
+    /// Compares a tile with its parent or the frontier. While it differs, it is recomputed from ever
+    /// lower tiers, since stale nodes have correct checksums.
+    fn read_verified_tile(&mut self, tier: u8, index: u64) -> LogResult<&Tile> {
+        if !self.verified_tiles.contains_key(&(tier, index)) {
+            let parent_level = self.tree.get_level(tier + 1);
+            let expected_roots = if index < self.size >> parent_level {
+                vec![self.read_node(parent_level, index)?]
+            } else {
+                let node_count = self.size >> self.tree.get_level(tier);
+                self.subtree_roots[index.count_ones() as usize..node_count.count_ones() as usize]
+                    .to_vec()
+            };
+            let tiles = (0..=tier).rev().map(|source_tier| self.read_tile(tier, index, source_tier));
+            let tile = tiles
+                .into_iter()
+                .find(|it| !it.as_ref().is_ok_and(|it| it.frontier.get_subtree_roots() != expected_roots))
+                .ok_or(LogError::WrongRoot(Position(index << parent_level) + 1))??;
+            self.verified_tiles.insert((tier, index), tile);
+        }
+        Ok(&self.verified_tiles[&(tier, index)])
+    }
+
+    /// Recomputes and rewrites the nodes that are corrupt or above `source_tier`.
+    fn read_tile(&self, tier: u8, tile_index: u64, source_tier: u8) -> LogResult<Tile> {
+        let Range { start, end } = self.get_node_indexes(tier, tile_index);
+        if tier == 0 {
+            let positions = Position(start + 1)..=Position(end);
+            let entries = self.tree.segments.read_entries(positions, usize::MAX)?;
+            return Ok(Tile::new(Entry::compute_leaf_hashes(&entries), entries));
+        }
+        let (stored_nodes, mut nodes) = (self.tree.read_nodes(tier, start, end - start)?, Vec::new());
+        for (index, stored_node) in (start..).zip(&stored_nodes) {
+            nodes.push(match stored_node.filter(|_| tier <= source_tier) {
+                Some(node) => node,
+                None => self.read_tile(tier - 1, index, source_tier)?.frontier.compute_root(),
+            });
+        }
+        // A lost or failed rewrite is repeated, so the read continues.
+        if !nodes.iter().copied().map(Some).eq(stored_nodes)
+            && let Err(error) = self.tree.write_nodes(tier, start, &nodes)
+        {
+            tracing::debug!(tier, tile_index, %error, "cannot rewrite corrupt Merkle nodes");
+        }
+        Ok(Tile::new(nodes, Vec::new()))
+    }
+}
+
+fn convert_result<T>(result: Result<T, ProveError<LogError>>) -> LogResult<T> {
+    result.map_err(|error| match error {
+        ProveError::Range(error) => io::Error::other(error).into(),
+        ProveError::Read(error) => error,
+    })
+}
