@@ -151,9 +151,15 @@ impl Home {
         let epoch = self.read_epoch_state(federation.id)?.epoch;
         let mut federation = federation.clone();
         federation.epoch = epoch;
-        let storage =
-            open_storage(disk, &federation, accounts, &secret.0, own_index.0.into(), config.build_storage_config())
-                .with_context(context)?;
+        let storage = open_storage(
+            disk,
+            &federation,
+            accounts,
+            &secret.0,
+            own_index.0.into(),
+            config.build_storage_config(),
+        )
+        .with_context(context)?;
         // The write-ahead log of another member looks like a lost one.
         if !is_used || !storage.wal_contents.get_signing_state().1 {
             data_owner::write_owner(&path, &federation, own_index);

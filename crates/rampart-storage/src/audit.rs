@@ -47,11 +47,8 @@ pub enum AuditError {
     Checkpoint { commit_index: CommitIndex, field: &'static str },
     #[error("no stored certificate covers the entries after position {0}")]
     UncertifiedEntries(Position),
-    #[error(
-        "file {0} is missing or corrupt, so the log may have been longer; \
-         a start of the server fetches what is missing, and replaces the file"
-    )]
-    UnknownEnd(&'static str),
+    #[error("{0}; a start of the server replaces it")]
+    DoubtfulEnd(String),
     #[error("stored proof of day {0} is corrupt")]
     CorruptDayProof(Day),
     #[error("certificate of day {0} is invalid: {1}")]
@@ -153,8 +150,8 @@ impl Audit<'_> {
         if replay.last_state.1 != replay.executor.get_log_size() {
             return Err(AuditError::UncertifiedEntries(replay.last_state.1));
         }
-        if let Some(name) = self.log.damaged_head_name {
-            return Err(AuditError::UnknownEnd(name));
+        if let Some(cause) = &self.log.doubt_cause {
+            return Err(AuditError::DoubtfulEnd(cause.to_string()));
         }
         Ok(AuditReport {
             certificate_count: replay.state_count,

@@ -104,6 +104,8 @@ pub fn open_storage(
     let log = recover_log(options)?;
     if let Some(cause) = log.loss_cause {
         tracing::warn!("stored log is incomplete and will be fetched from peers: {cause}");
+    } else if let Some(cause) = log.doubt_cause.filter(|_| !is_new) {
+        tracing::warn!("stored log may be incomplete: {cause}");
     }
     let log_store = log.store;
     if is_new {
@@ -147,7 +149,7 @@ pub fn open_log_read_only(
         return Err(OpenError::DamagedLog(cause));
     }
     let mut reader = log.store.create_reader();
-    reader.damaged_head_name = log.damaged_head_name.filter(|_| !is_new);
+    reader.doubt_cause = log.doubt_cause.filter(|_| !is_new).map(Into::into);
     Ok(reader)
 }
 
@@ -174,14 +176,12 @@ pub(crate) fn check_disk_readable(disk: &dyn Disk) -> io::Result<()> {
 fn check_format_file(disk: &dyn Disk, federation: &Federation) -> Result<bool, OpenError> {
     let bytes = read_file(disk, FORMAT_FILE_NAME)?;
     match strip_checksum(&bytes, compute_file_seed(FORMAT_FILE_NAME)) {
-        Some([FORMAT_VERSION, id @ ..]) => {
-            match id.try_into().map(FederationId) {
-                Ok(actual) if actual != federation.id => {
-                    Err(OpenError::FederationMismatch { expected: federation.id, actual })
-                }
-                result => Ok(result.is_ok()),
+        Some([FORMAT_VERSION, id @ ..]) => match id.try_into().map(FederationId) {
+            Ok(actual) if actual != federation.id => {
+                Err(OpenError::FederationMismatch { expected: federation.id, actual })
             }
-        }
+            result => Ok(result.is_ok()),
+        },
         Some([version, ..]) => Err(OpenError::UnsupportedVersion(*version)),
         _ => Ok(false),
     }

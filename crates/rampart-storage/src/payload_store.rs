@@ -117,9 +117,7 @@ impl PayloadStore {
     pub fn append(&self, batches: &[(Round, &Bytes)]) -> io::Result<u64> {
         let start_offset = self.get_length();
         let segment_start = self.segments.get_last_start();
-        if segment_start
-            .is_none_or(|start| start_offset - start >= 1 << 30)
-        {
+        if segment_start.is_none_or(|start| start_offset - start >= 1 << 30) {
             self.sync_tail()?;
             self.segments.create_segment(start_offset)?;
         }

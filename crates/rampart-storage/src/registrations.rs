@@ -30,8 +30,11 @@ impl Registration {
             return None;
         };
         let Entry { day, position, .. } = *entry;
-        (event.get_kind() == EventKind::Registration)
-            .then(|| Self { account: event.get_header().account, day, position })
+        (event.get_kind() == EventKind::Registration).then(|| Self {
+            account: event.get_header().account,
+            day,
+            position,
+        })
     }
 }
 
@@ -76,11 +79,13 @@ impl Registrations {
         (prefix, log_size): (RegistrationPrefix, Position),
     ) -> LogResult<Self> {
         let file = open_or_create_file(disk, "accounts")?;
-        let this = Self { file, hasher: SipHasher13::new_with_key(hash_key), table: <_>::default() };
+        let this =
+            Self { file, hasher: SipHasher13::new_with_key(hash_key), table: <_>::default() };
         let row_count = prefix.row_count as usize;
         let mut rows = Vec::<Registration>::with_capacity(row_count);
         let restore_rows = |rows: &mut Vec<Registration>, last_position: Position| {
-            let (index, first) = (rows.len(), rows.last().map_or(Position(0), |it| it.position) + 1);
+            let (index, first) =
+                (rows.len(), rows.last().map_or(Position(0), |it| it.position) + 1);
             segments.visit_entries(first..=last_position.min(log_size), |entries| {
                 rows.extend(entries.iter().filter_map(Registration::from_entry))
             })?;
@@ -147,7 +152,8 @@ impl Registrations {
         let table = self.table.read();
         let start = table.rows.partition_point(|row| row.position < *positions.start());
         let end = table.rows.partition_point(|row| row.position <= *positions.end());
-        let (offset, bytes) = ((start * ROW_BYTES) as u64, encode_rows(start, &table.rows[start..end]));
+        let (offset, bytes) =
+            ((start * ROW_BYTES) as u64, encode_rows(start, &table.rows[start..end]));
         drop(table);
         self.file.evict_cache(0..self.file.get_length()?)?;
         if self.file.read_at(offset, bytes.len())? != bytes {
@@ -163,7 +169,11 @@ impl Registrations {
     fn insert_rows(&self, new_rows: Vec<Registration>) {
         let Table { rows, row_indexes } = &mut *self.table.write();
         let first_index = rows.len();
-        if rows.is_empty() { *rows = new_rows } else { rows.extend(new_rows) }
+        if rows.is_empty() {
+            *rows = new_rows
+        } else {
+            rows.extend(new_rows)
+        }
         let hash_row = |index: &u32| self.hasher.hash(&rows[*index as usize].account.0);
         row_indexes.reserve(rows.len() - first_index, hash_row);
         let row_count = u32::try_from(rows.len()).expect("fewer than 2^32 accounts fit in memory");

@@ -84,7 +84,8 @@ impl Benchmark {
             initialize_data_directory(&*disk)?;
         }
         let (federation, accounts) = (&context.federation, self.accounts.clone());
-        let storage = open_storage(disk, federation, accounts, &[0; 32], 0, StorageConfig::default())?;
+        let storage =
+            open_storage(disk, federation, accounts, &[0; 32], 0, StorageConfig::default())?;
         std::thread::spawn(move || {
             loop {
                 if !storage.maintenance.run_step().expect("maintenance succeeds") {

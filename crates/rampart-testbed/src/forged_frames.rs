@@ -14,7 +14,12 @@ pub const RECORD_HEADER_BYTES: usize = 16;
 pub const SEGMENT_HEADER_BYTES: usize = 20;
 
 /// Returns a record that is valid in a segment with `salt`.
-pub fn forge_record(record_type: u8, position_offset: u32, payload: &[u8], salt: [u8; 16]) -> Vec<u8> {
+pub fn forge_record(
+    record_type: u8,
+    position_offset: u32,
+    payload: &[u8],
+    salt: [u8; 16],
+) -> Vec<u8> {
     let mut bytes = encode(&(record_type, position_offset));
     bytes.extend(&payload.len().to_le_bytes()[..3]);
     bytes.extend((xxh3_64_with_seed(payload, 0) as u32).to_le_bytes());

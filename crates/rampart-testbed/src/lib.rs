@@ -8,4 +8,5 @@ pub mod memory_disk;
 pub mod opaque;
 pub mod server_list;
 pub mod simulator;
+pub mod stored_records;
 pub mod workload;

@@ -25,6 +25,7 @@ struct DiskState {
     unsynced_changes: Vec<DirectoryChange>,
     operation_count: u64,
     sync_count: u64,
+    read_count: u64,
     read_bytes: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
@@ -105,6 +106,11 @@ impl MemoryDisk {
     /// Returns the number of syncs of files and of the directory.
     pub fn get_sync_count(&self) -> u64 {
         self.0.lock().sync_count
+    }
+
+    /// Returns the number of successful reads.
+    pub fn get_read_count(&self) -> u64 {
+        self.0.lock().read_count
     }
 
     /// Returns the total length of all successful reads.
@@ -388,7 +394,9 @@ impl DiskFile for MemoryFile {
         contents.check_readable(offset..offset.saturating_add(length as u64))?;
         let bytes = read_clamped(&contents.bytes, offset as usize, length);
         drop(contents);
-        self.disk.0.lock().read_bytes += bytes.len() as u64;
+        let mut state = self.disk.0.lock();
+        state.read_count += 1;
+        state.read_bytes += bytes.len() as u64;
         Ok(bytes)
     }
 

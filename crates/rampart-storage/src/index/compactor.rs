@@ -13,6 +13,8 @@ use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 const FLUSHED_ENTRIES_PER_MERGED_BUCKET: u64 = 16;
 /// A merge inside the replay window may cover the window divided by this number.
 const MERGES_PER_REPLAY_WINDOW: u64 = 4;
+/// Above this multiple of `merge_fan_in` runs, merges precede rebuilds.
+const MAX_RUNS_PER_FAN_IN: usize = 12;
 /// The limit on the segments that a merged run overlaps, so that it can be deleted soon after them.
 const MAX_SEGMENTS_PER_RUN: usize = 64;
 
@@ -130,7 +132,8 @@ impl IndexCompactor {
         }
         let mut new_runs = Vec::new();
         if first > damaged.first_position {
-            let remainder = RunDescriptor { file_number: None, last_position: first - 1, ..damaged };
+            let remainder =
+                RunDescriptor { file_number: None, last_position: first - 1, ..damaged };
             new_runs.push(Run::open(&*self.disk, &self.config, remainder)?);
         }
         new_runs.extend(self.write_run(records, first..=last)?);
@@ -143,9 +146,8 @@ impl IndexCompactor {
     }
 
     /// Returns whether merges must precede rebuilds, because each run holds a descriptor.
-    pub fn has_many_small_runs(&self) -> bool {
-        let run_count = self.index.get_runs().iter().filter(|it| it.descriptor.level == 0).count();
-        run_count > 4 * self.config.merge_fan_in
+    pub fn has_many_runs(&self) -> bool {
+        self.index.get_runs().len() > MAX_RUNS_PER_FAN_IN * self.config.merge_fan_in
     }
 
     /// Starts the merges that are due, and advances that of the lowest level.

@@ -233,8 +233,13 @@ impl Run {
         };
         if let Some(file) = self.file.as_ref().filter(|_| *positions.start() <= first_position) {
             file.evict_cache(0..file.get_length()?)?;
+            let header = seal_value(&self.descriptor, 0);
+            if file.read_at(0, header.len())? != header {
+                return Err(self.report_damage());
+            }
         }
-        let (start, end) = (get_first_hash(*positions.start()), get_first_hash(*positions.end() + 1));
+        let (start, end) =
+            (get_first_hash(*positions.start()), get_first_hash(*positions.end() + 1));
         self.read_hash_range(&(start as u64..=(end - 1) as u64)).map(drop)
     }
 
@@ -306,11 +311,7 @@ impl RunWriter {
     }
 
     /// Writes and syncs the buckets below `end_bucket_index` from all their sorted `records`.
-    pub fn write_buckets(
-        &mut self,
-        end_bucket_index: usize,
-        records: &[Record],
-    ) -> io::Result<()> {
+    pub fn write_buckets(&mut self, end_bucket_index: usize, records: &[Record]) -> io::Result<()> {
         let bucket_count = self.descriptor.get_bucket_count();
         let records_offset = self.descriptor.get_record_offset(self.record_index);
         let mut record_bytes = Vec::with_capacity(records.len() * Record::BYTES);

@@ -90,7 +90,8 @@ impl DayRecords {
     pub fn archive_proofs(&self, name_prefix: &str, day: Day) -> io::Result<usize> {
         let is_later_proof = |name: &String| {
             let proof_day = name.rsplit('-').next().and_then(|it| it.parse().ok()).map(Day);
-            proof_day.is_some_and(|it| it > day && *name == format_file_name(DayRecordKey::Proof(it)))
+            proof_day
+                .is_some_and(|it| it > day && *name == format_file_name(DayRecordKey::Proof(it)))
         };
         let names: Vec<_> = self.disk.list_files()?.into_keys().filter(is_later_proof).collect();
         for name in &names {

@@ -60,7 +60,8 @@ impl DetachedRecords {
 
     /// Forgets the files whose records precede `synced_size`, and removes those that are no segments.
     pub fn release_files(&mut self, synced_size: Position) -> io::Result<()> {
-        for (first, _) in self.last_positions.extract_if(..=synced_size, |_, it| *it < synced_size) {
+        for (first, _) in self.last_positions.extract_if(..=synced_size, |_, it| *it < synced_size)
+        {
             if self.segments.find_segment(first)?.0.get_first_position() != first {
                 self.segments.remove_segment(first, None)?;
             }
@@ -69,7 +70,11 @@ impl DetachedRecords {
     }
 
     /// Continues `collector` through the detached entries up to `last_position`.
-    pub fn read_runs(&self, collector: &mut RunCollector, last_position: Position) -> io::Result<()> {
+    pub fn read_runs(
+        &self,
+        collector: &mut RunCollector,
+        last_position: Position,
+    ) -> io::Result<()> {
         while !collector.is_complete(last_position) {
             let position = collector.next_position;
             let next_first = self.last_positions.range(position + 1..).next().map(|(it, _)| *it);
@@ -78,7 +83,8 @@ impl DetachedRecords {
                 ([], None) => break,
                 ([], Some(next_first)) => collector.next_position = next_first,
                 ([(first, last)], _) => {
-                    let last = last_position.min(**last).min(next_first.map_or(**last, |it| it - 1));
+                    let last =
+                        last_position.min(**last).min(next_first.map_or(**last, |it| it - 1));
                     collector.read_segment(&*self.segments.open_segment(**first)?, last)?;
                 }
                 (files, _) => {
@@ -163,15 +169,17 @@ impl DetachedRecords {
         let Some(next_state) = self.find_state(tip, Position(u64::MAX), true)? else {
             return Ok(None);
         };
-        let (log_size, next_size) = (tip.get_log_size(), next_state.certificate.checkpoint.log_size);
+        let (log_size, next_size) =
+            (tip.get_log_size(), next_state.certificate.checkpoint.log_size);
         let mut collector = RunCollector::new(log_size + 1, usize::MAX);
-        self.read_runs(&mut collector, next_size.max(log_size + MAX_JOINED_ENTRY_COUNT))?;
+        // The first state after a stripe, or of an epoch, must reach its own segment.
+        let stripe = self.segments.get_stripe(log_size + 1, log_size + MAX_JOINED_ENTRY_COUNT);
+        self.read_runs(&mut collector, next_size.max(*stripe.end()))?;
         let run = collector.runs.into_iter().find(|run| run.first_position == log_size + 1);
         let run = run.unwrap_or_default();
         if log_size + run.entry_count < next_size {
             return Ok(None);
         }
-        // The first state of an epoch must reach its own segment.
         let last_state = self.find_state(tip, log_size + run.entry_count, false)?.filter(|it| {
             it.certificate.checkpoint.commit_index.get_epoch() == tip.get_commit_index().get_epoch()
         });
@@ -203,13 +211,16 @@ impl DetachedRecords {
     /// number of those.
     pub fn archive_records(&mut self, tip: &LogTip, name_prefix: &str) -> io::Result<usize> {
         let (log_size, mut file_count) = (tip.get_log_size(), 0);
-        let is_kept = |it: &StateRow| it.log_size <= log_size && it.commit_index <= tip.get_commit_index();
+        let is_kept =
+            |it: &StateRow| it.log_size <= log_size && it.commit_index <= tip.get_commit_index();
         self.recorded_head = None;
         while let Some((first_position, last_position)) = self.last_positions.pop_last() {
             let (segment, segment_end) = self.segments.find_segment(first_position)?;
             if segment.get_first_position() != first_position {
                 self.segments.remove_segment(first_position, Some(name_prefix))?;
-            } else if last_position > log_size || !segment.select_states(|it| it.iter().all(is_kept))? {
+            } else if last_position > log_size
+                || !segment.select_states(|it| it.iter().all(is_kept))?
+            {
                 segment.copy_tail(find_tail_offset(&segment, log_size)?, name_prefix)?;
                 let is_kept = |rows: &[_], index: usize| is_kept(&rows[index]);
                 segment.rewrite_file(log_size.min(segment_end), is_kept, false)?;

@@ -158,7 +158,7 @@ impl Log {
     fn compact_index(&self, state: &mut MaintenanceState) -> LogResult<bool> {
         let (log_size, compactor) = (state.flushed_tip.get_log_size(), &mut state.compactor);
         let mut progress = Progress::Idle;
-        if compactor.has_many_small_runs() {
+        if compactor.has_many_runs() {
             progress = compactor.merge_runs(log_size, self.replay_window)?;
         }
         if progress == Progress::Idle {
@@ -180,7 +180,8 @@ impl Log {
         let (segment, last_position) = self.segments.find_segment(first_position)?;
         // The first state after each stripe bounds a block of catch-up. A resume reads the others.
         let is_kept = |rows: &[StateRow], index: usize| {
-            let (Some(previous), Some(next)) = (rows.get(index.wrapping_sub(1)), rows.get(index + 1))
+            let (Some(previous), Some(next)) =
+                (rows.get(index.wrapping_sub(1)), rows.get(index + 1))
             else {
                 return true;
             };
@@ -189,12 +190,13 @@ impl Log {
                 || previous.commit_index.get_epoch() != next.commit_index.get_epoch()
         };
         let redundant_bytes: u64 = segment.select_states(|rows| {
-            let is_redundant = |it: &usize| rows[*it].log_size > last_position || !is_kept(rows, *it);
+            let is_redundant =
+                |it: &usize| rows[*it].log_size > last_position || !is_kept(rows, *it);
             let ranges = (0..rows.len()).filter(is_redundant).map(|it| rows[it].get_offsets());
             ranges.map(|offsets| offsets.end - offsets.start).sum()
         })?;
-        let has_imported_records =
-            segment.select_states(|it| it.last().is_some_and(|row| row.log_size > last_position))?;
+        let has_imported_records = segment
+            .select_states(|it| it.last().is_some_and(|row| row.log_size > last_position))?;
         let max_redundant_bytes =
             MAX_REDUNDANT_BYTES.min(segment.get_file_length() / SEGMENT_BYTES_PER_REDUNDANT_BYTE);
         // A rewrite would drop detached records.

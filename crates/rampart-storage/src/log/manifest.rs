@@ -47,7 +47,11 @@ impl LogTip {
     }
 
     /// Returns the tree after `leaf_hashes`, if it is that of `state`.
-    pub fn extend_to(&self, leaf_hashes: &[Digest], state: &CertifiedState) -> Option<TreeExtension> {
+    pub fn extend_to(
+        &self,
+        leaf_hashes: &[Digest],
+        state: &CertifiedState,
+    ) -> Option<TreeExtension> {
         let checkpoint = &state.certificate.checkpoint;
         let mut frontier =
             MerkleFrontier::new(self.get_log_size().0, self.subtree_roots.clone()).ok()?;
@@ -62,11 +66,13 @@ impl LogTip {
         let (log_size, checkpoint) = (self.get_log_size(), &block.state.certificate.checkpoint);
         let positions = block.entries.iter().map(|entry| entry.position.0);
         let extension = self.extend_to(&block.leaf_hashes, &block.state);
-        extension.filter(|_| positions.eq(log_size.0 + 1..=checkpoint.log_size.0)).ok_or_else(|| {
-            io::Error::other(format!(
-                "block of commit {} does not extend log size {log_size} to its certified root",
-                checkpoint.commit_index
-            ))
-        })
+        extension.filter(|_| positions.eq(log_size.0 + 1..=checkpoint.log_size.0)).ok_or_else(
+            || {
+                io::Error::other(format!(
+                    "block of commit {} does not extend log size {log_size} to its certified root",
+                    checkpoint.commit_index
+                ))
+            },
+        )
     }
 }

@@ -110,7 +110,9 @@ impl Log {
             return Ok(Some((-i64::from(age), Position(0))));
         }
         let row = self.registrations.find_registration(account);
-        Ok(row.filter(|it| it.position <= tip.get_log_size()).map(|it| (it.day.0.into(), it.position)))
+        Ok(row
+            .filter(|it| it.position <= tip.get_log_size())
+            .map(|it| (it.day.0.into(), it.position)))
     }
 
     /// Skips corrupt states, because any later certificate covers the same entries.

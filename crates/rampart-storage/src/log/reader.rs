@@ -16,8 +16,8 @@ use std::{io, sync::Arc};
 #[derive(Clone)]
 pub struct LogReader {
     pub(super) log: Arc<Log>,
-    /// Set in a read-only log whose head file was missing or corrupt.
-    pub(crate) damaged_head_name: Option<&'static str>,
+    /// Why a read-only log may end before a commit that was durable.
+    pub(crate) doubt_cause: Option<Arc<str>>,
 }
 
 impl LogReader {
@@ -105,7 +105,8 @@ impl LogReader {
         position: Position,
         log_size: Position,
     ) -> Result<Vec<Digest>, StoreError> {
-        self.log.read_tree(&self.log.get_served_tip(), |tree| tree.prove_inclusion(position, log_size))
+        self.log
+            .read_tree(&self.log.get_served_tip(), |tree| tree.prove_inclusion(position, log_size))
     }
 
     /// Returns the result of [`Self::prove_inclusion`] if it needs no disk read.
@@ -144,7 +145,8 @@ impl LogReader {
         old_size: Position,
         new_size: Position,
     ) -> Result<Vec<Digest>, StoreError> {
-        self.log.read_tree(&self.log.get_served_tip(), |it| it.prove_consistency(old_size, new_size))
+        self.log
+            .read_tree(&self.log.get_served_tip(), |it| it.prove_consistency(old_size, new_size))
     }
 
     /// Returns the first intact state whose log size is at least `min_log_size`.
@@ -167,7 +169,8 @@ impl LogReader {
         };
         let results = self.log.segments.list_first_positions().into_iter().map(read_segment);
         let states = results.flat_map(|result| {
-            let (states, error) = result.map_or_else(|it| (None, Some(Err(it))), |it| (Some(it), None));
+            let (states, error) =
+                result.map_or_else(|it| (None, Some(Err(it))), |it| (Some(it), None));
             states.into_iter().flatten().chain(error)
         });
         states.map(|it| it.map_err(Into::into)).chain(tip.head.as_deref().cloned().map(Ok))

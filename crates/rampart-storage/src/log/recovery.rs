@@ -33,8 +33,8 @@ pub(crate) struct RecoveredLog {
     pub store: LogStore,
     /// Why the log ends before a commit that was durable.
     pub loss_cause: Option<String>,
-    /// A head file that was missing or corrupt, so that a loss may be undetected.
-    pub damaged_head_name: Option<&'static str>,
+    /// Why such a loss is possible, although it is not proven.
+    pub doubt_cause: Option<String>,
 }
 
 /// Recovers the log. It ends at the last certificate before the first missing entry (G6).
@@ -52,7 +52,9 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         Some(Err(LogError::Io(error))) => return Err(error.into()),
         _ => {
             if options.is_writable && files.contains_key(MANIFEST_FILE_NAME) {
-                tracing::warn!("{MANIFEST_FILE_NAME} is corrupt or does not match the log; replaying the log");
+                tracing::warn!(
+                    "{MANIFEST_FILE_NAME} is corrupt or does not match the log; replaying the log"
+                );
                 disk.remove_file(MANIFEST_FILE_NAME)?;
                 disk.sync_directory()?;
             }
@@ -85,28 +87,31 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
     }
     let recorded_index = get_commit_index(&recorded_head);
     let mut store = LogStore::new(log.into(), &options, detached, head_file, recorded_index)?;
-    let find_loss = |store: &LogStore| {
+    let get_end = |store: &LogStore| {
         let head = store.get_head().map(|head| head.certificate.checkpoint);
-        let (commit_index, log_size) = head.map(|it| (it.commit_index, it.log_size)).unwrap_or_default();
-        if store.find_detached_state()?.is_some() {
-            return Ok(Some(format!("the block after position {log_size} is corrupt")));
-        }
-        let lost_head = recorded_head.as_ref().filter(|_| recorded_index > commit_index);
-        Ok::<_, StoreError>(lost_head.map(|lost_head| {
-            format!(
-                "the log ends at commit {commit_index} and position {log_size}, but was durable up \
-                 to commit {recorded_index} and position {}",
-                lost_head.certificate.checkpoint.log_size
-            )
-        }))
+        head.map(|it| (it.commit_index, it.log_size)).unwrap_or_default()
     };
     store.replay_blocks(None)?;
-    if find_loss(&store)?.is_some() {
+    if store.find_detached_state()?.is_some() || get_end(&store).0 < recorded_index {
         // A repair can leave later entries before the state from which the scan has started.
         store.replay_blocks(Some(&flushed_segment))?;
     }
-    let (loss_cause, damaged_head_name) = (find_loss(&store)?, head_records.find_damaged_name());
-    Ok(RecoveredLog { store, loss_cause, damaged_head_name })
+    let (commit_index, log_size) = get_end(&store);
+    let loss_cause = recorded_head.filter(|_| commit_index < recorded_index).map(|lost_head| {
+        format!(
+            "the log ends at commit {commit_index} and position {log_size}, but was durable up to \
+             commit {recorded_index} and position {}; the next block is corrupt or missing",
+            lost_head.certificate.checkpoint.log_size
+        )
+    });
+    let doubt_cause = match store.find_detached_state()? {
+        Some(_) => Some(format!(
+            "the block after position {log_size} is corrupt, or was torn by a power loss"
+        )),
+        None => (head_records.find_damaged_name())
+            .map(|name| format!("file {name} is missing or corrupt, so the log may be truncated")),
+    };
+    Ok(RecoveredLog { store, loss_cause, doubt_cause })
 }
 
 /// Fails with another error than [`LogError::Io`] if `manifest` does not fit the stored records.
@@ -115,7 +120,8 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
     let (parameters, tip) = (federation.get_parameters(), manifest.tip.clone());
     let (log_size, stripe_entry_count) = (tip.get_log_size(), parameters.stripe_entry_count);
     let positions = manifest.segment_positions.clone();
-    let segments = SegmentSet::new(disk.clone(), secret, federation.id, stripe_entry_count, positions);
+    let segments =
+        SegmentSet::new(disk.clone(), secret, federation.id, stripe_entry_count, positions);
     let segments = Arc::new(segments);
     let frontier =
         MerkleFrontier::new(log_size.0, tip.subtree_roots.clone()).map_err(io::Error::other)?;
@@ -132,17 +138,33 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
     }
     let prefix = (tip.registrations, log_size);
     let ids = Arc::new(IdIndex::open(&**disk, &config, &manifest.id_index)?);
-    let compactor =
-        IndexCompactor::new(disk.clone(), config, ids.clone(), segments.clone(), &manifest.id_index);
+    let compactor = IndexCompactor::new(
+        disk.clone(),
+        config,
+        ids.clone(),
+        segments.clone(),
+        &manifest.id_index,
+    );
     let recent_leaf_count = config.recent_leaf_count;
     Ok(Log {
         disk: disk.clone(),
         config,
         replay_window: parameters.replay_window,
-        tree: Tree::new(disk.clone(), segments.clone(), stripe_entry_count, &frontier, recent_leaf_count),
+        tree: Tree::new(
+            disk.clone(),
+            segments.clone(),
+            stripe_entry_count,
+            &frontier,
+            recent_leaf_count,
+        ),
         ids,
         imported_accounts: options.accounts.clone(),
-        registrations: Registrations::open(&**disk, &secret.compute_index_key(), &segments, prefix)?,
+        registrations: Registrations::open(
+            &**disk,
+            &secret.compute_index_key(),
+            &segments,
+            prefix,
+        )?,
         segments,
         day_ends: manifest.day_ends.clone().into(),
         day_records: DayRecords::new(disk.clone()),

@@ -82,7 +82,8 @@ impl Log {
         let (segment, segment_end) = self.segments.find_segment(first)?;
         segment.evict_positions(&stripe)?;
         self.tree.evict_files()?;
-        let result = self.read_tree(&self.get_served_tip(), |it| it.verify_leaves(first.0 - 1..last.0));
+        let result =
+            self.read_tree(&self.get_served_tip(), |it| it.verify_leaves(first.0 - 1..last.0));
         if let Some(leaf_hashes) = ignore_corruption(result.map_err(Into::into))? {
             segment.restore_fingerprints(first, &leaf_hashes)?;
         }
@@ -97,7 +98,8 @@ impl Log {
             }
         }
         if last == segment_end {
-            self.flush_queue.run_exclusively(|| self.guard_write(|| Ok(segment.flush_tables()?)))?;
+            self.flush_queue
+                .run_exclusively(|| self.guard_write(|| Ok(segment.flush_tables()?)))?;
             self.schedule_compaction(segment.get_first_position())?;
         }
         self.ids.verify_runs(&stripe)?;

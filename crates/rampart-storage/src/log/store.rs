@@ -16,8 +16,8 @@ use rampart_core::ledger::{
     CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, PendingSync, StoreError,
 };
 use rampart_types::{
-    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch, Event,
-    Position, encode,
+    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch,
+    Event, Position, encode,
 };
 use std::ops::{Range, RangeInclusive};
 use std::{collections::BTreeMap, sync::Arc};
@@ -104,7 +104,7 @@ impl LogStore {
     }
 
     pub fn create_reader(&self) -> LogReader {
-        LogReader { log: self.log.clone(), damaged_head_name: None }
+        LogReader { log: self.log.clone(), doubt_cause: None }
     }
 
     pub fn create_maintenance(&self) -> LogMaintenance {
@@ -166,11 +166,13 @@ impl LogStore {
         let (tip, flush_tip, config) = (&self.tip, &self.flush_tip, &self.log.config);
         self.is_writable
             && (tip.get_log_size() >= flush_tip.get_log_size() + config.flush_entry_count.max(1)
-                || tip.entry_bytes >= flush_tip.entry_bytes.saturating_add(config.flush_bytes.max(1)))
+                || tip.entry_bytes
+                    >= flush_tip.entry_bytes.saturating_add(config.flush_bytes.max(1)))
     }
 
     fn append_block(&mut self, block: &CertifiedBlock) -> LogResult<()> {
-        let (extension, checkpoint) = (self.tip.extend_tree(block)?, block.state.certificate.checkpoint);
+        let (extension, checkpoint) =
+            (self.tip.extend_tree(block)?, block.state.certificate.checkpoint);
         if self.is_writable && self.detached.contradicts_block(&self.tip, block)? {
             tracing::warn!("archiving stored records that contradict the certified log");
             self.archive_records(checkpoint.commit_index.get_epoch())?;
@@ -179,7 +181,8 @@ impl LogStore {
         let (CertifiedBlock { entries, leaf_hashes, state }, mut first_index) = (block, 0);
         for (index, entry) in entries.iter().enumerate() {
             if tip.segment_entry_bytes >= self.max_segment_bytes
-                && *log.segments.get_stripe(entry.position, entry.position).start() == entry.position
+                && *log.segments.get_stripe(entry.position, entry.position).start()
+                    == entry.position
             {
                 let indexes = first_index..index;
                 self.append_records(&entries[indexes.clone()], &leaf_hashes[indexes], None)?;
@@ -235,7 +238,8 @@ impl LogStore {
 
     /// Returns the offsets of the newest segment that leave the page cache after its next fsync.
     fn take_aged_range(&mut self) -> Range<u64> {
-        let (length, cached_bytes) = (self.segment.get_file_length(), self.log.config.cached_tail_bytes);
+        let (length, cached_bytes) =
+            (self.segment.get_file_length(), self.log.config.cached_tail_bytes);
         let added_bytes = length.saturating_sub(self.evicted_offset);
         if added_bytes < cached_bytes / 4 {
             return 0..0;

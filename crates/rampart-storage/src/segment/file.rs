@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use rampart_types::{CertifiedState, CommitIndex, Digest, Entry, Position, encode};
 use std::ops::{Range, RangeInclusive};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
 
 pub(super) const ENTRIES_PREFIX: &str = "entries-";
@@ -64,8 +64,8 @@ pub(crate) struct Segment {
     file_length: Mutex<u64>,
     /// Whether the tables have changed since [`Self::flush_tables`].
     is_dirty: AtomicBool,
-    /// Whether the state table was lost, and no scan has restored it yet.
-    lacks_states: AtomicBool,
+    /// The offset from which the state table awaits a scan, or `u64::MAX`.
+    unlisted_offset: AtomicU64,
 }
 
 struct SegmentFiles {
@@ -90,19 +90,16 @@ impl Segment {
             disk.sync_directory()?;
         }
         let offsets = OffsetTable { file: open(OFFSETS_PREFIX)?, first_position };
-        let states: Option<Vec<_>> =
+        let table: Option<(u64, Vec<_>)> =
             read_sealed_file(&*disk, &format_file_name(STATES_PREFIX, first_position))?;
+        let (listed_length, states) = table.filter(|it| it.0 <= file_length).unwrap_or_default();
         let salt = secret.compute_segment_salt(first_position);
         Ok(Self {
             first_position,
             codec: RecordCodec::new(first_position, &file_header, salt),
-            lacks_states: (states.is_none() && file_length > 0).into(),
-            files: Arc::new(SegmentFiles {
-                entries,
-                offsets,
-                states: states.unwrap_or_default().into(),
-            })
-            .into(),
+            unlisted_offset: if listed_length < file_length { listed_length } else { u64::MAX }
+                .into(),
+            files: Arc::new(SegmentFiles { entries, offsets, states: states.into() }).into(),
             nodes_file: open(NODES_PREFIX)?,
             file_length: file_length.into(),
             is_dirty: false.into(),
@@ -190,7 +187,8 @@ impl Segment {
         let mut new_state = None;
         if let Some(state) = state {
             let mut row = StateRow::new(state, Location::default());
-            let result = files.states.read().binary_search_by_key(&row.get_key(), StateRow::get_key);
+            let result =
+                files.states.read().binary_search_by_key(&row.get_key(), StateRow::get_key);
             if let Err(index) = result {
                 let write_payload = |buffer: &mut Vec<u8>| buffer.extend(encode(state));
                 row.location =
@@ -241,8 +239,8 @@ impl Segment {
 
     /// Returns the result of `select` for the state table.
     pub fn select_states<T>(&self, select: impl FnOnce(&[StateRow]) -> T) -> io::Result<T> {
-        if self.lacks_states.load(Ordering::SeqCst) {
-            self.rebuild_tables(0)?;
+        if self.unlisted_offset.load(Ordering::SeqCst) < u64::MAX {
+            self.rebuild_tables(u64::MAX)?;
         }
         Ok(select(&self.get_files().states.read()))
     }
@@ -271,16 +269,19 @@ impl Segment {
     /// of those entries, or 0.
     pub fn rebuild_tables(&self, start_offset: u64) -> io::Result<Position> {
         let (file_length, files) = (self.file_length.lock(), self.get_files());
-        let start_offset = if self.lacks_states.load(Ordering::SeqCst) { 0 } else { start_offset };
+        let start_offset = start_offset.min(self.unlisted_offset.load(Ordering::SeqCst));
         let (mut locations, mut states) = (Vec::new(), files.states.read().clone());
         states.retain(|row| row.get_offsets().start < start_offset);
-        self.codec.scan_records(&*files.entries, start_offset..*file_length, |record, location| {
-            match record.record_type {
+        self.codec.scan_records(
+            &*files.entries,
+            start_offset..*file_length,
+            |record, location| match record.record_type {
                 RecordType::Entry => locations.push((record.position, location)),
-                RecordType::State => states
-                    .extend(borsh::from_slice(record.payload).map(|it| StateRow::new(&it, location))),
-            }
-        })?;
+                RecordType::State => states.extend(
+                    borsh::from_slice(record.payload).map(|it| StateRow::new(&it, location)),
+                ),
+            },
+        )?;
         locations.sort_by_key(|(position, _)| *position);
         for group in locations.chunk_by(|a, b| a.0.0 / MAX_SLOT_COUNT == b.0.0 / MAX_SLOT_COUNT) {
             let (first, last) = (group[0].0, group[group.len() - 1].0);
@@ -299,7 +300,7 @@ impl Segment {
             *files.states.write() = states;
             self.mark_dirty();
         }
-        self.lacks_states.store(false, Ordering::SeqCst);
+        self.unlisted_offset.store(u64::MAX, Ordering::SeqCst);
         Ok(locations.last().map_or(Position(0), |(position, _)| *position))
     }
 
@@ -323,7 +324,8 @@ impl Segment {
     pub fn flush_tables(&self) -> io::Result<()> {
         self.is_dirty.store(false, Ordering::SeqCst);
         let name = self.format_name(STATES_PREFIX);
-        write_sealed_file_unsynced(&*self.disk, &name, &self.select_states(<[_]>::to_vec)?)?;
+        let table = (self.get_file_length(), self.select_states(<[_]>::to_vec)?);
+        write_sealed_file_unsynced(&*self.disk, &name, &table)?;
         self.disk.open_file(&name)?.sync()?;
         self.get_files().offsets.file.sync()?;
         self.nodes_file.sync()
@@ -341,7 +343,8 @@ impl Segment {
             start / MAX_FOLIO_BYTES * MAX_FOLIO_BYTES..(end + 1).next_multiple_of(MAX_FOLIO_BYTES)
         };
         let (first, last, table) = (*positions.start(), *positions.end(), &files.offsets);
-        let locate = |position| table.read_slots(position, 1).map(|it| it[0].location.get_offsets());
+        let locate =
+            |position| table.read_slots(position, 1).map(|it| it[0].location.get_offsets());
         files.entries.evict_cache(align(locate(first)?.start, locate(last)?.end))?;
         table.file.evict_cache(align(table.get_offset(first), table.get_offset(last)))?;
         self.nodes_file.evict_cache(0..self.nodes_file.get_length()?)

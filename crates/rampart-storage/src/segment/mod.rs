@@ -177,7 +177,8 @@ impl SegmentSet {
     pub fn find_segment(&self, position: Position) -> io::Result<(Arc<Segment>, Position)> {
         let first_positions = self.first_positions.read();
         let next_index = first_positions.partition_point(|first| *first <= position);
-        let last_position = first_positions.get(next_index).map_or(Position(u64::MAX), |it| *it - 1);
+        let last_position =
+            first_positions.get(next_index).map_or(Position(u64::MAX), |it| *it - 1);
         let Some(first_position) = next_index.checked_sub(1).map(|it| first_positions[it]) else {
             let message = format!("position {position} precedes the first stored segment");
             return Err(io::Error::other(message));

@@ -76,7 +76,9 @@ impl OffsetTable {
                     let record = bytes
                         .get((offsets.start - start) as usize..(offsets.end - start) as usize)
                         .and_then(|bytes| codec.decode_record(bytes))
-                        .filter(|it| it.record_type == RecordType::Entry && it.position == position);
+                        .filter(|it| {
+                            it.record_type == RecordType::Entry && it.position == position
+                        });
                     visit(position, *slot, record.map(|record| record.payload));
                     position = position + 1;
                 }

@@ -114,9 +114,9 @@ impl RecordCodec {
     /// Like [`Self::decode_record`], but fails with the required length if `bytes` is too short.
     fn decode_prefix<'a>(&self, bytes: &'a [u8]) -> Result<Option<Record<'a>>, usize> {
         let header = bytes.get(..HEADER_BYTES).ok_or(HEADER_BYTES)?;
-        let record_type = [RecordType::Entry, RecordType::State]
-            .into_iter()
-            .find(|it| *it as u8 == header[0] && self.compute_tag(header) == header[TAGGED_BYTES..]);
+        let record_type = [RecordType::Entry, RecordType::State].into_iter().find(|it| {
+            *it as u8 == header[0] && self.compute_tag(header) == header[TAGGED_BYTES..]
+        });
         let Some(record_type) = record_type else { return Ok(None) };
         let mut fields = &header[1..];
         let position = self.base_position + u64::from(fields.get_u32_le());

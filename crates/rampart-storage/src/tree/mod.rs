@@ -134,7 +134,8 @@ impl Tree {
     fn locate_node(&self, tier: u8, index: u64) -> io::Result<(Arc<dyn DiskFile>, u64, u64)> {
         let level = self.get_level(tier);
         if tier == 1 {
-            let (segment, last_position) = self.segments.find_segment(Position(index << level) + 1)?;
+            let (segment, last_position) =
+                self.segments.find_segment(Position(index << level) + 1)?;
             let row_index = index - ((segment.get_first_position().0 - 1) >> level);
             let node_count = (last_position.0 >> level) - index;
             return Ok((segment.get_nodes_file(), row_index * ROW_BYTES as u64, node_count));

@@ -64,7 +64,9 @@ impl<'a> NodeReader<'a> {
         self.check_size(Position(leaves.end))?;
         let leaf_count = leaves.end.saturating_sub(leaves.start);
         if leaf_count == 0 || !leaves.start.is_multiple_of(leaf_count.next_power_of_two()) {
-            return Err(io::Error::other(format!("leaves {leaves:?} are not a Merkle subtree")).into());
+            return Err(
+                io::Error::other(format!("leaves {leaves:?} are not a Merkle subtree")).into()
+            );
         }
         let level = leaf_count.ilog2() as u8;
         let left = self.read_node(level, leaves.start >> level)?;
@@ -146,10 +148,13 @@ impl<'a> NodeReader<'a> {
                 self.subtree_roots[index.count_ones() as usize..node_count.count_ones() as usize]
                     .to_vec()
             };
-            let tiles = (0..=tier).rev().map(|source_tier| self.read_tile(tier, index, source_tier));
+            let tiles =
+                (0..=tier).rev().map(|source_tier| self.read_tile(tier, index, source_tier));
             let tile = tiles
                 .into_iter()
-                .find(|it| !it.as_ref().is_ok_and(|it| it.frontier.get_subtree_roots() != expected_roots))
+                .find(|it| {
+                    !it.as_ref().is_ok_and(|it| it.frontier.get_subtree_roots() != expected_roots)
+                })
                 .ok_or(LogError::WrongRoot(Position(index << parent_level) + 1))??;
             self.verified_tiles.insert((tier, index), tile);
         }
@@ -164,7 +169,8 @@ impl<'a> NodeReader<'a> {
             let entries = self.tree.segments.read_entries(positions, usize::MAX)?;
             return Ok(Tile::new(Entry::compute_leaf_hashes(&entries), entries));
         }
-        let (stored_nodes, mut nodes) = (self.tree.read_nodes(tier, start, end - start)?, Vec::new());
+        let (stored_nodes, mut nodes) =
+            (self.tree.read_nodes(tier, start, end - start)?, Vec::new());
         for (index, stored_node) in (start..).zip(&stored_nodes) {
             nodes.push(match stored_node.filter(|_| tier <= source_tier) {
                 Some(node) => node,

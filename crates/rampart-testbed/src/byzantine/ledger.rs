@@ -98,7 +98,9 @@ impl LyingLedger {
                 }
                 // The last byte belongs to a body or a coin, so the entries stay well-formed.
                 LedgerMessage::Entries { chunk, .. } => flip_last_bit(&mut chunk.entries),
-                LedgerMessage::UnverifiedEntries { runs, .. } => runs.iter_mut().for_each(|(_, entries)| flip_last_bit(entries)),
+                LedgerMessage::UnverifiedEntries { runs, .. } => {
+                    runs.iter_mut().for_each(|(_, entries)| flip_last_bit(entries))
+                }
                 LedgerMessage::DayProof { proof, .. } => flip_last_bit(proof),
                 _ => {}
             }

@@ -17,7 +17,7 @@ use rampart_core::ledger::{
 };
 use rampart_core::link::UplinkScheduler;
 use rampart_core::protocol::{LedgerReport, LedgerRequest, PendingWrite, WalRecord};
-use rampart_storage::{AccountFile, OpenError, Storage, StorageConfig, open_storage};
+use rampart_storage::{AccountFile, OpenError, Storage, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
 use rand::RngExt;
 use std::{convert::Infallible, fmt::Display, sync::Arc, time::Duration};

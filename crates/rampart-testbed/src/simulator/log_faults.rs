@@ -133,7 +133,8 @@ impl Simulation {
         let disk = self.get_disk(server);
         let random = &mut create_random(self.scenario.seed, !disk.get_operation_count());
         if random.random_bool(0.25) {
-            let name_prefix = choose(random, &["entries-", "head-", "wal-", "offsets-", MANIFEST_NAME]);
+            let name_prefix =
+                choose(random, &["entries-", "head-", "wal-", "offsets-", MANIFEST_NAME]);
             disk.set_read_outage(name_prefix, Duration::from_secs(random.random_range(1..=7)));
         }
         let result = self.open_server_storage(server);
@@ -175,7 +176,8 @@ fn damage_page(
 
 fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
     let files = disk.list_files()?;
-    let segments = files.iter().filter(|(name, length)| name.starts_with("entries-") && **length > 0);
+    let segments =
+        files.iter().filter(|(name, length)| name.starts_with("entries-") && **length > 0);
     let Some((name, length)) = segments.choose(random) else { return Ok(()) };
     let (file, offset) = (disk.open_file(name)?, random.random_range(0..*length));
     match random.random_range(0..5) {
@@ -198,9 +200,7 @@ fn damage_log(disk: &MemoryDisk, random: &mut ChaCha8Rng) -> io::Result<()> {
 /// one in each byte of its event's fields.
 fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8], random: &mut ChaCha8Rng) -> io::Result<()> {
     let files = disk.list_files()?;
-    for (name, length) in
-        files.iter().filter(|it| it.0.starts_with("entries-"))
-    {
+    for (name, length) in files.iter().filter(|it| it.0.starts_with("entries-")) {
         let contents = disk.open_file(name)?.read_at(0, *length as usize)?;
         if let Some(offset) = contents.windows(bytes.len()).position(|window| window == bytes) {
             disk.flip_bit(name, 8 * offset as u64);

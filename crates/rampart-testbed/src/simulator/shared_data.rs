@@ -7,7 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_core::Context;
 use rampart_core::consensus::{PayloadPurpose, VerificationJob, VerificationResult};
-use rampart_core::ledger::{CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, PendingSync, StoreError};
+use rampart_core::ledger::{
+    CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, PendingSync, StoreError,
+};
 use rampart_storage::{AccountFile, LogStore, Storage, StorageConfig, open_storage};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{

@@ -33,7 +33,8 @@ fn audit_block(
     let test = TestFederation::start(4, 0);
     let (disk, accounts) =
         (Arc::new(test.network.servers[0].disk.clone()), test.network.accounts.clone());
-    let storage = open_storage(disk, &test.federation, accounts, &[1; 32], 0, StorageConfig::small());
+    let storage =
+        open_storage(disk, &test.federation, accounts, &[1; 32], 0, StorageConfig::small());
     let mut store = storage.unwrap().log_store;
     let entries: Vec<_> = (create_contents(&test, &mut store).into_iter().zip(1..))
         .map(|(content, position)| Entry { position: Position(position), day: Day(0), content })
@@ -89,6 +90,7 @@ fn valid_log_passes_and_a_flipped_bit_fails() {
     federation.commit_votes(3, 900);
     federation.finish_day();
     let expected = AuditReport {
+        discarded_bytes: 0,
         entry_count: federation.get_log_size().0,
         certificate_count: federation.certificates.len() as u64,
         day_count: 2,

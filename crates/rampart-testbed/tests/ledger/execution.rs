@@ -162,7 +162,7 @@ fn failed_write_halts_without_serving() {
 }
 
 #[test]
-fn execution_waits_for_the_repair_that_a_rebuild_of_the_account_index_needs() {
+fn execution_waits_for_the_repair_that_a_rebuild_of_the_account_file_needs() {
     let mut federation = TestFederation::start(4, 2);
     let registration = federation.create_event(1, EventKind::Registration);
     let votes = federation.create_votes(40);
@@ -171,20 +171,18 @@ fn execution_waits_for_the_repair_that_a_rebuild_of_the_account_index_needs() {
     federation.commit_votes(3, 400);
     federation.network.stop(1);
     let disk = federation.network.servers[1].disk.clone();
-    let names = disk.list_files().unwrap().into_keys();
-    names
-        .filter(|name| name.starts_with("index-"))
-        .for_each(|name| disk.remove_file(&name).unwrap());
+    disk.remove_file("accounts").unwrap();
     corrupt_event(&disk, &votes[30]);
     federation.network.link_model = Box::new(|_, _, _| None);
     federation.network.start(1);
     let events =
         [IMPORTED_ACCOUNT, 1].map(|account| federation.create_event(account, EventKind::Vote));
-    (0..2).for_each(|server| federation.send_commit(server, 5, &events, &[]));
     federation.network.run_for(Duration::from_secs(5));
-    assert!(federation.network.get_process(1).checkpoints.is_empty());
+    assert_eq!(federation.get_stored_index(1), 0);
 
     federation.network.link_model = Box::new(|_, _, _| Some(Duration::from_millis(10)));
+    federation.wait_for_catch_up(1);
+    (0..2).for_each(|server| federation.send_commit(server, 5, &events, &[]));
     federation.network.run_until(|network| !network.get_process(1).checkpoints.is_empty());
     let get_checkpoint = |server| federation.network.get_process(server).checkpoints.last();
     assert_eq!(get_checkpoint(1), get_checkpoint(0));

@@ -36,6 +36,14 @@ pub struct TestFederation {
 impl TestFederation {
     /// Creates `server_count` servers, and starts the first `running_count`.
     pub fn start(server_count: usize, running_count: usize) -> Self {
+        Self::start_with_stripes(server_count, running_count, 64)
+    }
+
+    pub fn start_with_stripes(
+        server_count: usize,
+        running_count: usize,
+        stripe_entry_count: u64,
+    ) -> Self {
         let account_key = AccountSigner::for_test_account(IMPORTED_ACCOUNT).get_account_key();
         let (account_bytes, imported) = encode_account_file(vec![(account_key, 90)]).unwrap();
         let accounts = AccountFile::from_bytes(account_bytes, &imported).unwrap();
@@ -43,6 +51,8 @@ impl TestFederation {
             replay_window: REPLAY_WINDOW,
             day_iterations: DAY_ITERATIONS,
             day_min_duration_ms: DAY_DURATION.as_millis() as u64,
+            segment_bytes: 16 << 10,
+            stripe_entry_count,
             post_min_age: 1,
             moderation_min_age: 2,
             ..Parameters::default()

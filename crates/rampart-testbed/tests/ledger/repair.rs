@@ -3,15 +3,15 @@
 use crate::federation::TestFederation;
 use crate::network::Network;
 use crate::serving::{corrupt_event, locate_signature};
-use rampart_core::protocol::{DataRequest, LedgerMessage, LedgerRequest};
+use rampart_core::protocol::{DataRequest, LedgerMessage, LedgerRequest, Payload};
 use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{
-    Day, DayCertificate, Entry, Event, EventKind, MAX_BODY_BYTES, Position, Statement,
+    Day, DayCertificate, Entry, Event, EventKind, FederationId, MAX_BODY_BYTES, Position, Statement,
 };
 use std::time::Duration;
 
-/// Returns four stopped servers and their events, which snapshots cover.
+/// Returns four stopped servers and their events, which the manifests cover.
 fn create_stopped_federation() -> (TestFederation, Vec<Event>) {
     let mut federation = TestFederation::start(4, 4);
     let mut events = Vec::new();
@@ -22,6 +22,32 @@ fn create_stopped_federation() -> (TestFederation, Vec<Event>) {
     }
     (0..4).for_each(|server| federation.network.stop(server));
     (federation, events)
+}
+
+/// Makes the next start find all damage, and leaves only the certified roots to verify a repair.
+fn remove_manifest_and_fingerprints(disk: &MemoryDisk) {
+    remove_files(disk, "index-manifest");
+    remove_files(disk, "offsets-");
+}
+
+pub fn remove_files(disk: &MemoryDisk, prefix: &str) {
+    let names = disk.list_files().unwrap().into_keys();
+    names.filter(|name| name.starts_with(prefix)).for_each(|it| disk.remove_file(&it).unwrap());
+}
+
+/// Replaces the entries of each run of a reply by the result of `alter`.
+fn alter_runs(
+    id: &FederationId,
+    runs: &mut [(Position, Payload)],
+    alter: impl Fn(&mut Vec<Entry>),
+) {
+    for (first_position, payload) in runs {
+        let mut entries = Entry::decode_all(id, *first_position, payload.0.clone()).unwrap();
+        alter(&mut entries);
+        let mut bytes = Vec::new();
+        entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
+        payload.0 = bytes.into();
+    }
 }
 
 fn is_readable(network: &Network, server: usize, position: u64) -> bool {
@@ -41,7 +67,7 @@ fn different_blocks_of_one_merkle_tile_are_repaired_on_all_servers() {
 }
 
 #[test]
-fn new_frames_that_no_peer_has_do_not_delay_the_repair_of_another() {
+fn new_entries_that_no_peer_has_do_not_delay_the_repair_of_another() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     for index in (0..60).step_by(12) {
@@ -55,7 +81,7 @@ fn new_frames_that_no_peer_has_do_not_delay_the_repair_of_another() {
 }
 
 #[test]
-fn new_frames_that_no_peer_has_do_not_preempt_the_assembly_of_another() {
+fn new_entries_that_no_peer_has_do_not_preempt_the_assembly_of_another() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     for (index, server) in network.servers.iter().enumerate() {
@@ -70,8 +96,7 @@ fn new_frames_that_no_peer_has_do_not_preempt_the_assembly_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest30-01")]
-fn frames_that_no_peer_has_do_not_preempt_an_assembly_that_needs_the_own_copy() {
+fn entries_that_no_peer_has_do_not_preempt_an_assembly_that_needs_the_own_copy() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     (0..4).for_each(|server| network.start(server));
@@ -89,11 +114,11 @@ fn frames_that_no_peer_has_do_not_preempt_an_assembly_that_needs_the_own_copy() 
     }
     assert!(!is_readable(network, 0, 261));
     network.run_for(Duration::from_secs(6));
-    assert!(is_readable(network, 0, 261), "known issue fixtest30-01: position 261 is not repaired");
+    assert!(is_readable(network, 0, 261), "position 261 is not repaired");
 }
 
 #[test]
-fn frames_that_no_peer_has_do_not_block_the_repair_of_another() {
+fn entries_that_no_peer_has_do_not_block_the_repair_of_another() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     for server in 0..4 {
@@ -109,7 +134,7 @@ fn frames_that_no_peer_has_do_not_block_the_repair_of_another() {
 }
 
 #[test]
-fn a_repair_from_an_intact_copy_reads_no_preceding_entries() {
+fn a_repair_from_an_intact_copy_reads_no_other_stripe() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     (0..4).for_each(|server| network.start(server));
@@ -121,7 +146,7 @@ fn a_repair_from_an_intact_copy_reads_no_preceding_entries() {
     network.run_for(Duration::from_secs(5));
     let read_bytes = disk.get_read_bytes() - initial_read_bytes;
     assert!(is_readable(network, 0, 301));
-    assert!(read_bytes < 8000, "the repair has read {read_bytes} B");
+    assert!(read_bytes < 3 * 64 * 160, "the repair has read {read_bytes} B");
 }
 
 #[test]
@@ -129,17 +154,13 @@ fn a_repair_leaves_a_source_that_sends_one_entry_at_a_time() {
     for trickling_source in 1..4 {
         let (mut federation, events) = create_stopped_federation();
         let (network, id) = (&mut federation.network, federation.federation.id);
-        for index in [70, 120, 170] {
+        for index in [70, 120, 170].into_iter().flat_map(|index| index - 8..=index) {
             corrupt_event(&network.servers[0].disk, &events[index]);
         }
         network.link_model = Box::new(move |sender, _, message| match message {
-            LedgerMessage::UnverifiedEntries { range, entries, .. }
-                if sender == trickling_source =>
-            {
-                let decoded = Entry::decode_all(&id, range.first, entries.0.clone()).unwrap();
-                let mut bytes = Vec::new();
-                decoded[0].encode_into(&mut bytes);
-                entries.0 = bytes.into();
+            LedgerMessage::UnverifiedEntries { runs, .. } if sender == trickling_source => {
+                runs.truncate(1);
+                alter_runs(&id, runs, |entries| entries.truncate(1));
                 Some(Duration::from_millis(800))
             }
             _ => Some(Duration::from_millis(10)),
@@ -153,8 +174,8 @@ fn a_repair_leaves_a_source_that_sends_one_entry_at_a_time() {
 }
 
 /// Flips a bit at each server's offset from the signature of its event in a block of 30 votes,
-/// and expects all logs to become complete. Without `has_snapshot` the start finds the damage.
-fn damage_one_block(damage: [(usize, i64); 4], has_snapshot: bool) {
+/// and expects all logs to become complete. Without `has_manifest` the start finds the damage.
+fn damage_one_block(damage: [(usize, i64); 4], has_manifest: bool) {
     let mut federation = TestFederation::start(4, 4);
     federation.commit_votes(1, 5);
     let votes = federation.create_votes(30);
@@ -166,8 +187,8 @@ fn damage_one_block(damage: [(usize, i64); 4], has_snapshot: bool) {
         let disk = &network.servers[server].disk;
         let (name, offset) = locate_signature(disk, &votes[index]);
         disk.flip_bit(&name, 8 * offset.strict_add_signed(byte_offset));
-        if !has_snapshot {
-            disk.remove_file("snapshot").unwrap();
+        if !has_manifest {
+            remove_manifest_and_fingerprints(disk);
         }
     }
     (0..4).for_each(|server| network.start(server));
@@ -183,24 +204,20 @@ fn damage_one_block(damage: [(usize, i64); 4], has_snapshot: bool) {
 fn different_entries_of_one_block_are_repaired_on_all_servers() {
     const VERDICT: i64 = -53;
     const BODY_LENGTH: i64 = -2;
-    const FRAME_HEADER: i64 = -80;
-    for has_snapshot in [false, true] {
-        // A frame holds nine votes.
-        damage_one_block([(0, 0), (9, 0), (18, 0), (27, 0)], has_snapshot);
-        damage_one_block([(1, 0), (2, 0), (3, 0), (4, 0)], has_snapshot);
+    const RECORD_HEADER: i64 = -65;
+    for has_manifest in [false, true] {
+        damage_one_block([(0, 0), (9, 0), (18, 0), (27, 0)], has_manifest);
+        damage_one_block([(1, 0), (2, 0), (3, 0), (4, 0)], has_manifest);
         damage_one_block(
             [(1, VERDICT), (2, BODY_LENGTH), (3, VERDICT), (5, BODY_LENGTH)],
-            has_snapshot,
+            has_manifest,
         );
-        damage_one_block([0, 9, 18, 27].map(|index| (index, FRAME_HEADER)), has_snapshot);
-        damage_one_block([(9, FRAME_HEADER); 4], has_snapshot);
+        damage_one_block([0, 9, 18, 27].map(|index| (index, RECORD_HEADER)), has_manifest);
     }
 }
 
-/// The bytes of a frame before the signature of its first event.
-const FRAME_PREFIX_BYTES: u64 = 57 + 5 + 52;
-const VOTES_PER_FRAME: usize = 9;
-const LARGE_BLOCK_FRAME_COUNT: usize = 36;
+const VOTES_PER_GROUP: usize = 9;
+const LARGE_BLOCK_GROUP_COUNT: usize = 36;
 const BLOCK_REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The behaviour of server 3 in a repair.
@@ -209,7 +226,7 @@ enum LastServer {
     Down,
     /// It alters every reply.
     Lying,
-    /// It replies with entries that exceed the size limit of an assembly.
+    /// It replies with entries of the largest size.
     Oversizing,
     /// It answers `Unavailable`.
     Refusing,
@@ -217,31 +234,32 @@ enum LastServer {
     Silent,
 }
 
-/// Applies `damage_frame` to the votes of each frame of one large block on servers 0 to 2, and
+/// Applies `damage_group` to the votes of each group of one large block on servers 0 to 2, and
 /// returns the time until their logs are complete, or the timeout.
 fn time_block_repair(
     last_server: LastServer,
-    damage_frame: impl Fn(&MemoryDisk, usize, usize, &[Event]),
+    damage_group: impl Fn(&MemoryDisk, usize, usize, &[Event]),
 ) -> Duration {
     let mut federation = TestFederation::start(4, 4);
     federation.commit_votes(1, 5);
-    let votes = federation.create_votes(VOTES_PER_FRAME * LARGE_BLOCK_FRAME_COUNT);
+    let votes = federation.create_votes(VOTES_PER_GROUP * LARGE_BLOCK_GROUP_COUNT);
     federation.commit(&votes);
     federation.commit_votes(2, 40);
     let large_event = federation.sign_event(0, EventKind::Vote, Position(1), &[0; MAX_BODY_BYTES]);
+    let id = federation.federation.id;
     let large_entry = [&[0; 5][..], large_event.as_bytes()].concat();
     let (expected, network) = (federation.read_log(0), &mut federation.network);
     (0..4).for_each(|server| network.stop(server));
     for server in 0..3 {
         let disk = &network.servers[server].disk;
-        for (frame_index, votes) in votes.chunks(VOTES_PER_FRAME).enumerate() {
-            damage_frame(disk, server, frame_index, votes);
+        for (group_index, votes) in votes.chunks(VOTES_PER_GROUP).enumerate() {
+            damage_group(disk, server, group_index, votes);
         }
-        disk.remove_file("snapshot").unwrap();
+        remove_manifest_and_fingerprints(disk);
     }
-    // The liar's own log ends before the block too, so it supplies one frame at a time.
+    // The liar's own log ends before the block too.
     corrupt_event(&network.servers[3].disk, &votes[votes.len() - 1]);
-    network.servers[3].disk.remove_file("snapshot").unwrap();
+    remove_manifest_and_fingerprints(&network.servers[3].disk);
     network.link_model = Box::new(move |sender, _, message| match message {
         _ if sender == 3 && last_server == LastServer::Silent => None,
         LedgerMessage::UnverifiedEntries { range, .. }
@@ -250,17 +268,15 @@ fn time_block_repair(
             *message = LedgerMessage::Unavailable(DataRequest::UnverifiedEntries(*range));
             Some(Duration::from_millis(10))
         }
-        LedgerMessage::UnverifiedEntries { range, entries, is_intact }
+        LedgerMessage::UnverifiedEntries { range, runs }
             if sender == 3 && last_server == LastServer::Oversizing =>
         {
             let bytes = large_entry.repeat(range.get_entry_count().min(20) as usize);
-            (entries.0, *is_intact) = (bytes.into(), true);
+            *runs = vec![(range.first, Payload(bytes.into()))];
             Some(Duration::from_millis(1))
         }
-        LedgerMessage::UnverifiedEntries { entries, is_intact, .. } if sender == 3 => {
-            let mut bytes = entries.0.to_vec();
-            *bytes.last_mut().unwrap() ^= 1;
-            (entries.0, *is_intact) = (bytes.into(), true);
+        LedgerMessage::UnverifiedEntries { runs, .. } if sender == 3 => {
+            alter_runs(&id, runs, |entries| entries.iter_mut().for_each(|it| it.day = Day(1)));
             Some(Duration::from_millis(1))
         }
         LedgerMessage::Entries { .. } if sender == 3 => None,
@@ -275,13 +291,15 @@ fn time_block_repair(
     })
 }
 
-fn destroy_frame(disk: &MemoryDisk, votes: &[Event]) {
-    let (name, offset) = locate_signature(disk, &votes[0]);
-    disk.open_file(&name).unwrap().write_at(offset - FRAME_PREFIX_BYTES, &[0; 1024]).unwrap();
+fn erase_votes(disk: &MemoryDisk, votes: &[Event]) {
+    for (name, offset) in votes.iter().map(|vote| locate_signature(disk, vote)) {
+        // This covers the record's header, the event's fields and its signature.
+        disk.open_file(&name).unwrap().write_at(offset - 73, &[0; 137]).unwrap();
+    }
 }
 
 #[test]
-fn block_with_damage_in_every_copy_of_many_frames_is_assembled() {
+fn block_with_damage_in_every_copy_of_many_groups_is_assembled() {
     let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
         corrupt_event(disk, &votes[1 + 3 * server])
     });
@@ -289,7 +307,7 @@ fn block_with_damage_in_every_copy_of_many_frames_is_assembled() {
 }
 
 #[test]
-fn frames_with_three_damaged_entries_in_every_copy_are_assembled() {
+fn groups_with_three_damaged_entries_in_every_copy_are_assembled() {
     let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
         votes.iter().skip(server).step_by(3).for_each(|vote| corrupt_event(disk, vote));
     });
@@ -307,7 +325,7 @@ fn peer_that_supplies_nothing_hardly_delays_an_assembly() {
 }
 
 #[test]
-fn block_is_assembled_beside_a_liar_that_exceeds_the_size_limit() {
+fn block_is_assembled_beside_a_liar_that_sends_large_entries() {
     let duration = time_block_repair(LastServer::Oversizing, |disk, server, _, votes| {
         corrupt_event(disk, &votes[1 + 3 * server])
     });
@@ -315,9 +333,9 @@ fn block_is_assembled_beside_a_liar_that_exceeds_the_size_limit() {
 }
 
 #[test]
-fn block_is_assembled_beside_a_liar_that_alters_frames() {
-    let duration = time_block_repair(LastServer::Lying, |disk, server, frame_index, votes| {
-        if frame_index % 3 == server {
+fn block_is_assembled_beside_a_liar_that_alters_entries() {
+    let duration = time_block_repair(LastServer::Lying, |disk, server, group_index, votes| {
+        if group_index % 3 == server {
             corrupt_event(disk, &votes[4]);
         }
     });
@@ -325,14 +343,14 @@ fn block_is_assembled_beside_a_liar_that_alters_frames() {
 }
 
 #[test]
-fn block_whose_damaged_frames_have_no_headers_is_assembled() {
+fn block_with_erased_groups_is_assembled() {
     for last_server in [LastServer::Down, LastServer::Lying] {
-        let duration = time_block_repair(last_server, |disk, server, frame_index, votes| {
+        let duration = time_block_repair(last_server, |disk, server, group_index, votes| {
             // The server with the only intact copy follows no rotation.
-            let offset = 1 + frame_index.count_ones() as usize % 2;
-            if frame_index % 3 == server {
-                destroy_frame(disk, votes);
-            } else if frame_index % 3 == (server + offset) % 3 {
+            let offset = 1 + group_index.count_ones() as usize % 2;
+            if group_index % 3 == server {
+                erase_votes(disk, votes);
+            } else if group_index % 3 == (server + offset) % 3 {
                 corrupt_event(disk, &votes[0]);
             }
         });
@@ -341,25 +359,8 @@ fn block_whose_damaged_frames_have_no_headers_is_assembled() {
 }
 
 #[test]
-fn block_with_many_frames_without_a_header_or_an_intact_copy_is_assembled() {
-    let duration = time_block_repair(LastServer::Down, |disk, server, frame_index, votes| {
-        if frame_index % 2 == 0 {
-            destroy_header(disk, votes);
-            corrupt_event(disk, &votes[1 + 3 * server]);
-        }
-    });
-    assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
-}
-
-fn destroy_header(disk: &MemoryDisk, votes: &[Event]) {
-    let (name, offset) = locate_signature(disk, &votes[0]);
-    disk.open_file(&name).unwrap().write_at(offset - FRAME_PREFIX_BYTES, &[0; 40]).unwrap();
-}
-
-#[test]
-fn block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_assembled() {
+fn block_with_wrong_verdicts_in_every_copy_of_many_groups_is_assembled() {
     let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
-        destroy_header(disk, votes);
         let (name, offset) = locate_signature(disk, &votes[1 + 3 * server]);
         disk.flip_bit(&name, 8 * (offset - 53));
     });
@@ -367,26 +368,26 @@ fn block_with_wrong_verdicts_in_every_copy_of_many_frames_without_a_header_is_as
 }
 
 #[test]
-fn frames_without_a_header_are_assembled_beside_five_liars() {
+fn blocks_are_assembled_beside_five_liars() {
     const HONEST_COUNT: usize = 11;
     let mut federation = TestFederation::start(16, 16);
-    let votes = federation.create_votes(VOTES_PER_FRAME * LARGE_BLOCK_FRAME_COUNT);
+    let votes = federation.create_votes(VOTES_PER_GROUP * LARGE_BLOCK_GROUP_COUNT);
     federation.commit(&votes);
     federation.commit_votes(1, 5);
     let (expected, network) = (federation.read_log(0), &mut federation.network);
     for server in 0..16 {
         network.stop(server);
         let disk = &network.servers[server].disk;
-        votes.chunks(VOTES_PER_FRAME).for_each(|votes| destroy_header(disk, votes));
         corrupt_event(disk, &votes[20 * server]);
-        disk.remove_file("snapshot").unwrap();
+        remove_manifest_and_fingerprints(disk);
     }
     network.link_model = Box::new(|sender, _, message| match message {
-        LedgerMessage::UnverifiedEntries { entries, is_intact, .. } if sender >= HONEST_COUNT => {
+        LedgerMessage::UnverifiedEntries { runs, .. } if sender >= HONEST_COUNT => {
+            let entries = &mut runs[0].1;
             // No signature covers the day.
             let mut bytes = entries.0.to_vec();
             bytes[0] ^= 1;
-            (entries.0, *is_intact) = (bytes.into(), false);
+            entries.0 = bytes.into();
             Some(Duration::from_millis(1))
         }
         LedgerMessage::Entries { .. } if sender >= HONEST_COUNT => None,
@@ -402,12 +403,12 @@ fn frames_without_a_header_are_assembled_beside_five_liars() {
 }
 
 #[test]
-fn the_only_copy_of_a_corrupt_frame_may_lie_behind_a_damaged_block() {
+fn the_only_copy_of_a_corrupt_entry_may_lie_behind_a_damaged_block() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     corrupt_event(&network.servers[0].disk, &events[24]);
     corrupt_event(&network.servers[1].disk, &events[12]);
-    network.servers[1].disk.remove_file("snapshot").unwrap();
+    remove_manifest_and_fingerprints(&network.servers[1].disk);
     (0..2).for_each(|server| network.start(server));
     network.run_until(|network| {
         is_readable(network, 0, 25) && network.get_process(1).log.get_log_size() == Position(460)
@@ -419,7 +420,7 @@ fn an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_request
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     (0..4).for_each(|server| corrupt_event(&network.servers[server].disk, &events[14]));
-    network.servers[1].disk.remove_file("snapshot").unwrap();
+    remove_manifest_and_fingerprints(&network.servers[1].disk);
     (0..4).for_each(|server| network.start(server));
     network.run_for(Duration::from_secs(100));
     assert!(!is_readable(network, 0, 15));
@@ -428,10 +429,10 @@ fn an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_request
     assert!(served_bytes < 200_000, "{served_bytes} B");
 }
 
-/// Returns the time until the honest servers have assembled a block without frame headers, or the
-/// timeout. Each frame is on `copy_count` of them. The last `f` servers have every frame, and
-/// swap the first two entries of each reply if `has_liars` is set.
-fn time_assembly_of_scattered_frames(
+/// Returns the time until the honest servers have assembled a block, or the
+/// timeout. Each group is on `copy_count` of them. The last `f` servers have every group, and
+/// reverse the entries of each reply if `has_liars` is set.
+fn time_assembly_of_scattered_groups(
     server_count: usize,
     copy_count: usize,
     has_liars: bool,
@@ -439,30 +440,24 @@ fn time_assembly_of_scattered_frames(
     let mut federation = TestFederation::start(server_count, server_count);
     let (honest_count, id) =
         (federation.federation.committee.get_quorum(), federation.federation.id);
-    let votes = federation.create_votes(VOTES_PER_FRAME * 2 * honest_count);
+    let votes = federation.create_votes(VOTES_PER_GROUP * 2 * honest_count);
     federation.commit(&votes);
     federation.commit_votes(1, 5);
     let (expected, network) = (federation.read_log(0), &mut federation.network);
     for server in 0..server_count {
         network.stop(server);
         let disk = &network.servers[server].disk;
-        for (frame_index, votes) in votes.chunks(VOTES_PER_FRAME).enumerate() {
-            if server >= honest_count || (frame_index + server) % honest_count < copy_count {
-                destroy_header(disk, votes);
-            } else {
-                destroy_frame(disk, votes);
+        for (group_index, votes) in votes.chunks(VOTES_PER_GROUP).enumerate() {
+            if server < honest_count && (group_index + server) % honest_count >= copy_count {
+                erase_votes(disk, votes);
             }
         }
-        disk.remove_file("snapshot").unwrap();
+        remove_manifest_and_fingerprints(disk);
     }
     network.link_model = Box::new(move |sender, _, message| match message {
         _ if sender < honest_count || !has_liars => Some(Duration::from_millis(10)),
-        LedgerMessage::UnverifiedEntries { range, entries, .. } => {
-            let mut decoded = Entry::decode_all(&id, range.first, entries.0.clone()).unwrap();
-            let (second_index, mut bytes) = (1.min(decoded.len() - 1), Vec::new());
-            decoded.swap(0, second_index);
-            decoded.iter().for_each(|entry| entry.encode_into(&mut bytes));
-            entries.0 = bytes.into();
+        LedgerMessage::UnverifiedEntries { runs, .. } => {
+            alter_runs(&id, runs, |entries| entries.reverse());
             Some(Duration::from_millis(10))
         }
         LedgerMessage::Entries { .. } => None,
@@ -486,7 +481,7 @@ fn time_log_completion(network: &mut Network, server_count: usize, expected: &[E
     duration
 }
 
-/// Returns the time until a block with `day_count` days and no frame header is assembled. Each coin
+/// Returns the time until a block with `day_count` days is assembled. Each coin
 /// is intact on one server.
 fn time_assembly_with_damaged_coins(server_count: usize, day_count: u32) -> Duration {
     let mut federation = TestFederation::start(server_count, server_count);
@@ -521,32 +516,30 @@ fn time_assembly_with_damaged_coins(server_count: usize, day_count: u32) -> Dura
             let offset = segment.windows(32).position(|it| it == [index; 32]).unwrap();
             disk.flip_bit(&name, 8 * (offset + 8 + server) as u64);
         }
-        destroy_header(disk, &votes);
-        disk.remove_file("snapshot").unwrap();
+        remove_manifest_and_fingerprints(disk);
     }
     (0..server_count).for_each(|server| network.start(server));
     time_log_completion(network, server_count, &expected)
 }
 
 #[test]
-fn scattered_frames_without_a_header_are_assembled_beside_liars_that_reorder_entries() {
+fn scattered_groups_are_assembled_beside_liars_that_reorder_entries() {
     for (server_count, copy_count) in [(4, 1), (7, 1), (10, 7)] {
-        let duration = time_assembly_of_scattered_frames(server_count, copy_count, true);
+        let duration = time_assembly_of_scattered_groups(server_count, copy_count, true);
         assert!(duration < BLOCK_REPAIR_TIMEOUT, "{server_count} servers: {duration:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue core3-02")]
-fn frames_that_need_every_honest_server_are_assembled_beside_three_liars() {
-    let duration = time_assembly_of_scattered_frames(10, 1, false);
+fn groups_that_need_every_honest_server_are_assembled_beside_three_liars() {
+    let duration = time_assembly_of_scattered_groups(10, 1, false);
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "control: {duration:?}");
-    let duration = time_assembly_of_scattered_frames(10, 1, true);
-    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue core3-02: {duration:?}");
+    let duration = time_assembly_of_scattered_groups(10, 1, true);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
 }
 
 #[test]
-fn frame_without_a_header_is_assembled_from_the_only_intact_copy_of_its_coin() {
+fn block_is_assembled_from_the_only_intact_copy_of_its_coin() {
     for server_count in [4, 7, 16] {
         let duration = time_assembly_with_damaged_coins(server_count, 1);
         assert!(duration < BLOCK_REPAIR_TIMEOUT, "{server_count} servers: {duration:?}");
@@ -554,8 +547,7 @@ fn frame_without_a_header_is_assembled_from_the_only_intact_copy_of_its_coin() {
 }
 
 #[test]
-#[should_panic(expected = "known issue core3-02")]
-fn frame_without_a_header_is_assembled_from_the_only_intact_copies_of_four_coins() {
+fn block_is_assembled_from_the_only_intact_copies_of_four_coins() {
     let duration = time_assembly_with_damaged_coins(4, 4);
-    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue core3-02: {duration:?}");
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
 }

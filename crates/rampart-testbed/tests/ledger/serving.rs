@@ -74,7 +74,8 @@ fn corruption_that_a_reader_finds_is_repaired_despite_a_lying_source() {
     assert!(matches!(log.read_entry(Position(51)), Err(StoreError::Corrupt(_))));
     let mut lie_count = 2;
     federation.network.link_model = Box::new(move |_, _, message| {
-        if let (1.., LedgerMessage::UnverifiedEntries { entries, .. }) = (lie_count, message) {
+        if let (1.., LedgerMessage::UnverifiedEntries { runs, .. }) = (lie_count, message) {
+            let entries = &mut runs[0].1;
             let mut bytes = entries.0.to_vec();
             *bytes.last_mut().unwrap() ^= 1;
             entries.0 = bytes.into();

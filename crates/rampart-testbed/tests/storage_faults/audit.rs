@@ -1,10 +1,13 @@
 //! The audit reports all damage, and no write of a running server.
 
 use crate::fixtures::{
-    REPLAY_WINDOW, StoredFrame, build_federation, create_disk, list_frames, open_disk, read_file,
+    REPLAY_WINDOW, StoredRecord, build_federation, create_disk, list_records, open_disk, read_file,
 };
-use crate::truncated_log::RECORD_FILE_NAME;
-use crate::{log_corruption::FIRST_SEGMENT_NAME, log_model::LogModel};
+use crate::truncated_log::HEAD_FILE_NAMES;
+use crate::{
+    log_corruption::FIRST_SEGMENT_NAME,
+    log_model::{LogModel, count_blocks},
+};
 use rampart_core::ledger::{AccountRules, CertifiedBlock, DayRecordKey, LedgerStore};
 use rampart_storage::audit::{Audit, AuditReport};
 use rampart_storage::{AccountFile, Disk, DiskFile, open_log_read_only};
@@ -12,8 +15,8 @@ use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::crypto::{InvalidShares, QuorumError, Verifier};
 use rampart_types::day_proof::{DayProver, compute_first_seed};
 use rampart_types::{
-    BlsSignature, CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayCertificate,
-    DayEnd, Entry, EntryContent, Event, Federation, Position, QuorumSignature, ResumeState, Round,
+    BlsSignature, CertifiedState, Checkpoint, CommitCertificate, Day, DayCertificate, DayEnd,
+    Entry, EntryContent, Epoch, Event, Federation, Position, QuorumSignature, ResumeState, Round,
     ServerIndex, SignatureShare, Statement, Vertex, encode, merkle::MerkleFrontier,
 };
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -26,6 +29,7 @@ fn build_quorum() -> QuorumSignature {
 }
 
 /// Writes the end and the proof of day 0, and `commit_count` commits that `alter_state` may change.
+/// Each has its own epoch, so that it is stored in the segment.
 fn write_quiet_log(commit_count: u64, alter_state: fn(&mut CertifiedState)) -> MemoryDisk {
     let (disk, federation) = (create_disk(), build_federation(REPLAY_WINDOW));
     let mut store = open_disk(&disk).unwrap().log_store;
@@ -40,7 +44,7 @@ fn write_quiet_log(commit_count: u64, alter_state: fn(&mut CertifiedState)) -> M
     let mut entries = vec![Entry { position: Position(1), day, content }];
     let mut frontier = MerkleFrontier::default();
     frontier.push(entries[0].compute_leaf_hash());
-    for commit_index in (1..=commit_count).map(CommitIndex) {
+    for commit_index in (0..commit_count).map(|epoch| Epoch(epoch).get_start_index() + 1) {
         let control =
             rampart_core::ledger::control::ControlState::new(&federation.genesis).get_summary();
         let resume_state = ResumeState { control, ..ResumeState::default() };
@@ -75,14 +79,29 @@ fn run_audit(disk: &MemoryDisk) -> Result<AuditReport, String> {
 }
 
 #[test]
-fn flipped_bit_anywhere_in_the_log_fails_the_audit() {
+fn flipped_bit_fails_the_audit_in_an_entry_and_is_reported_elsewhere() {
     let original = write_quiet_log(4, |_| {});
     assert_eq!(run_audit(&original).unwrap().certificate_count, 4);
     for offset in (0..read_file(&original, FIRST_SEGMENT_NAME).len() as u64).step_by(19) {
         let disk = original.copy();
         disk.flip_bit(FIRST_SEGMENT_NAME, 8 * offset);
-        let result = run_audit(&disk);
-        assert!(result.is_err_and(|message| message.contains("corrupt")), "offset {offset}");
+        let is_in_entry = list_records(&original)[0].offsets.contains(&offset);
+        match run_audit(&disk) {
+            Ok(report) => assert!(!is_in_entry && report.discarded_bytes > 0, "offset {offset}"),
+            Err(message) => assert!(message.contains("corrupt"), "offset {offset}: {message}"),
+        }
+    }
+}
+
+#[test]
+fn truncated_log_fails_the_audit_whichever_head_files_are_lost() {
+    let original = write_quiet_log(1, |_| {});
+    assert_eq!(run_audit(&original).unwrap().discarded_bytes, 0);
+    for names in [&[][..], &HEAD_FILE_NAMES[..1], &HEAD_FILE_NAMES[1..], &HEAD_FILE_NAMES] {
+        let disk = original.copy();
+        disk.create_file(FIRST_SEGMENT_NAME).unwrap();
+        names.iter().for_each(|name| disk.remove_file(name).unwrap());
+        assert!(run_audit(&disk).is_err(), "{names:?}");
     }
 }
 
@@ -95,23 +114,27 @@ fn corrupt_day_proof_fails_the_audit_and_an_absent_one_does_not() {
     assert_eq!(run_audit(&disk).unwrap().recomputed_day_count, 1);
 }
 
-/// Writes the latest record that a server can have while its first segment has `length` bytes.
-/// `records` holds the one after each number of blocks.
-fn rewind_record(disk: &MemoryDisk, records: &[Vec<u8>], length: u64) {
-    let is_complete_state = |frame: &&StoredFrame| frame.is_state && frame.offsets.end <= length;
-    let frames = list_frames(disk);
-    let frames = frames.iter().filter(|frame| frame.name == FIRST_SEGMENT_NAME);
-    let record = &records[frames.filter(is_complete_state).count()];
-    disk.create_file(RECORD_FILE_NAME).unwrap().write_at(0, record).unwrap();
+fn read_head_files(disk: &MemoryDisk) -> [Vec<u8>; 2] {
+    HEAD_FILE_NAMES.map(|name| read_file(disk, name))
+}
+
+/// Writes the latest head files that a server can have while its first segment has `length` bytes.
+/// `versions` holds those after each number of state records.
+fn rewind_head_files(disk: &MemoryDisk, versions: &[[Vec<u8>; 2]], length: u64) {
+    let is_complete_state = |it: &&StoredRecord| it.is_state && it.offsets.end <= length;
+    let version = &versions[list_records(disk).iter().filter(is_complete_state).count()];
+    for (name, bytes) in HEAD_FILE_NAMES.into_iter().zip(version) {
+        disk.create_file(name).unwrap().write_at(0, bytes).unwrap();
+    }
 }
 
 #[test]
 fn write_that_a_killed_server_left_incomplete_passes_the_audit() {
     let original = write_quiet_log(2, |_| {});
-    let records = [0, 1].map(|count| read_file(&write_quiet_log(count, |_| {}), RECORD_FILE_NAME));
+    let versions = [0, 1].map(|count| read_head_files(&write_quiet_log(count, |_| {})));
     for length in (0..read_file(&original, FIRST_SEGMENT_NAME).len() as u64).step_by(19) {
         let disk = original.copy();
-        rewind_record(&disk, &records, length);
+        rewind_head_files(&disk, &versions, length);
         disk.open_file(FIRST_SEGMENT_NAME).unwrap().set_length(length).unwrap();
         run_audit(&disk).unwrap();
     }
@@ -121,14 +144,14 @@ fn write_that_a_killed_server_left_incomplete_passes_the_audit() {
 #[test]
 fn certificates_of_a_quiet_log_are_verified_in_bounded_batches() {
     let disk = write_quiet_log(5000, |state| {
-        if state.certificate.checkpoint.commit_index == CommitIndex(2) {
+        if state.certificate.checkpoint.commit_index == Epoch(1).get_start_index() + 1 {
             state.certificate.quorum.signers.clear();
         }
     });
-    let frame = &list_frames(&disk)[4900];
-    disk.flip_bit(&frame.name, 8 * (frame.offsets.end - 1));
+    let record = &list_records(&disk)[4900];
+    disk.flip_bit(&record.name, 8 * (record.offsets.end - 1));
     let message = run_audit(&disk).unwrap_err();
-    assert!(message.starts_with("certificate of commit 2 is invalid"), "{message}");
+    assert!(message.starts_with("certificate of commit 1000000000001 is invalid"), "{message}");
 }
 
 /// A disk whose listing is older than its contents.
@@ -139,22 +162,27 @@ struct GrowingDisk {
 
 #[test]
 fn blocks_written_after_the_listing_are_no_damage() {
-    let (model, disk) = (LogModel::new(6), create_disk());
+    let (model, disk) = (LogModel::new(20), create_disk());
     let mut store = open_disk(&disk).unwrap().log_store;
-    let mut records = Vec::new();
+    let mut backups = Vec::new();
     for block in &model.blocks {
-        records.push(read_file(&disk, RECORD_FILE_NAME));
+        backups.push(disk.copy());
         store.append(block).and(store.sync()).unwrap();
     }
-    let mut files = disk.list_files().unwrap();
-    for length in (0..files[FIRST_SEGMENT_NAME]).step_by(41) {
-        // The audit reads the record before the listing.
-        rewind_record(&disk, &records, length);
-        files.insert(FIRST_SEGMENT_NAME.to_owned(), length);
-        let disk = Arc::new(GrowingDisk { disk: disk.clone(), files: files.clone() });
-        let result =
-            open_log_read_only(disk, &build_federation(REPLAY_WINDOW), AccountFile::default());
-        model.check_intact(&result.unwrap(), 17);
+    for (block_count, backup) in backups.iter().enumerate() {
+        // The audit reads these files before the listing.
+        for name in HEAD_FILE_NAMES.into_iter().chain(["index-manifest"]) {
+            let bytes = backup.open_file(name).map(|_| read_file(backup, name)).unwrap_or_default();
+            disk.create_file(name).unwrap().write_at(0, &bytes).unwrap();
+        }
+        let operation_count = disk.get_operation_count();
+        let growing_disk = GrowingDisk { disk: disk.clone(), files: backup.list_files().unwrap() };
+        let federation = build_federation(REPLAY_WINDOW);
+        let log = open_log_read_only(Arc::new(growing_disk), &federation, AccountFile::default())
+            .unwrap();
+        assert!(count_blocks(&log) >= block_count);
+        model.check_intact(&log, 17);
+        assert_eq!(disk.get_operation_count(), operation_count);
     }
 }
 

@@ -57,7 +57,7 @@ fn block_of_a_failed_fsync_is_not_recovered() {
     for (block_index, block) in model.blocks.iter().enumerate() {
         let backup = disk.copy();
         storage.log_store.append(block).unwrap();
-        let (name, _) = list_files(&disk, "log-").pop().unwrap();
+        let (name, _) = list_files(&disk, "entries-").pop().unwrap();
         let recovered = reopen_after_failed_fsync(&disk.copy(), &backup, &name);
         assert_eq!(count_blocks(&recovered.log_reader), block_index);
         storage.log_store.sync().unwrap();

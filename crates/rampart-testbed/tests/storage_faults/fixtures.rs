@@ -5,15 +5,18 @@ use rampart_storage::{
     open_log_read_only, open_storage,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Federation, GENESIS_VERSION, Genesis, GenesisServer, Parameters};
+pub use rampart_testbed::stored_records::{StoredRecord, list_records};
+use rampart_types::{Federation, GENESIS_VERSION, Genesis, GenesisServer, Parameters, Position};
 use std::sync::Arc;
 
 pub const SECRET: [u8; 32] = [7; 32];
 pub const PAGE_BYTES: u64 = 4096;
-pub const FRAME_HEADER_BYTES: u64 = 57;
+pub const STRIPE_ENTRY_COUNT: u64 = 16;
+/// The size of a row of the offset table.
+pub const SLOT_BYTES: u64 = 16;
+pub const DERIVED_PREFIXES: [&str; 7] =
+    ["offsets-", "nodes-", "states-", "tree-", "ids-", "accounts", "index-manifest"];
 pub const REPLAY_WINDOW: u64 = 100;
-/// Only the tests of the payload store write a group commit of this size.
-pub const MIN_SHARED_PAYLOAD_BYTES: usize = 9000;
 
 /// Storage checks no signature, so the keys are not curve points.
 pub fn build_federation(replay_window: u64) -> Federation {
@@ -26,8 +29,14 @@ pub fn build_federation(replay_window: u64) -> Federation {
     };
     let genesis = Genesis {
         version: GENESIS_VERSION,
-        parameters: Parameters { replay_window, day_iterations: 1000, ..Parameters::default() }
-            .to_map(),
+        parameters: Parameters {
+            replay_window,
+            day_iterations: 1000,
+            segment_bytes: 16 << 10,
+            stripe_entry_count: STRIPE_ENTRY_COUNT,
+            ..Parameters::default()
+        }
+        .to_map(),
         servers: vec![member],
         coin_public_key: Default::default(),
         accounts: None,
@@ -41,32 +50,23 @@ pub fn create_disk() -> MemoryDisk {
     disk
 }
 
-/// The models pad each group commit with an unordered batch, which must not stop the payload store.
 pub fn open_disk(disk: &MemoryDisk) -> Result<Storage, OpenError> {
-    open_with_payload_limit(Arc::new(disk.clone()), u64::MAX)
+    open_shared_disk(Arc::new(disk.clone()))
 }
 
-pub fn open_with_payload_limit(
-    disk: Arc<dyn Disk>,
-    max_unreferenced_payload_bytes: u64,
-) -> Result<Storage, OpenError> {
+pub fn open_shared_disk(disk: Arc<dyn Disk>) -> Result<Storage, OpenError> {
     let federation = build_federation(REPLAY_WINDOW);
-    let min_shared_payload_bytes = Some(MIN_SHARED_PAYLOAD_BYTES);
-    let config = StorageConfig {
-        min_shared_payload_bytes,
-        max_unreferenced_payload_bytes,
-        ..StorageConfig::small()
-    };
-    open_storage(disk, &federation, AccountFile::default(), &SECRET, 0, config)
+    open_storage(disk, &federation, AccountFile::default(), &SECRET, 0, StorageConfig::small())
 }
 
-/// Returns whether a read-only open, as that of an audit, reports the loss of durable blocks.
+/// Returns whether reading the whole log, as an audit does, reports the loss of durable blocks.
 pub fn is_damage_reported(disk: &MemoryDisk) -> bool {
     let (disk, federation) = (Arc::new(disk.clone()), build_federation(REPLAY_WINDOW));
-    matches!(
-        open_log_read_only(disk, &federation, AccountFile::default()),
-        Err(OpenError::DamagedLog(_))
-    )
+    match open_log_read_only(disk, &federation, AccountFile::default()) {
+        Ok(log) => log.read_encoded_entries(Position(1)..=log.get_log_size(), usize::MAX).is_err(),
+        Err(OpenError::DamagedLog(_)) => true,
+        Err(error) => panic!("{error}"),
+    }
 }
 
 /// Cuts the power, interrupts two recoveries, and returns the result of the third.
@@ -95,26 +95,6 @@ pub fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     disk.open_file(name).unwrap().read_at(0, usize::MAX).unwrap()
 }
 
-/// The location of a frame in a segment file.
-pub struct StoredFrame {
-    pub name: String,
-    pub offsets: std::ops::Range<u64>,
-    pub is_state: bool,
-}
-
-/// Returns the frames of an intact log, in order.
-pub fn list_frames(disk: &MemoryDisk) -> Vec<StoredFrame> {
-    let mut frames = Vec::new();
-    for (name, length) in list_files(disk, "log-") {
-        let (bytes, mut offset) = (read_file(disk, &name), 0);
-        while offset < length {
-            let (entry_count, payload_length): (u32, u32) =
-                borsh::from_slice(&bytes[offset as usize..][25..33]).unwrap();
-            let offsets = offset..offset + FRAME_HEADER_BYTES + u64::from(payload_length);
-            offset = offsets.end;
-            let (name, is_state) = (name.clone(), entry_count == 0);
-            frames.push(StoredFrame { name, offsets, is_state });
-        }
-    }
-    frames
+pub fn remove_files(disk: &MemoryDisk, prefix: &str) {
+    list_files(disk, prefix).iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
 }

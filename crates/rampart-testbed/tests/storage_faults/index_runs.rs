@@ -16,10 +16,10 @@ const MAX_RUN_COUNT: usize = 30;
 fn replay_of_the_whole_log_merges_its_runs() {
     let model = LogModel::new(600);
     let disk = create_written_disk(&model);
-    disk.remove_file("snapshot").unwrap();
+    disk.remove_file("index-manifest").unwrap();
     let reader = open_disk(&disk).unwrap().log_reader;
     assert_eq!(count_blocks(&reader), model.blocks.len());
-    let run_count = list_files(&disk, "index-").len();
+    let run_count = list_files(&disk, "ids-").len();
     assert!(run_count <= MAX_RUN_COUNT, "{run_count} runs");
     model.check_intact(&reader, 17);
 }
@@ -27,7 +27,7 @@ fn replay_of_the_whole_log_merges_its_runs() {
 #[test]
 fn merges_continue_during_the_rebuild_of_large_runs() {
     let (model, disk) = (LogModel::new(900), create_written_disk(&LogModel::new(600)));
-    list_files(&disk, "index-").iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
+    list_files(&disk, "ids-").iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
     let mut storage = open_disk(&disk).unwrap();
     let mut new_blocks = model.blocks[600..].iter();
     for step_index in 0.. {
@@ -39,7 +39,7 @@ fn merges_continue_during_the_rebuild_of_large_runs() {
         if !storage.maintenance.run_step().unwrap() {
             break;
         }
-        let run_count = list_files(&disk, "index-").len();
+        let run_count = list_files(&disk, "ids-").len();
         // Merges are urgent above 24 runs. Each of up to 8 levels of both indexes adds one output.
         assert!(run_count <= 24 + 16, "{run_count} runs");
     }
@@ -58,7 +58,7 @@ fn small_runs_inside_the_replay_window_are_merged() {
         store.append(&generator.generate_block(32)).and(store.sync()).unwrap();
         while storage.maintenance.run_step().unwrap() {}
     }
-    let run_count = list_files(&disk, "index-").len();
+    let run_count = list_files(&disk, "ids-").len();
     assert!(run_count <= MAX_RUN_COUNT, "{run_count} runs");
 }
 
@@ -68,9 +68,10 @@ fn truncation_of_open_runs_raises_no_signal_and_heals() {
     let directory = tempfile::tempdir().unwrap();
     let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
     let (accounts, config) = (AccountFile::default(), StorageConfig::small());
-    let mut storage = open_storage(disk.clone(), &federation, accounts, &SECRET, 0, config).unwrap();
+    let mut storage =
+        open_storage(disk.clone(), &federation, accounts, &SECRET, 0, config).unwrap();
     model.append_blocks(&mut storage);
-    for name in disk.list_files().unwrap().keys().filter(|name| name.starts_with("index-")) {
+    for name in disk.list_files().unwrap().keys().filter(|name| name.starts_with("ids-")) {
         fs::write(directory.path().join(name), b"").unwrap();
     }
     heal_log(&model, &mut storage);

@@ -2,8 +2,9 @@
 
 use crate::{
     fixtures::{
-        FRAME_HEADER_BYTES, REPLAY_WINDOW, create_disk, is_damage_reported, list_files,
-        list_frames, open_disk, recover_with_crashes,
+        DERIVED_PREFIXES, REPLAY_WINDOW, SLOT_BYTES, STRIPE_ENTRY_COUNT, create_disk,
+        is_damage_reported, list_files, list_records, open_disk, recover_with_crashes,
+        remove_files,
     },
     log_model::{LogModel, count_blocks, get_expected_registration},
 };
@@ -11,9 +12,8 @@ use rampart_core::ledger::{LedgerStore, StoreError};
 use rampart_storage::{Disk, Storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::{Day, Entry, Position};
-use std::ops::RangeInclusive;
 
-pub const FIRST_SEGMENT_NAME: &str = "log-00000000000000000000";
+pub const FIRST_SEGMENT_NAME: &str = "entries-00000000000000000001";
 
 pub fn create_written_disk(model: &LogModel) -> MemoryDisk {
     let disk = create_disk();
@@ -23,8 +23,24 @@ pub fn create_written_disk(model: &LogModel) -> MemoryDisk {
     disk
 }
 
-pub fn get_entries<'a>(model: &'a LogModel, positions: &RangeInclusive<Position>) -> &'a [Entry] {
-    &model.entries[positions.start().0 as usize - 1..positions.end().0 as usize]
+/// Flips a bit in the record of the entry at `position`.
+pub fn corrupt_entry(disk: &MemoryDisk, position: u64) {
+    let mut records = list_records(disk).into_iter();
+    let record = records.rfind(|it| !it.is_state && it.position.0 == position).unwrap();
+    disk.flip_bit(&record.name, 8 * (record.offsets.end - 1));
+}
+
+/// Supplies the entries that reads have found corrupt, and returns their number.
+pub fn repair_corrupt_ranges(model: &LogModel, store: &mut impl LedgerStore) -> usize {
+    let ranges = store.get_corrupt_ranges();
+    let repair_range = |range| {
+        let positions = store.find_missing_positions(range).unwrap();
+        let entries: Vec<Entry> =
+            positions.iter().map(|it| model.entries[it.0 as usize - 1].clone()).collect();
+        assert_eq!(store.repair_entries(&entries).unwrap(), positions);
+        positions.len()
+    };
+    ranges.into_iter().map(repair_range).sum()
 }
 
 /// Does what a server does: catches up, repairs corrupt ranges and runs maintenance.
@@ -34,9 +50,7 @@ pub fn heal_log(model: &LogModel, storage: &mut Storage) {
         if model.check_reads(&storage.log_reader, 1).is_empty() {
             return;
         }
-        for positions in storage.log_store.get_corrupt_ranges() {
-            assert!(storage.log_store.repair_entries(get_entries(model, &positions)).unwrap());
-        }
+        repair_corrupt_ranges(model, &mut storage.log_store);
         while storage.maintenance.run_step().unwrap() {}
     }
     panic!("errors remain: {:?}", model.check_reads(&storage.log_reader, 1));
@@ -51,9 +65,8 @@ fn flipped_bit_in_any_file_heals() {
             let disk = original.copy();
             disk.flip_bit(&name, bit_index);
             let mut storage = open_disk(&disk).unwrap();
-            // Only the last sync is indistinguishable from a torn tail.
             let lost_count = model.blocks.len() - count_blocks(&storage.log_reader);
-            assert!(lost_count <= 1 || is_damage_reported(&disk), "{name} {bit_index}");
+            assert!(lost_count == 0 || is_damage_reported(&disk), "{name} {bit_index}");
             assert!(!storage.wal_contents.is_incomplete || name.starts_with("wal-"), "{name}");
             heal_log(&model, &mut storage);
         }
@@ -64,7 +77,7 @@ fn flipped_bit_in_any_file_heals() {
 fn derived_files_are_rebuilt_without_peers() {
     let model = LogModel::new(60);
     let original = create_written_disk(&model);
-    let prefixes = ["frames", "tree", "index-", "snapshot", "format"];
+    let prefixes = [&DERIVED_PREFIXES[..], &["format", "secret-", "head-"]].concat();
     let files = prefixes.iter().flat_map(|prefix| list_files(&original, prefix));
     for ((name, length), seed) in files.zip(0..) {
         for damage_index in 0..3 {
@@ -89,81 +102,76 @@ fn derived_files_are_rebuilt_without_peers() {
 }
 
 #[test]
-fn index_rebuild_lists_all_corrupt_frames_of_a_step_at_once() {
+fn one_failed_read_lists_all_damage_of_its_segment() {
     let model = LogModel::new(60);
     let disk = create_written_disk(&model);
-    for frame in list_frames(&disk).iter().filter(|frame| !frame.is_state).take(8) {
-        disk.flip_bit(FIRST_SEGMENT_NAME, 8 * (frame.offsets.end - 1));
-    }
-    list_files(&disk, "index-").iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
+    [2, 3, 20, 40, 60].into_iter().for_each(|position| corrupt_entry(&disk, position));
+    remove_files(&disk, "ids-");
     let mut storage = open_disk(&disk).unwrap();
-    let mut max_range_count = 0;
-    loop {
-        while storage.maintenance.run_step().unwrap() {}
-        let ranges = storage.log_store.get_corrupt_ranges();
-        if ranges.is_empty() {
-            break;
-        }
-        for positions in &ranges {
-            assert!(storage.log_store.repair_entries(get_entries(&model, positions)).unwrap());
-        }
-        assert!(storage.maintenance.run_step().unwrap(), "the step needs more than {ranges:?}");
-        max_range_count = max_range_count.max(ranges.len());
-    }
-    assert!(max_range_count > 1);
+    while storage.maintenance.run_step().unwrap() {}
+    assert_eq!(repair_corrupt_ranges(&model, &mut storage.log_store), 5);
+    while storage.maintenance.run_step().unwrap() {}
     model.check_intact(&storage.log_reader, 1);
 }
 
 #[test]
-fn frames_that_are_never_repaired_keep_no_other_out_of_the_repair_queue() {
-    const QUEUE_LENGTH: usize = 1024;
+fn entries_that_are_never_repaired_keep_no_other_from_its_repair() {
     let model = LogModel::new(700);
     let disk = create_written_disk(&model);
-    let mut storage = open_disk(&disk).unwrap();
-    for frame in list_frames(&disk).iter().filter(|frame| !frame.is_state) {
-        disk.flip_bit(&frame.name, 8 * (frame.offsets.end - 1));
+    let Storage { mut log_store, log_reader, .. } = open_disk(&disk).unwrap();
+    list_records(&disk).iter().for_each(|record| record.erase_bytes(&disk));
+    for entry in &model.entries {
+        assert!(matches!(log_reader.read_entry(entry.position), Err(StoreError::Corrupt(_))));
+        assert!(log_store.get_corrupt_ranges().iter().any(|it| it.contains(&entry.position)));
     }
-    let mut position = Position(1);
-    for frame_count in 1..=QUEUE_LENGTH + 20 {
-        let Err(StoreError::Corrupt(positions)) = storage.log_reader.read_entry(position) else {
-            panic!("position {position} should be corrupt");
-        };
-        let ranges = storage.log_store.get_corrupt_ranges();
-        assert!(ranges.contains(&positions), "{positions:?}");
-        assert_eq!(ranges.len(), frame_count.min(QUEUE_LENGTH));
-        position = *positions.end() + 1;
-    }
-    let positions = storage.log_store.get_corrupt_ranges().pop().unwrap();
-    assert!(storage.log_store.repair_entries(get_entries(&model, &positions)).unwrap());
-    assert!(storage.log_reader.read_entry(position - 1).is_ok());
+    let stripe_count = model.entries.len().div_ceil(STRIPE_ENTRY_COUNT as usize);
+    assert_eq!(log_store.get_corrupt_ranges().len(), stripe_count);
+    assert_eq!(log_store.repair_entries(&model.entries[99..100]).unwrap(), [Position(100)]);
+    assert!(log_reader.read_entry(Position(100)).is_ok());
 }
 
 #[test]
 fn repair_accepts_only_the_certified_entries() {
     let model = LogModel::new(40);
-    let disk = create_written_disk(&model);
-    let Storage { mut log_store, log_reader, .. } = open_disk(&disk).unwrap();
-    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
-    let Err(StoreError::Corrupt(positions)) = log_reader.read_entry(Position(2)) else {
-        panic!("the first entry frame should be corrupt");
-    };
-    assert_eq!(log_store.get_corrupt_ranges(), std::slice::from_ref(&positions));
-    let entries = get_entries(&model, &positions);
-    let mut altered = entries.to_vec();
-    altered[1].day = Day(9);
-    for wrong_entries in [&altered, &entries[1..], &entries[..2], &model.entries, &[]] {
-        assert!(!log_store.repair_entries(wrong_entries).unwrap());
+    // The last stripe is incomplete.
+    let first_indexes = [1, model.entries.len() - 2];
+    for (index, has_fingerprints) in
+        first_indexes.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let disk = create_written_disk(&model);
+        let Storage { mut log_store, log_reader, .. } = open_disk(&disk).unwrap();
+        let entries = &model.entries[index..index + 2];
+        let positions = [entries[0].position, entries[1].position];
+        positions.iter().for_each(|position| corrupt_entry(&disk, position.0));
+        for (name, _) in list_files(&disk, "offsets-").iter().filter(|_| !has_fingerprints) {
+            disk.create_file(name).unwrap();
+        }
+        let result = log_reader.read_entries(positions[0]..=positions[1], usize::MAX);
+        assert!(matches!(result, Err(StoreError::Corrupt(_))));
+        assert_eq!(log_store.get_corrupt_ranges(), [positions[0]..=positions[1]]);
+        let (mut altered, mut swapped) = (entries.to_vec(), entries.to_vec());
+        altered.iter_mut().for_each(|entry| entry.day = Day(9000));
+        (swapped[0].content, swapped[1].content) =
+            (entries[1].content.clone(), entries[0].content.clone());
+        for wrong_entries in [&altered[..], &swapped, &altered[1..], &[]] {
+            assert_eq!(log_store.repair_entries(wrong_entries).unwrap(), []);
+        }
+        let half_right = [entries[0].clone(), altered[1].clone()];
+        let expected = &positions[..usize::from(has_fingerprints)];
+        assert_eq!(log_store.repair_entries(&half_right).unwrap(), expected);
+        assert_eq!(log_store.repair_entries(entries).unwrap(), positions);
+        assert_eq!(log_store.get_corrupt_ranges(), []);
+        let reader = recover_with_crashes(&disk, 1).log_reader;
+        assert_eq!(count_blocks(&reader), model.blocks.len());
+        model.check_intact(&reader, 1);
     }
-    assert!(log_store.repair_entries(entries).unwrap());
-    assert_eq!(log_store.get_corrupt_ranges(), []);
-    model.check_intact(&recover_with_crashes(&disk, 1).log_reader, 1);
 }
 
 #[test]
 fn missing_segment_is_reported_and_is_no_loss_of_signing_state() {
     let model = LogModel::new(40);
     let original = create_written_disk(&model);
-    let segments = list_files(&original, "log-");
+    let segments = list_files(&original, "entries-");
     for ((name, _), seed) in segments[..segments.len() - 1].iter().cycle().zip(0..100) {
         let disk = original.copy();
         disk.remove_file(name).unwrap();
@@ -171,111 +179,66 @@ fn missing_segment_is_reported_and_is_no_loss_of_signing_state() {
         assert!(is_damage_reported(&disk));
         let mut storage = recover_with_crashes(&disk, seed);
         assert!(!storage.wal_contents.is_incomplete);
-        assert_eq!(model.append_blocks(&mut storage), model.blocks.len());
-        model.check_intact(&storage.log_reader, 5);
+        heal_log(&model, &mut storage);
+        assert!(!is_damage_reported(&disk));
     }
 }
 
 #[test]
-fn corrupt_frame_with_a_corrupt_index_record_heals_after_a_restart() {
-    let model = LogModel::new(40);
-    let disk = create_written_disk(&model);
-    // The first frame is a state, which a start would skip.
-    let bit_index = 8 * list_frames(&disk)[1].offsets.start + 80;
-    // A read corrects a single bit.
-    (bit_index..bit_index + 2).for_each(|index| disk.flip_bit(FIRST_SEGMENT_NAME, index));
-    disk.flip_bit("frames", 8 * FRAME_HEADER_BYTES + 80);
-    assert!(!model.check_reads(&open_disk(&disk).unwrap().log_reader, 1).is_empty());
-    let mut storage = open_disk(&disk).unwrap();
-    assert!(is_damage_reported(&disk) && !storage.wal_contents.is_incomplete);
-    heal_log(&model, &mut storage);
-}
-
-#[test]
-#[should_panic(expected = "known issue fixtest25-03")]
-fn corrupt_older_index_records_add_no_reads_to_a_start() {
+fn corrupt_offset_tables_of_older_segments_add_no_reads_to_a_start() {
     let original = create_written_disk(&LogModel::new(40));
     let (intact_disk, corrupt_disk) = (original.copy(), original.copy());
-    let record_count = list_files(&original, "frames")[0].1 / FRAME_HEADER_BYTES;
-    for index in (0..record_count - 2).rev().step_by(2) {
-        corrupt_disk.flip_bit("frames", 8 * index * FRAME_HEADER_BYTES + 80);
+    for (name, length) in list_files(&original, "offsets-").iter().rev().skip(2) {
+        (0..*length)
+            .step_by(2 * SLOT_BYTES as usize)
+            .for_each(|it| corrupt_disk.flip_bit(name, 8 * it));
     }
     let [expected_bytes, actual_bytes] = [intact_disk, corrupt_disk].map(|disk| {
-        let initial_read_bytes = disk.get_read_bytes();
         let _storage = open_disk(&disk).unwrap();
-        disk.get_read_bytes() - initial_read_bytes
+        disk.get_read_bytes()
     });
-    assert!(
-        actual_bytes <= expected_bytes,
-        "known issue fixtest25-03: the start has read {actual_bytes} B instead of {expected_bytes} B"
-    );
+    assert_eq!(actual_bytes, expected_bytes);
 }
 
 /// The ledger reads the replay window after each start, and halts at any error but `Corrupt`.
-/// Returns those errors, after each frame in turn has lost its header and its index record.
-fn list_replay_window_errors(is_corrupt_at_start: bool) -> Vec<StoreError> {
-    let mut errors = Vec::new();
+#[test]
+fn corrupt_record_header_with_a_corrupt_slot_heals_without_a_restart() {
     let model = LogModel::new(40);
-    let original = create_written_disk(&model);
-    let record_count = list_files(&original, "frames")[0].1 / FRAME_HEADER_BYTES;
-    let log_size = Position(model.entries.len() as u64);
-    for (frame, index) in list_frames(&original).iter().zip(0..record_count) {
+    let (original, log_size) = (create_written_disk(&model), Position(model.entries.len() as u64));
+    for (index, record) in list_records(&original).iter().enumerate() {
         let disk = original.copy();
-        let running_storage = (!is_corrupt_at_start).then(|| open_disk(&disk).unwrap());
-        (80..82).for_each(|bit| disk.flip_bit(&frame.name, 8 * frame.offsets.start + bit));
-        disk.flip_bit("frames", 8 * index * FRAME_HEADER_BYTES + 80);
+        let running_storage = (index % 2 == 0).then(|| open_disk(&disk).unwrap());
+        (80..82).for_each(|bit| disk.flip_bit(&record.name, 8 * record.offsets.start + bit));
+        let slot_index = record.position.0.saturating_sub(record.name[8..].parse().unwrap());
+        let table = disk.open_file(&record.name.replace("entries", "offsets")).unwrap();
+        table.write_at(slot_index * SLOT_BYTES, &[0x55; SLOT_BYTES as usize]).unwrap();
         let mut storage = running_storage.unwrap_or_else(|| open_disk(&disk).unwrap());
         assert_eq!(model.append_blocks(&mut storage), model.blocks.len());
         let positions = log_size + 1 - REPLAY_WINDOW..=log_size;
         match storage.log_store.read_encoded_entries(positions, usize::MAX) {
-            Ok((_, entry_count)) => assert_eq!(entry_count, REPLAY_WINDOW, "frame {index}"),
-            Err(StoreError::Corrupt(_)) if !is_corrupt_at_start => {}
-            Err(error) => errors.push(error),
+            Ok((_, entry_count)) => assert_eq!(entry_count, REPLAY_WINDOW, "record {index}"),
+            Err(error) => {
+                assert!(matches!(error, StoreError::Corrupt(_)), "record {index}: {error}")
+            }
         }
+        heal_log(&model, &mut storage);
     }
-    errors
 }
 
 #[test]
-fn corrupt_header_and_index_record_in_the_replay_window_need_no_second_start() {
-    let errors = list_replay_window_errors(true);
-    assert!(errors.is_empty(), "{errors:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue storage-lead-01")]
-fn header_and_index_record_that_become_corrupt_after_the_start_need_no_restart() {
-    let errors = list_replay_window_errors(false);
-    assert!(errors.is_empty(), "known issue storage-lead-01: {errors:?}");
-}
-
-#[test]
-fn flipped_bit_of_an_entry_header_with_a_corrupt_index_record_heals_without_a_restart() {
-    let model = LogModel::new(40);
-    let disk = create_written_disk(&model);
-    disk.flip_bit(FIRST_SEGMENT_NAME, 8 * list_frames(&disk)[1].offsets.start + 80);
-    disk.flip_bit("frames", 8 * FRAME_HEADER_BYTES + 80);
-    let mut storage = open_disk(&disk).unwrap();
-    assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
-    heal_log(&model, &mut storage);
-    model.check_intact(&open_disk(&disk).unwrap().log_reader, 1);
-}
-
-#[test]
-fn zeroed_frame_index_with_a_corrupt_certificate_header_fails_no_read() {
+fn zeroed_offset_table_with_a_corrupt_certificate_fails_no_read() {
     let model = LogModel::new(40);
     let original = create_written_disk(&model);
-    let frame = list_frames(&original).into_iter().filter(|frame| frame.is_state).nth(2).unwrap();
-    let zeros = vec![0; list_files(&original, "frames")[0].1 as usize];
-    for (is_running, bit_count) in [(true, 1), (false, 1), (false, 100)] {
+    let record = list_records(&original).into_iter().filter(|it| it.is_state).nth(2).unwrap();
+    let (name, length) = list_files(&original, "offsets-").remove(0);
+    for is_running in [true, false] {
         let disk = original.copy();
         let storage = is_running.then(|| open_disk(&disk).unwrap());
-        disk.open_file("frames").unwrap().write_at(0, &zeros).unwrap();
-        (0..bit_count)
-            .for_each(|index| disk.flip_bit(&frame.name, 8 * frame.offsets.start + index));
+        disk.open_file(&name).unwrap().write_at(0, &vec![0; length as usize]).unwrap();
+        record.erase_bytes(&disk);
         let reader = storage.unwrap_or_else(|| open_disk(&disk).unwrap()).log_reader;
         assert_eq!(count_blocks(&reader), model.blocks.len());
         let errors = model.check_reads(&reader, 3);
-        assert!(errors.is_empty(), "{is_running} {bit_count}: {:?}", errors[0]);
+        assert!(errors.is_empty(), "is_running is {is_running}: {:?}", errors[0]);
     }
 }

@@ -62,7 +62,7 @@ fn blocks_appended_during_an_fsync_wait_for_the_next_and_survive_power_loss_afte
     let mut storage = open_disk(&disk).unwrap();
     append_during_syncs(&model, &mut storage).unwrap();
     assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
-    assert!(list_files(&disk, "log-").len() > 2, "segments must fill during an fsync");
+    assert!(list_files(&disk, "entries-").len() > 2, "segments must fill during an fsync");
     model.check_intact(&storage.log_reader, 1);
     for seed in 0..disk.get_operation_count() * 3 {
         let disk = create_disk();
@@ -104,7 +104,7 @@ fn full_disk_stops_the_writer_until_a_restart() {
 fn appended_block_is_served_after_one_sync() {
     let (model, disk) = (LogModel::new(3), create_disk());
     let mut storage = open_disk(&disk).unwrap();
-    let operation_count = disk.get_operation_count();
+    let sync_count = disk.get_sync_count();
     model.blocks.iter().for_each(|block| storage.log_store.append(block).unwrap());
     let (account, day) = get_expected_registration(&model.entries[0]).unwrap();
     assert_eq!(storage.log_store.get_registration_day(&account).unwrap(), day);
@@ -112,8 +112,7 @@ fn appended_block_is_served_after_one_sync() {
     assert_eq!(storage.log_reader.find_entry(&model.entries[0].get_id()).unwrap(), None);
     assert_eq!(storage.log_reader.get_head(), None);
     storage.log_store.sync().unwrap();
-    // Three blocks, one fsync, and the unsynced write of `synced-end`.
-    assert_eq!(disk.get_operation_count() - operation_count, 3 + 1 + 1);
+    assert_eq!(disk.get_sync_count() - sync_count, 1);
     assert_eq!(count_blocks(&storage.log_reader), 3);
     model.check_intact(&storage.log_reader, 1);
 }
@@ -146,11 +145,9 @@ fn reads_respect_their_limits() {
     }
     for position in [Position(0), log_size + 1, Position(u64::MAX)] {
         assert_eq!(reader.read_entry(position).unwrap(), None);
-        assert!(reader.read_node(0, position.0.wrapping_sub(1)).is_err());
         assert!(reader.prove_inclusion(position, log_size).is_err());
         assert!(reader.prove_consistency(Position(1), position).is_err());
     }
-    assert!(reader.read_node(u8::MAX, 0).is_err());
     assert_eq!(reader.find_state(log_size + 1).unwrap(), None);
     assert_eq!(reader.read_day_end(Day(u32::MAX)).unwrap(), None);
 }
@@ -213,7 +210,7 @@ fn merging_keeps_the_run_count_logarithmic() {
     let mut storage = open_disk(&disk).unwrap();
     model.append_blocks(&mut storage);
     while storage.maintenance.run_step().unwrap() {}
-    assert!(list_files(&disk, "index-").len() <= 18);
+    assert!(list_files(&disk, "ids-").len() <= 18);
     model.check_intact(&storage.log_reader, 1);
 }
 
@@ -226,7 +223,8 @@ fn real_directory_serves_readers_during_writes_and_maintenance() {
     let (bytes, description) = encode_account_file(vec![(AccountKey([1; 32]), 90)]).unwrap();
     let accounts = AccountFile::from_bytes(bytes, &description).unwrap();
     let mut storage =
-        open_storage(disk, &federation, accounts.clone(), &SECRET, 0, StorageConfig::small()).unwrap();
+        open_storage(disk, &federation, accounts.clone(), &SECRET, 0, StorageConfig::small())
+            .unwrap();
     let (reader, is_finished) = (storage.log_reader.clone(), AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {

@@ -1,13 +1,12 @@
 //! Generates a log, and compares a store with it.
 
-use crate::fixtures::{REPLAY_WINDOW, build_federation};
+use crate::fixtures::{REPLAY_WINDOW, STRIPE_ENTRY_COUNT, build_federation};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore, StoreError};
-use rampart_core::protocol::WalWrite;
 use rampart_storage::{LogReader, Storage};
 use rampart_types::{
-    AccountKey, BlsSignature, CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day,
-    DayCertificate, DayEnd, Digest, Entry, EntryContent, Event, EventHeader, EventKind, Federation,
-    FederationId, Nonce, Position, QuorumSignature, Signature, Verdict,
+    AccountKey, CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayCertificate,
+    DayEnd, Digest, Entry, EntryContent, Event, EventHeader, EventKind, Federation, FederationId,
+    Nonce, Position, QuorumSignature, Verdict,
     merkle::{MerkleFrontier, verify_consistency, verify_inclusion},
 };
 
@@ -57,8 +56,8 @@ impl BlockGenerator {
             nonce: Nonce::default(),
         };
         let body = vec![position.0 as u8; (position.0 * 37 % 200) as usize];
-        let signature = Signature(std::array::from_fn(|index| !header.account.0[index % 32]));
-        Event::new(&self.federation_id, &header, &body, |_| signature).unwrap()
+        // Anyone can sign with zeros, so no repair may depend on what a signature looks like.
+        Event::new(&self.federation_id, &header, &body, |_| Default::default()).unwrap()
     }
 
     fn build_entry(&mut self, position: Position) -> Entry {
@@ -78,34 +77,30 @@ impl BlockGenerator {
 }
 
 fn build_quorum() -> QuorumSignature {
-    let signature = BlsSignature(std::array::from_fn(|index| 100 + index as u8));
-    QuorumSignature { signers: vec![1], signature }
+    QuorumSignature { signers: vec![1], signature: Default::default() }
 }
 
 /// The blocks that a store should hold a prefix of.
 pub struct LogModel {
     pub blocks: Vec<CertifiedBlock>,
     pub entries: Vec<Entry>,
-    /// The group commits that precede the blocks with the same indexes.
-    pub wal_writes: Vec<WalWrite>,
 }
 
 impl LogModel {
-    /// Some blocks are empty, and others span several frames.
+    /// Some blocks are empty, and others span several stripes.
     pub fn new(block_count: u64) -> Self {
         let mut generator = BlockGenerator::new(&build_federation(REPLAY_WINDOW), 53);
         let entry_counts = (0..block_count).map(|index| (index * 11 % 29).saturating_sub(5));
         let blocks: Vec<_> = entry_counts.map(|count| generator.generate_block(count)).collect();
         let entries = blocks.iter().flat_map(|block| block.entries.clone()).collect();
-        Self { blocks, entries, wal_writes: Vec::new() }
+        Self { blocks, entries }
     }
 
     /// Appends the missing blocks until an error, and returns the number of synced blocks.
     pub fn append_blocks(&self, storage: &mut Storage) -> usize {
         for index in count_blocks(&storage.log_reader)..self.blocks.len() {
             let is_sync_due = index % 3 != 1 || index + 1 == self.blocks.len();
-            if self.wal_writes.get(index).is_some_and(|write| storage.wal.write(write).is_err())
- || storage.log_store.append(&self.blocks[index]).is_err()
+            if storage.log_store.append(&self.blocks[index]).is_err()
                 || (is_sync_due && storage.log_store.sync().is_err())
                 // Maintenance pauses at times, so that the writer has to flush.
                 || (index % 32 < 20 && (0..2).any(|_| storage.maintenance.run_step().is_err()))
@@ -154,14 +149,25 @@ impl LogModel {
         results.into_iter().filter_map(Result::err).collect()
     }
 
-    /// Checks that `reader` answers without errors and holds each block's state.
+    /// Checks that `reader` answers without errors, and holds the first state after each stripe.
     pub fn check_intact(&self, reader: &LogReader, step: usize) {
         let errors = self.check_reads(reader, step);
         assert!(errors.is_empty(), "{errors:?}");
         let states: Vec<_> = reader.iter_states().map(Result::unwrap).collect();
-        assert!(
-            states.iter().eq(self.blocks[..count_blocks(reader)].iter().map(|block| &block.state))
-        );
+        let blocks = &self.blocks[..count_blocks(reader)];
+        let (mut states, mut stripe_count) = (states.iter().peekable(), 0);
+        for (index, block) in blocks.iter().enumerate() {
+            let log_size = block.state.certificate.checkpoint.log_size.0;
+            let is_required =
+                log_size / STRIPE_ENTRY_COUNT > stripe_count || index + 1 == blocks.len();
+            // A power loss can tear the first of two states that one fsync would have covered.
+            let next_state = blocks.get(index + 1).map(|next| &next.state);
+            let is_stored = states.next_if_eq(&&block.state).is_some()
+                || next_state.is_some_and(|state| states.peek() == Some(&state));
+            assert!(is_stored || !is_required, "block {index}");
+            stripe_count = log_size / STRIPE_ENTRY_COUNT;
+        }
+        assert_eq!(states.next(), None);
     }
 }
 

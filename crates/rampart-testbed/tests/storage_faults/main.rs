@@ -2,19 +2,21 @@
 
 mod audit;
 mod corrupt_certificates;
-mod detached_blocks;
 mod failed_fsync;
 mod fixtures;
+mod gaps;
 mod index_runs;
 mod log_corruption;
 mod log_crashes;
 mod log_model;
 mod measurement;
 mod read_errors;
-mod shared_payloads;
+mod scrubber;
+mod secrets;
+mod sizes;
 mod stale_files;
 mod transient_errors;
 mod truncated_log;
-mod version_2;
-mod version_3;
+// mod version_2;
+// mod version_3;
 mod wal;

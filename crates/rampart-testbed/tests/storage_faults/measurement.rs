@@ -39,7 +39,7 @@ fn measure_log_of_30_million_entries() {
     measure_reads(&storage.log_reader, &generator, &federation);
     drop(storage);
     let files = disk.list_files().unwrap();
-    for prefix in ["log-", "index-", "tree", "frames"] {
+    for prefix in ["entries-", "ids-", "offsets-", "nodes-", "accounts"] {
         let lengths = files.iter().filter(|(name, _)| name.starts_with(prefix));
         let length: u64 = lengths.map(|(_, length)| length).sum();
         println!(

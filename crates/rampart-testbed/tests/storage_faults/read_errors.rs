@@ -4,7 +4,6 @@ use crate::{
     fixtures::{PAGE_BYTES, list_files, open_disk, recover_with_crashes},
     log_corruption::{create_written_disk, heal_log},
     log_model::{LogModel, count_blocks},
-    shared_payloads::create_model,
 };
 use rampart_core::ledger::{DayRecordKey, HaltReason, LedgerStore, StoreError};
 use rampart_storage::Disk;
@@ -12,23 +11,20 @@ use rampart_types::{Day, Epoch, Position};
 
 #[test]
 fn unreadable_page_in_any_file_heals() {
-    // The longer logs append to `frames` and `tree`.
-    for (model, longer_model) in
-        [(LogModel::new(40), LogModel::new(50)), (create_model(12), create_model(20))]
-    {
-        let original = create_written_disk(&model);
-        for (name, length) in list_files(&original, "") {
-            for offset in (0..length).step_by(PAGE_BYTES as usize) {
-                println!("{name} at {offset}");
-                let disk = original.copy();
-                disk.make_unreadable(&name, offset);
-                let mut storage = open_disk(&disk).unwrap();
-                assert!(!storage.wal_contents.is_incomplete);
-                heal_log(&longer_model, &mut storage);
-                let reader = recover_with_crashes(&disk, offset).log_reader;
-                assert_eq!(count_blocks(&reader), longer_model.blocks.len());
-                assert!(longer_model.check_reads(&reader, 7).is_empty());
-            }
+    // The longer log appends to the derived files.
+    let (model, longer_model) = (LogModel::new(40), LogModel::new(50));
+    let original = create_written_disk(&model);
+    for (name, length) in list_files(&original, "") {
+        for offset in (0..length).step_by(PAGE_BYTES as usize) {
+            println!("{name} at {offset}");
+            let disk = original.copy();
+            disk.make_unreadable(&name, offset);
+            let mut storage = open_disk(&disk).unwrap();
+            assert!(!storage.wal_contents.is_incomplete);
+            heal_log(&longer_model, &mut storage);
+            let reader = recover_with_crashes(&disk, offset).log_reader;
+            assert_eq!(count_blocks(&reader), longer_model.blocks.len());
+            assert!(longer_model.check_reads(&reader, 7).is_empty());
         }
     }
 }
@@ -40,8 +36,8 @@ fn page_that_fails_while_the_log_is_open_is_no_storage_failure() {
     let mut storage = open_disk(&disk).unwrap();
     let key = DayRecordKey::Proof(Day(0));
     storage.log_store.write_day_record(key, b"proof").unwrap();
-    let segment_name = list_files(&disk, "log-").remove(0).0;
-    for name in [&segment_name, "day-proof-0", "tree"] {
+    let segment_name = list_files(&disk, "entries-").remove(0).0;
+    for name in [&segment_name, "day-proof-0", "tree-4"] {
         disk.make_unreadable(name, 0);
     }
     let result = storage.log_store.read_encoded_entries(Position(1)..=Position(1), 1);
@@ -51,24 +47,10 @@ fn page_that_fails_while_the_log_is_open_is_no_storage_failure() {
 }
 
 #[test]
-fn payload_store_appends_to_a_torn_and_unreadable_page() {
-    let (model, longer_model) = (create_model(12), create_model(20));
-    let disk = create_written_disk(&model);
-    let (name, length) = list_files(&disk, "payload-").pop().unwrap();
-    // The newest file must be below the segment size, or the append would start another.
-    let start_offset = name["payload-".len()..].parse::<u64>().unwrap() + length;
-    let name = format!("payload-{start_offset:020}");
-    disk.create_file(&name).unwrap().write_at(0, &[1; 100]).unwrap();
-    disk.make_unreadable(&name, 0);
-    heal_log(&longer_model, &mut open_disk(&disk).unwrap());
-    assert!(longer_model.check_reads(&recover_with_crashes(&disk, 1).log_reader, 1).is_empty());
-}
-
-#[test]
 fn unreadable_tail_of_a_failed_fsync_is_a_torn_tail() {
     let (model, longer_model) = (LogModel::new(40), LogModel::new(50));
     let disk = create_written_disk(&model);
-    let (name, length) = list_files(&disk, "log-").pop().unwrap();
+    let (name, length) = list_files(&disk, "entries-").pop().unwrap();
     let offset = length.next_multiple_of(PAGE_BYTES);
     disk.open_file(&name).unwrap().set_length(offset + 100).unwrap();
     disk.make_unreadable(&name, offset);
@@ -98,14 +80,14 @@ fn damaged_halt_record_is_an_error() {
 
 #[test]
 fn read_only_file_system_is_still_served() {
-    let model = create_model(40);
+    let model = LogModel::new(40);
     let disk = create_written_disk(&model);
     let mut storage = open_disk(&disk).unwrap();
     let key = DayRecordKey::Proof(Day(0));
     storage.log_store.write_day_record(key, b"proof").unwrap();
     disk.make_read_only();
-    // A read recomputes this record, and cannot rewrite it.
-    disk.flip_bit("frames", 8 * 70);
+    // A read recomputes this node, and cannot rewrite it.
+    disk.flip_bit("tree-4", 8 * 70);
     assert!(storage.log_store.write_day_record(key, b"other").is_err());
     model.check_intact(&storage.log_reader, 1);
     assert_eq!(storage.log_reader.read_day_record(key).unwrap().unwrap(), b"proof");

@@ -2,9 +2,10 @@
 
 use crate::{
     fixtures::{
-        REPLAY_WINDOW, build_federation, create_disk, list_files, list_frames, open_disk, read_file,
+        DERIVED_PREFIXES, REPLAY_WINDOW, build_federation, create_disk, list_files, open_disk,
+        read_file,
     },
-    log_corruption::{create_written_disk, get_entries, heal_log},
+    log_corruption::{create_written_disk, heal_log},
     log_model::{BlockGenerator, LogModel, count_blocks},
 };
 use rampart_core::ledger::LedgerStore;
@@ -12,10 +13,10 @@ use rampart_storage::{AccountFile, Disk, StorageConfig, open_storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use std::sync::Arc;
 
-/// Writes `model` as a server with `secret` and frames of `frame_bytes`.
-fn write_variant(model: &LogModel, secret: u8, frame_bytes: u16) -> MemoryDisk {
+/// Writes `model` as a server with `secret`.
+fn write_variant(model: &LogModel, secret: u8) -> MemoryDisk {
     let (disk, federation) = (create_disk(), build_federation(REPLAY_WINDOW));
-    let config = StorageConfig { frame_bytes, ..StorageConfig::small() };
+    let config = StorageConfig::small();
     let (shared_disk, accounts) = (Arc::new(disk.clone()), AccountFile::default());
     let mut storage =
         open_storage(shared_disk, &federation, accounts, &[secret; 32], 0, config).unwrap();
@@ -24,12 +25,13 @@ fn write_variant(model: &LogModel, secret: u8, frame_bytes: u16) -> MemoryDisk {
     disk
 }
 
-/// Returns a log with the block sizes of `model` and other entries, as on a voided branch.
-fn create_other_branch(model: &LogModel) -> LogModel {
-    let mut generator = BlockGenerator::new(&build_federation(REPLAY_WINDOW + 1), 53);
+/// Returns a log with the block sizes of `model`, as on a voided branch. It differs from position 50
+/// on, but most positions have the same event.
+pub fn create_other_branch(model: &LogModel) -> LogModel {
+    let mut generator = BlockGenerator::new(&build_federation(REPLAY_WINDOW), 50);
     let blocks =
         model.blocks.iter().map(|block| generator.generate_block(block.entries.len() as u64));
-    LogModel { blocks: blocks.collect(), entries: Vec::new(), wal_writes: Vec::new() }
+    LogModel { blocks: blocks.collect(), entries: Vec::new() }
 }
 
 fn replace_file(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
@@ -37,18 +39,16 @@ fn replace_file(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
 }
 
 #[test]
-fn derived_file_of_a_peer_a_voided_branch_or_an_earlier_layout_is_rebuilt() {
+fn derived_file_of_a_peer_a_voided_branch_or_a_backup_is_rebuilt() {
     let model = LogModel::new(60);
     let original = create_written_disk(&model);
     let sources = [
-        ("peer", write_variant(&model, 8, 1 << 10)),
-        ("layout", write_variant(&model, 7, 900)),
-        ("branch", write_variant(&create_other_branch(&model), 7, 1 << 10)),
+        ("peer", write_variant(&model, 8)),
+        ("branch", write_variant(&create_other_branch(&model), 7)),
         ("backup", create_written_disk(&LogModel::new(30))),
     ];
     for (label, source) in sources {
-        let prefixes = ["index-", "frames", "tree", "snapshot"];
-        for (name, _) in prefixes.iter().flat_map(|prefix| list_files(&source, prefix)) {
+        for (name, _) in DERIVED_PREFIXES.iter().flat_map(|prefix| list_files(&source, prefix)) {
             println!("{name} of the {label}");
             let disk = original.copy();
             replace_file(&disk, &name, &read_file(&source, &name));
@@ -74,32 +74,48 @@ fn run_of_other_positions_with_the_same_name_and_length_is_rebuilt() {
         }
         // Two steps flush, and none merges.
         (0..2).for_each(|_| assert!(storage.maintenance.run_step().unwrap()));
-        (LogModel { blocks, entries, wal_writes: Vec::new() }, disk)
+        (LogModel { blocks, entries }, disk)
     };
     let ((model, disk), (_, source)) = (write_blocks([60, 40]), write_blocks([50, 40]));
-    assert_eq!(list_files(&disk, "index-2"), list_files(&source, "index-2"));
-    replace_file(&disk, "index-2", &read_file(&source, "index-2"));
+    assert_eq!(list_files(&disk, "ids-1"), list_files(&source, "ids-1"));
+    replace_file(&disk, "ids-1", &read_file(&source, "ids-1"));
     heal_log(&model, &mut open_disk(&disk).unwrap());
 }
 
 #[test]
-fn stale_records_in_frames_cause_no_write_to_the_log() {
+fn page_of_another_branch_in_a_derived_file_changes_no_answer_and_no_segment() {
     let model = LogModel::new(60);
-    let (original, source) = (create_written_disk(&model), write_variant(&model, 7, 900));
-    let stale_records = read_file(&source, "frames");
-    for record_index in (0..list_frames(&original).len() - 30).step_by(3) {
-        let (disk, offset) = (original.copy(), 57 * record_index);
-        let file = disk.open_file("frames").unwrap();
-        file.write_at(offset as u64, &stale_records[offset..][..57 * 9]).unwrap();
-        let mut storage = open_disk(&disk).unwrap();
-        model.check_reads(&storage.log_reader, 3);
-        for positions in storage.log_store.get_corrupt_ranges() {
-            storage.log_store.repair_entries(get_entries(&model, &positions)).unwrap();
+    let (original, source) =
+        (create_written_disk(&model), create_written_disk(&create_other_branch(&model)));
+    for (name, _) in DERIVED_PREFIXES.iter().flat_map(|prefix| list_files(&source, prefix)) {
+        for (index, page) in read_file(&source, &name).chunks(512).enumerate() {
+            let disk = original.copy();
+            let Ok(file) = disk.open_file(&name) else { continue };
+            // The first 64 B are the descriptor of a run.
+            let start = if index == 0 { page.len().min(64) } else { 0 };
+            file.write_at((512 * index + start) as u64, &page[start..]).unwrap();
+            heal_log(&model, &mut open_disk(&disk).unwrap());
+            assert_eq!(
+                list_files(&disk, "entries-"),
+                list_files(&original, "entries-"),
+                "{name} {index}"
+            );
         }
-        for (name, _) in list_files(&original, "log-") {
-            assert!(read_file(&disk, &name) == read_file(&original, &name), "{record_index}");
-        }
-        let errors = model.check_reads(&open_disk(&disk).unwrap().log_reader, 3);
-        assert!(errors.is_empty(), "{record_index}: {errors:?}");
     }
+}
+
+#[test]
+fn segment_of_another_branch_gives_no_proof_and_ends_the_log_at_the_next_start() {
+    let model = LogModel::new(60);
+    let (disk, source) =
+        (create_written_disk(&model), create_written_disk(&create_other_branch(&model)));
+    let name = list_files(&disk, "entries-").remove(0).0;
+    replace_file(&disk, &name, &read_file(&source, &name));
+    let reader = open_disk(&disk).unwrap().log_reader;
+    let error =
+        reader.prove_inclusion(model.entries[49].position, reader.get_log_size()).unwrap_err();
+    assert!(error.to_string().contains("not the certified root"), "{error}");
+    let mut storage = open_disk(&disk).unwrap();
+    assert!(count_blocks(&storage.log_reader) < model.blocks.len());
+    assert_eq!(storage.log_store.read_detached_block().unwrap().map(|block| block.state), None);
 }

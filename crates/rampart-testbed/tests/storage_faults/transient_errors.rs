@@ -1,11 +1,10 @@
 //! Read errors that end by themselves destroy no intact data.
 
 use crate::{
-    detached_blocks::{count_fetched_blocks, create_disk_without_snapshot},
-    fixtures::{create_disk, open_disk, open_with_payload_limit},
+    fixtures::{create_disk, open_disk, open_shared_disk},
+    gaps::{count_fetched_blocks, create_disk_without_manifest},
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
-    shared_payloads::create_model,
 };
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerStore;
@@ -101,7 +100,7 @@ fn create_outage(name_prefix: &'static str, seconds: u64) -> Arc<Mutex<Outage>> 
 }
 
 fn open_with_outage(disk: &MemoryDisk, outage: Arc<Mutex<Outage>>) -> Result<Storage, OpenError> {
-    open_with_payload_limit(Arc::new(OutageDisk(disk.clone(), outage)), u64::MAX)
+    open_shared_disk(Arc::new(OutageDisk(disk.clone(), outage)))
 }
 
 #[test]
@@ -123,20 +122,21 @@ fn long_outage_of_the_device_fails_only_that_start() {
 }
 
 #[test]
-fn outage_during_a_read_keeps_the_snapshot() {
+fn outage_during_a_read_keeps_the_manifest() {
     let model = LogModel::new(40);
     let (disk, outage) = (create_written_disk(&model), create_outage("", 0));
     let storage = open_with_outage(&disk, outage.clone()).unwrap();
     outage.lock().duration = Duration::MAX;
     assert!(storage.log_store.read_encoded_entries(Position(1)..=Position(1), 1).is_err());
     outage.lock().duration = Duration::ZERO;
-    assert_ne!(disk.list_files().unwrap()["snapshot"], 0);
+    assert_ne!(disk.list_files().unwrap()["index-manifest"], 0);
     model.check_intact(&storage.log_reader, 1);
 }
 
 #[test]
 fn short_outage_of_the_log_at_a_start_drops_no_block() {
-    for (model, name_prefix) in [(LogModel::new(2), "log-"), (create_model(2), "payload-")] {
+    let model = LogModel::new(4);
+    for name_prefix in ["entries-", "offsets-", "head-", "secret-"] {
         let disk = create_disk();
         assert_eq!(model.append_blocks(&mut open_disk(&disk).unwrap()), model.blocks.len());
         let storage = open_with_outage(&disk, create_outage(name_prefix, 7)).unwrap();
@@ -145,11 +145,11 @@ fn short_outage_of_the_log_at_a_start_drops_no_block() {
 }
 
 #[test]
-fn outage_while_blocks_are_detached_or_reattached_drops_none() {
+fn outage_while_blocks_behind_a_gap_are_replayed_drops_none() {
     let model = LogModel::new(20);
-    let original = create_disk_without_snapshot(&model);
+    let original = create_disk_without_manifest(&model);
     original.flip_bit(FIRST_SEGMENT_NAME, 8 * 600);
-    for (name_prefix, seconds) in [("log-", 7), ("detached-", 7), ("", 3600)] {
+    for (name_prefix, seconds) in [("entries-", 7), ("offsets-", 7), ("", 3600)] {
         let (disk, outage) = (original.copy(), create_outage(name_prefix, 0));
         let mut storage = open_with_outage(&disk, outage.clone()).unwrap();
         outage.lock().duration = Duration::from_secs(seconds);

@@ -1,7 +1,9 @@
 //! The loss of the log's last synced blocks is reported, and no crash passes for such a loss.
 
 use crate::{
-    fixtures::{create_disk, is_damage_reported, list_files, open_disk, recover_with_crashes},
+    fixtures::{
+        create_disk, is_damage_reported, list_files, list_records, open_disk, recover_with_crashes,
+    },
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
 };
@@ -10,7 +12,7 @@ use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::Epoch;
 
-pub const RECORD_FILE_NAME: &str = "synced-end";
+pub const HEAD_FILE_NAMES: [&str; 2] = ["head-0", "head-1"];
 
 fn truncate_segment(disk: &MemoryDisk, name: &str, length: u64) {
     let file = disk.open_file(name).unwrap();
@@ -18,11 +20,13 @@ fn truncate_segment(disk: &MemoryDisk, name: &str, length: u64) {
 }
 
 #[test]
-fn truncation_of_the_last_segment_after_the_snapshot_is_reported() {
-    for block_count in [1, 3, 40] {
+fn truncation_of_the_last_segment_after_the_manifest_is_reported() {
+    for block_count in [2, 3, 40] {
         let original = create_written_disk(&LogModel::new(block_count));
         assert!(!is_damage_reported(&original));
-        let (name, full_length) = list_files(&original, "log-").pop().unwrap();
+        // The head file has a copy of the last certificate.
+        let record = list_records(&original).into_iter().rfind(|it| !it.is_state).unwrap();
+        let (name, full_length) = (record.name, record.offsets.end);
         for length in (0..full_length).step_by(53).chain([full_length - 1]) {
             let disk = original.copy();
             truncate_segment(&disk, &name, length);
@@ -32,16 +36,16 @@ fn truncation_of_the_last_segment_after_the_snapshot_is_reported() {
 }
 
 #[test]
-fn removal_of_the_last_segment_is_reported_without_a_snapshot() {
+fn removal_of_the_last_segment_is_reported_without_a_manifest() {
     let disk = create_written_disk(&LogModel::new(40));
-    disk.remove_file("snapshot").unwrap();
-    disk.remove_file(&list_files(&disk, "log-").pop().unwrap().0).unwrap();
+    disk.remove_file("index-manifest").unwrap();
+    disk.remove_file(&list_files(&disk, "entries-").pop().unwrap().0).unwrap();
     assert!(is_damage_reported(&disk));
 }
 
 #[test]
 fn loss_is_reported_until_the_log_has_regained_every_block() {
-    let model = LogModel::new(4);
+    let model = LogModel::new(5);
     let disk = create_written_disk(&model).copy();
     truncate_segment(&disk, FIRST_SEGMENT_NAME, 0);
     for (block, seed) in model.blocks.iter().zip(0..) {
@@ -66,11 +70,11 @@ fn resume_ends_the_report_of_blocks_that_it_may_void() {
 #[test]
 fn start_replaces_a_missing_or_corrupt_record() {
     let model = LogModel::new(3);
-    for is_missing in [false, true] {
+    for (name, is_missing) in HEAD_FILE_NAMES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let disk = create_written_disk(&model);
         match is_missing {
-            true => disk.remove_file(RECORD_FILE_NAME).unwrap(),
-            false => disk.open_file(RECORD_FILE_NAME).unwrap().write_at(3, &[9; 50]).unwrap(),
+            true => disk.remove_file(name).unwrap(),
+            false => disk.open_file(name).unwrap().write_at(3, &[9; 50]).unwrap(),
         }
         assert!(!is_damage_reported(&disk));
         assert_eq!(count_blocks(&open_disk(&disk).unwrap().log_reader), model.blocks.len());

@@ -174,7 +174,8 @@ impl LocalFederation {
         let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
         let config = StorageConfig { snapshot_entry_count: 1, ..StorageConfig::default() };
         let accounts = home.open_accounts(&federation).unwrap();
-        let storage = open_storage(disk, &federation, accounts, &secret.0, index as u32, config).unwrap();
+        let storage =
+            open_storage(disk, &federation, accounts, &secret.0, index as u32, config).unwrap();
         while storage.maintenance.run_step().unwrap() {}
     }
 

@@ -30,7 +30,10 @@ impl Copies {
     }
 
     /// Iterates over the missing positions from `first_position` on.
-    pub fn iter_missing(&self, first_position: Position) -> impl DoubleEndedIterator<Item = Position> {
+    pub fn iter_missing(
+        &self,
+        first_position: Position,
+    ) -> impl DoubleEndedIterator<Item = Position> {
         self.by_position.range(first_position..).map(|(position, _)| *position)
     }
 
@@ -100,7 +103,9 @@ impl Copies {
 
     pub fn list_selected_copies(&self, selection: &Selection) -> Vec<(Position, Bytes)> {
         let pairs = self.by_position.iter().zip(selection);
-        pairs.map(|((position, it), index)| (*position, it[*index as usize].bytes.clone())).collect()
+        pairs
+            .map(|((position, it), index)| (*position, it[*index as usize].bytes.clone()))
+            .collect()
     }
 }
 

@@ -68,7 +68,8 @@ impl Attempt {
             if first < range.first {
                 return Err(ReplyError::RunPosition { actual: first, minimum: range.first });
             }
-            let run = decode_entries(&self.federation_id, PositionRange { first, ..range }, &payload)?;
+            let run =
+                decode_entries(&self.federation_id, PositionRange { first, ..range }, &payload)?;
             (range.first, byte_count) = (first + run.len() as u64, byte_count + payload.0.len());
             entries.extend(run);
         }
@@ -95,7 +96,8 @@ impl Attempt {
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
         let is_missing = |position| self.copies.iter_missing(position).next() == Some(position);
-        let candidates: BTreeMap<_, _> = candidates.into_iter().filter(|it| is_missing(it.0)).collect();
+        let candidates: BTreeMap<_, _> =
+            candidates.into_iter().filter(|it| is_missing(it.0)).collect();
         let decode = |(position, bytes): (&Position, &Bytes)| {
             Entry::decode_next(&self.federation_id, *position, &mut bytes.clone())
                 .expect("a copy is the encoding of an entry")
@@ -103,7 +105,8 @@ impl Attempt {
         let entries: Vec<_> = candidates.iter().map(decode).collect();
         let mut wrong_peers = ServerSet::EMPTY;
         for position in log.store.repair_entries(&entries)? {
-            wrong_peers = wrong_peers | self.copies.remove_position(position, &candidates[&position]);
+            wrong_peers =
+                wrong_peers | self.copies.remove_position(position, &candidates[&position]);
         }
         if !wrong_peers.is_empty() {
             effects.counters.invalid_reply_count += wrong_peers.len() as u64;
@@ -142,7 +145,8 @@ impl Attempt {
         if has_asked_all || self.find_missing_position().is_none() {
             return Ok(true);
         }
-        if !unasked_peers.is_empty() && (is_idle || effects.check_deadline(self.next_expansion_at)) {
+        if !unasked_peers.is_empty() && (is_idle || effects.check_deadline(self.next_expansion_at))
+        {
             for peer in unasked_peers.iter().sample(random, (2 * self.asked_peers.len()).max(1)) {
                 self.asked_peers.insert(peer);
                 self.send_request(peer, Position(0), effects);
@@ -199,7 +203,8 @@ impl Repair {
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
-        let has_asked = |it: &&mut Attempt| it.requests.get(&sender).is_some_and(|it| it.0 == range);
+        let has_asked =
+            |it: &&mut Attempt| it.requests.get(&sender).is_some_and(|it| it.0 == range);
         if let Some(attempt) = self.attempts.iter_mut().find(has_asked)
             && let Err(error) = attempt.handle_reply(sender, range, runs, effects)
         {
@@ -216,11 +221,14 @@ impl Repair {
         let (ranges, peers) = (self.list_damaged_ranges(log, effects), sources.get_reachable());
         self.failures.retain(|range, _| ranges.contains(range));
         // A range shrinks with each repaired entry.
-        let overlaps = |a: &PositionRange, b: &PositionRange| a.first <= b.last && b.first <= a.last;
+        let overlaps =
+            |a: &PositionRange, b: &PositionRange| a.first <= b.last && b.first <= a.last;
         self.attempts.retain(|attempt| ranges.iter().any(|range| overlaps(range, &attempt.range)));
         // Ranges that no peer has must not delay a new one.
         let mut due_ranges = BTreeSet::new();
-        for range in ranges.iter().filter(|it| !self.attempts.iter().any(|a| overlaps(it, &a.range))) {
+        for range in
+            ranges.iter().filter(|it| !self.attempts.iter().any(|a| overlaps(it, &a.range)))
+        {
             let failure = self.failures.get(range);
             let has_new_peer = failure.is_none_or(|it| !peers.is_subset(&it.asked_peers));
             let retry_at = failure.map(|failure| failure.retry_at);
@@ -254,7 +262,8 @@ impl Repair {
     }
 
     fn start_attempt(&self, log: &Log, range: PositionRange) -> Option<Attempt> {
-        let positions = ignore_read_error(log.store.find_missing_positions(range.first..=range.last))?;
+        let positions =
+            ignore_read_error(log.store.find_missing_positions(range.first..=range.last))?;
         let backoff = self.failures.get(&range).map(|it| it.backoff).unwrap_or_default();
         Some(Attempt {
             federation_id: self.context.federation.id,

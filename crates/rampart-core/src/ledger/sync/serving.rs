@@ -5,7 +5,8 @@ use crate::ledger::fork_detector::prove_prefix;
 use crate::ledger::log::{Log, ignore_read_error};
 use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
 use crate::protocol::{
-    DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, MIN_FULL_REPLY_BYTES, Payload, PositionRange,
+    DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, MIN_FULL_REPLY_BYTES, Payload,
+    PositionRange,
 };
 use rampart_types::{Position, ServerIndex};
 
@@ -16,7 +17,9 @@ pub(in crate::ledger) struct Serving {
 
 impl Serving {
     pub fn new(config: &LedgerConfig) -> Self {
-        Self { max_chunk_bytes: (2 * config.chunk_bytes).clamp(MIN_FULL_REPLY_BYTES, MAX_CHUNK_BYTES) }
+        Self {
+            max_chunk_bytes: (2 * config.chunk_bytes).clamp(MIN_FULL_REPLY_BYTES, MAX_CHUNK_BYTES),
+        }
     }
 
     pub fn answer_request(
@@ -45,7 +48,8 @@ fn read_reply(
         DataRequest::UnverifiedEntries(range) => {
             let runs = log.store.read_intact_entries(range.first..=range.last, chunk_bytes)?;
             let runs = runs.into_iter().map(|it| (it.first_position, Payload(it.bytes.into())));
-            (runs.len() > 0).then(|| LedgerMessage::UnverifiedEntries { range, runs: runs.collect() })
+            (runs.len() > 0)
+                .then(|| LedgerMessage::UnverifiedEntries { range, runs: runs.collect() })
         }
         DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
         DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?

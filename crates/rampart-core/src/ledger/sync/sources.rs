@@ -33,7 +33,9 @@ impl RequestClass {
 
     fn classify(request: DataRequest) -> Self {
         match request {
-            DataRequest::Head | DataRequest::Entries(_) | DataRequest::UnverifiedEntries(_) => Self::Download,
+            DataRequest::Head | DataRequest::Entries(_) | DataRequest::UnverifiedEntries(_) => {
+                Self::Download
+            }
             DataRequest::DayProof(_) => Self::DayProof,
         }
     }

@@ -76,7 +76,10 @@ impl LogStore {
 
     /// Stores those of `candidates` that have their stored fingerprints, or all if they complete
     /// their stripe or block to its certified root. Returns the stored positions.
-    pub(super) fn store_verified_entries(&mut self, candidates: &[Entry]) -> LogResult<Vec<Position>> {
+    pub(super) fn store_verified_entries(
+        &mut self,
+        candidates: &[Entry],
+    ) -> LogResult<Vec<Position>> {
         let leaf_hashes = Entry::compute_leaf_hashes(candidates);
         let mut matches = Vec::new();
         for (entry, leaf_hash) in candidates.iter().zip(&leaf_hashes) {

@@ -52,7 +52,7 @@ impl Segment {
                 let location = copy_states(&mut writer, position - 1).and_then(|()| {
                     let Some(payload) = payload else { return Ok(Location::default()) };
                     writer.append_record(RecordType::Entry, position, |buffer| {
-buffer.extend_from_slice(payload)
+                        buffer.extend_from_slice(payload)
                     })
                 });
                 slots.push(location.map(|location| Slot { location, ..slot }));
