@@ -221,7 +221,7 @@ impl DetachedRecords {
             } else if last_position > log_size
                 || !segment.select_states(|it| it.iter().all(is_kept))?
             {
-                segment.copy_tail(find_tail_offset(&segment, log_size)?, name_prefix)?;
+                segment.copy_tail(find_tail_offset(&segment, tip)?, name_prefix)?;
                 let is_kept = |rows: &[_], index: usize| is_kept(&rows[index]);
                 segment.rewrite_file(log_size.min(segment_end), is_kept, false)?;
             } else {
@@ -233,11 +233,11 @@ impl DetachedRecords {
     }
 }
 
-/// Returns the offset of the first state of `log_size`, or 0 if a later state precedes it.
-pub(super) fn find_tail_offset(segment: &Segment, log_size: Position) -> io::Result<u64> {
+/// Returns an offset in `segment` that no record beyond `tip` precedes.
+pub(super) fn find_tail_offset(segment: &Segment, tip: &LogTip) -> io::Result<u64> {
     segment.select_states(|rows| {
-        let rows = &rows[rows.partition_point(|row| row.log_size < log_size)..];
-        let first_row = rows.iter().min_by_key(|row| row.get_offsets().start);
-        first_row.filter(|row| row.log_size == log_size).map_or(0, |row| row.get_offsets().start)
+        let row = rows.get(rows.partition_point(|row| row.log_size < tip.get_log_size()));
+        let row = row.filter(|row| row.log_size == tip.get_log_size() && !tip.has_detached_entries);
+        row.map_or(0, |row| row.get_offsets().start)
     })
 }

@@ -83,20 +83,14 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
         segment.sync_records()?;
         segment.evict_records(0..segment.get_file_length())?;
-        detached.scan_segment(&segment, find_tail_offset(&segment, flushed_size)?)?;
+        detached.scan_segment(&segment, find_tail_offset(&segment, &manifest.tip)?)?;
     }
     let recorded_index = get_commit_index(&recorded_head);
     let mut store = LogStore::new(log.into(), &options, detached, head_file, recorded_index)?;
-    let get_end = |store: &LogStore| {
-        let head = store.get_head().map(|head| head.certificate.checkpoint);
-        head.map(|it| (it.commit_index, it.log_size)).unwrap_or_default()
-    };
-    store.replay_blocks(None)?;
-    if store.find_detached_state()?.is_some() || get_end(&store).0 < recorded_index {
-        // A repair can leave later entries before the state from which the scan has started.
-        store.replay_blocks(Some(&flushed_segment))?;
-    }
-    let (commit_index, log_size) = get_end(&store);
+    store.replay_blocks()?;
+    let head = store.get_head().map(|head| head.certificate.checkpoint);
+    let (commit_index, log_size) =
+        head.map(|it| (it.commit_index, it.log_size)).unwrap_or_default();
     let loss_cause = recorded_head.filter(|_| commit_index < recorded_index).map(|lost_head| {
         format!(
             "the log ends at commit {commit_index} and position {log_size}, but was durable up to \

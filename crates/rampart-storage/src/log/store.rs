@@ -144,11 +144,8 @@ impl LogStore {
         Ok(self.log.flush_queue.run_exclusively(archive)?)
     }
 
-    /// Appends all complete detached blocks, which are durable, after a scan of all of `segment`.
-    pub(super) fn replay_blocks(&mut self, segment: Option<&Segment>) -> Result<(), StoreError> {
-        if let Some(segment) = segment {
-            self.detached.scan_segment(segment, 0).map_err(convert_io_error)?;
-        }
+    /// Appends all complete detached blocks, which are durable.
+    pub(super) fn replay_blocks(&mut self) -> Result<(), StoreError> {
         let (maintenance, mut flush_count) = (self.create_maintenance(), 0);
         while let Some(block) = self.detached.read_block(&self.tip).map_err(convert_io_error)? {
             self.append(&block)?;
@@ -208,6 +205,8 @@ impl LogStore {
         log.ids.insert_entries(entries);
         tip.registrations = log.registrations.append_entries(tip.registrations, entries)?;
         tip.subtree_roots = extension.frontier.get_subtree_roots().to_vec();
+        tip.has_detached_entries =
+            self.detached.get_last_position(&self.segment) > checkpoint.log_size;
         tip.head = Some(Arc::new(state.clone()));
         self.tip = Arc::new(tip);
         Ok(())
@@ -406,7 +405,7 @@ impl LedgerStore for LogStore {
         positions: RangeInclusive<Position>,
         max_bytes: usize,
     ) -> Result<Vec<EntryRun>, StoreError> {
-        self.read_runs(positions, max_bytes).map_err(convert_io_error)
+        Ok(self.read_runs(positions, max_bytes)?)
     }
 
     fn get_corrupt_ranges(&self) -> Vec<RangeInclusive<Position>> {
@@ -417,7 +416,7 @@ impl LedgerStore for LogStore {
         &self,
         positions: RangeInclusive<Position>,
     ) -> Result<Vec<Position>, StoreError> {
-        self.list_missing_positions(positions).map_err(convert_io_error)
+        Ok(self.list_missing_positions(positions)?)
     }
 
     fn repair_entries(&mut self, candidates: &[Entry]) -> Result<Vec<Position>, StoreError> {

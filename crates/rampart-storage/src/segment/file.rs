@@ -62,6 +62,8 @@ pub(crate) struct Segment {
     nodes_file: Arc<dyn DiskFile>,
     /// The length of the file of records. Every mutation holds this lock, and no read does.
     file_length: Mutex<u64>,
+    /// Whether the file is known to end with an intact record, or to be empty.
+    has_intact_end: AtomicBool,
     /// Whether the tables have changed since [`Self::flush_tables`].
     is_dirty: AtomicBool,
     /// The offset from which the state table awaits a scan, or `u64::MAX`.
@@ -102,6 +104,7 @@ impl Segment {
             files: Arc::new(SegmentFiles { entries, offsets, states: states.into() }).into(),
             nodes_file: open(NODES_PREFIX)?,
             file_length: file_length.into(),
+            has_intact_end: (file_length == 0).into(),
             is_dirty: false.into(),
             disk,
         })
@@ -168,6 +171,9 @@ impl Segment {
         }
         let (mut file_length, files) = (self.file_length.lock(), self.get_files());
         let mut writer = RecordWriter::new(self.codec, &*files.entries, *file_length);
+        if !self.has_intact_end.load(Ordering::SeqCst) {
+            writer.require_separator();
+        }
         let (mut leaf_hashes, mut changed_slots) = (leaf_hashes.iter(), Vec::new());
         for run in entries.chunk_by(|first, second| first.position + 1 == second.position) {
             let mut slots = self.find_equal_records(run, stored_end)?;
@@ -197,7 +203,8 @@ impl Segment {
             }
         }
         // Readers follow the tables, so the records come first.
-        *file_length = writer.flush_buffer()?;
+        let old_length = std::mem::replace(&mut *file_length, writer.flush_buffer()?);
+        self.has_intact_end.fetch_or(*file_length > old_length, Ordering::SeqCst);
         for (first_position, slots) in changed_slots {
             files.offsets.write_slots(first_position, &slots)?;
         }
@@ -282,6 +289,12 @@ impl Segment {
                 ),
             },
         )?;
+        let last_locations = [locations.last().map(|it| it.1), states.last().map(|it| it.location)];
+        if start_offset < *file_length {
+            let is_last = |location: Location| location.get_offsets().end == *file_length;
+            let has_intact_end = last_locations.into_iter().flatten().any(is_last);
+            self.has_intact_end.store(has_intact_end, Ordering::SeqCst);
+        }
         locations.sort_by_key(|(position, _)| *position);
         for group in locations.chunk_by(|a, b| a.0.0 / MAX_SLOT_COUNT == b.0.0 / MAX_SLOT_COUNT) {
             let (first, last) = (group[0].0, group[group.len() - 1].0);

@@ -8,7 +8,7 @@ pub(crate) use file::{Segment, StateRow, TEMPORARY_NAMES};
 
 use crate::data_directory::check_disk_readable;
 use crate::disk::remove_file_if_present;
-use crate::error::LogResult;
+use crate::error::{LogResult, ignore_corruption};
 use crate::{DirectorySecret, Disk};
 use bytes::Bytes;
 use file::{DERIVED_PREFIXES, ENTRIES_PREFIX, OFFSETS_PREFIX, format_file_name};
@@ -218,7 +218,18 @@ impl SegmentSet {
     }
 
     /// Continues `collector` up to `last_position`, which must be in the log.
-    pub fn read_runs(&self, collector: &mut RunCollector, last: Position) -> io::Result<()> {
+    pub fn read_intact_runs(&self, collector: &mut RunCollector, last: Position) -> LogResult<()> {
+        while !collector.is_complete(last) {
+            let (segment, segment_end) = self.find_segment(collector.next_position)?;
+            // This corrects the offset table, which would otherwise hide intact records.
+            let positions = collector.next_position..=last.min(segment_end);
+            ignore_corruption(self.read_encoded_entries(positions, collector.free_bytes))?;
+            collector.read_segment(&segment, last.min(segment_end))?;
+        }
+        Ok(())
+    }
+
+    fn read_runs(&self, collector: &mut RunCollector, last: Position) -> io::Result<()> {
         while !collector.is_complete(last) {
             let (segment, segment_end) = self.find_segment(collector.next_position)?;
             collector.read_segment(&segment, last.min(segment_end))?;

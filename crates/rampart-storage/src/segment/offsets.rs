@@ -11,7 +11,7 @@ const SLOT_BYTES: usize = 16;
 /// The limit on the slots of one read.
 pub(super) const MAX_SLOT_COUNT: u64 = 4096;
 /// One read covers records with up to this many bytes between them.
-const MAX_SKIPPED_BYTES: u64 = 32 << 10;
+const MAX_SKIPPED_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Slot {
@@ -76,6 +76,7 @@ impl OffsetTable {
                     let record = bytes
                         .get((offsets.start - start) as usize..(offsets.end - start) as usize)
                         .and_then(|bytes| codec.decode_record(bytes))
+                        .filter(|it| it.payload.len() == slot.location.get_payload_length())
                         .filter(|it| {
                             it.record_type == RecordType::Entry && it.position == position
                         });

@@ -166,6 +166,7 @@ pub(super) struct RecordWriter<'a> {
     /// The file offset of `buffer`.
     offset: u64,
     buffer: Vec<u8>,
+    needs_separator: bool,
 }
 
 impl<'a> RecordWriter<'a> {
@@ -173,10 +174,17 @@ impl<'a> RecordWriter<'a> {
     const BUFFER_BYTES: usize = 512 << 10;
 
     pub fn new(codec: RecordCodec, file: &'a dyn DiskFile, file_length: u64) -> Self {
-        match file_length < FILE_HEADER_BYTES {
-            true => Self { codec, file, offset: 0, buffer: codec.encode_file_header() },
-            false => Self { codec, file, offset: file_length, buffer: Vec::new() },
-        }
+        let (offset, buffer) = match file_length < FILE_HEADER_BYTES {
+            true => (0, codec.encode_file_header()),
+            false => (file_length, Vec::new()),
+        };
+        Self { codec, file, offset, buffer, needs_separator: false }
+    }
+
+    /// Precedes the first record by bytes that no client can predict. Otherwise its first bytes
+    /// could complete a torn record, which would then hide it from a scan.
+    pub fn require_separator(&mut self) {
+        self.needs_separator = self.buffer.is_empty();
     }
 
     pub fn append_record(
@@ -185,6 +193,9 @@ impl<'a> RecordWriter<'a> {
         position: Position,
         write_payload: impl FnOnce(&mut Vec<u8>),
     ) -> io::Result<Location> {
+        if std::mem::take(&mut self.needs_separator) {
+            self.buffer.extend(self.codec.encode_file_header());
+        }
         if self.buffer.len() >= Self::BUFFER_BYTES {
             self.flush_buffer()?;
         }

@@ -92,7 +92,8 @@ fn valid_log_passes_and_a_flipped_bit_fails() {
     let expected = AuditReport {
         discarded_bytes: 0,
         entry_count: federation.get_log_size().0,
-        certificate_count: federation.certificates.len() as u64,
+        // The second commit has no entries.
+        certificate_count: federation.certificates.len() as u64 - 1,
         day_count: 2,
         recomputed_day_count: 0,
         log_root: federation.certificates.last().unwrap().checkpoint.log_root,

@@ -46,11 +46,11 @@ impl LogStore {
         &self,
         positions: RangeInclusive<Position>,
         max_bytes: usize,
-    ) -> io::Result<Vec<EntryRun>> {
+    ) -> LogResult<Vec<EntryRun>> {
         let (first, last) = positions.into_inner();
         let first = first.max(self.log.segments.get_first_position());
         let mut collector = RunCollector::new(first, max_bytes);
-        self.log.segments.read_runs(&mut collector, last.min(self.tip.get_log_size()))?;
+        self.log.segments.read_intact_runs(&mut collector, last.min(self.tip.get_log_size()))?;
         self.detached.read_runs(&mut collector, last)?;
         Ok(collector.runs)
     }
@@ -58,10 +58,10 @@ impl LogStore {
     pub(super) fn list_missing_positions(
         &self,
         positions: RangeInclusive<Position>,
-    ) -> io::Result<Vec<Position>> {
+    ) -> LogResult<Vec<Position>> {
         let ((mut next, last), segments) = (positions.into_inner(), &self.log.segments);
         if next <= self.tip.get_log_size() {
-            return segments.verify_stripe(segments.get_stripe(next, self.tip.get_log_size()));
+            return Ok(segments.verify_stripe(segments.get_stripe(next, self.tip.get_log_size()))?);
         }
         let mut gaps = Vec::new();
         while let runs @ [_, ..] = &self.read_runs(next..=last, MAX_SEARCHED_BYTES)?[..] {
@@ -152,7 +152,7 @@ impl LogStore {
         positions: RangeInclusive<Position>,
         candidates: &[Entry],
         candidate_hashes: &[Digest],
-    ) -> io::Result<Option<Vec<Digest>>> {
+    ) -> LogResult<Option<Vec<Digest>>> {
         let mut leaf_hashes = BTreeMap::new();
         for run in self.read_runs(positions.clone(), usize::MAX)? {
             let entries = self.log.segments.decode_entries(run.first_position, run.bytes.into())?;
