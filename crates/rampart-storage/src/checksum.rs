@@ -13,7 +13,8 @@ const SEAL_VERSION: u8 = 2;
 /// The bytes that sealing adds to an encoding.
 pub(crate) const SEAL_BYTES: usize = 5;
 
-pub(crate) fn compute_checksum(bytes: &[u8], seed: u64) -> u32 {
+/// Returns the low 32 bits of XXH3-64.
+pub fn compute_checksum(bytes: &[u8], seed: u64) -> u32 {
     xxh3_64_with_seed(bytes, seed) as u32
 }
 
@@ -40,7 +41,8 @@ pub(crate) fn seal_value(value: &impl BorshSerialize, seed: u64) -> Vec<u8> {
     bytes
 }
 
-pub(crate) fn unseal_value<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Option<T> {
+/// Returns the value in `bytes`, if it was sealed with `seed`.
+pub fn unseal_value<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Option<T> {
     if *bytes.first()? != SEAL_VERSION {
         return None;
     }
@@ -61,7 +63,7 @@ pub(crate) fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
 }
 
 /// Returns the value in a file, or `None` if the file is missing or corrupt.
-pub(crate) fn read_sealed_file<T: BorshDeserialize>(
+pub fn read_sealed_file<T: BorshDeserialize>(
     disk: &dyn Disk,
     name: &str,
 ) -> io::Result<Option<T>> {

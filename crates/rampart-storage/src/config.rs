@@ -13,12 +13,6 @@ pub struct StorageConfig {
     pub recent_leaf_count: usize,
     /// The length of the log's tail that stays in the page cache, for live readers.
     pub cached_tail_bytes: u64,
-    /// The batch bytes from which a group commit writes them to the payload store, so that the log
-    /// need not write them again. `None` disables that; see `journal/payload-written-once.md`.
-    pub min_shared_payload_bytes: Option<usize>,
-    /// The bytes of the payload store that no entry refers to, beyond a sixteenth of the events in the
-    /// log, above which batches stay in the write-ahead log. Both count from the start.
-    pub max_unreferenced_payload_bytes: u64,
 }
 
 impl Default for StorageConfig {
@@ -29,8 +23,6 @@ impl Default for StorageConfig {
             merge_fan_in: 8,
             recent_leaf_count: 100_000,
             cached_tail_bytes: 8 << 20,
-            min_shared_payload_bytes: None,
-            max_unreferenced_payload_bytes: 8 << 20,
         }
     }
 }
@@ -44,8 +36,6 @@ impl StorageConfig {
             merge_fan_in: 2,
             recent_leaf_count: 16,
             cached_tail_bytes: 4 << 10,
-            min_shared_payload_bytes: None,
-            max_unreferenced_payload_bytes: 64 << 10,
         }
     }
 }

@@ -6,7 +6,7 @@
 mod account_file;
 pub mod atomic_file;
 pub mod audit;
-mod checksum;
+pub mod checksum;
 mod config;
 mod data_directory;
 #[cfg(target_os = "linux")]
@@ -17,8 +17,6 @@ mod file_disk;
 mod index;
 mod log;
 mod overlay_disk;
-mod payload_segments;
-mod payload_store;
 mod read_retries;
 mod registrations;
 mod secret;
@@ -34,4 +32,5 @@ pub use disk::{Disk, DiskFile};
 pub use file_disk::FileDisk;
 pub use log::{LogMaintenance, LogReader, LogStore, Scrubber};
 pub use secret::DirectorySecret;
+pub use unreadable_pages::ZeroFillDisk;
 pub use wal::Wal;

@@ -8,28 +8,40 @@ use std::{collections::BTreeMap, io, ops::Range};
 /// The unit in which the page cache reads a file, and in which a write needs no read.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
-/// Like [`DiskFile::read_at`], with zeros for unreadable pages. Also returns their offsets.
-pub(crate) fn read_with_zero_fill(
-    file: &dyn DiskFile,
+/// The result of [`DiskFile::read_at`], with zeros for unreadable pages.
+pub(crate) struct ZeroFilledRead {
     offset: u64,
-    length: usize,
-) -> io::Result<(Vec<u8>, Vec<u64>)> {
-    if let Some(bytes) = read_if_readable(file, offset, length)? {
-        return Ok((bytes, Vec::new()));
-    }
-    let end_offset = file.get_length()?.min(offset.saturating_add(length as u64));
-    let (mut bytes, mut unreadable_offsets) = (Vec::new(), Vec::new());
-    for page_offset in (get_page_offset(offset)..end_offset).step_by(PAGE_BYTES) {
-        let start = page_offset.max(offset);
-        let length = end_offset.min(page_offset + PAGE_BYTES as u64).saturating_sub(start) as usize;
-        let end_index = bytes.len() + length;
-        match read_if_readable(file, start, length)? {
-            Some(part) => bytes.extend(part),
-            None => unreadable_offsets.push(page_offset),
+    pub bytes: Vec<u8>,
+    pub unreadable_offsets: Vec<u64>,
+}
+
+impl ZeroFilledRead {
+    pub fn new(file: &dyn DiskFile, offset: u64, length: usize) -> io::Result<Self> {
+        if let Some(bytes) = read_if_readable(file, offset, length)? {
+            return Ok(Self { offset, bytes, unreadable_offsets: Vec::new() });
         }
-        bytes.resize(end_index, 0);
+        let end_offset = file.get_length()?.clamp(offset, offset.saturating_add(length as u64));
+        let page_offsets = (get_page_offset(offset)..end_offset).step_by(PAGE_BYTES);
+        let bytes = vec![0; (end_offset - offset) as usize];
+        let mut read = Self { offset, bytes, unreadable_offsets: page_offsets.collect() };
+        read.reread_pages(file)?;
+        Ok(read)
     }
-    Ok((bytes, unreadable_offsets))
+
+    /// Reads each unreadable page once more, and keeps those that succeed.
+    pub fn reread_pages(&mut self, file: &dyn DiskFile) -> io::Result<()> {
+        let end_offset = self.offset + self.bytes.len() as u64;
+        for page_offset in std::mem::take(&mut self.unreadable_offsets) {
+            let start = page_offset.max(self.offset);
+            let length = end_offset.min(page_offset + PAGE_BYTES as u64) - start;
+            match read_if_readable(file, start, length as usize)? {
+                Some(part) => self.bytes[(start - self.offset) as usize..][..part.len()]
+                    .copy_from_slice(&part),
+                None => self.unreadable_offsets.push(page_offset),
+            }
+        }
+        Ok(())
+    }
 }
 
 fn read_if_readable(
@@ -48,7 +60,7 @@ fn get_page_offset(offset: u64) -> u64 {
 }
 
 /// A disk on which unreadable pages read as zeros, which then fail their checksums.
-pub(crate) struct ZeroFillDisk {
+pub struct ZeroFillDisk {
     disk: Arc<dyn Disk>,
     retries: Arc<ReadRetries>,
 }
@@ -61,11 +73,12 @@ struct ZeroFillFile {
 }
 
 impl ZeroFillDisk {
+    /// Wraps `disk`.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self { retries: Arc::new(ReadRetries::new(disk.clone())), disk }
     }
 
-    /// See [`ReadRetries::enter_scope`].
+    /// Makes the calling thread repeat failed reads until the result is dropped. Scopes do not nest.
     pub fn enter_retry_scope(&self) -> RetryScope<'_> {
         self.retries.enter_scope()
     }
@@ -107,18 +120,17 @@ impl Disk for ZeroFillDisk {
 }
 
 impl ZeroFillFile {
-    /// Overwrites the page at `offset` with zeros if it is unreadable, and returns whether it was.
-    fn clear_unreadable_page(&self, offset: u64) -> io::Result<bool> {
-        let page_offset = get_page_offset(offset);
-        if read_if_readable(&*self.file, page_offset, PAGE_BYTES)?.is_some() {
-            return Ok(false);
+    /// Overwrites the page at `page_offset` with zeros if it is permanently unreadable.
+    fn clear_unreadable_page(&self, page_offset: u64) -> io::Result<()> {
+        if !self.retries.confirm_bad_page(&*self.file, &self.name, page_offset)? {
+            return Ok(());
         }
         let file_length = self.file.get_length()?;
         self.file.write_at(page_offset, &[0; PAGE_BYTES])?;
         if file_length < page_offset + PAGE_BYTES as u64 {
             self.file.set_length(file_length)?;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Runs `write` of `length` bytes at `offset`, and repeats it if it has failed because its first
@@ -131,12 +143,15 @@ impl ZeroFillFile {
     ) -> io::Result<()> {
         let last_offset = offset + length.saturating_sub(1) as u64;
         match write() {
-            Err(error)
-                if error.kind() == io::ErrorKind::InvalidData
-                    && (self.clear_unreadable_page(offset)?
-                        | self.clear_unreadable_page(last_offset)?) =>
-            {
-                write()
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                let mut has_read_error = false;
+                for offset in [offset, last_offset].map(get_page_offset) {
+                    if read_if_readable(&*self.file, offset, PAGE_BYTES)?.is_none() {
+                        self.clear_unreadable_page(offset)?;
+                        has_read_error = true;
+                    }
+                }
+                if has_read_error { write() } else { Err(error) }
             }
             result => result,
         }
@@ -149,7 +164,7 @@ impl DiskFile for ZeroFillFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let (bytes, unreadable_offsets) =
+        let ZeroFilledRead { bytes, unreadable_offsets, .. } =
             self.retries.read_file(&*self.file, &self.name, offset, length)?;
         if let Some(offset) = unreadable_offsets.first() {
             let file = &self.name;
@@ -189,6 +204,7 @@ impl DiskFile for ZeroFillFile {
 mod tests {
     use super::*;
     use crate::FileDisk;
+    use crate::checksum::{compute_checksum, compute_file_seed};
     use parking_lot::Mutex;
 
     /// A file of one page. Its length, and whether it is readable, which each resize requires.
@@ -225,12 +241,20 @@ mod tests {
 
     #[test]
     fn a_resize_inside_an_unreadable_page_succeeds() {
-        let disk =
-            ZeroFillDisk::new(Arc::new(FileDisk::open_read_only(&std::env::temp_dir()).unwrap()));
-        for length in [100, 3000, 9000] {
+        let directory = tempfile::tempdir().unwrap();
+        let format_checksum = compute_checksum(&[], compute_file_seed("format"));
+        std::fs::write(directory.path().join("format"), format_checksum.to_le_bytes()).unwrap();
+        let disk = ZeroFillDisk::new(Arc::new(FileDisk::open(directory.path()).unwrap()));
+        let check_resize = |length| {
             let file = disk.wrap_file("file", Arc::new(UnreadableFile((2000, false).into())));
             file.set_length(length).unwrap();
             assert_eq!(file.get_length().unwrap(), length);
-        }
+        };
+        // Each resize waits for all retries.
+        std::thread::scope(|scope| {
+            for length in [100, 3000, 9000] {
+                scope.spawn(move || check_resize(length));
+            }
+        });
     }
 }

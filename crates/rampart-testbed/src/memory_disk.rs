@@ -144,7 +144,7 @@ impl MemoryDisk {
         self.0.lock().files[name].lock().unreadable_pages.insert(offset / PAGE_BYTES);
     }
 
-    /// Makes all reads of the existing files with `name_prefix` fail, until the delays of
+    /// Makes all reads and partial page writes of the existing files with `name_prefix` fail, until the delays of
     /// [`Disk::wait_before_retry`] add up to `duration`.
     pub fn set_read_outage(&self, name_prefix: &str, duration: Duration) {
         for (_, inode) in self.0.lock().files.iter().filter(|it| it.0.starts_with(name_prefix)) {
@@ -229,6 +229,9 @@ impl DirectoryChange {
 
 impl FileContents {
     fn check_readable(&self, range: Range<u64>) -> io::Result<()> {
+        if !self.outage_duration.is_zero() && !range.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "injected read outage"));
+        }
         let is_read = |page: &&u64| {
             (*page * PAGE_BYTES).max(range.start)
                 < ((*page + 1) * PAGE_BYTES).min(range.end).min(self.bytes.len() as u64)
@@ -388,9 +391,6 @@ impl DiskFile for MemoryFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let contents = self.inode.lock();
-        if !contents.outage_duration.is_zero() {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "injected read outage"));
-        }
         contents.check_readable(offset..offset.saturating_add(length as u64))?;
         let bytes = read_clamped(&contents.bytes, offset as usize, length);
         drop(contents);

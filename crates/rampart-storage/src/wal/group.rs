@@ -5,11 +5,9 @@
 //! page of an earlier group and never has to read the page that it overwrites.
 
 use super::parity::{Page, compute_parity, get_parity_length, restore_page};
-use super::shared_batches::SharedBatches;
 use crate::{
-    DiskFile,
     checksum::{SEAL_BYTES, compute_checksum, seal_value, unseal_value},
-    unreadable_pages::{PAGE_BYTES, read_with_zero_fill},
+    unreadable_pages::PAGE_BYTES,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::protocol::WalRecord;
@@ -18,6 +16,9 @@ use std::io;
 /// The checksum seed of the header in a trailer. That of the first header is 0.
 const TRAILER_SEED: u64 = 1;
 pub(super) const HEADER_BYTES: usize = 49 + SEAL_BYTES;
+
+/// Decodes the payload of a group whose checksum is correct.
+pub(super) type PayloadDecoder<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<WalRecord>>;
 
 /// Describes a group, and the whole write-ahead log once that group is durable.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -57,8 +58,6 @@ pub(super) struct StoredGroup {
     pub offset: u64,
     /// `None` if the payload is torn or corrupt.
     pub records: Option<Vec<WalRecord>>,
-    /// Set if the batches of `records` are empty, because the payload store holds them.
-    pub shared_batches: Option<SharedBatches>,
     /// The offset and the contents of a page that is damaged in the file.
     pub restored_page: Option<(u64, Box<Page>)>,
     /// The trailer of an intact group, if the file has other bytes in its place.
@@ -76,13 +75,11 @@ impl StoredGroup {
 pub(super) fn encode_group(
     mut header: GroupHeader,
     records: &[WalRecord],
-    shared_batches: Option<SharedBatches>,
     buffer: &mut Vec<u8>,
 ) -> io::Result<()> {
     buffer.clear();
     buffer.resize(HEADER_BYTES, 0);
     records.serialize(buffer)?;
-    shared_batches.map_or(Ok(()), |shared_batches| shared_batches.serialize(buffer))?;
     let (header_bytes, payload) = buffer.split_at_mut(HEADER_BYTES);
     header.payload_length = payload.len() as u64;
     header.payload_checksum = compute_checksum(payload, 0);
@@ -100,11 +97,6 @@ fn encode_trailer(header: &GroupHeader, data: &[u8]) -> Vec<u8> {
     trailer
 }
 
-fn decode_payload(mut payload: &[u8]) -> io::Result<(Vec<WalRecord>, Option<SharedBatches>)> {
-    let records = Vec::deserialize(&mut payload)?;
-    Ok((records, (!payload.is_empty()).then(|| borsh::from_slice(payload)).transpose()?))
-}
-
 /// Replaces the contents of `buffer` with one page that reads as the torn start of group `sequence`.
 pub(super) fn encode_marker(salt: u64, sequence: u64, buffer: &mut Vec<u8>) {
     buffer.clear();
@@ -112,28 +104,26 @@ pub(super) fn encode_marker(salt: u64, sequence: u64, buffer: &mut Vec<u8>) {
     buffer.resize(PAGE_BYTES, 0);
 }
 
-/// Returns every group in `file`, including those behind damage and those of earlier uses, and the
-/// offsets of its unreadable pages.
+/// Returns every group in the `bytes` of a file, including those behind damage and those of earlier
+/// uses. It skips those below `min_sequence`, which each intact group raises to its first retained one.
 pub(super) fn scan_groups(
-    file: &dyn DiskFile,
+    bytes: &[u8],
     file_index: u32,
     salt: u64,
-) -> io::Result<(Vec<StoredGroup>, Vec<u64>)> {
-    // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
-    let length = file.get_length()?;
-    file.sync()?;
-    file.evict_cache(0..length)?;
-    let (bytes, unreadable_offsets) = read_with_zero_fill(file, 0, length as usize)?;
-    file.evict_cache(0..length)?;
+    min_sequence: &mut u64,
+    decode_payload: PayloadDecoder,
+) -> Vec<StoredGroup> {
     let mut groups = Vec::<StoredGroup>::new();
     for offset in (0..bytes.len()).step_by(PAGE_BYTES) {
         let decode_header = |seed| {
             let header = unseal_value::<GroupHeader>(bytes[offset..].get(..HEADER_BYTES)?, seed);
-            header.filter(|header| header.salt == salt)
+            header.filter(|header| header.salt == salt && header.sequence >= *min_sequence)
         };
         if let Some(header) = decode_header(0) {
-            let mut group = decode_group(header, file_index, offset, &bytes[offset..]);
+            let mut group =
+                decode_group(header, file_index, offset, &bytes[offset..], decode_payload);
             if group.records.is_some() {
+                *min_sequence = header.first_retained_sequence.max(*min_sequence);
                 // A torn write can end in the padding, which reads as zeros once the file is longer.
                 let end_offset = bytes.len().min(offset + header.get_data_length());
                 let mut data = bytes[offset..end_offset].to_vec();
@@ -145,27 +135,34 @@ pub(super) fn scan_groups(
         } else if let Some(header) = decode_header(TRAILER_SEED)
             && !groups.last().is_some_and(|group| group.header == header && group.records.is_some())
         {
-            let group = restore_group(header, file_index, offset, &bytes);
-            groups.push(group.unwrap_or_else(|| decode_group(header, file_index, offset, &[])));
+            let group = restore_group(header, file_index, offset, bytes, decode_payload);
+            groups.push(
+                group.unwrap_or_else(|| {
+                    decode_group(header, file_index, offset, &[], decode_payload)
+                }),
+            );
         }
     }
-    Ok((groups, unreadable_offsets))
+    groups
 }
 
 /// Decodes the group of `header`, which starts `bytes`.
-fn decode_group(header: GroupHeader, file_index: u32, offset: usize, bytes: &[u8]) -> StoredGroup {
-    let (records, shared_batches) = bytes
+fn decode_group(
+    header: GroupHeader,
+    file_index: u32,
+    offset: usize,
+    bytes: &[u8],
+    decode_payload: PayloadDecoder,
+) -> StoredGroup {
+    let records = bytes
         .get(HEADER_BYTES..HEADER_BYTES + header.payload_length as usize)
         .filter(|payload| compute_checksum(payload, 0) == header.payload_checksum)
-        .and_then(|payload| decode_payload(payload).ok())
-        .unzip();
-    let (offset, shared_batches) = (offset as u64, shared_batches.flatten());
+        .and_then(decode_payload);
     StoredGroup {
         header,
         file_index,
-        offset,
+        offset: offset as u64,
         records,
-        shared_batches,
         restored_page: None,
         restored_trailer: None,
     }
@@ -177,13 +174,14 @@ fn restore_group(
     file_index: u32,
     trailer_offset: usize,
     bytes: &[u8],
+    decode_payload: PayloadDecoder,
 ) -> Option<StoredGroup> {
     let offset = trailer_offset.checked_sub(header.get_data_length())?;
     let parity = bytes[trailer_offset..].get(HEADER_BYTES..header.get_trailer_length())?;
     let mut pages = bytes[offset..trailer_offset].as_chunks().0.to_vec();
     let (index, page) = restore_page(&pages, parity)?;
     pages[index] = page;
-    let group = decode_group(header, file_index, offset, pages.as_flattened());
+    let group = decode_group(header, file_index, offset, pages.as_flattened(), decode_payload);
     let is_intact = group.records.is_some()
         && unseal_value::<GroupHeader>(&pages[0][..HEADER_BYTES], 0) == Some(header);
     let restored_page = Some(((offset + index * PAGE_BYTES) as u64, Box::new(page)));

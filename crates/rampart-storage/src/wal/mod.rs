@@ -7,24 +7,24 @@
 mod group;
 mod parity;
 mod recovery;
-mod shared_batches;
 
-use crate::{Disk, DiskFile, payload_store::PayloadStore};
+use crate::{Disk, DiskFile};
 use group::{GroupHeader, encode_group, encode_marker};
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::{WalContents, WalRecord, WalWrite};
 use rampart_types::{Epoch, Round};
-use shared_batches::SharedBatches;
 use std::{borrow::Cow, collections::VecDeque, io, sync::Arc};
 
 const FILE_PREFIX: &str = "wal-";
 /// The limit on pruned files that keep their disk blocks. Further ones are truncated.
 const MAX_RECYCLED_FILE_COUNT: usize = 2;
+/// The limit on a file's length, as a multiple of the longest retained segment. A start reads every
+/// file, and the slack keeps a varying load from allocating blocks in every segment.
+const MAX_FILE_LENGTH_FACTOR: u64 = 2;
 
 /// The writer of the write-ahead log.
 pub struct Wal {
     disk: Arc<dyn Disk>,
-    payloads: Arc<PayloadStore>,
     salt: u64,
     /// Each group repeats it, so that no intact record outlives the record of its epoch.
     epoch: Option<Epoch>,
@@ -40,27 +40,20 @@ pub struct Wal {
     /// The leading records of the next group.
     appended_records: Vec<WalRecord>,
     failure: Option<StoreError>,
-    has_lost_batches: bool,
 }
 
 struct Segment {
     file_index: u32,
     first_sequence: u64,
     group_count: u64,
+    /// The end offset of the last group.
+    length: u64,
     max_round: Round,
-    /// Neither this segment nor a later one refers to the payload store before this offset.
-    min_payload_offset: u64,
 }
 
 impl Segment {
     fn new(file_index: u32, first_sequence: u64) -> Self {
-        Self {
-            file_index,
-            first_sequence,
-            group_count: 0,
-            max_round: Round(0),
-            min_payload_offset: 0,
-        }
+        Self { file_index, first_sequence, group_count: 0, length: 0, max_round: Round(0) }
     }
 
     fn add_group(&mut self, records: &[WalRecord]) {
@@ -85,16 +78,15 @@ impl Wal {
         if self.has_appended_records() { self.write(&WalWrite::default()) } else { Ok(()) }
     }
 
-    /// Makes the appended records and `write` durable with one `fdatasync`, or two if their batches
-    /// go to the payload store. Segments are pruned oldest first. After a failure, every later call
-    /// fails too.
+    /// Makes the appended records and `write` durable with one `fdatasync`. Segments are pruned
+    /// oldest first. After a failure, every later call fails too.
     pub fn write(&mut self, write: &WalWrite) -> Result<(), StoreError> {
         let mut write = Cow::Borrowed(write);
         if self.has_appended_records() {
             write.to_mut().records.splice(..0, self.appended_records.drain(..));
         }
         if self.failure.is_none()
-            && let Err(error) = self.write_and_prune(&write)
+            && let Err(error) = self.write_and_prune(&write.records, write.prune_round, false)
         {
             self.failure = Some(StoreError::Io(error.to_string()));
         }
@@ -113,16 +105,20 @@ impl Wal {
         Ok(WalContents { records, is_incomplete: false })
     }
 
-    /// Returns whether the payload store lacked batches of the retained records at the start.
-    pub fn has_lost_batches(&self) -> bool {
-        self.has_lost_batches
+    /// Atomically replaces the contents of the log.
+    pub fn replace_contents(mut self, contents: &WalContents) -> io::Result<()> {
+        self.write_and_prune(&contents.records, Some(Round(u64::MAX)), contents.is_incomplete)
     }
 
-    fn write_and_prune(&mut self, write: &WalWrite) -> io::Result<()> {
-        let Some(prune_round) = write.prune_round else {
-            return self.write_group(&write.records, false);
+    fn write_and_prune(
+        &mut self,
+        records: &[WalRecord],
+        prune_round: Option<Round>,
+        is_incomplete: bool,
+    ) -> io::Result<()> {
+        let Some(prune_round) = prune_round else {
+            return self.write_group(records, is_incomplete);
         };
-        self.payloads.release_batches(prune_round);
         let is_prunable = |segment: &mut Segment| segment.max_round <= prune_round;
         let pruned_files: Vec<_> = std::iter::from_fn(|| self.segments.pop_front_if(is_prunable))
             .map(|segment| segment.file_index)
@@ -132,14 +128,27 @@ impl Wal {
             None => self.create_file()?,
         };
         self.start_segment(file_index, !pruned_files.is_empty())?;
-        self.write_group(&write.records, false)?;
-        self.payloads.deallocate_unordered_batches(self.segments[0].min_payload_offset);
+        self.write_group(records, is_incomplete)?;
         for file_index in pruned_files {
             if self.recycled_files.len() < MAX_RECYCLED_FILE_COUNT {
                 self.recycled_files.push(file_index);
             } else {
                 self.disk.create_file(&format_file_name(file_index))?;
                 self.empty_files.push(file_index);
+            }
+        }
+        self.shrink_files()
+    }
+
+    /// Truncates the files that a pruned burst has left long. That removes only pruned groups.
+    fn shrink_files(&self) -> io::Result<()> {
+        let segment_length = self.segments.iter().map(|segment| segment.length).max();
+        let max_length = MAX_FILE_LENGTH_FACTOR * segment_length.unwrap_or(0);
+        let used_files = self.segments.iter().map(|segment| &segment.file_index);
+        for &file_index in used_files.chain(&self.recycled_files) {
+            let file = self.disk.open_file(&format_file_name(file_index))?;
+            if file.get_length()? > max_length {
+                file.set_length(max_length)?;
             }
         }
         Ok(())
@@ -153,11 +162,7 @@ impl Wal {
             self.empty_files.push(spare_index);
         }
         self.active_file = Some((self.disk.open_file(&format_file_name(file_index))?, 0));
-        let min_payload_offset = self.payloads.get_length();
-        self.segments.push_back(Segment {
-            min_payload_offset,
-            ..Segment::new(file_index, self.next_sequence)
-        });
+        self.segments.push_back(Segment::new(file_index, self.next_sequence));
         Ok(())
     }
 
@@ -185,12 +190,7 @@ impl Wal {
             is_incomplete,
             ..GroupHeader::default()
         };
-        match SharedBatches::store(&self.payloads, records)? {
-            Some((records, shared)) => {
-                encode_group(header, &records, Some(shared), &mut self.buffer)?
-            }
-            None => encode_group(header, records, None, &mut self.buffer)?,
-        }
+        encode_group(header, records, &mut self.buffer)?;
         let (file, offset) = self.active_file.as_mut().expect("opening starts a segment");
         let range = *offset..*offset + self.buffer.len() as u64;
         if let Err(error) =
@@ -201,6 +201,7 @@ impl Wal {
             return Err(error);
         }
         *offset = range.end;
+        self.segments.back_mut().expect("opening starts a segment").length = range.end;
         self.next_sequence += 1;
         // The marker proves that the group was complete, so damage to it is not taken for a torn
         // write. It needs no `fdatasync`, and the next group overwrites it.

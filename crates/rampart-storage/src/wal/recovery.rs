@@ -2,15 +2,12 @@
 
 use super::{
     FILE_PREFIX, Segment, Wal, format_file_name,
-    group::{GroupHeader, HEADER_BYTES, StoredGroup, scan_groups},
-    shared_batches::SharedBatches,
+    group::{GroupHeader, HEADER_BYTES, PayloadDecoder, StoredGroup, scan_groups},
 };
 use crate::{
     Disk,
-    data_directory::check_disk_readable,
-    payload_store::{PayloadStore, RestoredBatch},
-    read_retries::RETRY_DELAYS,
-    unreadable_pages::PAGE_BYTES,
+    read_retries::retry_unreadable_pages,
+    unreadable_pages::{PAGE_BYTES, ZeroFilledRead},
 };
 use rampart_core::protocol::{WalContents, WalRecord};
 use std::{
@@ -30,30 +27,36 @@ struct StoredPool {
 }
 
 impl Wal {
-    /// Returns the writer, all retained records, and those of their batches that are in `payloads`.
-    /// `files` lists the directory.
+    /// Returns the writer and all retained records.
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
-        payloads: Arc<PayloadStore>,
-        files: &BTreeMap<String, u64>,
         salt: u64,
         is_new: bool,
-    ) -> io::Result<(Self, WalContents, Vec<RestoredBatch>)> {
-        let file_lengths: BTreeMap<u32, u64> = files
+    ) -> io::Result<(Self, WalContents)> {
+        Self::open_with_decoder(disk, salt, is_new, &|payload| borsh::from_slice(payload).ok())
+    }
+
+    /// Opens a log whose groups have the payloads of an earlier format. A group for which
+    /// `decode_payload` returns `None` counts as corrupt.
+    pub fn open_with_decoder(
+        disk: Arc<dyn Disk>,
+        salt: u64,
+        is_new: bool,
+        decode_payload: PayloadDecoder,
+    ) -> io::Result<(Self, WalContents)> {
+        let file_lengths: BTreeMap<u32, u64> = disk
+            .list_files()?
             .iter()
             .filter_map(|(name, length)| Some((parse_file_name(name)?, *length)))
             .collect();
         let StoredPool { file_count, groups, unreadable_offsets } =
-            read_pool_with_retries(&*disk, &file_lengths, salt)?;
+            read_pool(&*disk, &file_lengths, salt, decode_payload)?;
         let max_sequence = groups.last().map_or(0, |group| group.header.sequence);
         let (mut intact_groups, mut damaged_groups): (Vec<_>, Vec<_>) =
             groups.into_iter().partition(|group| group.records.is_some());
         let conflicting_sequence = remove_duplicates(&mut intact_groups);
         let last = intact_groups.last().map_or(GroupHeader::default(), |group| group.header);
         intact_groups.retain(|group| group.header.sequence >= last.first_retained_sequence);
-        let mut restored_batches = Vec::new();
-        let has_lost_batches =
-            !restore_shared_batches(&mut intact_groups, &payloads, &mut restored_batches)?;
         // A marker has no payload that a later write could complete, so it stays.
         damaged_groups.retain(|group| {
             group.header.sequence > last.sequence && group.header.payload_length > 0
@@ -68,10 +71,9 @@ impl Wal {
             || can_hide_group(&unreadable_offsets, &intact_groups)
             || (0..last.file_count).any(|file_index| !file_lengths.contains_key(&file_index));
 
-        let segments = collect_segments(&intact_groups, payloads.get_length());
+        let segments = collect_segments(&intact_groups);
         let mut wal = Self {
             disk,
-            payloads,
             salt,
             epoch: intact_groups
                 .iter()
@@ -85,7 +87,6 @@ impl Wal {
             buffer: Vec::new(),
             appended_records: Vec::new(),
             failure: None,
-            has_lost_batches,
         };
         match intact_groups.last() {
             Some(group) if is_incomplete == last.is_incomplete => {
@@ -105,8 +106,9 @@ impl Wal {
         }
         wal.rewrite_damaged_pages(&unreadable_offsets, &intact_groups)?;
         wal.collect_free_files(file_count, &file_lengths)?;
+        wal.shrink_files()?;
         let contents = WalContents { records: collect_records(intact_groups), is_incomplete };
-        Ok((wal, contents, restored_batches))
+        Ok((wal, contents))
     }
 
     /// Keeps the damage that this start has tolerated from adding to later damage.
@@ -175,30 +177,17 @@ impl Wal {
     }
 }
 
-/// Returns the scan with the fewest unreadable pages. The caller overwrites those pages, so a
-/// transient error must not count, and an outage of the whole device is an error.
-fn read_pool_with_retries(
-    disk: &dyn Disk,
-    file_lengths: &BTreeMap<u32, u64>,
-    salt: u64,
-) -> io::Result<StoredPool> {
-    let count_unreadable_pages =
-        |pool: &StoredPool| pool.unreadable_offsets.values().map(Vec::len).sum::<usize>();
-    let mut pool = read_pool(disk, file_lengths, salt)?;
-    for delay in RETRY_DELAYS {
-        if pool.unreadable_offsets.is_empty() {
-            break;
-        }
-        tracing::warn!(?delay, "the write-ahead log has unreadable pages, and is read again");
-        disk.wait_before_retry(delay);
-        check_disk_readable(disk)?;
-        pool = std::cmp::min_by_key(
-            pool,
-            read_pool(disk, file_lengths, salt)?,
-            count_unreadable_pages,
-        );
-    }
-    Ok(pool)
+/// Returns the durable contents of a file. The caller overwrites its unreadable pages.
+fn read_file_uncached(disk: &dyn Disk, name: &str) -> io::Result<ZeroFilledRead> {
+    // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
+    let file = disk.open_file(name)?;
+    let length = file.get_length()?;
+    file.sync()?;
+    file.evict_cache(0..length)?;
+    let mut read = ZeroFilledRead::new(&*file, 0, length as usize)?;
+    retry_unreadable_pages(disk, &*file, name, &mut read)?;
+    file.evict_cache(0..length)?;
+    Ok(read)
 }
 
 /// A file belongs to the pool if a header counts it, or if it directly follows the pool.
@@ -206,13 +195,15 @@ fn read_pool(
     disk: &dyn Disk,
     file_lengths: &BTreeMap<u32, u64>,
     salt: u64,
+    decode_payload: PayloadDecoder,
 ) -> io::Result<StoredPool> {
-    let mut pool = StoredPool::default();
+    let (mut pool, mut min_sequence) = (StoredPool::default(), 0);
     for (&file_index, _) in file_lengths.iter().filter(|(_, length)| **length > 0) {
-        let file = disk.open_file(&format_file_name(file_index))?;
-        let (groups, unreadable_offsets) = scan_groups(&*file, file_index, salt)?;
+        let read = read_file_uncached(disk, &format_file_name(file_index))?;
+        let groups = scan_groups(&read.bytes, file_index, salt, &mut min_sequence, decode_payload);
         pool.groups.extend(groups);
-        pool.unreadable_offsets.insert(file_index, unreadable_offsets);
+        pool.groups.retain(|group| group.header.sequence >= min_sequence);
+        pool.unreadable_offsets.insert(file_index, read.unreadable_offsets);
     }
     pool.file_count = pool.groups.iter().map(|group| group.header.file_count).max().unwrap_or(0);
     while file_lengths.contains_key(&pool.file_count) {
@@ -254,21 +245,6 @@ fn remove_duplicates(groups: &mut Vec<StoredGroup>) -> Option<u64> {
     conflicting_sequence
 }
 
-/// Returns whether `payloads` has all batches of `groups`. Appends the intact ones to `restored_batches`.
-fn restore_shared_batches(
-    groups: &mut [StoredGroup],
-    payloads: &PayloadStore,
-    restored_batches: &mut Vec<RestoredBatch>,
-) -> io::Result<bool> {
-    let mut is_intact = true;
-    for group in groups {
-        if let (Some(shared_batches), Some(records)) = (&group.shared_batches, &mut group.records) {
-            is_intact &= shared_batches.restore(payloads, records, restored_batches)?;
-        }
-    }
-    Ok(is_intact)
-}
-
 /// Returns the records of `groups`, with only the first of the `Epoch` records that end a group.
 fn collect_records(groups: Vec<StoredGroup>) -> Vec<WalRecord> {
     let (mut records, mut has_epoch) = (Vec::new(), false);
@@ -285,15 +261,10 @@ fn parse_file_name(name: &str) -> Option<u32> {
     (format_file_name(file_index) == name).then_some(file_index)
 }
 
-/// Later groups refer to the payload store from `payload_length` on.
-fn collect_segments(groups: &[StoredGroup], payload_length: u64) -> VecDeque<Segment> {
-    let mut min_payload_offset = payload_length;
+fn collect_segments(groups: &[StoredGroup]) -> VecDeque<Segment> {
     let collect_segment = |groups: &[StoredGroup]| {
-        min_payload_offset = (groups.iter().flat_map(|group| &group.shared_batches))
-            .map(SharedBatches::get_offset)
-            .fold(min_payload_offset, u64::min);
         let mut segment = Segment {
-            min_payload_offset,
+            length: groups[groups.len() - 1].get_end_offset(),
             ..Segment::new(groups[0].file_index, groups[0].header.sequence)
         };
         groups
@@ -302,7 +273,8 @@ fn collect_segments(groups: &[StoredGroup], payload_length: u64) -> VecDeque<Seg
             .for_each(|records| segment.add_group(records));
         segment
     };
-    let newest_first = groups.chunk_by(|left, right| left.file_index == right.file_index).rev();
-    let segments: Vec<_> = newest_first.map(collect_segment).collect();
-    segments.into_iter().rev().collect()
+    groups
+        .chunk_by(|left, right| left.file_index == right.file_index)
+        .map(collect_segment)
+        .collect()
 }

@@ -20,3 +20,4 @@ mod truncated_log;
 // mod version_2;
 // mod version_3;
 mod wal;
+mod write_outages;

@@ -331,3 +331,25 @@ fn start_rewrites_a_torn_or_damaged_trailer() {
         assert_eq!(check_complete(&open_disk(&disk).unwrap().wal_contents, 5), 5);
     }
 }
+
+#[test]
+fn pruned_burst_costs_a_start_no_reads_and_no_disk_space() {
+    let measure_start = |burst_bytes: usize| {
+        let disk = create_disk();
+        let mut wal = open_disk(&disk).unwrap().wal;
+        for round in 1..=20 {
+            let payload = Payload(vec![1; burst_bytes].into());
+            wal.append_records(vec![WalRecord::Batch { round: Round(round), payload }]);
+            write_rounds(&mut wal, round..=round);
+        }
+        assert_eq!(write_rounds(&mut wal, 21..=32), 32);
+        let used_bytes = disk.get_used_bytes();
+        assert_eq!(check_complete(&open_disk(&disk).unwrap().wal_contents, 32), 32);
+        used_bytes.max(disk.get_read_bytes())
+    };
+    let (byte_count, baseline_count) = (measure_start(1 << 20), measure_start(0));
+    assert!(
+        byte_count <= 3 * baseline_count,
+        "{byte_count} B, and {baseline_count} B without a burst"
+    );
+}

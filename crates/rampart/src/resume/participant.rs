@@ -159,7 +159,6 @@ impl Participant {
         is_recovering
             || gc_round < signing_floor
             || !self.stamp.is_confirmed()
-            || self.wal.has_lost_batches()
             || own.detached_round.is_some()
             || self.is_at_start_of_forced_epoch()
     }
