@@ -63,10 +63,7 @@ pub(crate) fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
 }
 
 /// Returns the value in a file, or `None` if the file is missing or corrupt.
-pub fn read_sealed_file<T: BorshDeserialize>(
-    disk: &dyn Disk,
-    name: &str,
-) -> io::Result<Option<T>> {
+pub fn read_sealed_file<T: BorshDeserialize>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
     Ok(unseal_value(&read_file(disk, name)?, compute_file_seed(name)))
 }
 

@@ -92,7 +92,8 @@ pub fn open_storage(
     let is_new = files.contains_key(NEW_SERVER_FILE_NAME);
     let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(seed));
     secret.write(&*disk)?;
-    let (mut wal, mut wal_contents) = Wal::open(wal_disk, secret.compute_wal_salt(member_id), is_new)?;
+    let (mut wal, mut wal_contents) =
+        Wal::open(wal_disk, secret.compute_wal_salt(member_id), is_new)?;
     if wal_contents.get_epoch().unwrap_or_default() < federation.epoch {
         // The directory is empty or an old copy, so the server may have signed in its epoch.
         wal_contents = wal.start_epoch(federation.epoch, true)?;

@@ -16,14 +16,11 @@ use rampart_core::ledger::{
     CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, PendingSync, StoreError,
 };
 use rampart_types::{
-    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch,
-    Event, Position, encode,
+    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, EVENT_OVERHEAD_BYTES, Entry,
+    EntryContent, Epoch, Event, Position,
 };
 use std::ops::{Range, RangeInclusive};
 use std::{collections::BTreeMap, sync::Arc};
-
-/// The day and the tag of an encoded entry.
-const ENTRY_PREFIX_BYTES: usize = 5;
 
 /// The durable log of certified entries.
 pub struct LogStore {
@@ -63,13 +60,16 @@ impl Syncer {
     }
 }
 
-/// Returns the size with which `entry` counts toward the end of its segment (G1).
+/// Returns the size with which `entry` counts toward the end of its segment (G1). A stub counts with
+/// its body, so that no erasure moves a boundary.
 fn count_entry_bytes(entry: &Entry) -> u64 {
-    let content_bytes = match &entry.content {
-        EntryContent::Event { event, .. } => event.as_bytes().len(),
-        EntryContent::DayEnd(day_end) => encode(day_end).len(),
+    let byte_count = match entry.get_event() {
+        Some(event) => {
+            size_of::<Day>() + size_of::<u8>() + EVENT_OVERHEAD_BYTES + event.get_body_length()
+        }
+        None => entry.get_encoded_length(),
     };
-    (ENTRY_PREFIX_BYTES + content_bytes) as u64
+    byte_count as u64
 }
 
 fn format_archive_prefix(epoch: Epoch) -> String {
