@@ -25,6 +25,12 @@ fn get_start_error(home: &Home) -> String {
 }
 
 #[test]
+fn write_payload_once_is_accepted_and_not_written_again() {
+    let config = Config::from_toml(&format!("{MINIMAL_CONFIG}write_payload_once = true")).unwrap();
+    assert_eq!(config.to_toml(), Config::from_toml(MINIMAL_CONFIG).unwrap().to_toml());
+}
+
+#[test]
 fn defaults_apply_to_absent_keys() {
     let config = Config::from_toml(MINIMAL_CONFIG).unwrap();
     assert!(config.api_listen_address.ip().is_loopback());

@@ -54,11 +54,6 @@ pub trait DiskFile: Send + Sync {
     /// Truncates the file, or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
 
-    /// Frees the disk space of the page-aligned `range`, which then reads as zeros.
-    fn deallocate_range(&self, _range: Range<u64>) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
     /// Makes the contents and the length durable, like `fdatasync`.
     fn sync(&self) -> io::Result<()>;
 

@@ -225,14 +225,6 @@ impl DiskFile for OpenFile {
         self.file.set_len(length).map_err(add_context("resize", &self.path))
     }
 
-    #[cfg(target_os = "linux")]
-    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
-        use rustix::fs::{FallocateFlags, fallocate};
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        fallocate(&self.file, flags, range.start, range.end - range.start)
-            .map_err(|error| add_context("fallocate", &self.path)(error.into()))
-    }
-
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(add_context("fdatasync", &self.path))
     }

@@ -187,10 +187,6 @@ impl DiskFile for ZeroFillFile {
         self.retry_write(length.min(self.file.get_length()?), 1, || self.file.set_length(length))
     }
 
-    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
-        self.file.deallocate_range(range)
-    }
-
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
     }

@@ -96,22 +96,6 @@ fn uncached_writes_of_any_alignment_replace_cached_pages() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-fn deallocation_clears_only_its_range_and_keeps_the_length() {
-    let directory = tempfile::tempdir().unwrap();
-    let file = FileDisk::open(directory.path()).unwrap().create_file("file").unwrap();
-    let mut expected = vec![1; 5 << 12];
-    file.write_at(0, &expected).unwrap();
-    for range in [1 << 12..3 << 12, 4 << 12..5 << 12] {
-        match file.deallocate_range(range.start as u64..range.end as u64) {
-            Err(error) => assert_eq!(error.kind(), ErrorKind::Unsupported),
-            Ok(()) => expected[range].fill(0),
-        }
-        assert!(file.read_at(0, 6 << 12).unwrap() == expected);
-    }
-}
-
-#[test]
 fn listing_ignores_links_that_cannot_be_followed() {
     let directory = tempfile::tempdir().unwrap();
     let disk = FileDisk::open(directory.path()).unwrap();

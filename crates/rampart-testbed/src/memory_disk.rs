@@ -420,10 +420,6 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
-        self.write_at(range.start, &vec![0; (range.end - range.start) as usize])
-    }
-
     fn sync(&self) -> io::Result<()> {
         self.disk.0.lock().begin_operation()?;
         self.disk.0.lock().sync_count += 1;

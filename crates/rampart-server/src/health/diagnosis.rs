@@ -30,6 +30,7 @@ pub(super) fn diagnose_server(
         diagnosis.check_resume();
         diagnosis.check_evidence();
         diagnosis.check_peers();
+        diagnosis.check_repair();
         diagnosis.check_day();
         diagnosis.explain_state(state);
     }
@@ -41,6 +42,10 @@ pub(super) fn get_grace_period(handle: &ServerHandle, code: CauseCode) -> Durati
     match code {
         CauseCode::DayOverdue => {
             get_day_duration(handle) / 10 + handle.get_config().get_freshness_bound() * 2
+        }
+        // The first attempt of a repair can precede the links to the peers.
+        CauseCode::MissingEntries | CauseCode::ConflictingCopies => {
+            handle.get_config().get_freshness_bound()
         }
         _ => Duration::ZERO,
     }
@@ -167,6 +172,19 @@ impl Diagnosis<'_> {
             checkpoint.commit_index, checkpoint.log_size
         );
         self.add_cause(CauseCode::UnreachedCertificate, message);
+    }
+
+    fn check_repair(&mut self) {
+        let Some(range) = self.handle.get_ledger_status().unrepaired_range else { return };
+        let (code, reason) = match range.has_conflicting_copies {
+            true => (CauseCode::ConflictingCopies, "the peers' copies lack the certified root"),
+            false => (CauseCode::MissingEntries, "no reachable peer has one of them"),
+        };
+        let position = range.first_missing_position;
+        self.add_cause(
+            code,
+            format!("stored entries from position {position} on are corrupt, and {reason}"),
+        );
     }
 
     fn check_peers(&mut self) {

@@ -50,11 +50,20 @@ impl DetachedRecords {
         self.last_positions.get(&segment.get_first_position()).copied().unwrap_or_default()
     }
 
+    /// Returns the first position of the oldest file with a record beyond `log_size`.
+    pub fn find_first_file(&self, log_size: Position) -> Option<Position> {
+        self.last_positions.iter().find(|(_, last)| **last > log_size).map(|(first, _)| *first)
+    }
+
     /// Returns the file that has had, or else should get, the detached entry at `position`.
     pub fn select_segment(&self, position: Position) -> io::Result<Arc<Segment>> {
-        match self.last_positions.range(..=position).next_back() {
+        let newest_segment = self.segments.find_segment(position)?.0;
+        let is_suitable = |(first, last): &(&Position, &Position)| {
+            **last >= position || **first > newest_segment.get_first_position()
+        };
+        match self.last_positions.range(..=position).rfind(is_suitable) {
             Some((first_position, _)) => self.segments.open_segment(*first_position),
-            None => Ok(self.segments.find_segment(position)?.0),
+            None => Ok(newest_segment),
         }
     }
 
@@ -237,7 +246,8 @@ impl DetachedRecords {
 pub(super) fn find_tail_offset(segment: &Segment, tip: &LogTip) -> io::Result<u64> {
     segment.select_states(|rows| {
         let row = rows.get(rows.partition_point(|row| row.log_size < tip.get_log_size()));
-        let row = row.filter(|row| row.log_size == tip.get_log_size() && !tip.has_detached_entries);
+        let row = row
+            .filter(|row| row.log_size == tip.get_log_size() && tip.first_detached_file.is_none());
         row.map_or(0, |row| row.get_offsets().start)
     })
 }

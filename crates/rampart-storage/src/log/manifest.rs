@@ -28,8 +28,8 @@ pub(super) struct LogTip {
     /// The size of all entries, and of those in the newest segment, as G1 counts it.
     pub entry_bytes: u64,
     pub segment_entry_bytes: u64,
-    /// Whether the record of a later entry may precede that of `head` in the newest segment.
-    pub has_detached_entries: bool,
+    /// The first position of the oldest file that has had a later entry before `head` was appended.
+    pub first_detached_file: Option<Position>,
     pub registrations: RegistrationPrefix,
 }
 

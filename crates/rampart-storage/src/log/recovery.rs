@@ -73,12 +73,14 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         }
     }
 
+    log.segments.record_missing_files(&files);
     let (flushed_size, recorded_head) = (manifest.tip.get_log_size(), head_records.get_newest());
     let mut detached = DetachedRecords::new(log.segments.clone(), recorded_head.clone());
-    let (flushed_segment, _) = log.segments.find_segment(flushed_size + 1)?;
+    let flushed_position = log.segments.find_segment(flushed_size + 1)?.0.get_first_position();
+    let oldest_position = manifest.tip.first_detached_file.unwrap_or(flushed_position);
     let mut first_positions = list_stored_segments(&files);
-    first_positions.insert(flushed_segment.get_first_position());
-    for first_position in first_positions.range(flushed_segment.get_first_position()..) {
+    first_positions.insert(flushed_position);
+    for first_position in first_positions.range(oldest_position.min(flushed_position)..) {
         let segment = log.segments.open_segment(*first_position)?;
         // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
         segment.sync_records()?;

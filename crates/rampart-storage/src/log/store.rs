@@ -205,8 +205,7 @@ impl LogStore {
         log.ids.insert_entries(entries);
         tip.registrations = log.registrations.append_entries(tip.registrations, entries)?;
         tip.subtree_roots = extension.frontier.get_subtree_roots().to_vec();
-        tip.has_detached_entries =
-            self.detached.get_last_position(&self.segment) > checkpoint.log_size;
+        tip.first_detached_file = self.detached.find_first_file(checkpoint.log_size);
         tip.head = Some(Arc::new(state.clone()));
         self.tip = Arc::new(tip);
         Ok(())

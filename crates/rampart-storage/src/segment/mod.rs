@@ -339,6 +339,17 @@ impl SegmentSet {
         *range = position.min(*range.start())..=position.max(*range.end());
     }
 
+    /// Records the entries of each complete segment that `files` lacks as damaged.
+    pub fn record_missing_files(&self, files: &BTreeMap<String, u64>) {
+        for pair in self.first_positions.read().windows(2) {
+            let file = format_file_name(ENTRIES_PREFIX, pair[0]);
+            if files.get(&file).is_none_or(|length| *length == 0) {
+                tracing::warn!(file, "a segment is missing, and will be fetched from peers");
+                (pair[0].0..pair[1].0).for_each(|it| self.record_missing_position(Position(it)));
+            }
+        }
+    }
+
     pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<Position>> {
         self.damaged_ranges.lock().values().cloned().collect()
     }

@@ -3,6 +3,7 @@
 use crate::federation::TestFederation;
 use crate::network::Network;
 use crate::serving::{corrupt_event, locate_signature};
+use rampart_core::ledger::UnrepairedRange;
 use rampart_core::protocol::{DataRequest, LedgerMessage, LedgerRequest, Payload};
 use rampart_storage::Disk;
 use rampart_testbed::memory_disk::MemoryDisk;
@@ -425,6 +426,9 @@ fn an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_request
     network.run_for(Duration::from_secs(100));
     assert!(!is_readable(network, 0, 15));
     assert_eq!(network.get_process(1).log.get_log_size(), Position(12));
+    let expected =
+        UnrepairedRange { first_missing_position: Position(15), has_conflicting_copies: false };
+    assert_eq!(network.get_process(1).status.unrepaired_range, Some(expected));
     let served_bytes = network.get_process(0).status.counters.served_bytes;
     assert!(served_bytes < 200_000, "{served_bytes} B");
 }
@@ -550,4 +554,48 @@ fn block_is_assembled_from_the_only_intact_copy_of_its_coin() {
 fn block_is_assembled_from_the_only_intact_copies_of_four_coins() {
     let duration = time_assembly_with_damaged_coins(4, 4);
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
+}
+
+/// Each entry has one honest copy, and two liars agree on another one.
+#[test]
+fn colluding_liars_delay_only_a_repair_without_fingerprints_and_are_reported() {
+    const HONEST_COUNT: usize = 5;
+    for has_fingerprints in [true, false] {
+        let mut federation = TestFederation::start(7, 7);
+        let (votes, id) = (federation.create_votes(HONEST_COUNT), federation.federation.id);
+        federation.commit(&votes);
+        federation.commit_votes(1, 5);
+        let (expected, network) = (federation.read_log(0), &mut federation.network);
+        for server in 0..7 {
+            // The copy is synced, so the power loss keeps the offset table.
+            network.servers[server].disk = network.servers[server].disk.copy();
+            network.stop(server);
+            let (disk, mut lost_votes) = (&network.servers[server].disk, votes.clone());
+            if server < HONEST_COUNT {
+                lost_votes.remove(server);
+                erase_votes(disk, &lost_votes);
+            }
+            if !has_fingerprints {
+                remove_manifest_and_fingerprints(disk);
+            }
+        }
+        network.link_model = Box::new(move |sender, _, message| {
+            if let (HONEST_COUNT.., LedgerMessage::UnverifiedEntries { runs, .. }) =
+                (sender, message)
+            {
+                alter_runs(&id, runs, |entries| entries.iter_mut().for_each(|it| it.day = Day(1)));
+            }
+            Some(Duration::from_millis(10))
+        });
+        (0..7).for_each(|server| network.start(server));
+        if !has_fingerprints {
+            network.run_for(Duration::from_secs(5));
+            let process = network.get_process(0);
+            assert_eq!(process.log.get_log_size(), Position(0));
+            assert!(process.status.unrepaired_range.unwrap().has_conflicting_copies);
+            network.stop(6);
+        }
+        let duration = time_log_completion(network, HONEST_COUNT, &expected);
+        assert!(duration < Duration::from_secs(10), "{has_fingerprints}: {duration:?}");
+    }
 }

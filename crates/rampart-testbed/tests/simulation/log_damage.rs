@@ -47,7 +47,9 @@ fn vertices_that_only_servers_with_lost_logs_hold_are_replayed() -> TestResult {
     run_rounds(&mut simulation, 8)?;
     for server in build_set(1..4).iter() {
         simulation.crash_server(server, CrashKind::Kill);
-        simulation.get_disk(server).remove_file("entries-00000000000000000001").unwrap();
+        let disk = simulation.get_disk(server);
+        let names = disk.list_files().unwrap().into_keys();
+        names.filter(|it| it.starts_with("entries-")).for_each(|it| disk.remove_file(&it).unwrap());
         simulation.report_log_loss(server);
     }
     simulation.converge()?;

@@ -194,13 +194,28 @@ fn imported_records_behind_a_gap_reach_the_segments_of_all_other_servers() {
     let (model, disk) = (LogModel::new(60), create_disk());
     let mut store = open_disk(&disk).unwrap().log_store;
     model.blocks[..2].iter().for_each(|block| store.append(block).and(store.sync()).unwrap());
-    let missing_positions = [9, 200, 201].map(Position);
+    let missing_positions = [9, 150, 200, 250, 300, 350].map(Position);
     let mut entries = model.entries.clone();
     entries.retain(|entry| !missing_positions.contains(&entry.position));
     let states: Vec<_> = model.blocks.iter().map(|block| block.state.clone()).collect();
-    (0..2).for_each(|_| store.import_records(&entries, &states).unwrap());
+    for chunk in entries.chunks(30).chain(entries.chunks(30)) {
+        let last_position = chunk[chunk.len() - 1].position;
+        let count =
+            states.partition_point(|it| it.certificate.checkpoint.log_size <= last_position);
+        store.import_records(chunk, &states[..count]).unwrap();
+    }
+    assert!(list_files(&disk, "entries-").iter().all(|(_, length)| *length < 32 << 10));
+    // Each start follows a flush in the middle of an imported file.
     let mut storage = recover_with_crashes(&disk, 1);
-    assert_eq!(fill_gaps(&model, &mut storage.log_store).unwrap(), missing_positions);
+    for position in missing_positions {
+        assert!(storage.log_reader.get_log_size() < position);
+        let entries = &model.entries[position.0 as usize - 1..][..1];
+        assert_eq!(storage.log_store.repair_entries(entries).unwrap(), [position]);
+        storage = recover_with_crashes(&disk, position.0);
+        while storage.maintenance.run_step().unwrap() {}
+        storage = recover_with_crashes(&disk, position.0);
+    }
+    assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
     while storage.maintenance.run_step().unwrap() {}
     model.check_intact(&recover_with_crashes(&disk, 2).log_reader, 1);
     let list_entry_files = |disk| {

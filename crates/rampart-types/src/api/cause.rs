@@ -78,6 +78,10 @@ define_cause_codes! {
     PeerEpochMismatch = "peer_epoch_mismatch", Warning;
     /// The reachable peers and this server are fewer than a quorum.
     TooFewPeers = "too_few_peers", Warning;
+    /// Stored entries are corrupt, and no reachable peer has one of them.
+    MissingEntries = "missing_entries", Warning;
+    /// Stored entries are corrupt, and no selection of the peers' copies has the certified root.
+    ConflictingCopies = "conflicting_copies", Warning;
     /// The stored log lacks the certificate that starts this server's epoch, or a resume is unfinished.
     EpochNotStarted = "epoch_not_started", Info;
     /// The server rebuilds a lost or stale data directory, and signs nothing meanwhile.

@@ -22,22 +22,34 @@ impl LogStore {
         states: &[CertifiedState],
     ) -> Result<(), StoreError> {
         self.log.clone().guard_write(|| {
-            let (segment, log_size) = (self.segment.clone(), self.tip.get_log_size());
+            let (log_size, mut segments) = (self.tip.get_log_size(), Vec::new());
             let entries = &entries[entries.partition_point(|entry| entry.position <= log_size)..];
-            let leaf_hashes = Entry::compute_leaf_hashes(entries);
-            segment.append_records(entries, &leaf_hashes, None, Position(u64::MAX))?;
-            let mut last_position = entries.last().map_or(log_size, |entry| entry.position);
+            if let Some((first, last)) = entries.first().zip(entries.last()) {
+                let mut segment = self.detached.select_segment(first.position)?;
+                // The boundaries behind a gap are unknown, so the log later copies these records.
+                if segment.get_file_length() >= self.max_segment_bytes
+                    && first.position > self.detached.get_last_position(&segment)
+                {
+                    segment = self.log.segments.open_segment(first.position)?;
+                }
+                let leaf_hashes = Entry::compute_leaf_hashes(entries);
+                segment.append_records(entries, &leaf_hashes, None, last.position)?;
+                self.detached.add_position(&segment, last.position);
+                segments.push(segment);
+            }
             for state in states {
                 let checkpoint = &state.certificate.checkpoint;
                 if checkpoint.log_size >= log_size
                     && checkpoint.commit_index > self.tip.get_commit_index()
                 {
+                    let segment = self.select_segment(checkpoint.log_size.max(Position(1)))?;
                     segment.append_records(&[], &[], Some(state), log_size)?;
-                    last_position = last_position.max(checkpoint.log_size);
+                    self.detached.add_position(&segment, checkpoint.log_size);
+                    segments.push(segment);
                 }
             }
-            self.detached.add_position(&segment, last_position);
-            Ok(self.syncer.sync_segment(&segment)?)
+            segments.dedup_by_key(|segment| segment.get_first_position());
+            Ok(segments.iter().try_for_each(|segment| self.syncer.sync_segment(segment))?)
         })
     }
 
