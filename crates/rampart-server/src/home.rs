@@ -10,9 +10,12 @@
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
+mod migration;
+
 use crate::{Config, EpochState, RollbackDetector, data_owner, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::protocol::WalRecord;
+use rampart_migrate::ServerIdentity;
 use rampart_storage::atomic_file::{create_directory, replace_file};
 use rampart_storage::{
     ACCOUNT_FILE_NAME, AccountFile, FileDisk, Storage, initialize_data_directory, open_storage,
@@ -132,7 +135,16 @@ impl Home {
         write_file(&self.get_epoch_path(), state.format_json(federation_id)?)
     }
 
-    /// Locks and recovers `data/`.
+    /// Locks `data/`, and does what must precede every write to it.
+    fn lock_data(&self, federation: &Federation, secrets: &ServerSecrets) -> Result<Arc<FileDisk>> {
+        let disk = FileDisk::open(&self.get_data_directory())?;
+        let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
+        data_owner::check_owner(&disk, federation, own_index)?;
+        RollbackDetector::write_first_stamp(self)?;
+        Ok(Arc::new(disk))
+    }
+
+    /// Locks, migrates and recovers `data/`.
     pub fn open_storage(
         &self,
         federation: &Federation,
@@ -141,12 +153,13 @@ impl Home {
     ) -> Result<Storage> {
         let (path, accounts) = (self.get_data_directory(), self.open_accounts(federation)?);
         let context = || format!("cannot open the data directory {}", path.display());
-        let disk = Arc::new(FileDisk::open(&path).with_context(context)?);
+        let disk = self.lock_data(federation, secrets).with_context(context)?;
         let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
-        data_owner::check_owner(&*disk, federation, own_index).with_context(context)?;
-        RollbackDetector::write_first_stamp(self).with_context(context)?;
-        let is_used = path.join("format").exists();
-        let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
+        let (is_used, server) =
+            (path.join("format").exists(), derive_identity(federation, secrets)?);
+        let log_progress = migration::create_progress_logger();
+        self.complete_migration(disk.clone(), federation, server, &log_progress)
+            .with_context(context)?;
         // The write-ahead log stays in the epoch of signing while the server follows another one.
         let epoch = self.read_epoch_state(federation.id)?.epoch;
         let mut federation = federation.clone();
@@ -155,8 +168,8 @@ impl Home {
             disk,
             &federation,
             accounts,
-            &secret.0,
-            own_index.0.into(),
+            &server.seed,
+            server.member_id,
             config.build_storage_config(),
         )
         .with_context(context)?;
@@ -232,6 +245,12 @@ impl Home {
             None => Ok(AccountFile::default()),
         }
     }
+}
+
+fn derive_identity(federation: &Federation, secrets: &ServerSecrets) -> Result<ServerIdentity> {
+    let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
+    let seed = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]).0;
+    Ok(ServerIdentity { seed, member_id: own_index.0.into() })
 }
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {

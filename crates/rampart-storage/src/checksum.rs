@@ -6,7 +6,7 @@
 use crate::Disk;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The first byte of every sealed value.
 const SEAL_VERSION: u8 = 2;
@@ -16,13 +16,6 @@ pub(crate) const SEAL_BYTES: usize = 5;
 /// Returns the low 32 bits of XXH3-64.
 pub fn compute_checksum(bytes: &[u8], seed: u64) -> u32 {
     xxh3_64_with_seed(bytes, seed) as u32
-}
-
-/// Returns [`compute_checksum`] of the concatenation of `parts`, with seed 0.
-pub(crate) fn compute_checksum_of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u32 {
-    let mut hasher = Xxh3Default::new();
-    parts.into_iter().for_each(|part| hasher.update(part));
-    hasher.digest() as u32
 }
 
 pub(crate) fn append_checksum(bytes: &mut Vec<u8>, start: usize, seed: u64) {
@@ -54,7 +47,7 @@ pub(crate) fn compute_file_seed(name: &str) -> u64 {
 }
 
 /// Returns a file's contents. A missing file reads as empty.
-pub(crate) fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+pub fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     match disk.open_file_read_only(name) {
         Ok(file) => file.read_at(0, file.get_length()? as usize),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
@@ -68,7 +61,7 @@ pub fn read_sealed_file<T: BorshDeserialize>(disk: &dyn Disk, name: &str) -> io:
 }
 
 /// Replaces a file with the sealed `value`.
-pub(crate) fn write_sealed_file(
+pub fn write_sealed_file(
     disk: &dyn Disk,
     name: &str,
     value: &impl BorshSerialize,
@@ -95,7 +88,7 @@ pub(crate) fn replace_sealed_contents(
 }
 
 /// Replaces a file atomically and durably.
-pub(crate) fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+pub fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     replace_contents(disk, name, bytes)?;
     disk.sync_directory()
 }

@@ -16,7 +16,7 @@ pub const FORMAT_VERSION: u8 = 5;
 /// Holds the format version and the federation ID.
 const FORMAT_FILE_NAME: &str = "format";
 /// An empty file that distinguishes a new server from one that has lost its data.
-const NEW_SERVER_FILE_NAME: &str = "new-server";
+pub const NEW_SERVER_FILE_NAME: &str = "new-server";
 
 /// The reason that a data directory cannot be opened.
 #[derive(Debug, thiserror::Error)]
@@ -83,7 +83,7 @@ pub fn open_storage(
     let wal_disk = disk.clone();
     let disk = Arc::new(ZeroFillDisk::new(disk));
     if !check_format_file(&*disk, federation)? {
-        write_format_file(&*disk, federation)?;
+        write_format_file(&*disk, FORMAT_VERSION, federation)?;
     }
     let _retry_scope = disk.enter_retry_scope();
     // A crashed process may have left directory changes that are visible but not durable.
@@ -152,9 +152,9 @@ pub fn open_log_read_only(
     Ok(reader)
 }
 
-/// Durably marks a directory as one of `federation` in [`FORMAT_VERSION`].
-pub fn write_format_file(disk: &dyn Disk, federation: &Federation) -> io::Result<()> {
-    let mut bytes = encode(&(FORMAT_VERSION, federation.id));
+/// Durably marks a directory as one of `federation` in the format `version`.
+pub fn write_format_file(disk: &dyn Disk, version: u8, federation: &Federation) -> io::Result<()> {
+    let mut bytes = encode(&(version, federation.id));
     append_checksum(&mut bytes, 0, compute_file_seed(FORMAT_FILE_NAME));
     write_file(disk, FORMAT_FILE_NAME, &bytes)
 }
@@ -173,15 +173,27 @@ pub(crate) fn check_disk_readable(disk: &dyn Disk) -> io::Result<()> {
 /// Returns `false` if the format file is missing or corrupt, and an error if it names an
 /// unsupported version or another federation.
 fn check_format_file(disk: &dyn Disk, federation: &Federation) -> Result<bool, OpenError> {
+    match read_format_version(disk, federation)? {
+        Some(version) if version != FORMAT_VERSION => Err(OpenError::UnsupportedVersion(version)),
+        version => Ok(version.is_some()),
+    }
+}
+
+/// Returns `None` if the format file is missing or corrupt, and an error if it names a later
+/// version or another federation.
+pub fn read_format_version(
+    disk: &dyn Disk,
+    federation: &Federation,
+) -> Result<Option<u8>, OpenError> {
     let bytes = read_file(disk, FORMAT_FILE_NAME)?;
     match strip_checksum(&bytes, compute_file_seed(FORMAT_FILE_NAME)) {
-        Some([FORMAT_VERSION, id @ ..]) => match id.try_into().map(FederationId) {
+        Some([version @ ..=FORMAT_VERSION, id @ ..]) => match id.try_into().map(FederationId) {
             Ok(actual) if actual != federation.id => {
                 Err(OpenError::FederationMismatch { expected: federation.id, actual })
             }
-            result => Ok(result.is_ok()),
+            result => Ok(result.ok().map(|_| *version)),
         },
         Some([version, ..]) => Err(OpenError::UnsupportedVersion(*version)),
-        _ => Ok(false),
+        _ => Ok(None),
     }
 }

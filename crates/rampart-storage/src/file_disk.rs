@@ -64,6 +64,11 @@ impl FileDisk {
         Ok(Self { directory: OpenFile::open_read_only(path)?, is_writable: false })
     }
 
+    /// Opens an existing directory for a writer whose files the holder of the lock ignores.
+    pub fn open_unlocked(path: &Path) -> io::Result<Self> {
+        Ok(Self { directory: OpenFile::open_read_only(path)?, is_writable: true })
+    }
+
     fn open_existing_file(&self, name: &str, is_written: bool) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.directory.path.join(name);
         let mut options =

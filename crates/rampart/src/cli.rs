@@ -2,7 +2,7 @@
 
 use crate::ceremony;
 use crate::commands::{
-    audit, cluster, confirm_intact, demo, keygen, member, present, proposal, sign, status, submit,
+    audit, cluster, confirm_intact, demo, keygen, member, migrate, present, proposal, sign, status, submit,
     tail, verify,
 };
 use crate::output::{Output, parse_arguments};
@@ -57,6 +57,8 @@ enum Command {
     },
     /// State that a moved or upgraded data/ is no backup. On a backup, this can void receipts
     ConfirmIntact(confirm_intact::ConfirmIntactArguments),
+    /// Convert the data/ of an earlier release ahead of the first start, which otherwise does it
+    Migrate(migrate::MigrateArguments),
     /// Make an account key
     Keygen(keygen::KeygenArguments),
     /// Print a signed event as JSON
@@ -110,6 +112,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Resume(command) => resume::run_resume(command, output)?,
         Command::Run { home } => run_daemon(&Home::new(home), output)?,
         Command::ConfirmIntact(arguments) => confirm_intact::run_confirm_intact(arguments, output)?,
+        Command::Migrate(arguments) => migrate::run_migrate(arguments, output)?,
         Command::Keygen(arguments) => keygen::run_keygen(&arguments, output)?,
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,
         Command::Submit(arguments) => return block_on(submit::run_submit(arguments, output)),

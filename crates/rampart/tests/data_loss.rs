@@ -7,7 +7,7 @@ use std::{fs, path::PathBuf};
 use support::{TestCluster, command::run_rampart, wait_until};
 
 const ALL_SERVERS: [usize; 4] = [0, 1, 2, 3];
-const SEGMENT_NAME: &str = "log-00000000000000000000";
+const SEGMENT_NAME: &str = "entries-00000000000000000001";
 
 fn get_data_path(cluster: &TestCluster, server: usize, name: &str) -> PathBuf {
     Home::new(cluster.get_home(server)).get_data_directory().join(name)

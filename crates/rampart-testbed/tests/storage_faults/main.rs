@@ -17,7 +17,5 @@ mod sizes;
 mod stale_files;
 mod transient_errors;
 mod truncated_log;
-// mod version_2;
-// mod version_3;
 mod wal;
 mod write_outages;

@@ -161,6 +161,11 @@ fn open_storage(home: &Home) -> Result<Storage> {
 
 /// Returns `None` for an empty or unreadable log, which its server reports and downloads again.
 fn read_head(home: &Home) -> Option<Arc<CertifiedState>> {
+    let federation = home.read_federation().ok()?;
+    if home.find_old_format(&federation).ok()?.is_some() {
+        let report = home.open_old_data(&federation, &|_| Ok(())).ok()?.check_log().ok()?;
+        return report.head.filter(|_| report.loss_cause.is_none()).map(Arc::new);
+    }
     let disk = Arc::new(FileDisk::open_read_only(&home.get_data_directory()).ok()?);
-    open_log_read_only(disk, &home.read_federation().ok()?, AccountFile::default()).ok()?.get_head()
+    open_log_read_only(disk, &federation, AccountFile::default()).ok()?.get_head()
 }

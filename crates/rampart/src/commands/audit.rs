@@ -1,5 +1,6 @@
 //! `rampart audit`: checks a server's whole stored log without modifying it.
 
+use super::migrate::copy_old_log;
 use crate::output::{Output, create_progress_bar};
 use anyhow::{Context as _, Result};
 use indicatif::MultiProgress;
@@ -26,7 +27,9 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
     let accounts = home.open_accounts(&federation)?;
     let data_directory = home.get_data_directory();
     let context = || format!("cannot read the log in {}", data_directory.display());
-    let disk = Arc::new(FileDisk::open_read_only(&data_directory).with_context(context)?);
+    let copy = copy_old_log(&home, &federation).with_context(context)?;
+    let log_directory = copy.as_ref().map_or(&*data_directory, |copy| copy.path());
+    let disk = Arc::new(FileDisk::open_read_only(log_directory).with_context(context)?);
     let log = open_log_read_only(disk, &federation, accounts.clone()).with_context(context)?;
 
     let parameters = federation.get_parameters();

@@ -124,6 +124,17 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
         if upgrade_cluster(&cluster).context("cannot upgrade the cluster from release 0.1.0")? {
             print_note("Upgraded the cluster from release 0.1.0.")?;
         }
+        // A long migration must not count toward the timeout of the start.
+        for home in
+            cluster.servers.iter().map(|it| Home::new(&it.home)).filter(Home::has_data_files)
+        {
+            // The server reports any other defect of its home.
+            let Ok(federation) = home.read_federation() else { continue };
+            if let Ok(Some(_)) = home.find_old_format(&federation) {
+                let context = || format!("cannot migrate {}", home.get_directory().display());
+                super::migrate::migrate_home(&home, &federation).with_context(context)?;
+            }
+        }
         (cluster, None)
     } else {
         create_cluster(arguments)?

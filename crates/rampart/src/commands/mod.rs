@@ -8,6 +8,7 @@ mod control_session;
 pub mod demo;
 pub mod keygen;
 pub mod member;
+pub mod migrate;
 pub mod present;
 pub mod proposal;
 pub mod sign;

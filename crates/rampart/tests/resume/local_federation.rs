@@ -150,7 +150,7 @@ impl LocalFederation {
 
     /// Returns the path of the first segment of a server's log.
     pub fn get_segment_path(&self, index: usize) -> PathBuf {
-        self.homes[index].get_data_directory().join(format!("log-{:020}", 0))
+        self.homes[index].get_data_directory().join(format!("entries-{:020}", 1))
     }
 
     /// Flips a bit of the event at `position`. Returns `false` if the log does not contain it.
@@ -172,7 +172,7 @@ impl LocalFederation {
         let (federation, secrets) = (home.read_federation().unwrap(), home.read_secrets().unwrap());
         let disk = Arc::new(FileDisk::open(&home.get_data_directory()).unwrap());
         let secret = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]);
-        let config = StorageConfig { snapshot_entry_count: 1, ..StorageConfig::default() };
+        let config = StorageConfig { flush_entry_count: 1, ..StorageConfig::default() };
         let accounts = home.open_accounts(&federation).unwrap();
         let storage =
             open_storage(disk, &federation, accounts, &secret.0, index as u32, config).unwrap();

@@ -225,7 +225,7 @@ fn a_resume_keeps_a_receipt_whose_certificate_only_the_client_holds() {
     // A later own vertex makes the records of that commit durable.
     cluster.save_vote(3);
     (0..4).for_each(|index| cluster.kill(index));
-    let (home, segment) = (cluster.get_home(3), format!("log-{:020}", 0));
+    let (home, segment) = (cluster.get_home(3), format!("entries-{:020}", 1));
     fs::write(home.join("data").join(segment), []).unwrap();
     (0..3).for_each(|index| cluster.wipe(index));
     resume_from_server_3(&mut cluster);
@@ -240,12 +240,11 @@ fn a_server_that_lacks_only_empty_commits_plans_no_log_without_the_later_ones() 
     while cluster.save_vote(0)["certificate"]["checkpoint"]["gc_round"] == 0 {}
     cluster.kill(0);
     wait_for_commits(&cluster, 10);
-    let segment = cluster.get_home(3).join(format!("data/log-{:020}", 0));
-    let stored_log = fs::read(&segment).unwrap();
+    let roll_back_log = cluster.back_up_log(3);
     let receipt = cluster.save_vote(1);
     cluster.save_vote(3);
     (1..4).for_each(|index| cluster.kill(index));
-    fs::write(segment, stored_log).unwrap();
+    roll_back_log();
     (1..3).for_each(|index| cluster.wipe(index));
 
     cluster.run_steps("export", [0, 3]);

@@ -63,7 +63,7 @@ fn an_entry_without_any_copy_is_discarded_only_on_demand() {
     federation.run_steps(EXPORT, 0, &ALL_SERVERS);
     federation.expect_refusal(PLAN, 0, 0, "cannot read the stored log");
     for home in &federation.homes {
-        fs::remove_file(home.get_data_directory().join("snapshot")).unwrap();
+        fs::remove_file(home.get_data_directory().join("index-manifest")).unwrap();
     }
     federation.run_steps(EXPORT, 0, &ALL_SERVERS);
     federation.expect_refusal(PLAN, 0, 0, "certified entries up to position 60");

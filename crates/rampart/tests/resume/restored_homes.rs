@@ -114,7 +114,7 @@ fn delete_data_files(home: &Home, prefixes: &[&str]) {
 
 #[test]
 fn a_disk_that_has_lost_its_write_ahead_log_does_not_enter_its_epoch_again_as_intact() {
-    for prefixes in [&["wal-"][..], &["wal-", "log-"]] {
+    for prefixes in [&["wal-"][..], &["wal-", "entries-"]] {
         let mut federation = LocalFederation::create();
         federation.resume(0, &ALL_SERVERS);
         federation.save_events(&[0, 1, 2], 1);
@@ -191,7 +191,7 @@ fn an_export_that_reports_a_loss_is_outdated_by_a_start_on_the_same_data() {
         federation.download_log(&[1, 2]);
         federation.create_plan(0, &ALL_SERVERS);
         federation.download_log(&ALL_SERVERS);
-        delete_data_files(&federation.homes[2], &["wal-", "log-"]);
+        delete_data_files(&federation.homes[2], &["wal-", "entries-"]);
         federation.wipe(3);
         federation.download_log(&[1, 2, 3]);
         if has_second_export {
@@ -224,26 +224,6 @@ fn a_follower_confirms_no_lost_disk_and_keeps_its_own_mark() {
     federation.follow_epoch(0, Epoch(1)).unwrap();
     assert!(!federation.try_save_events(&ALL_SERVERS, 1));
     assert!(federation.homes[..2].iter().all(is_recovering));
-}
-
-#[test]
-fn a_server_whose_payload_store_has_lost_batches_counts_as_lost_in_a_resume() {
-    let mut federation = LocalFederation::create();
-    federation.save_events(&ALL_SERVERS, 1);
-    federation.wipe(3);
-    federation.download_log(&[1, 2, 3]);
-    let home = &federation.homes[2];
-    let (secrets, mut config) = (home.read_secrets().unwrap(), home.read_config().unwrap());
-    config.write_payload_once = Some(true);
-    let storage = home.open_storage(&home.read_federation().unwrap(), &secrets, &config);
-    let record = WalRecord::Batch { round: Round(1), payload: Payload(vec![1; 1 << 17].into()) };
-    storage.unwrap().wal.write(&WalWrite { records: vec![record], prune_round: None }).unwrap();
-    federation.create_plan(0, &[1, 2, 3]);
-
-    let path = home.get_data_directory().join(format!("payload-{:020}", 0));
-    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
-    federation.run_steps(EXPORT, 1, &[1, 2, 3]);
-    federation.expect_refusal(PLAN, 1, 1, "servers {2, 3} have lost their disks");
 }
 
 #[test]

@@ -278,10 +278,9 @@ fn operators_upgrade_long_waves_and_an_absent_server_joins() {
     (1..5).for_each(|index| cluster.kill(index));
     // A crash in `finish` leaves these servers in the new epoch without its first block.
     for index in 1..5 {
-        let segment = cluster.get_home(index).join(format!("data/log-{:020}", 0));
-        let legacy_log = fs::read(&segment).unwrap();
+        let roll_back_log = cluster.back_up_log(index);
         cluster.run_steps("finish", [index]);
-        fs::write(segment, legacy_log).unwrap();
+        roll_back_log();
         cluster.restart(index);
     }
     for index in 1..5 {

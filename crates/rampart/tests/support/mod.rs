@@ -162,6 +162,16 @@ impl TestCluster {
         fs::remove_dir_all(Home::new(self.get_home(index)).get_data_directory()).unwrap();
     }
 
+    /// Returns a function that rolls a server's short log back to its current end.
+    pub fn back_up_log(&self, index: usize) -> impl FnOnce() + use<> {
+        // A running server writes its head files after the segment, so they are read before it.
+        let files = ["head-0", "head-1", "entries-00000000000000000001"].map(|name| {
+            let path = self.get_home(index).join("data").join(name);
+            (fs::read(&path).unwrap(), path)
+        });
+        move || files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
+    }
+
     /// Waits until each server of `indexes` has reported `current`.
     pub fn wait_until_current(&self, indexes: &[usize]) {
         let servers = &self.get_cluster().servers;
