@@ -37,15 +37,19 @@ pub(crate) enum MigrationState {
 }
 
 impl MigrationState {
-    /// A corrupt record repeats the conversion, which skips what the new log has.
+    /// An empty or corrupt file means [`Self::Obsolete`].
     pub fn read(disk: &Arc<dyn Disk>) -> io::Result<Option<Self>> {
         let state = read_sealed_file(&ZeroFillDisk::new(disk.clone()), STATE_FILE_NAME)?;
         let has_file = disk.list_files()?.contains_key(STATE_FILE_NAME);
-        Ok(state.or(has_file.then_some(Self::Converting { state_offset: None })))
+        Ok(state.or(has_file.then_some(Self::Obsolete)))
     }
 
     pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        write_sealed_file(disk, STATE_FILE_NAME, self)
+        match self {
+            // A truncation succeeds on a full disk too.
+            Self::Obsolete => disk.create_file(STATE_FILE_NAME)?.sync(),
+            _ => write_sealed_file(disk, STATE_FILE_NAME, self),
+        }
     }
 }
 
@@ -104,7 +108,9 @@ pub fn find_old_version(
     }
     // The newest old format includes the others.
     let is_old = match MigrationState::read(disk)? {
-        Some(state) => !matches!(state, MigrationState::Converted { .. }),
+        Some(MigrationState::Converted { .. }) => false,
+        Some(MigrationState::Converting { .. }) => true,
+        Some(MigrationState::Obsolete) => return Err(MigrationError::UnknownPhase),
         None => {
             list_new_files(&**disk)?.next().is_none()
                 && disk.list_files()?.keys().any(|name| is_old_file(name))

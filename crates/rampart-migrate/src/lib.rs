@@ -39,6 +39,11 @@ pub enum MigrationError {
          extracted over the directory; move data/ away, and start with an empty one"
     )]
     MixedFormats(String),
+    #[error(
+        "the files format and migration are both damaged, so either log may be incomplete; move \
+         data/ away, and start with an empty one"
+    )]
+    UnknownPhase,
 }
 
 /// How much of the old log's files a migration has passed.

@@ -2,8 +2,8 @@
 
 use crate::ceremony;
 use crate::commands::{
-    audit, cluster, confirm_intact, demo, keygen, member, migrate, present, proposal, sign, status, submit,
-    tail, verify,
+    audit, cluster, confirm_intact, demo, keygen, member, migrate, present, proposal, sign, status,
+    submit, tail, verify,
 };
 use crate::output::{Output, parse_arguments};
 use crate::resume;

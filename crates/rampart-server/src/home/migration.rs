@@ -3,7 +3,8 @@
 use super::Home;
 use anyhow::{Context as _, Result};
 use rampart_migrate::{
-    LogReport, Migration, Progress, ServerIdentity, cancel_migration, find_old_version,
+    LogReport, Migration, MigrationError, Progress, ServerIdentity, cancel_migration,
+    find_old_version,
 };
 use rampart_storage::atomic_file::create_no_follow_options;
 use rampart_storage::{Disk, FORMAT_VERSION, FileDisk, StorageConfig};
@@ -93,7 +94,7 @@ impl Home {
         let _lock = self.lock_migration(federation)?;
         let migration = Migration { disk, ..self.open_old_data(federation, report_progress)? };
         let result = migration.complete_migration(server);
-        let report = result.with_context(|| self.describe_failure(&migration))?;
+        let report = result.map_err(|error| self.describe_failure(&migration, error))?;
         if let Some(report) = &report {
             tracing::info!("converted data/ to format {FORMAT_VERSION}");
             report.loss_cause.iter().for_each(|cause| tracing::warn!("{cause}"));
@@ -119,7 +120,7 @@ impl Home {
         let disk = Arc::new(FileDisk::open_unlocked(&self.get_data_directory())?);
         let migration = Migration { disk, ..self.open_old_data(federation, &check_free_space)? };
         let result = migration.prepare_migration(server);
-        result.map(Some).with_context(|| self.describe_failure(&migration))
+        result.map(Some).map_err(|error| self.describe_failure(&migration, error))
     }
 
     /// Waits for any other migration. Returns `None` if `data/` then needs none.
@@ -142,15 +143,19 @@ impl Home {
         Ok(Arc::new(FileDisk::open_read_only(&self.get_data_directory())?))
     }
 
-    fn describe_failure(&self, migration: &Migration) -> String {
+    fn describe_failure(&self, migration: &Migration, error: MigrationError) -> anyhow::Error {
+        if matches!(error, MigrationError::MixedFormats(_) | MigrationError::UnknownPhase) {
+            return error.into();
+        }
         let space = migration.estimate_required_bytes().and_then(|required_bytes| {
             let (required_mib, free_mib) =
                 (required_bytes.div_ceil(1 << 20), self.read_free_bytes()? >> 20);
             Ok(format!("; it needs about {required_mib} MiB more, and {free_mib} MiB are free"))
         });
-        format!(
-            "the migration to format {FORMAT_VERSION} has stopped without a loss, and continues when repeated{}",
+        anyhow::Error::new(error).context(format!(
+            "the migration to format {FORMAT_VERSION} has stopped without a loss, and continues \
+             when repeated{}",
             space.unwrap_or_default()
-        )
+        ))
     }
 }

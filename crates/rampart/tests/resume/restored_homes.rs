@@ -2,9 +2,8 @@
 
 use crate::copy_directory;
 use crate::local_federation::*;
-use rampart_core::protocol::{Payload, WalRecord, WalWrite};
 use rampart_server::{Home, STAMP_FILE_NAME};
-use rampart_types::{Epoch, Position, Round};
+use rampart_types::{Epoch, Position};
 use std::fs;
 
 fn is_recovering(home: &Home) -> bool {
