@@ -556,17 +556,17 @@ fn block_is_assembled_from_the_only_intact_copies_of_four_coins() {
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
 }
 
-/// Each entry has one honest copy, and two liars agree on another one.
+/// Each entry has one honest copy, and three liars agree on another one.
 #[test]
 fn colluding_liars_delay_only_a_repair_without_fingerprints_and_are_reported() {
-    const HONEST_COUNT: usize = 5;
+    const HONEST_COUNT: usize = 7;
     for has_fingerprints in [true, false] {
-        let mut federation = TestFederation::start(7, 7);
+        let mut federation = TestFederation::start(10, 10);
         let (votes, id) = (federation.create_votes(HONEST_COUNT), federation.federation.id);
         federation.commit(&votes);
         federation.commit_votes(1, 5);
         let (expected, network) = (federation.read_log(0), &mut federation.network);
-        for server in 0..7 {
+        for server in 0..10 {
             // The copy is synced, so the power loss keeps the offset table.
             network.servers[server].disk = network.servers[server].disk.copy();
             network.stop(server);
@@ -585,15 +585,15 @@ fn colluding_liars_delay_only_a_repair_without_fingerprints_and_are_reported() {
             {
                 alter_runs(&id, runs, |entries| entries.iter_mut().for_each(|it| it.day = Day(1)));
             }
-            Some(Duration::from_millis(10))
+            Some(Duration::from_millis(if sender < HONEST_COUNT { 10 } else { 1 }))
         });
-        (0..7).for_each(|server| network.start(server));
+        (0..10).for_each(|server| network.start(server));
         if !has_fingerprints {
             network.run_for(Duration::from_secs(5));
             let process = network.get_process(0);
             assert_eq!(process.log.get_log_size(), Position(0));
             assert!(process.status.unrepaired_range.unwrap().has_conflicting_copies);
-            network.stop(6);
+            (8..10).for_each(|server| network.stop(server));
         }
         let duration = time_log_completion(network, HONEST_COUNT, &expected);
         assert!(duration < Duration::from_secs(10), "{has_fingerprints}: {duration:?}");

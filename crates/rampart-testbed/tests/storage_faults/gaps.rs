@@ -218,11 +218,11 @@ fn imported_records_behind_a_gap_reach_the_segments_of_all_other_servers() {
     assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
     while storage.maintenance.run_step().unwrap() {}
     model.check_intact(&recover_with_crashes(&disk, 2).log_reader, 1);
-    let list_entry_files = |disk| {
-        let records = list_records(disk).into_iter().filter(|record| !record.is_state);
-        records.map(|record| (record.position, record.name)).collect::<BTreeSet<_>>()
-    };
-    assert!(list_entry_files(&disk).is_superset(&list_entry_files(&create_written_disk(&model))));
+    // An offset table has one row for each entry of its segment.
+    let actual_tables = list_files(&disk, "offsets-");
+    for (name, length) in list_files(&create_written_disk(&model), "offsets-") {
+        assert!(actual_tables.iter().any(|it| it.0 == name && it.1 >= length), "{name}");
+    }
 }
 
 #[test]
