@@ -19,7 +19,7 @@ pub mod receipt;
 pub mod stored_record;
 mod vectors;
 
-#[allow(dead_code)]
+#[allow(dead_code, unused_imports)]
 #[path = "../../crates/rampart-testbed/tests/storage_faults/fixtures.rs"]
 mod fixtures;
 #[allow(dead_code)]
