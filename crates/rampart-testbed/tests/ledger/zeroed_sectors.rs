@@ -77,10 +77,10 @@ fn create_body(
             .collect();
     }
     if kind == BodyKind::ReversedCopies {
-        let events = short_events.iter().rev().take(if position % 3 == 0 { 8 } else { 0 });
+        let events = short_events.iter().rev().take(if position.is_multiple_of(3) { 8 } else { 0 });
         return events.flat_map(|it| [&[0; 5][..], it.as_bytes()].concat()).collect();
     }
-    if kind == BodyKind::Copies && position % 3 != 0 {
+    if kind == BodyKind::Copies && !position.is_multiple_of(3) {
         return Vec::new();
     }
     let first_position = (position + random_bytes.len() as u64 % 7).saturating_sub(2).max(1);

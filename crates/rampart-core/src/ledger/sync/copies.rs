@@ -77,9 +77,9 @@ impl Copies {
 
     /// Drops all present and future copies of `peers`.
     pub fn reject_peers(&mut self, peers: ServerSet) {
-        self.rejected_peers = self.rejected_peers | peers;
+        self.rejected_peers |= peers;
         for copies in self.by_position.values_mut() {
-            copies.iter_mut().for_each(|copy| copy.senders = copy.senders - peers);
+            copies.iter_mut().for_each(|copy| copy.senders -= peers);
             let dropped_copies = copies.extract_if(.., |copy| copy.senders.is_empty());
             self.byte_count -= dropped_copies.map(|copy| copy.bytes.len()).sum::<usize>();
         }

@@ -105,8 +105,7 @@ impl Attempt {
         let entries: Vec<_> = candidates.iter().map(decode).collect();
         let mut wrong_peers = ServerSet::EMPTY;
         for position in log.store.repair_entries(&entries)? {
-            wrong_peers =
-                wrong_peers | self.copies.remove_position(position, &candidates[&position]);
+            wrong_peers |= self.copies.remove_position(position, &candidates[&position]);
         }
         if !wrong_peers.is_empty() {
             effects.counters.invalid_reply_count += wrong_peers.len() as u64;
