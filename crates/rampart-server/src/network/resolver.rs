@@ -8,9 +8,15 @@ use hickory_resolver::config::{ResolveHosts, ResolverConfig, ResolverOpts};
 use hickory_resolver::net::{NetError, runtime::TokioRuntimeProvider};
 use hickory_resolver::proto::op::Query;
 use hickory_resolver::proto::rr::{Name, RecordType};
-use hickory_resolver::{Hosts, TokioResolver, lookup::Lookup, system_conf::read_system_conf};
+use hickory_resolver::{Hosts, TokioResolver, lookup::Lookup, system_conf::parse_resolv_conf};
 use std::net::{IpAddr, SocketAddr};
-use std::{io, sync::Arc};
+use std::{fs, io, sync::Arc, time::Duration};
+use tracing::subscriber::{NoSubscriber, set_default};
+
+/// What `resolv.conf(5)` specifies for a file without a name server.
+const DEFAULT_NAME_SERVER_LINE: &[u8] = b"\nnameserver 127.0.0.1\n";
+/// The C library treats `options timeout:0` as this.
+const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The contents of `/etc/hosts` and `/etc/resolv.conf`.
 type SystemFiles = (Hosts, Result<(ResolverConfig, ResolverOpts), NetError>);
@@ -22,7 +28,10 @@ pub(super) struct Resolver {
 
 impl Resolver {
     pub fn new() -> io::Result<Self> {
-        let read_files = || (Hosts::from_system().unwrap_or_default(), read_system_conf());
+        let read_files = || {
+            let read_file = |path| fs::read(path).unwrap_or_default();
+            parse_system_files(&read_file("/etc/hosts"), &read_file("/etc/resolv.conf"))
+        };
         let file_reader = WorkerPool::new("resolver", Priority::Normal, 1)?;
         Ok(Self { file_reader, read_files: Arc::new(read_files) })
     }
@@ -46,6 +55,21 @@ impl Resolver {
         }
         Ok(addresses.into_iter().map(|address| SocketAddr::new(address, port)).collect())
     }
+}
+
+/// Accepts the files as the C library does, and skips their invalid lines.
+fn parse_system_files(hosts_file: &[u8], resolv_conf: &[u8]) -> SystemFiles {
+    // The parsers would repeat their warnings for each lookup.
+    let _guard = set_default(NoSubscriber::new());
+    let mut hosts = Hosts::default();
+    let hosts_text = String::from_utf8_lossy(hosts_file);
+    hosts.read_hosts_conf(hosts_text.as_bytes()).expect("reading UTF-8 from memory cannot fail");
+    let mut dns_settings = parse_resolv_conf(resolv_conf)
+        .or_else(|_| parse_resolv_conf([resolv_conf, DEFAULT_NAME_SERVER_LINE].concat()));
+    if let Ok((_, options)) = &mut dns_settings {
+        options.timeout = options.timeout.max(MIN_QUERY_TIMEOUT);
+    }
+    (hosts, dns_settings)
 }
 
 /// Asks the name servers in their configured order, until one gives addresses or denies the name.
@@ -90,7 +114,6 @@ mod tests {
     use hickory_resolver::config::NameServerConfig;
     use hickory_resolver::proto::op::Message;
     use hickory_resolver::proto::rr::{RData, Record};
-    use std::time::Duration;
     use tokio::net::UdpSocket;
 
     const RECORDS: [(&str, &str); 4] = [
@@ -172,6 +195,49 @@ mod tests {
             }
             () = check_other_names => {}
         }
+    }
+
+    #[tokio::test]
+    async fn a_hosts_file_with_a_latin1_comment_resolves_its_names() {
+        let read_files = || parse_system_files(b"# M\xfcnchen\n127.0.0.9 static\n", b"").0;
+        let read_files = Arc::new(move || (read_files(), Err(NetError::NoConnections)));
+        let resolver = Resolver { read_files, ..Resolver::new().unwrap() };
+        assert_eq!(resolve_host(&resolver, "static").await.as_deref(), Some("[127.0.0.9:7]"));
+    }
+
+    #[test]
+    fn resolv_conf_has_the_defaults_of_the_c_library() {
+        for (text, expected_address, expected_search_count, expected_timeout_seconds) in [
+            ("", "127.0.0.1", 0, 5),
+            ("search example.org", "127.0.0.1", 1, 5),
+            ("nameserver 127.0.0.53\noptions timeout:0\n", "127.0.0.53", 0, 1),
+        ] {
+            let (config, options) = parse_system_files(b"", text.as_bytes()).1.unwrap();
+            let addresses: Vec<_> =
+                config.name_servers().iter().map(|it| it.ip.to_string()).collect();
+            assert_eq!(addresses, [expected_address], "{text}");
+            assert_eq!(config.search().len(), expected_search_count, "{text}");
+            assert_eq!(options.timeout.as_secs(), expected_timeout_seconds, "{text}");
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue dns-02")]
+    async fn a_name_server_with_a_closed_port_is_skipped_at_once() {
+        const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+        // A connected socket reserves its port, and the kernel refuses datagrams from other sources.
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let address = socket.local_addr().unwrap();
+        socket.connect(address).await.unwrap();
+        let mut closed_server = NameServerConfig::udp(address.ip());
+        closed_server.connections[0].port = address.port();
+        let resolver =
+            create_resolver(vec![closed_server, start_name_server("dead").await], QUERY_TIMEOUT);
+        let start_time = std::time::Instant::now();
+        resolve_host(&resolver, "server_1.example.org.").await.unwrap();
+        let duration = start_time.elapsed();
+        assert!(duration < 3 * QUERY_TIMEOUT, "the lookup took {duration:?}");
+        assert!(duration < QUERY_TIMEOUT, "known issue dns-02: the lookup took {duration:?}");
     }
 
     #[tokio::test]
