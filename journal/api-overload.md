@@ -70,12 +70,31 @@ of the requests and keep 80% of its capacity. Two cores, 150,000 offered a secon
 
 A reset has no label and no `Retry-After`, and saves little.
 
+## Beyond the limit on connections
+
+An independent test, by a model, found two ways in which answered connections kept the spare sockets. A closed one waited up to 250 ms for its client's close,
+which takes a round trip. A persistent one stayed for 1 s if no other socket was waiting at the moment of its reply. Now a reply closes its socket at once while a spare one is in use,
+unless input is unread. The cost: a request that is pipelined at that moment resets the connection, so its client may lose the previous reply.
+
+Two cores, 6 s, up to 18,000 open requests, three alternating runs at load averages of 23 to 63. Closed loops saved 2,132 a second at a limit of 500, and 6,679 at 2,000.
+
+| Limit, and offered a second | Saved a second, before | After | p99 in s, before | After |
+|---|---|---|---|---|
+| 500 and 8,500. Clients close 100 ms late | 1,671, 1,667, 1,685 | 2,160, 2,159, 2,148 | 13.2, 13.4, 12.9 | 0.26, 0.22, 0.22 |
+| 500 and 8,500. Clients keep each connection idle after one request | 1,804, 1,597, 1,718 | 1,861, 2,172, 2,142 | 8.0, 11.6, 10.0 | 3.1, 1.8, 2.0 |
+| 2,000 and 33,000 | 6,266, 6,604, 5,503 | 5,104, 5,369, 5,584 | 6.0, 4.3, 8.0 | 8.2, 8.1, 8.3 |
+
+The immediate close alone gave a p99 of 0.24 s in the first row, and of 19.7 s in the second. The last row is worse than before: the accept queue overflows in both versions,
+and the rate includes the wait for the last retransmitted SYN. Up to 0.6% of its requests now meet a closed connection. The generator reuses idle connections unchecked, which may explain that.
+
+On 1,000 connections that pipeline 100 submissions with `wait_ms=0`, 26,110 a second were admitted. With 40 that wait for receipts, 4,711 were saved, with a p99 of 8.3 s,
+because requests run one at a time. A second client's p99 was 0.25 s in both.
+
 ## What remains
 
 - Where the API thread is the limit, the excess waits in the client, and a refusal takes over 2 s with 100,000 open requests. One run with four servers, 1 in 2 refused
   and a load average of 37 had a p99 of 6.1 s. Dropping frames before `h2` decodes them should be far cheaper, but needs a second copy of its HPACK and flow-control state. It was not built.
-- With many times more HTTP/1 connections than `api_max_connection_count`, the excess waits in the kernel's accept queue, and each reply closes its connection. At limits of 1,000 and 2,000
-  and load averages near 90, the p99 was 3.7 and 11.5 s, and a second client at the same address was refused like the flood. `9514d56` had 2.0 s in the first case.
+- HTTP/1 connections that arrive faster than the server can refuse them overflow the kernel's accept queue (overload-03).
 - A JSON submission still costs 46 µs at 28,000 a second, of which 29 are on the API thread. No function there has over 5%. Escaping hex takes 3%.
 
 ## Wrong guesses

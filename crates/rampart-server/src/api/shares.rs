@@ -257,9 +257,10 @@ impl ShareTable {
         permit.await
     }
 
-    /// Returns whether a call of [`Self::wait_for_socket`] is waiting.
+    /// Returns whether a spare socket is in use, or a call of [`Self::wait_for_socket`] is waiting.
     pub fn is_socket_needed(&self) -> bool {
-        self.0.lock().waiting_socket_count > 0
+        let state = self.0.lock();
+        state.connections.len() > state.max_connection_count || state.waiting_socket_count > 0
     }
 
     /// Closes a connection. Its leases stay charged until they are dropped.

@@ -1,10 +1,13 @@
-//! More submissions than a server can take. No test here depends on a rate or a latency.
+//! More submissions than a server can take.
 
 use crate::TestCluster;
+use crate::http::{OpenReply, read_head};
 use crate::http2_frames::*;
+use crate::support::wait_until;
 use rampart_types::api::ErrorCode;
 use std::io::{BufReader, Read, Write};
-use std::{net::TcpStream, time::Duration};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 const END_STREAM_FLAG: u8 = 1;
 const END_HEADERS_FLAG: u8 = 4;
@@ -48,8 +51,9 @@ async fn a_light_sender_is_admitted_while_a_heavy_one_is_refused() {
     assert_eq!(cluster.post_event(0, &events[1000], 0).status, 202);
 }
 
-#[test]
-fn each_submission_of_a_large_http2_burst_is_answered_and_so_is_another_client() {
+/// Sends a large burst of invalid submissions beside a valid one, and waits for all replies. Returns
+/// the numbers of parsed requests and of all requests.
+fn send_http2_burst() -> (usize, usize) {
     const REQUEST_COUNT: usize = 16_000;
     let cluster = TestCluster::start_with(1, |spec| spec.set_config("worker_thread_count", 1));
     let (mut bytes, header_block) = (Vec::new(), encode_submission_header_block(500));
@@ -67,8 +71,70 @@ fn each_submission_of_a_large_http2_burst_is_answered_and_so_is_another_client()
         assert_eq!(cluster.post_event(0, &cluster.sign_vote(0), 60_000).status, 200);
         readers.into_iter().map(|reader| reader.join().unwrap()).sum()
     });
-    let request_count = connections.len() * REQUEST_COUNT;
+    (parsed_count, connections.len() * REQUEST_COUNT)
+}
+
+#[test]
+fn each_submission_of_a_large_http2_burst_is_answered_and_so_is_another_client() {
+    let (parsed_count, request_count) = send_http2_burst();
     assert!(parsed_count >= request_count * 2 / 5, "{parsed_count} of {request_count} were parsed");
+}
+
+/// Tests the mechanism: the burst arrives far faster than one thread parses it.
+#[test]
+#[should_panic(expected = "known issue overload-02")]
+fn most_of_a_large_http2_burst_is_refused_and_not_delayed() {
+    let (parsed_count, request_count) = send_http2_burst();
+    assert!(parsed_count < request_count, "none of {request_count} requests was refused");
+    assert!(
+        parsed_count < request_count * 2 / 5,
+        "known issue overload-02: {parsed_count} of {request_count} were parsed"
+    );
+}
+
+/// Starts a server with 64 connections and 128 spare sockets.
+fn start_limited_server() -> TestCluster {
+    TestCluster::start_with(1, |spec| spec.set_config("api_max_connection_count", 64))
+}
+
+#[test]
+fn a_reply_releases_a_spare_socket_without_waiting_for_the_client() {
+    let cluster = start_limited_server();
+    // An attempt fails if it is so slow that the idle connections become replaceable.
+    wait_until("a reply closes its connection", || {
+        wait_until("earlier connections are closed", || {
+            let mut metrics = String::new();
+            let mut stream = cluster.send_request(0, "GET /metrics", "", b"");
+            stream.read_to_string(&mut metrics).unwrap();
+            metrics.contains("\nrampart_api_connections 1\n")
+        });
+        let _idle_connections = [(); 64].map(|()| cluster.open_connection(0));
+        let mut stream = cluster.open_connection(0);
+        stream.write_all(b"GET /livez HTTP/1.1\r\n\r\n").unwrap();
+        let OpenReply { headers, mut reader, .. } = read_head(stream);
+        if !headers.contains_key("connection") {
+            return false;
+        }
+        let body_length = reader.read_to_end(&mut Vec::new()).unwrap();
+        assert_eq!(body_length.to_string(), headers["content-length"]);
+        // Only a socket that is closed in both directions answers input with a reset.
+        reader.get_mut().write_all(b"G").unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+        reader.get_mut().write_all(b"E").is_err()
+    });
+}
+
+/// Tests the mechanism: silent connections make the server accept sockets slower than they arrive.
+#[test]
+#[should_panic(expected = "known issue overload-03")]
+fn a_request_behind_excess_connections_is_answered_quickly() {
+    let cluster = start_limited_server();
+    let start_time = Instant::now();
+    let _silent_connections = [(); 600].map(|()| cluster.open_connection(0));
+    assert_eq!(read_head(cluster.send_request(0, "GET /livez", "", b"")).status, 200);
+    let duration = start_time.elapsed();
+    assert!(duration < Duration::from_secs(14), "the reply took {duration:?}");
+    assert!(duration < Duration::from_secs(2), "known issue overload-03: {duration:?}");
 }
 
 #[test]

@@ -48,6 +48,10 @@ pub(super) async fn serve_connection(
             Err(error) => write_reply(&mut reader, build_head_refusal(api, error), true).await?,
         };
         if !is_persistent {
+            // Waiting a round trip for each client's close would limit the rate of accepted sockets.
+            if reader.can_close_at_once() {
+                return Ok(());
+            }
             reader.socket.shutdown().await?;
             return Ok(timeout(DISCARD_TIMEOUT, reader.discard_input()).await?);
         }
@@ -82,7 +86,7 @@ async fn serve_request(
         Err(error) => service::build_refusal(api, id, error).map_err(io::Error::other)?,
     };
     if api.shares.is_socket_needed() {
-        reader.end_persistence();
+        reader.preempt_connection();
     }
     write_reply(reader, reply, has_body).await
 }

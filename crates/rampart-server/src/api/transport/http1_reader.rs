@@ -34,6 +34,8 @@ struct Framing {
     next_chunk: Option<Chunk>,
     expects_continue: bool,
     is_persistent: bool,
+    /// Whether another connection waits for this one to close.
+    is_preempted: bool,
     is_http10: bool,
 }
 
@@ -87,9 +89,15 @@ impl<S: Socket> Http1Reader<S> {
         }
     }
 
-    /// Makes the current request the last one.
-    pub fn end_persistence(&mut self) {
-        self.framing.is_persistent = false;
+    /// Makes the current request the last one, because another connection needs the socket.
+    pub fn preempt_connection(&mut self) {
+        (self.framing.is_persistent, self.framing.is_preempted) = (false, true);
+    }
+
+    /// Returns whether the connection is preempted, its request is read, and no other has followed.
+    pub fn can_close_at_once(&self) -> bool {
+        let Framing { is_preempted, remaining_bytes, next_chunk, .. } = self.framing;
+        is_preempted && remaining_bytes == 0 && next_chunk.is_none() && self.get_input().is_empty()
     }
 
     /// Skips the rest of the body if it has arrived. Returns whether another request may follow.

@@ -120,13 +120,15 @@ impl HttpServer {
         ));
     }
 
-    /// Waits for a permit of `sockets`. At the limit, it closes an idle connection for that. While
-    /// none is idle for long enough, each reply of HTTP/1 closes its connection.
+    /// Waits for a permit of `sockets`. At the connection limit, it closes an idle connection for that.
+    /// If none is idle for long enough, it takes a spare socket. Each reply of HTTP/1 then closes its
+    /// connection, so idle ones cannot keep the spare sockets from refusing new requests.
     async fn reserve_socket(&self) -> OwnedSemaphorePermit {
         let shares = &self.api.shares;
         loop {
-            let has_room = self.sockets.available_permits() > 0
-                || shares.close_idle_connection(Instant::now());
+            let is_at_limit = shares.get_connection_count() >= self.api.limits.max_connection_count;
+            let has_room = is_at_limit && shares.close_idle_connection(Instant::now())
+                || self.sockets.available_permits() > 0;
             let permit = timeout(ACCEPT_RETRY_DELAY, self.sockets.clone().acquire_owned());
             let result = if has_room { permit.await } else { shares.wait_for_socket(permit).await };
             if let Ok(Ok(permit)) = result {
