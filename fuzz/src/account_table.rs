@@ -8,7 +8,7 @@ pub fn check_input(input: &[u8]) -> bool {
     let Ok(accounts) = read_accounts(input).map(|table| table.accounts) else { return false };
     let (bytes, description) = encode_account_file(accounts.clone()).unwrap();
     let file = AccountFile::from_bytes(bytes, &description).unwrap();
-    assert!(accounts.iter().all(|(key, age)| file.get_age(key).unwrap() == Some(*age)));
+    assert!(accounts.iter().all(|(key, age)| file.get_age(key) == Some(*age)));
     true
 }
 

@@ -49,7 +49,7 @@ fn check_account_file(account_count: u8, bytes: &[u8]) -> bool {
         return false;
     };
     for key in (0..ACCOUNT_COUNT).map(|index| AccountKey([index; 32])) {
-        if let Some(age) = file.get_age(&key).unwrap() {
+        if let Some(age) = file.get_age(&key) {
             let record = encode(&(key, age));
             assert!(bytes.windows(record.len()).any(|window| window == record));
         }

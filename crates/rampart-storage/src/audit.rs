@@ -200,15 +200,17 @@ impl Audit<'_> {
     ) -> Result<(), AuditError> {
         self.match_all_states(replay)?;
         for (entries, leaf_hashes) in batch {
+            let mut author_ages = Vec::new().into_iter();
             for (index, (entry, leaf_hash)) in entries.iter().zip(leaf_hashes).enumerate() {
                 if index % PREFETCHED_EVENT_COUNT == 0 {
                     let next_entries = entries[index..].iter().take(PREFETCHED_EVENT_COUNT);
                     let events: Vec<_> = next_entries.filter_map(Entry::get_event).collect();
                     let keys: Vec<_> = events.iter().map(|e| e.get_header().account).collect();
-                    self.accounts.prefetch_records(&keys);
+                    author_ages = self.accounts.get_ages(&keys).into_iter();
                     replay.executor.prefetch_ids(&events);
                 }
-                replay.execute_entry(entry, self.accounts)?;
+                let author_age = entry.get_event().and_then(|_| author_ages.next()?);
+                replay.execute_entry(entry, author_age, self.accounts)?;
                 replay.leaf_hashes.push(leaf_hash);
                 self.match_all_states(replay)?;
             }
@@ -295,7 +297,13 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
         self.leaf_hashes.clear();
     }
 
-    fn execute_entry(&mut self, entry: &Entry, accounts: &AccountFile) -> Result<(), AuditError> {
+    /// `author_age` is the age that `accounts` has for the author of `entry`.
+    fn execute_entry(
+        &mut self,
+        entry: &Entry,
+        author_age: Option<u32>,
+        accounts: &AccountFile,
+    ) -> Result<(), AuditError> {
         let (position, expected_day) = (entry.position, self.executor.get_day());
         let check_day = |actual| match actual == expected_day {
             true => Ok(()),
@@ -313,8 +321,8 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
         };
         // The executor keeps all registrations, so the store's account index is not trusted.
         let get_imported_day = |account: &_| {
-            let age =
-                accounts.get_age(account).map_err(|error| StoreError::Io(error.to_string()))?;
+            let is_author = *account == event.get_header().account;
+            let age = if is_author { author_age } else { accounts.get_age(account) };
             Ok(age.map(|age| -i64::from(age)))
         };
         match self.executor.execute_event(event, &get_imported_day)? {

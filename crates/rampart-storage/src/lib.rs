@@ -1,9 +1,9 @@
 //! Write-ahead log, log segments and their indexes.
 //!
-//! [`open_storage`] recovers a data directory. This crate starts no thread and reads no clock, so
+//! [`open_storage`] recovers a data directory. No thread outlives a call, and nothing reads a clock, so
 //! the simulator runs it unchanged. `docs/storage.md` describes the file formats.
 
-mod account_file;
+mod accounts;
 pub mod atomic_file;
 pub mod audit;
 pub mod checksum;
@@ -18,14 +18,13 @@ mod index;
 mod log;
 mod overlay_disk;
 mod read_retries;
-mod registrations;
 mod secret;
 mod segment;
 mod tree;
 mod unreadable_pages;
 mod wal;
 
-pub use account_file::*;
+pub use accounts::*;
 pub use config::StorageConfig;
 pub use data_directory::*;
 pub use disk::{Disk, DiskFile};

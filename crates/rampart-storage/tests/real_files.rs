@@ -24,10 +24,12 @@ fn account_file_finds_exactly_its_accounts() {
         let description = write_account_file(&path, build_accounts(account_count)).unwrap();
         let file = AccountFile::open(&path, &description).unwrap();
         for (key, age) in build_accounts(2 * account_count + 1) {
-            assert_eq!(file.get_age(&key).unwrap(), (age < account_count).then_some(age));
+            assert_eq!(file.get_age(&key), (age < account_count).then_some(age));
         }
+        let keys: Vec<_> = build_accounts(2 * account_count + 1).iter().map(|it| it.0).collect();
+        assert!(file.get_ages(&keys).into_iter().eq(keys.iter().map(|key| file.get_age(key))));
     }
-    assert_eq!(AccountFile::default().get_age(&AccountKey::default()).unwrap(), None);
+    assert_eq!(AccountFile::default().get_age(&AccountKey::default()), None);
 }
 
 #[test]
@@ -76,7 +78,7 @@ fn open_account_file_survives_its_replacement() {
     let description = write_account_file(&path, build_accounts(40_000)).unwrap();
     let file = AccountFile::open(&path, &description).unwrap();
     write_account_file(&path, build_accounts(1)).unwrap();
-    assert!(build_accounts(50).iter().all(|(key, age)| file.get_age(key).unwrap() == Some(*age)));
+    assert!(build_accounts(50).iter().all(|(key, age)| file.get_age(key) == Some(*age)));
 }
 
 #[test]
@@ -108,23 +110,19 @@ fn listing_ignores_links_that_cannot_be_followed() {
 }
 
 #[test]
-fn change_of_an_open_account_file_is_an_error_and_no_wrong_age() {
+fn change_of_an_open_account_file_changes_no_age() {
     let directory = tempfile::tempdir().unwrap();
     let (path, accounts) = (directory.path().join("accounts.bin"), build_accounts(40_000));
     let description = write_account_file(&path, accounts.clone()).unwrap();
     let file = AccountFile::open(&path, &description).unwrap();
-    let count_errors = || {
-        let results = accounts
-            .iter()
-            .map(|(key, age)| file.get_age(key).map(|it| assert_eq!(it, Some(*age))));
-        results.filter(Result::is_err).count()
-    };
-    assert_eq!(count_errors(), 0);
+    let has_all_ages = || accounts.iter().all(|(key, age)| file.get_age(key) == Some(*age));
     let writer = File::options().write(true).open(&path).unwrap();
     writer.write_all_at(&[1], writer.metadata().unwrap().len() - 1).unwrap();
-    assert!((1..100).contains(&count_errors()));
+    assert!(has_all_ages());
+    let result = AccountFile::open(&path, &description);
+    assert!(matches!(result, Err(AccountFileError::DigestMismatch { .. })));
     writer.set_len(0).unwrap();
-    assert_eq!(count_errors(), accounts.len());
+    assert!(has_all_ages());
     let result = AccountFile::open(&path, &description);
     assert!(matches!(result, Err(AccountFileError::DigestMismatch { .. })));
 }

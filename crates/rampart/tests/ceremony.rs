@@ -124,7 +124,7 @@ impl Operators {
                 (names.len(), &*address)
             );
             let key = AccountSigner::for_test_account(0).get_account_key();
-            assert_eq!(home.open_accounts(&federation).unwrap().get_age(&key).unwrap(), Some(91));
+            assert_eq!(home.open_accounts(&federation).unwrap().get_age(&key), Some(91));
             for entry in fs::read_dir(home.get_keys_directory()).unwrap() {
                 assert_eq!(entry.unwrap().metadata().unwrap().permissions().mode() & 0o077, 0);
             }

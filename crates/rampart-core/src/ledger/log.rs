@@ -201,14 +201,11 @@ impl Log {
         }
         let mut event_count = 0;
         while !self.is_rebuilding_replay_set()
-            && let Some(commit) = self.queued_commits.front()
-            // The rebuild of a damaged account index can wait for the repair of an entry.
-            && let Some(registration_days) = ignore_corruption(self.look_up_authors(commit))?
             && let Some(commit) = self.queued_commits.pop_front()
         {
             assert_eq!(commit.index, self.get_executed_index() + 1, "commit indexes have a gap");
             event_count += count_events(&commit);
-            let executed = self.execute_commit(*commit, registration_days, effects)?;
+            let executed = self.execute_commit(*commit, effects)?;
             effects.send_report(LedgerReport::Executed(executed.checkpoint));
             self.executed_commits.push_back(executed);
             if event_count >= MAX_EVENTS_PER_POLL {
@@ -219,40 +216,24 @@ impl Log {
         Ok(())
     }
 
-    /// Returns the stored registration day of the author of each event. Execution cannot be undone,
-    /// so these lookups precede it.
-    fn look_up_authors(&self, commit: &Commit) -> Result<Vec<Option<i64>>, StoreError> {
-        let events: Vec<_> = commit.batches.iter().flat_map(|batch| &batch.events).collect();
-        let mut registration_days = Vec::with_capacity(events.len());
-        for chunk in events.chunks(PREFETCHED_EVENT_COUNT) {
-            Event::prefetch_headers(chunk.iter().copied());
-            self.store.prefetch_accounts(chunk);
-            for event in chunk {
-                registration_days
-                    .push(self.store.get_registration_day(&event.get_header().account)?);
-            }
-        }
-        Ok(registration_days)
-    }
-
     fn execute_commit(
         &mut self,
         commit: Commit,
-        registration_days: Vec<Option<i64>>,
         effects: &mut Effects,
     ) -> Result<ExecutedCommit, StoreError> {
         let mut entries = Vec::with_capacity(count_events(&commit) + 1);
         let mut leaf_hashes = Vec::with_capacity(entries.capacity());
-        let mut registration_days = registration_days.into_iter();
         let events: Vec<_> = commit.batches.iter().flat_map(|batch| &batch.events).collect();
         for chunk in events.chunks(PREFETCHED_EVENT_COUNT) {
             Event::prefetch_headers(chunk.iter().copied());
             self.executor.prefetch_ids(chunk);
-            for (event, author_day) in chunk.iter().zip(&mut registration_days) {
+            let authors: Vec<_> = chunk.iter().map(|event| event.get_header().account).collect();
+            for (event, author_day) in chunk.iter().zip(self.store.get_registration_days(&authors))
+            {
                 let get_registration_day =
                     |account: &_| match *account == event.get_header().account {
                         true => Ok(author_day),
-                        false => self.store.get_registration_day(account),
+                        false => Ok(self.store.get_registration_days(&[*account])[0]),
                     };
                 let outcome = self.executor.execute_event(event, &get_registration_day)?;
                 match outcome {

@@ -1,7 +1,7 @@
 //! The durable log, as the ledger sees it.
 
 use bytes::Bytes;
-use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Event, Position};
+use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Position};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// The reason that a storage operation failed.
@@ -84,13 +84,9 @@ pub trait LedgerStore: Send {
         self.complete_sync()
     }
 
-    /// Returns the day of the account's accepted registration. An account that genesis imports
-    /// with age `a` has day `-a`.
-    fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError>;
-
-    /// Loads into the CPU cache what [`LedgerStore::get_registration_day`] reads for the accounts
-    /// of `events`.
-    fn prefetch_accounts(&self, events: &[&Event]);
+    /// Returns the day of the accepted registration of each of `accounts`, from memory. An account that
+    /// genesis imports with age `a` has day `-a`.
+    fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>>;
 
     /// Returns the entries of `positions` in the encoding of [`Entry::encode_into`], and their
     /// count. Stops early at the end of the log, or after the entry that reaches `max_bytes`.

@@ -41,7 +41,7 @@ fn check_fixture(fixture: &Fixture, entry_count: u64, day_count: u64, log_root: 
         if let EntryContent::Event { event, verdict: Verdict::Accepted } = &entry.content
             && event.get_kind() == EventKind::Registration
         {
-            let day = log.get_registration_day(&event.get_header().account).unwrap();
+            let day = log.get_registration_days(&[event.get_header().account])[0];
             assert_eq!(day, Some(entry.day.0.into()));
             let (leaf_hash, leaf_index) = (entry.compute_leaf_hash(), entry.position.0 - 1);
             let proof = log.prove_inclusion(entry.position, Position(entry_count)).unwrap();
@@ -77,8 +77,8 @@ fn format_4_migrates_whole_with_and_without_payload_and_patch_files() {
         check_fixture(&fixture, entry_count, day_count, report["log_root"].as_str().unwrap());
         let log = fixture.open_disk(&fixture.disk.copy()).log_reader;
         for account in read_json(&fixture, "accounts.json").as_array().unwrap() {
-            let day = log.get_registration_day(&from_value(account["key"].clone()).unwrap());
-            assert_eq!(day.unwrap().unwrap(), account["registration_day"]);
+            let day = log.get_registration_days(&[from_value(account["key"].clone()).unwrap()])[0];
+            assert_eq!(day.unwrap(), account["registration_day"]);
         }
         for index in 0..8 {
             let receipt =

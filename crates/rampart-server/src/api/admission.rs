@@ -162,14 +162,14 @@ fn check_events(
 ) -> Vec<Check> {
     let (handle, position) = (&api.handle, label.committed_position);
     let max_expiry_position = position + 1 + handle.get_federation().get_parameters().replay_window;
-    let decide = |event: VerifiedEvent, logged: Option<Outcome>| match logged {
+    let ages = AccountAge::look_up_authors(handle, events.iter().map(|it| &it.event), label.day);
+    let decide = |index: usize, event: VerifiedEvent, logged: Option<Outcome>| match logged {
         Some(outcome) => Check::Decided(outcome),
         None if event.get_header().expiry_position <= max_expiry_position => {
             if let Err(code) = super::control::check_authorization(handle, label, &event) {
                 return build_refusal(code);
             }
-            let age = AccountAge::look_up(handle, &event, label.day);
-            Check::Admissible(event, age)
+            Check::Admissible(event, ages[index])
         }
         None if label.state == ServerState::Current => build_refusal(ErrorCode::ExpiryTooFar),
         // The expiry may be right for the federation's log, which this server has not reached.
@@ -177,19 +177,23 @@ fn check_events(
     };
     let mut checks = Vec::with_capacity(events.len());
     let (mut unverified_events, mut unverified_results) = (Vec::new(), Vec::new());
-    for UncheckedEvent { request_index, event, pending_copy } in events {
+    for (index, UncheckedEvent { request_index, event, pending_copy }) in
+        events.into_iter().enumerate()
+    {
         let logged = find_outcome(handle.get_log_reader(), &event, position);
         checks.push(match (logged, pending_copy) {
             (Some(Outcome::Saved(saved)), _) if saved.signature == event.get_signature() => {
                 Check::Decided(Outcome::Saved(saved))
             }
             // A failed lookup must not refuse an event that this server has admitted.
-            (Some(Outcome::Refused(ErrorCode::StorageError)), Some(copy)) => decide(copy, None),
-            (_, Some(copy)) => decide(copy, logged),
+            (Some(Outcome::Refused(ErrorCode::StorageError)), Some(copy)) => {
+                decide(index, copy, None)
+            }
+            (_, Some(copy)) => decide(index, copy, logged),
             (None, None) if is_refusing => build_refusal(ErrorCode::Overloaded),
             (_, None) => {
                 unverified_events.push((request_index, event));
-                unverified_results.push((checks.len(), logged));
+                unverified_results.push((index, logged));
                 build_refusal(ErrorCode::InvalidSignature)
             }
         });
@@ -197,7 +201,7 @@ fn check_events(
     let verifier = &*handle.get_context().verifier;
     let results = api.signature_checker.verify_events(verifier, &unverified_events);
     for (result, (index, logged)) in results.into_iter().zip(unverified_results) {
-        checks[index] = result.map_or_else(build_refusal, |event| decide(event, logged));
+        checks[index] = result.map_or_else(build_refusal, |event| decide(index, event, logged));
     }
     checks
 }

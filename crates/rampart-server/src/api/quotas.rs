@@ -102,13 +102,24 @@ pub(super) struct Quotas {
 }
 
 impl AccountAge {
-    /// Returns the age of the author of `event` on `day`. A failed lookup gives `Young`.
-    pub fn look_up(handle: &ServerHandle, event: &Event, day: Day) -> Self {
+    /// Returns the age of the author of each of `events` on `day`.
+    pub fn look_up_authors<'a>(
+        handle: &ServerHandle,
+        events: impl Iterator<Item = &'a Event>,
+        day: Day,
+    ) -> Vec<Self> {
         let min_age = handle.get_federation().get_parameters().post_min_age.max(1);
-        match handle.get_log_reader().get_registration_day(&event.get_header().account) {
-            Ok(Some(first_day)) if i64::from(day.0) - first_day >= min_age.into() => Self::Aged,
+        let authors: Vec<_> = events.map(|event| event.get_header().account).collect();
+        let classify_day = |registration_day: Option<i64>| match registration_day {
+            Some(first_day) if i64::from(day.0) - first_day >= min_age.into() => Self::Aged,
             _ => Self::Young,
-        }
+        };
+        handle
+            .get_log_reader()
+            .get_registration_days(&authors)
+            .into_iter()
+            .map(classify_day)
+            .collect()
     }
 }
 

@@ -264,7 +264,7 @@ pub(super) async fn get_day(api: &Arc<Api>, request: &Request) -> ApiResult {
 pub(super) async fn get_account(api: &Arc<Api>, request: &Request) -> ApiResult {
     let key: AccountKey = request.head.parse_path_parameter("key")?;
     let earlier_snapshot = Snapshot::capture(&api.handle);
-    let read_account = move |log: &LogReader| log.find_registration(&key);
+    let read_account = move |log: &LogReader| Ok(log.find_registration(&key));
     let message = format!("account {key} is not registered");
     let Some((registration_day, position)) = api.read_log(&request.lease, read_account).await?
     else {

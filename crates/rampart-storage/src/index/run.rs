@@ -8,7 +8,7 @@
 use crate::error::{LogError, LogResult};
 use crate::{
     Disk, DiskFile, StorageConfig,
-    account_file::select_bucket,
+    accounts::select_bucket,
     checksum::{append_checksum, compute_checksum, seal_value, strip_checksum},
 };
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,7 +1,7 @@
 //! The manifest, which says how much of the log the derived files cover.
 
+use crate::accounts::RegistrationPrefix;
 use crate::index::IndexDescriptor;
-use crate::registrations::RegistrationPrefix;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::ledger::CertifiedBlock;
 use rampart_types::merkle::MerkleFrontier;

@@ -19,9 +19,9 @@ pub(crate) use recovery::{LogOptions, recover_log};
 pub use scrubber::Scrubber;
 pub use store::LogStore;
 
+use crate::accounts::Registrations;
 use crate::error::{LogError, LogResult};
 use crate::index::IdIndex;
-use crate::registrations::Registrations;
 use crate::segment::SegmentSet;
 use crate::tree::{NodeReader, Tree};
 use crate::{AccountFile, Disk, StorageConfig};
@@ -30,7 +30,7 @@ use day_records::DayRecords;
 use maintenance::FlushQueue;
 use manifest::LogTip;
 use parking_lot::RwLock;
-use rampart_core::ledger::StoreError;
+use rampart_core::ledger::{PREFETCHED_EVENT_COUNT, StoreError};
 use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Position};
 use std::sync::{Arc, OnceLock};
 use std::{io, ops::RangeInclusive};
@@ -100,19 +100,29 @@ impl Log {
         Ok(result?)
     }
 
-    /// Returns the day and the position of a registration, or `-age` and 0 for an imported account.
-    fn find_registration(
+    /// Returns the day and the position of the registration of each of `accounts`, or `-age` and 0 for
+    /// an imported one.
+    fn find_registrations(
         &self,
         tip: &LogTip,
-        account: &AccountKey,
-    ) -> Result<Option<(i64, Position)>, StoreError> {
-        if let Some(age) = self.imported_accounts.get_age(account).map_err(convert_io_error)? {
-            return Ok(Some((-i64::from(age), Position(0))));
-        }
-        let row = self.registrations.find_registration(account);
-        Ok(row
-            .filter(|it| it.position <= tip.get_log_size())
-            .map(|it| (it.day.0.into(), it.position)))
+        accounts: &[AccountKey],
+    ) -> impl Iterator<Item = Option<(i64, Position)>> {
+        let log_size = tip.get_log_size();
+        accounts.chunks(PREFETCHED_EVENT_COUNT).flat_map(move |accounts| {
+            let ages = self.imported_accounts.get_ages(accounts);
+            let others = accounts.iter().zip(&ages).filter(|(_, age)| age.is_none());
+            let mut rows = self.registrations.find_registrations(others.map(|it| it.0)).into_iter();
+            ages.into_iter().map(move |age| match age {
+                Some(age) => Some((-i64::from(age), Position(0))),
+                None => (rows.next().flatten())
+                    .filter(|(_, position)| *position <= log_size)
+                    .map(|(day, position)| (day.0.into(), position)),
+            })
+        })
+    }
+
+    fn get_registration_days(&self, tip: &LogTip, accounts: &[AccountKey]) -> Vec<Option<i64>> {
+        self.find_registrations(tip, accounts).map(|it| it.map(|(day, _)| day)).collect()
     }
 
     /// Skips corrupt states, because any later certificate covers the same entries.

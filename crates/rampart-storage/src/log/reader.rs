@@ -176,17 +176,14 @@ impl LogReader {
         states.map(|it| it.map_err(Into::into)).chain(tip.head.as_deref().cloned().map(Ok))
     }
 
-    /// Returns the day of the account's registration, or `-age` for an imported account.
-    pub fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {
-        Ok(self.find_registration(account)?.map(|(day, _)| day))
+    /// Returns the day of the registration of each of `accounts`, or `-age` for an imported one.
+    pub fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>> {
+        self.log.get_registration_days(&self.log.get_served_tip(), accounts)
     }
 
-    /// Returns [`Self::get_registration_day`], and the position from which the account exists.
-    pub fn find_registration(
-        &self,
-        account: &AccountKey,
-    ) -> Result<Option<(i64, Position)>, StoreError> {
-        self.log.find_registration(&self.log.get_served_tip(), account)
+    /// Returns that day for `account`, and the position from which the account exists.
+    pub fn find_registration(&self, account: &AccountKey) -> Option<(i64, Position)> {
+        self.log.find_registrations(&self.log.get_served_tip(), &[*account]).next()?
     }
 
     /// Returns the position of the entry that ended `day`.

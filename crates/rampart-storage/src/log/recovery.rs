@@ -6,11 +6,11 @@ use super::head_file::{HeadFile, get_commit_index};
 use super::maintenance::FlushQueue;
 use super::manifest::{MANIFEST_FILE_NAME, Manifest};
 use super::{Log, LogStore};
+use crate::accounts::Registrations;
 use crate::checksum::read_sealed_file;
 use crate::error::{LogError, LogResult};
 use crate::index::{IdIndex, IndexCompactor, IndexDescriptor};
 use crate::overlay_disk::OverlayDisk;
-use crate::registrations::Registrations;
 use crate::segment::{SegmentSet, TEMPORARY_NAMES, list_stored_segments};
 use crate::tree::Tree;
 use crate::unreadable_pages::ZeroFillDisk;
@@ -155,12 +155,7 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
         ),
         ids,
         imported_accounts: options.accounts.clone(),
-        registrations: Registrations::open(
-            &**disk,
-            &secret.compute_index_key(),
-            &segments,
-            prefix,
-        )?,
+        registrations: Registrations::open(&**disk, &segments, prefix)?,
         segments,
         day_ends: manifest.day_ends.clone().into(),
         day_records: DayRecords::new(disk.clone()),

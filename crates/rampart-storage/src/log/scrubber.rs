@@ -103,7 +103,7 @@ impl Log {
             self.schedule_compaction(segment.get_first_position())?;
         }
         self.ids.verify_runs(&stripe)?;
-        self.registrations.verify_rows(&stripe)?;
+        ignore_corruption(self.registrations.verify_rows(&self.segments, &stripe))?;
         let count_days = |end| self.day_ends.read().partition_point(|it| it.0 < end) as u32;
         for day in count_days(first)..count_days(last + 1) {
             self.day_records.verify_proof(Day(day))?;

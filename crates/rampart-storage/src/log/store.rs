@@ -17,7 +17,7 @@ use rampart_core::ledger::{
 };
 use rampart_types::{
     AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, EVENT_OVERHEAD_BYTES, Entry,
-    EntryContent, Epoch, Event, Position,
+    EntryContent, Epoch, Position,
 };
 use std::ops::{Range, RangeInclusive};
 use std::{collections::BTreeMap, sync::Arc};
@@ -324,13 +324,8 @@ impl LedgerStore for LogStore {
         })
     }
 
-    fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {
-        Ok(self.log.find_registration(&self.tip, account)?.map(|(day, _)| day))
-    }
-
-    fn prefetch_accounts(&self, events: &[&Event]) {
-        let accounts: Vec<_> = events.iter().map(|event| event.get_header().account).collect();
-        self.log.imported_accounts.prefetch_records(&accounts);
+    fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>> {
+        self.log.get_registration_days(&self.tip, accounts)
     }
 
     fn read_encoded_entries(

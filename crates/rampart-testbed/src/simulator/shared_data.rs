@@ -157,14 +157,14 @@ impl LedgerStore for LogPrefix {
         Ok(())
     }
 
-    fn get_registration_day(&self, account: &AccountKey) -> Result<Option<i64>, StoreError> {
-        let registration = self.log.lock().registrations.get(account).copied();
-        Ok(registration
-            .filter(|(position, _)| *position <= self.get_size())
-            .map(|(_, day)| day.0.into()))
+    fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>> {
+        let (log_size, log) = (self.get_size(), self.log.lock());
+        let get_day = |account| {
+            let (position, day) = log.registrations.get(account)?;
+            (*position <= log_size).then_some(day.0.into())
+        };
+        accounts.iter().map(get_day).collect()
     }
-
-    fn prefetch_accounts(&self, _: &[&Event]) {}
 
     fn read_encoded_entries(
         &self,

@@ -93,7 +93,7 @@ fn derived_files_are_rebuilt_without_peers() {
             assert!(!storage.wal_contents.is_incomplete);
             assert_eq!(count_blocks(&storage.log_reader), model.blocks.len());
             for (account, day) in model.entries.iter().filter_map(get_expected_registration) {
-                assert_eq!(storage.log_store.get_registration_day(&account).unwrap(), day);
+                assert_eq!(storage.log_store.get_registration_days(&[account])[0], day);
             }
             heal_log(&model, &mut storage);
             model.check_intact(&recover_with_crashes(&disk, seed).log_reader, 1);

@@ -107,8 +107,8 @@ fn appended_block_is_served_after_one_sync() {
     let sync_count = disk.get_sync_count();
     model.blocks.iter().for_each(|block| storage.log_store.append(block).unwrap());
     let (account, day) = get_expected_registration(&model.entries[0]).unwrap();
-    assert_eq!(storage.log_store.get_registration_day(&account).unwrap(), day);
-    assert_eq!(storage.log_reader.get_registration_day(&account).unwrap(), None);
+    assert_eq!(storage.log_store.get_registration_days(&[account])[0], day);
+    assert_eq!(storage.log_reader.get_registration_days(&[account])[0], None);
     assert_eq!(storage.log_reader.find_entry(&model.entries[0].get_id()).unwrap(), None);
     assert_eq!(storage.log_reader.get_head(), None);
     storage.log_store.sync().unwrap();
@@ -252,7 +252,7 @@ fn real_directory_serves_readers_during_writes_and_maintenance() {
     let disk = Arc::new(FileDisk::open_read_only(directory.path()).unwrap());
     let reader = open_log_read_only(disk, &federation, accounts).unwrap();
     assert_eq!(count_blocks(&reader), model.blocks.len());
-    assert_eq!(reader.get_registration_day(&AccountKey([1; 32])).unwrap(), Some(-90));
+    assert_eq!(reader.get_registration_days(&[AccountKey([1; 32])])[0], Some(-90));
     model.check_intact(&reader, 3);
 }
 

@@ -224,7 +224,7 @@ fn check_lookups(
     });
     if let Some((account, day)) = get_expected_registration(entry) {
         let expected = day.filter(|_| is_served).map(|day| (day, entry.position));
-        results.push(reader.find_registration(&account).map(|actual| assert_eq!(actual, expected)));
+        assert_eq!(reader.find_registration(&account), expected);
     }
     results
 }

@@ -69,7 +69,7 @@ fn measure_file_of_12_million_accounts() {
     let file = AccountFile::open(&path, &description).unwrap();
     println!("open: {:?}", start.elapsed());
     let keys: Vec<_> = (0..1_000_000).map(build_key).collect();
-    measure_each("get_age", &keys, |key| assert!(file.get_age(key).unwrap().is_some()));
+    measure_each("get_age", &keys, |key| assert!(file.get_age(key).is_some()));
 }
 
 #[test]

@@ -224,7 +224,7 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     parameters.leader_slot_count = tuning.leader_slot_count.unwrap_or(parameters.leader_slot_count);
     parameters.day_iterations = tuning.day_iterations.unwrap_or(parameters.day_iterations);
     *parameters = override_parameters(parameters, arguments.parameter_overrides.clone())?;
-    check_cluster_memory(server_count, parameters.gc_depth)?;
+    check_cluster_memory(server_count, parameters.gc_depth, spec.test_account_count)?;
     let config_overrides: toml::Table = arguments.config_overrides.iter().cloned().collect();
     let interval_override = config_overrides.get("round_interval_ms");
     let interval_override = interval_override.and_then(|value| value.clone().try_into().ok());
@@ -284,7 +284,7 @@ fn check_restart_arguments(arguments: &UpArguments, cluster: &Cluster) -> Result
         arguments.directory.display(),
         conflicts.join(" and ")
     );
-    check_cluster_memory(server_count, parameters.gc_depth)
+    check_cluster_memory(server_count, parameters.gc_depth, account_count)
 }
 
 fn find_conflict<T>(option_name: &str, given: Option<T>, existing: T) -> Option<String>

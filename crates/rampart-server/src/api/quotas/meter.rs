@@ -325,8 +325,8 @@ fn count_samples(
     day: Day,
     ordered_at: Timestamp,
 ) {
-    for sample in samples {
-        let age = AccountAge::look_up(handle, &sample.event, day);
+    let ages = AccountAge::look_up_authors(handle, samples.iter().map(|it| &it.event), day);
+    for (sample, age) in samples.iter().zip(ages) {
         let is_saved = sample.has_position
             || !matches!(handle.get_log_reader().find_event(&sample.event), Ok(None));
         sample.count_against(&mut quotas.lock(), (age, is_saved), ordered_at, read_clock());
