@@ -51,8 +51,8 @@ fn build_payload(round: Round) -> Payload {
     Payload(vec![round.0 as u8; 700 * round.0 as usize].into())
 }
 
-fn apply_edit(disk: &MemoryDisk, file_index: u8, edit: Edit) {
-    let files = list_files(&ORIGINAL, "");
+fn apply_edit(original: &MemoryDisk, disk: &MemoryDisk, file_index: u8, edit: Edit) {
+    let files = list_files(original, "");
     let get_file = |index: u8| &files[usize::from(index) % files.len()];
     let (name, file_length) = get_file(file_index);
     let Ok(file) = disk.open_file(name) else { return };
@@ -64,17 +64,25 @@ fn apply_edit(disk: &MemoryDisk, file_index: u8, edit: Edit) {
         Edit::Zero { offset, length } => write_bytes(offset, &vec![0; length.into()]),
         Edit::Copy { offset, source_index, source_offset, length } => {
             let (name, source_length) = get_file(source_index);
-            let (source, start) = (ORIGINAL.open_file(name).unwrap(), u64::from(source_offset));
+            let (source, start) = (original.open_file(name).unwrap(), u64::from(source_offset));
             write_bytes(offset, &source.read_at(start % source_length, length.into()).unwrap())
         }
     }
     .unwrap();
 }
 
-pub fn check_input(mut input: &[u8]) -> bool {
-    let disk = ORIGINAL.copy();
+/// Returns a copy of `original` with the edits in `input`.
+pub(crate) fn apply_edits(original: &MemoryDisk, mut input: &[u8]) -> MemoryDisk {
+    let disk = original.copy();
     let edits = std::iter::from_fn(|| <(u8, Edit)>::deserialize(&mut input).ok());
-    edits.take(MAX_EDIT_COUNT).for_each(|(file_index, edit)| apply_edit(&disk, file_index, edit));
+    edits
+        .take(MAX_EDIT_COUNT)
+        .for_each(|(file_index, edit)| apply_edit(original, &disk, file_index, edit));
+    disk
+}
+
+pub fn check_input(input: &[u8]) -> bool {
+    let disk = apply_edits(&ORIGINAL, input);
     let storage = open_disk(&disk).unwrap();
     for record in &storage.wal_contents.records {
         assert!(
@@ -87,6 +95,10 @@ pub fn check_input(mut input: &[u8]) -> bool {
 }
 
 pub fn build_seeds() -> Vec<Vec<u8>> {
+    build_edit_seeds(&ORIGINAL)
+}
+
+pub(crate) fn build_edit_seeds(original: &MemoryDisk) -> Vec<Vec<u8>> {
     let build_edits = |file_index: u8| {
         [
             Edit::Remove,
@@ -97,5 +109,5 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         ]
         .map(|edit| encode(&(file_index, edit)))
     };
-    (0..list_files(&ORIGINAL, "").len() as u8).flat_map(build_edits).collect()
+    (0..list_files(original, "").len() as u8).flat_map(build_edits).collect()
 }

@@ -13,6 +13,7 @@ pub mod control_record;
 pub mod data_directory;
 pub mod evidence;
 pub mod http1_request;
+pub mod old_directory;
 pub mod peer_message;
 pub mod peer_session;
 pub mod receipt;
@@ -25,6 +26,9 @@ mod fixtures;
 #[allow(dead_code)]
 #[path = "../../crates/rampart-testbed/tests/storage_faults/log_model.rs"]
 mod log_model;
+#[allow(dead_code)]
+#[path = "../../crates/rampart-migrate/tests/old_formats/fixture.rs"]
+mod old_fixture;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::encode;
@@ -57,6 +61,7 @@ pub const TARGETS: &[Target] = list_targets!(
     data_directory,
     evidence,
     http1_request,
+    old_directory,
     peer_message,
     peer_session,
     receipt,
