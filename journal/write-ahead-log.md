@@ -61,3 +61,15 @@ Three first drafts were wrong on paper:
 
 Corruption of the last group still looks like a torn tail. Detecting it needs a second sync a round,
 and the question to peers at each start (R2) covers the case.
+
+## The pool after a burst
+
+Recycled files kept their greatest length, and a start read and decoded all of them. Now each rotation truncates every file to twice the longest retained segment,
+and the scan skips groups that an intact group has pruned. Truncating to the exact length was rejected, because every `fdatasync` would then write metadata.
+
+Four servers took 650 MB of 16 KiB bodies in 22 s and idled for 40 s. One was then restarted twice, at a load average of about 90. The second row also has format 5; the changes were not measured singly.
+
+| | Pool | Peak memory | Bytes read by the start | First reply | Thread `wal`, per event |
+|---|---|---|---|---|---|
+| Release 0.3.0 | 596 MB | 741, 746 MiB | 843 MB | 1.28, 0.97 s | 11.5 µs |
+| Bounded pool | 4 MB | 68, 64 MiB | 308 MB | 0.13, 0.21 s | 11.4 µs |

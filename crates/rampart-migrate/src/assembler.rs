@@ -76,7 +76,8 @@ impl BlockAssembler {
         if let Some(head) = self.head.as_ref().map(|head| head.certificate.checkpoint)
             && checkpoint.commit_index <= head.commit_index
         {
-            self.is_head_unconfirmed &= checkpoint != head;
+            // The caller has dropped the records behind a gap that preceded the confirmation.
+            self.is_head_unconfirmed &= checkpoint != head || self.has_gap;
             return Output::Nothing;
         }
         let entry_count = checkpoint.log_size.0.wrapping_sub(self.frontier.get_size()) as usize;

@@ -22,7 +22,7 @@ use rampart_storage::checksum::{read_file, write_file};
 use rampart_storage::{
     DirectorySecret, Disk, FORMAT_VERSION, OpenError, StorageConfig, write_format_file,
 };
-use rampart_types::{CertifiedState, Federation};
+use rampart_types::{CertifiedState, Federation, Position};
 use std::{io, sync::Arc};
 
 /// The reason that a migration has stopped.
@@ -44,6 +44,12 @@ pub enum MigrationError {
          data/ away, and start with an empty one"
     )]
     UnknownPhase,
+    #[error(
+        "the log is damaged after position {0} and this server has no peer, so a migration would \
+         make all later entries unreadable; restore the damaged file or let the earlier release \
+         repair it, or delete data/snapshot to accept that"
+    )]
+    UnrepairableGap(Position),
 }
 
 /// How much of the old log's files a migration has passed.
@@ -136,6 +142,11 @@ impl Migration<'_> {
         let log = OldLog::open(self, Some(self.derive_salt(server, "rampart log salt v1")))?;
         let secret = self.derive_secret(server);
         let report = conversion::convert_log(self, &log, &self.disk, &secret, true)?;
+        let [log_size, served_size] = [&report.head, &log.read_snapshot_head()?]
+            .map(|head| head.as_ref().map(old_log::get_commit_end).unwrap_or_default().1);
+        if log_size < served_size && self.federation.committee.get_size() == 1 {
+            return Err(MigrationError::UnrepairableGap(log_size));
+        }
         // The releases of formats 2 and 3 cannot read what the next step writes.
         write_format_file(&*self.disk, *directory::OLD_VERSIONS.end(), self.federation)?;
         wal::inline_batches(&self.disk, &log, secret.compute_wal_salt(server.member_id))?;

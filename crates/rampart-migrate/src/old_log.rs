@@ -8,8 +8,10 @@ use crate::directory::{is_payload_file, parse_detached_offset, parse_offset};
 use crate::frame::{FrameHeader, LogSalt};
 use crate::{LogReport, Migration, MigrationError, Progress};
 use crate::{payload_store::PayloadStore, scanner::FrameScanner};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use rampart_storage::{Disk, ZeroFillDisk, checksum::read_sealed_file};
+use rampart_storage::checksum::{compute_file_seed, read_file, read_sealed_file, strip_checksum};
+use rampart_storage::{Disk, ZeroFillDisk};
 use rampart_types::crypto::FederationVerifier;
 use rampart_types::{CertifiedState, CommitIndex, Digest, Entry, FederationId, Position};
 use rayon::prelude::*;
@@ -83,6 +85,15 @@ impl OldLog {
         let header = scanner.find_next_header()?.filter(|it| it.offset == offset && it.is_state());
         let payload = header.map(|header| scanner.read_payload(&header)).transpose()?;
         Ok(payload.flatten().and_then(|payload| borsh::from_slice(&payload).ok()))
+    }
+
+    /// Returns the state up to which the earlier release serves the log, even around damaged frames.
+    pub fn read_snapshot_head(&self) -> io::Result<Option<CertifiedState>> {
+        let bytes = read_file(&*self.disk, "snapshot")?;
+        let contents = strip_checksum(&bytes, compute_file_seed("snapshot"));
+        // The state follows the version of the seal.
+        let prefix = contents.and_then(|mut it| <(u8, _)>::deserialize(&mut it).ok());
+        Ok(prefix.and_then(|(_, head)| head))
     }
 
     /// Passes the segments from the frame at `start_offset` on, and then the detached files, to

@@ -23,7 +23,7 @@ pub(crate) fn append_checksum(bytes: &mut Vec<u8>, start: usize, seed: u64) {
 }
 
 /// Returns `bytes` without its trailing checksum, if that is correct.
-pub(crate) fn strip_checksum(bytes: &[u8], seed: u64) -> Option<&[u8]> {
+pub fn strip_checksum(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     let (contents, checksum) = bytes.split_last_chunk()?;
     (compute_checksum(contents, seed).to_le_bytes() == *checksum).then_some(contents)
 }
@@ -42,7 +42,8 @@ pub fn unseal_value<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Option<T> {
     borsh::from_slice(strip_checksum(bytes, seed)?.get(1..)?).ok()
 }
 
-pub(crate) fn compute_file_seed(name: &str) -> u64 {
+/// Returns the checksum seed of the file `name`.
+pub fn compute_file_seed(name: &str) -> u64 {
     xxh3_64(name.as_bytes())
 }
 

@@ -40,6 +40,15 @@ fn forge_frame(offset: usize, last_position: u64, entry_count: u32, payload: &[u
     [&header, &compute_checksum(&header, offset as u64).to_le_bytes()[..], payload].concat()
 }
 
+/// The sole server of format 3 accepts a gap only without its snapshot.
+fn extract_without_snapshot(version: u8, server: u32) -> Fixture {
+    let fixture = Fixture::extract(version, server);
+    list_names(&fixture.disk, &["snapshot"])
+        .iter()
+        .for_each(|it| fixture.disk.remove_file(it).unwrap());
+    fixture
+}
+
 fn open_peer(fixture: &Fixture) -> LogReader {
     fixture.open_disk(&fixture.disk.copy()).log_reader
 }
@@ -75,7 +84,7 @@ fn list_positions<'a>(frames: impl IntoIterator<Item = &'a Frame>) -> Vec<u64> {
 #[test]
 fn overwritten_or_unreadable_range_loses_only_its_own_frames() {
     for (version, server, step) in [(2, 0, 64), (3, 0, 17_000_448), (4, 0, 256), (4, 2, 512)] {
-        let fixture = Fixture::extract(version, server);
+        let fixture = extract_without_snapshot(version, server);
         let (frames, peer) = (list_frames(&fixture.disk), open_peer(&fixture));
         let bytes = read_file(&fixture.disk, SEGMENT_NAME).unwrap();
         (0..bytes.len() - 512).into_par_iter().step_by(step).for_each(|start| {
@@ -191,7 +200,7 @@ fn lost_payload_file_leaves_gaps_and_makes_the_server_recover() {
 
 #[test]
 fn frames_that_an_event_body_imitates_behind_a_damaged_header_have_no_effect() {
-    for fixture in [Fixture::extract(3, 0), Fixture::extract(4, 2)] {
+    for fixture in [extract_without_snapshot(3, 0), Fixture::extract(4, 2)] {
         let (frames, peer) = (list_frames(&fixture.disk), open_peer(&fixture));
         let frame =
             frames.iter().find(|it| it.offsets.len() > 2000 && it.positions.start > 4).unwrap();
@@ -225,4 +234,28 @@ fn frames_that_an_event_body_imitates_behind_a_damaged_header_have_no_effect() {
         assert_eq!(last_state.as_ref(), peer.get_head().as_deref());
         assert_eq!(list_lost_positions(&fixture, &disk, &peer), list_positions([frame]));
     }
+}
+
+#[test]
+fn sole_server_that_has_served_entries_behind_damage_migrates_only_after_a_repair() {
+    let fixture = Fixture::extract(3, 0);
+    let disk = fixture.disk.copy();
+    disk.flip_bit(SEGMENT_NAME, 8_000_000);
+    let message = fixture.migrate_disk(&disk).unwrap_err().to_string();
+    assert!(message.contains("this server has no peer"), "{message}");
+    assert_eq!(read_file(&disk, "format").unwrap()[0], 3);
+    disk.flip_bit(SEGMENT_NAME, 8_000_000);
+    assert_eq!(fixture.audit_log(&fixture.open_disk(&disk)).entry_count, 4475);
+}
+
+#[test]
+#[should_panic(expected = "known issue migrate-01")]
+fn flipped_bit_in_a_frame_loses_only_one_entry() {
+    let fixture = Fixture::extract(4, 2);
+    let (disk, frames) = (fixture.disk.copy(), list_frames(&fixture.disk));
+    let frame = frames.iter().find(|frame| frame.positions.clone().count() > 1).unwrap();
+    disk.flip_bit(SEGMENT_NAME, 8 * (frame.offsets.start + HEADER_BYTES) as u64);
+    let positions = list_lost_positions(&fixture, &disk, &open_peer(&fixture));
+    assert!(positions.iter().all(|position| frame.positions.contains(position)));
+    assert_eq!(positions.len(), 1, "known issue migrate-01: a frame has only one checksum");
 }

@@ -144,7 +144,10 @@ impl Home {
     }
 
     fn describe_failure(&self, migration: &Migration, error: MigrationError) -> anyhow::Error {
-        if matches!(error, MigrationError::MixedFormats(_) | MigrationError::UnknownPhase) {
+        if !matches!(
+            error,
+            MigrationError::Io(_) | MigrationError::Store(_) | MigrationError::Open(_)
+        ) {
             return error.into();
         }
         let space = migration.estimate_required_bytes().and_then(|required_bytes| {
