@@ -71,3 +71,10 @@ The model starts a server late by crashing it at time 0, and two latency tests t
 
 More than `f` old copies with matching stamps that reach no newer server for 10 s still fork the log. No rule can tell that from a restart beside `f` crashed servers.
 A recovered server has also lost the batches that it acknowledged, so for progress it counts toward `f` for `gc_depth` more rounds. That is documented and not enforced.
+
+## Homes without stamps need the command too
+
+The comparison of file times, and the rule that unstamped homes confirm each other once all answer, were wrong. An independent test by a model restored
+`cp -r` backups of 0.2.0 on every server. Those have new modification times, so the log continued and a receipt became void with default settings.
+No file distinguishes that case from an upgrade in place. So both rules are deleted, with the class of suspected copies in consensus.
+The cost is one `confirm-intact` on each server in an upgrade from 0.1.0 or 0.2.0. Homes of 0.3.0 have stamps, and need none.

@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context as _, Result, anyhow};
 use futures::future::join5;
 use rampart_core::Context;
-use rampart_core::consensus::{Consensus, ConsensusConfig, DiskCopy};
+use rampart_core::consensus::{Consensus, ConsensusConfig};
 use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
 use rampart_storage::Storage;
 use rampart_types::Federation;
@@ -108,10 +108,10 @@ async fn serve_until_signal(
     let health = Health::new(log_output.stall_detector.clone());
     let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
     let signer = ServerSigner::new(handle.get_federation(), &secrets)?;
-    let disk_copy = detector.get_disk_copy();
+    let is_disk_copy = !detector.is_confirmed();
     let renewer = StampRenewer::new(detector, handle.clone());
     let (drivers, threads) =
-        start_threads(&handle, &secrets, storage, disk_copy, peer_listener, extensions)?;
+        start_threads(&handle, &secrets, storage, is_disk_copy, peer_listener, extensions)?;
     let result = tokio::select! {
         result = crate::api::serve(api_listeners, handle.clone(), signer, home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
@@ -221,7 +221,7 @@ fn start_threads(
     handle: &ServerHandle,
     secrets: &ServerSecrets,
     storage: Storage,
-    disk_copy: Option<DiskCopy>,
+    is_disk_copy: bool,
     peer_listener: TcpListener,
     extensions: Extensions,
 ) -> Result<(Arc<Drivers>, Vec<JoinHandle<()>>)> {
@@ -253,8 +253,8 @@ fn start_threads(
         let seed = generate_seed()?;
         let mut consensus =
             Consensus::new(context.clone(), config.clone(), wal_contents, head, seed, read_clock());
-        if let Some(disk_copy) = disk_copy {
-            consensus.mark_disk_as_copy(disk_copy);
+        if is_disk_copy {
+            consensus.mark_disk_as_copy();
         }
         let machine: ConsensusMachine = match wrap_consensus {
             Some(wrap) => wrap(consensus, &context, &config),

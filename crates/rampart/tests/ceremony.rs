@@ -314,7 +314,7 @@ fn no_command_writes_through_a_link_or_replaces_keys() {
     operators.assert_failure(&format!("genesis status --dir first --output {target}"), "exists");
     operators.finish_federation("first", &NAMES);
     assert_refusal("ada/data/format.tmp", target, "run --home ada");
-    assert_refusal("ada/data/frames", target, "run --home ada");
+    assert_refusal("ada/data/entries-00000000000000000001", target, "run --home ada");
 }
 
 #[test]

@@ -38,6 +38,5 @@ pub use common::{
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;
 pub use mempool::MAX_QUEUED_BYTES;
-pub use recovery::DiskCopy;
 pub use replay::{CommitReplay, DagExcerpt, TooManyVersions};
 pub use synchronizer::PENDING_WINDOW_ROUNDS;

@@ -14,7 +14,7 @@ pub use stamp::{STAMP_FILE_NAME, Stamp};
 
 use crate::{Home, ServerHandle, generate_seed};
 use anyhow::{Context as _, Result, ensure};
-use rampart_core::consensus::{Admission, DiskCopy};
+use rampart_core::consensus::Admission;
 use rampart_storage::FileDisk;
 use rampart_types::Digest;
 use stamp::StampFile;
@@ -29,8 +29,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The reason that `data/` is unconfirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
-    #[error("data/ is from a release that writes no {STAMP_FILE_NAME}")]
-    Unstamped,
     #[error("data/ is a copy")]
     Copied,
     #[error("the home's {STAMP_FILE_NAME} is missing, damaged or restored")]
@@ -72,8 +70,6 @@ impl RollbackDetector {
             None
         } else if first_stamp::is_restored_old_data(home, files[0]) {
             Some(Doubt::Copied)
-        } else if first_stamp::is_unstamped_old_data(home, files) {
-            Some(Doubt::Unstamped)
         } else {
             compare_stamps(files)
         };
@@ -101,14 +97,6 @@ impl RollbackDetector {
     /// Returns whether `data/` is known to be no older than what this server has signed.
     pub fn is_confirmed(&self) -> bool {
         self.get_doubt().is_none()
-    }
-
-    /// Returns what consensus must know of an unconfirmed `data/`.
-    pub fn get_disk_copy(&self) -> Option<DiskCopy> {
-        self.get_doubt().map(|doubt| match doubt {
-            Doubt::Unstamped => DiskCopy::Suspected,
-            _ => DiskCopy::Detected,
-        })
     }
 
     /// Records the operator's statement that the stopped server of `home` has signed nothing that

@@ -32,9 +32,6 @@ pub struct Stamp {
     /// Whether `data/` still had the format of a release without stamps.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_old_format: bool,
-    /// Whether a release without stamps has left `data/`, and nothing has confirmed it since.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) is_upgrade_pending: bool,
     /// `None` on a file system without creation times.
     pub(super) created_at: Option<SystemTime>,
 }

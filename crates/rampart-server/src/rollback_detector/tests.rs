@@ -101,7 +101,7 @@ fn data_in_a_rebuilt_home_needs_peers_that_are_no_copies_at_every_start() {
     let remove_file: fn(&Path) = |path| fs::remove_file(path).unwrap();
     for rebuild_home in [remove_file, remove_file, replace_with_copy, replace_with_copy] {
         rebuild_home(&test.home_path);
-        assert_eq!(RollbackDetector::read(&test.home).get_disk_copy(), Some(DiskCopy::Detected));
+        assert!(!RollbackDetector::read(&test.home).is_confirmed());
         test.expect_doubt_until_confirmation(Doubt::HomeStampLost);
     }
 }
@@ -144,8 +144,8 @@ fn the_original_of_a_confirmed_copy_is_unconfirmed() {
 fn a_start_without_the_volume_changes_no_verdict_on_that_volume() {
     for (test, expected) in [
         (TestHome::create(), None),
-        (TestHome::create_unstamped(), None),
-        (TestHome::create_with_old_format(), Some(Doubt::Unstamped)),
+        (TestHome::create_unstamped(), Some(Doubt::HomeStampLost)),
+        (TestHome::create_with_old_format(), Some(Doubt::HomeStampLost)),
     ] {
         let (path, volume_path) = (test.home.get_data_directory(), test.directory.path().join("v"));
         fs::rename(&path, &volume_path).unwrap();
@@ -208,21 +208,13 @@ fn the_setting_confirms_data_in_a_home_that_reverts_to_its_original_stamp() {
 }
 
 #[test]
-fn data_of_a_release_without_stamps_is_only_suspected_in_place() {
-    let test = TestHome::create_with_old_format();
-    assert_eq!(RollbackDetector::read(&test.home).get_disk_copy(), Some(DiskCopy::Suspected));
-    test.expect_doubt_until_confirmation(Doubt::Unstamped);
-}
-
-#[test]
-fn a_backup_from_before_the_first_stamp_is_detected_also_after_a_start() {
+fn data_of_a_release_without_stamps_is_unconfirmed_also_after_a_start() {
     for is_started_first in [false, true] {
         let test = TestHome::create_with_old_format();
-        replace_with_copy(&test.data_path.with_file_name("format"));
         if is_started_first {
             test.start_server();
         }
-        assert_eq!(RollbackDetector::read(&test.home).get_disk_copy(), Some(DiskCopy::Detected));
+        assert!(!RollbackDetector::read(&test.home).is_confirmed());
         RollbackDetector::confirm_intact(&test.home).unwrap();
         assert_eq!(test.start_server(), None);
     }
@@ -237,9 +229,8 @@ fn a_backup_without_stamps_that_is_extracted_over_a_stamped_home_is_detected() {
 }
 
 #[test]
-fn a_backup_of_a_new_home_without_stamps_is_unconfirmed() {
+fn a_new_home_without_stamps_is_unconfirmed() {
     let test = TestHome::create_unstamped();
-    replace_with_copy(&test.data_path.with_file_name("new-server"));
     test.expect_doubt_until_confirmation(Doubt::HomeStampLost);
 }
 
@@ -248,7 +239,7 @@ fn a_backup_that_omits_both_stamps_is_no_upgrade() {
     let test = TestHome::create();
     assert_eq!(test.start_server(), None);
     get_stamp_paths(&test.home).iter().for_each(|path| fs::remove_file(path).unwrap());
-    assert_eq!(RollbackDetector::read(&test.home).get_disk_copy(), Some(DiskCopy::Detected));
+    assert!(!RollbackDetector::read(&test.home).is_confirmed());
     test.expect_doubt_until_confirmation(Doubt::HomeStampLost);
 }
 

@@ -5,7 +5,7 @@ use crate::output::print_diagnostic;
 use crate::resume::{Resume, has_intact_disk};
 use anyhow::{Context, Result, ensure};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
-use rampart_server::{Doubt, EpochState, Home, RollbackDetector};
+use rampart_server::{EpochState, Home};
 use rampart_storage::atomic_file::create_directory;
 use rampart_storage::{AccountFile, FileDisk, LogStore, Storage, open_log_read_only};
 use rampart_types::{
@@ -55,12 +55,6 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     // Release 0.1.0 cannot open a directory after this one, so none may be in use.
     for path in homes.iter().map(Home::get_data_directory) {
         FileDisk::open(&path).with_context(|| format!("cannot lock {}", path.display()))?;
-    }
-    // All servers take part, which confirms homes without stamps at a start too.
-    for home in homes.iter().filter(|home| home.has_data_files()) {
-        if RollbackDetector::read(home).get_doubt() == Some(Doubt::Unstamped) {
-            RollbackDetector::confirm_intact(home)?;
-        }
     }
     let get_index = |home: &&Home| read_head(home).map(|it| it.certificate.checkpoint.commit_index);
     let planner = homes.par_iter().max_by_key(get_index).expect("a cluster has a server");

@@ -1,16 +1,15 @@
 //! Connects the start-up handshake (R2) and the suspension before an epoch (R6).
 
 use super::Consensus;
-use crate::consensus::DiskCopy;
 use crate::protocol::{ConsensusMessage, RecoveryReply};
 use rampart_types::ServerIndex;
 
 impl Consensus {
     /// Declares, before the first input, that the disk is a copy. The server then signs only after
-    /// replies of all peers, or of `q - 1` that are signing. Unless the copy is
-    /// [`DiskCopy::Suspected`], `f + 1` of them must be no unconfirmed copies.
-    pub fn mark_disk_as_copy(&mut self, disk_copy: DiskCopy) {
-        self.recovery.mark_disk_as_copy(disk_copy);
+    /// replies of all peers, or of `q - 1` that are signing. `f + 1` of them must be no
+    /// unconfirmed copies.
+    pub fn mark_disk_as_copy(&mut self) {
+        self.recovery.mark_disk_as_copy();
     }
 
     /// Returns whether the state of this server's disk lets it handle `message`.

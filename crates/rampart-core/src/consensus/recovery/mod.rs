@@ -2,4 +2,4 @@
 
 mod signing_guard;
 
-pub use signing_guard::{DiskCopy, Recovery};
+pub use signing_guard::Recovery;

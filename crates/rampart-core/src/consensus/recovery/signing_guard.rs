@@ -22,15 +22,6 @@ enum Phase {
     Signing,
 }
 
-/// What is known of a disk that may be an old copy, although it looks intact.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskCopy {
-    /// Nothing has recorded whether it is one, as after an upgrade from a release without stamps.
-    Suspected,
-    /// It is not the disk that the server has last recorded.
-    Detected,
-}
-
 /// The start-up handshake and the signing floor.
 pub struct Recovery {
     federation: Arc<Federation>,
@@ -38,7 +29,7 @@ pub struct Recovery {
     /// forbids signing (R6).
     is_suspended: bool,
     phase: Phase,
-    disk_copy: Option<DiskCopy>,
+    is_disk_copy: bool,
     /// No vertex is signed at or below this round.
     signing_floor: Round,
     /// This server's latest vertex in the write-ahead log at start.
@@ -77,7 +68,7 @@ impl Recovery {
                 || wal.is_legacy(),
             federation,
             phase: if is_recovering { Phase::Recovering } else { probing },
-            disk_copy: None,
+            is_disk_copy: false,
             signing_floor,
             stored_vertex,
             signed_round: Round(0),
@@ -112,15 +103,13 @@ impl Recovery {
     }
 
     /// Records that the disk is a copy. Copies must not confirm each other.
-    pub fn mark_disk_as_copy(&mut self, disk_copy: DiskCopy) {
-        self.disk_copy = Some(disk_copy);
+    pub fn mark_disk_as_copy(&mut self) {
+        self.is_disk_copy = true;
     }
 
     /// Returns whether the disk is a copy that peers have yet to confirm.
     pub fn is_unconfirmed_copy(&self) -> bool {
-        self.disk_copy.is_some()
-            && !self.is_suspended
-            && matches!(self.phase, Phase::Probing { .. })
+        self.is_disk_copy && !self.is_suspended && matches!(self.phase, Phase::Probing { .. })
     }
 
     /// Returns the peers whose replies are final. A copy asks again until a peer signs. It and a
@@ -222,7 +211,7 @@ impl Recovery {
     /// Asks those of `peers` that have not replied, however late, and tells all of them while a
     /// disk loss keeps this server from signing.
     pub fn send_requests(&mut self, view: &View, effects: &mut Effects, peers: ServerSet) {
-        let is_old_copy = self.is_unconfirmed_copy() && self.disk_copy == Some(DiskCopy::Detected);
+        let is_old_copy = self.is_unconfirmed_copy();
         if self.is_recovering() || is_old_copy || self.signing_floor > view.get_base_round() {
             self.add_lost_disk(view, view.context.own_index);
             effects.multicast(peers, vec![ConsensusMessage::DiskLost]);
@@ -322,18 +311,17 @@ impl Recovery {
     fn try_finish_probing(&mut self, view: &View, grace_deadline: Option<Timestamp>) {
         let (committee, confirmed_count) = (view.get_committee(), self.reported_rounds.len() + 1);
         let original_count = self.reported_rounds.len() - self.unconfirmed_reporters.len();
-        let lacks_originals = self.disk_copy == Some(DiskCopy::Detected)
-            && original_count <= committee.get_max_faulty();
+        let lacks_originals = self.is_disk_copy && original_count <= committee.get_max_faulty();
         let has_enough_replies = confirmed_count == committee.get_size()
             || confirmed_count - self.copy_reporters.len() >= committee.get_quorum();
         if has_enough_replies && !lacks_originals {
             let grace_period = view.timing.get_config().recovery_grace_period;
             let deadline = grace_deadline.unwrap_or(view.now + grace_period);
-            let grace_deadline = self.disk_copy.is_none().then_some(deadline);
+            let grace_deadline = (!self.is_disk_copy).then_some(deadline);
             let signing_peers = self.reported_rounds.iter().filter(|(peer, round)| {
                 // A copy also holds vertices above the rounds that older copies report.
                 self.signing_reporters.contains(**peer)
-                    || (self.disk_copy.is_none() && view.authors.get_latest_round(**peer) > **round)
+                    || (!self.is_disk_copy && view.authors.get_latest_round(**peer) > **round)
             });
             let is_finished = grace_deadline.is_some_and(|deadline| view.now >= deadline)
                 || confirmed_count == committee.get_size()

@@ -1,7 +1,6 @@
 //! The start of a server whose disk is a copy (R2).
 
 use super::*;
-use crate::consensus::DiskCopy;
 use crate::protocol::{HandshakeState, RecoveryReply};
 
 /// Answers the recovery requests to `peers` in the poll at `seconds`, and polls again.
@@ -27,7 +26,7 @@ fn answer_requests(server: &mut Consensus, seconds: u64, peers: &[u16], state: H
 fn start_beside_waiting_peers(is_known_copy: bool) -> Consensus {
     let mut server = Fixture::new().start_server(Vec::new());
     if is_known_copy {
-        server.mark_disk_as_copy(DiskCopy::Detected);
+        server.mark_disk_as_copy();
     }
     for seconds in [0, 3600] {
         answer_requests(&mut server, seconds, &[1, 2], HandshakeState::Waiting);
@@ -70,7 +69,7 @@ fn a_server_on_a_snapshot_of_its_machine_waits_for_the_newer_peer() {
 fn vertices_that_older_copies_have_lost_do_not_confirm_a_copy() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(build_records(&fixture.sign_round(&[])));
-    server.mark_disk_as_copy(DiskCopy::Detected);
+    server.mark_disk_as_copy();
     answer_requests(&mut server, 0, &[1, 2], HandshakeState::Waiting);
     for peer in [1, 2].map(ServerIndex) {
         assert!(server.view.authors.get_latest_round(peer) > Round(0));
@@ -80,16 +79,13 @@ fn vertices_that_older_copies_have_lost_do_not_confirm_a_copy() {
 
 #[test]
 fn a_detected_copy_needs_more_than_f_peers_that_are_no_copies() {
-    for disk_copy in [DiskCopy::Suspected, DiskCopy::Detected] {
-        for original_count in 0..=3 {
-            let mut server = Fixture::new().start_server(Vec::new());
-            server.mark_disk_as_copy(disk_copy);
-            let (originals, copies) = [1, 2, 3].split_at(original_count);
-            answer_requests(&mut server, 0, copies, HandshakeState::UnconfirmedCopy);
-            answer_requests(&mut server, 3600, originals, HandshakeState::Signing);
-            let expected = disk_copy == DiskCopy::Suspected || original_count > 1;
-            assert_eq!(server.recovery.may_sign(), expected, "{disk_copy:?}, {original_count}");
-        }
+    for original_count in 0..=3 {
+        let mut server = Fixture::new().start_server(Vec::new());
+        server.mark_disk_as_copy();
+        let (originals, copies) = [1, 2, 3].split_at(original_count);
+        answer_requests(&mut server, 0, copies, HandshakeState::UnconfirmedCopy);
+        answer_requests(&mut server, 3600, originals, HandshakeState::Signing);
+        assert_eq!(server.recovery.may_sign(), original_count > 1, "{original_count}");
     }
 }
 
@@ -188,9 +184,9 @@ fn the_reply_of_a_detected_copy_completes_no_quorum_while_a_reply_is_missing() {
 }
 
 #[test]
-fn a_suspected_copy_replies_as_an_unconfirmed_copy() {
+fn a_copy_replies_as_an_unconfirmed_copy() {
     let mut server = Fixture::new().start_server(Vec::new());
-    server.mark_disk_as_copy(DiskCopy::Suspected);
+    server.mark_disk_as_copy();
     let request = ConsensusMessage::RecoveryRequest { nonce: 1 };
     receive_message(&mut server, Timestamp::ZERO, 1, request);
     let messages = poll_messages(&mut server, Timestamp::ZERO);
@@ -206,7 +202,7 @@ fn a_suspected_copy_replies_as_an_unconfirmed_copy() {
 #[test]
 fn two_unconfirmed_copies_do_not_sign_beside_an_absent_server() {
     let mut server = Fixture::new().start_server(Vec::new());
-    server.mark_disk_as_copy(DiskCopy::Detected);
+    server.mark_disk_as_copy();
     answer_requests(&mut server, 0, &[1], HandshakeState::UnconfirmedCopy);
     answer_requests(&mut server, 3600, &[2], HandshakeState::Signing);
     server.poll_outputs(Duration::from_secs(7200));
