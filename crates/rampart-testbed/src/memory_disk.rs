@@ -229,7 +229,8 @@ impl DirectoryChange {
 
 impl FileContents {
     fn check_readable(&self, range: Range<u64>) -> io::Result<()> {
-        if !self.outage_duration.is_zero() && !range.is_empty() {
+        // Bytes beyond the end of a file need no read from the device.
+        if !self.outage_duration.is_zero() && range.start < range.end.min(self.bytes.len() as u64) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "injected read outage"));
         }
         let is_read = |page: &&u64| {
