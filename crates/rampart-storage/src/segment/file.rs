@@ -23,6 +23,8 @@ pub(super) const OFFSETS_PREFIX: &str = "offsets-";
 const NODES_PREFIX: &str = "nodes-";
 const STATES_PREFIX: &str = "states-";
 pub(super) const DERIVED_PREFIXES: [&str; 3] = [OFFSETS_PREFIX, NODES_PREFIX, STATES_PREFIX];
+/// Twice the size of a typical record.
+const RESERVED_BYTES_PER_RECORD: usize = 512;
 
 pub(super) fn format_file_name(prefix: &str, first_position: Position) -> String {
     format!("{prefix}{:020}", first_position.0)
@@ -171,6 +173,7 @@ impl Segment {
         }
         let (mut file_length, files) = (self.file_length.lock(), self.get_files());
         let mut writer = RecordWriter::new(self.codec, &*files.entries, *file_length);
+        writer.reserve_bytes((entries.len() + 1) * RESERVED_BYTES_PER_RECORD);
         if !self.has_intact_end.load(Ordering::SeqCst) {
             writer.require_separator();
         }

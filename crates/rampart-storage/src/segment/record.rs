@@ -6,7 +6,7 @@ use crate::DiskFile;
 use crate::checksum::{append_checksum, compute_checksum, strip_checksum};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut};
-use rampart_types::{Digest, Position};
+use rampart_types::{Digest, MAX_EVENT_BYTES, Position};
 use siphasher::sip::SipHasher13;
 use std::{io, ops::Range};
 
@@ -179,6 +179,11 @@ impl<'a> RecordWriter<'a> {
             false => (file_length, Vec::new()),
         };
         Self { codec, file, offset, buffer, needs_separator: false }
+    }
+
+    /// Allocates the buffer for about `byte_count` bytes of records at once.
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.buffer.reserve(byte_count.min(Self::BUFFER_BYTES + 2 * MAX_EVENT_BYTES));
     }
 
     /// Precedes the first record by bytes that no client can predict. Otherwise its first bytes
