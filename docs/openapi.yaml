@@ -641,6 +641,7 @@ components:
         federation_id: { $ref: "#/components/schemas/Hex32" }
         server_index: { $ref: "#/components/schemas/Count" }
         server_count: { $ref: "#/components/schemas/Count" }
+        configuration_number: { $ref: "#/components/schemas/Count" }
         round: { $ref: "#/components/schemas/Count" }
         commit_index: { $ref: "#/components/schemas/Count" }
         log_root: { oneOf: [{ $ref: "#/components/schemas/Hex32" }, { type: "null" }] }

@@ -148,7 +148,7 @@ impl Drivers {
                             self.network.set_banned(banned_peers);
                         }
                         self.network.set_round_interval(status.round_interval);
-                        *shared.consensus_status.lock() = status.into()
+                        self.handle.publish_consensus_status(status.into())
                     }
                 }
             }

@@ -1,15 +1,15 @@
 //! The points at which an embedding program changes the server.
 
-use rampart_core::consensus::{Consensus, ConsensusConfig, ConsensusInput, ConsensusOutput};
+use rampart_core::consensus::{Consensus, ConsensusConfig};
 use rampart_core::ledger::{Application, LedgerInput, LedgerOutput};
 use rampart_core::{Context, Machine};
 
-/// Any implementation of the consensus machine's interface.
-pub type ConsensusMachine = Box<dyn Machine<Input = ConsensusInput, Output = ConsensusOutput>>;
+pub use rampart_core::consensus::ConsensusMachine;
+
 /// Any implementation of the ledger machine's interface.
 pub type LedgerMachine = Box<dyn Machine<Input = LedgerInput, Output = LedgerOutput>>;
 /// Receives the product's machine `T`, and returns a wrapper around it or a replacement.
-pub type MachineWrapper<T, M = T> = Box<dyn FnOnce(T, &Context, &ConsensusConfig) -> M + Send>;
+pub type MachineWrapper<T, M = T> = Box<dyn FnMut(T, &Context, &ConsensusConfig) -> M + Send>;
 
 /// Replaceable parts of a server. The default is the product.
 #[derive(Default)]
@@ -18,8 +18,9 @@ pub struct Extensions {
     pub application: Option<Box<dyn Application>>,
     /// Changes the contents of `config.toml` after it is read.
     pub adjust_config: Option<fn(&mut crate::Config)>,
-    /// Wraps the signer or the verifier for both machines and the API.
-    pub wrap_context: Option<Box<dyn FnOnce(Context) -> Context + Send>>,
+    /// Wraps the signer or the verifier for both machines and the API. Like `wrap_consensus`,
+    /// it is called again for each later configuration.
+    pub wrap_context: Option<Box<dyn FnMut(Context) -> Context + Send>>,
     pub wrap_consensus: Option<MachineWrapper<Consensus, ConsensusMachine>>,
     pub wrap_ledger: Option<MachineWrapper<LedgerMachine>>,
 }

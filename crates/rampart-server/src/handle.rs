@@ -8,16 +8,16 @@ use crate::{Config, read_clock};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rampart_core::consensus::{Admission, ConsensusInput, ConsensusStatus};
-use rampart_core::ledger::control::ControlState;
+use rampart_core::ledger::control::{ControlState, DayParameters};
 use rampart_core::ledger::{CertifiedBlock, LedgerStatus, ServedBlock};
 use rampart_core::protocol::Commit;
 use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
 use rampart_types::api::{Label, ServerState};
-use rampart_types::{Batch, CommitCertificate, CommitIndex, Federation, VerifiedEvent};
+use rampart_types::{Batch, CommitCertificate, CommitIndex, Federation, Parameters, VerifiedEvent};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{Notify, broadcast, watch};
 
 /// The number of blocks by which a subscriber may fall behind before it must read the log.
 const MAX_UNREAD_BLOCK_COUNT: usize = 128;
@@ -67,6 +67,10 @@ pub(crate) struct SharedState {
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
     pub health: Health,
     control_state: Mutex<Option<Arc<ControlState>>>,
+    /// Those of the configuration of `control_state`.
+    parameters: Mutex<Parameters>,
+    /// Notified when consensus has started the DAG of another configuration.
+    pub dag_replaced: Notify,
     head: watch::Sender<ServedHead>,
     blocks: broadcast::Sender<Arc<CertifiedBlock>>,
     commits: broadcast::Sender<OrderedBatches>,
@@ -98,6 +102,8 @@ impl ServerHandle {
                 ledger_status: Mutex::default(),
                 health,
                 control_state: Mutex::default(),
+                parameters: Mutex::new(context.federation.parameters.clone()),
+                dag_replaced: Notify::new(),
                 head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
                 blocks: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
                 commits: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
@@ -114,9 +120,23 @@ impl ServerHandle {
         &self.0.context
     }
 
-    /// Returns the federation.
+    /// Returns the federation in configuration 0. [`Self::get_parameters`] follows later ones.
     pub fn get_federation(&self) -> &Arc<Federation> {
         &self.0.context.federation
+    }
+
+    /// Returns the parameters of the active configuration.
+    pub fn get_parameters(&self) -> Parameters {
+        self.0.parameters.lock().clone()
+    }
+
+    /// Returns the parameters of the served log's current day.
+    pub fn get_day_parameters(&self) -> DayParameters {
+        let genesis_parameters = self.get_federation().get_parameters();
+        let day = self.0.head.borrow().certificate.as_ref().map(|it| it.checkpoint.day);
+        self.get_control_state().zip(day).map_or(genesis_parameters.into(), |(state, day)| {
+            state.find_day_parameters(genesis_parameters, day)
+        })
     }
 
     /// Returns the contents of `config.toml`.
@@ -217,6 +237,15 @@ impl ServerHandle {
         self.0.consensus_status.lock().clone()
     }
 
+    /// Makes `status` visible to the API.
+    pub(crate) fn publish_consensus_status(&self, status: Arc<ConsensusStatus>) {
+        let number = status.configuration_number;
+        let previous = std::mem::replace(&mut *self.0.consensus_status.lock(), status);
+        if previous.configuration_number != number {
+            self.0.dag_replaced.notify_one();
+        }
+    }
+
     /// Returns the latest snapshot of the ledger.
     pub fn get_ledger_status(&self) -> Arc<LedgerStatus> {
         self.0.ledger_status.lock().clone()
@@ -235,6 +264,7 @@ impl ServerHandle {
             let address = announcement.and_then(|it| it.address.as_ref()?.parse().ok());
             self.0.peers.set_announced_address(index, address);
         }
+        *self.0.parameters.lock() = state.build_parameters();
         *self.0.control_state.lock() = Some(state);
     }
 

@@ -13,11 +13,11 @@ use crate::{
 use anyhow::{Context as _, Result, anyhow};
 use futures::future::join5;
 use rampart_core::Context;
-use rampart_core::consensus::{Consensus, ConsensusConfig};
+use rampart_core::consensus::{ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusSetup};
 use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
 use rampart_storage::Storage;
-use rampart_types::Federation;
 use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner};
+use rampart_types::{Digest, Federation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::{pin::pin, sync::Arc, thread::JoinHandle, time::Duration};
@@ -89,7 +89,7 @@ async fn serve_until_signal(
         result = opening => result??,
         () = &mut stop_signal => return Ok(()),
     };
-    if let Some(wrap_context) = extensions.wrap_context.take() {
+    if let Some(wrap_context) = &mut extensions.wrap_context {
         context = wrap_context(context);
     }
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
@@ -111,7 +111,7 @@ async fn serve_until_signal(
     let is_disk_copy = !detector.is_confirmed();
     let renewer = StampRenewer::new(detector, handle.clone());
     let (drivers, threads) =
-        start_threads(&handle, &secrets, storage, is_disk_copy, peer_listener, extensions)?;
+        start_threads(&handle, secrets, storage, is_disk_copy, peer_listener, extensions)?;
     let result = tokio::select! {
         result = crate::api::serve(api_listeners, handle.clone(), signer, home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
@@ -219,7 +219,7 @@ fn bind_listener(config_key: &str, address: SocketAddr) -> Result<TcpListener> {
 /// API serves the stored log meanwhile.
 fn start_threads(
     handle: &ServerHandle,
-    secrets: &ServerSecrets,
+    secrets: ServerSecrets,
     storage: Storage,
     is_disk_copy: bool,
     peer_listener: TcpListener,
@@ -245,22 +245,39 @@ fn start_threads(
         drivers.handle_ledger_halt(reason);
     }
 
-    let Extensions { application, wrap_consensus, wrap_ledger, .. } = extensions;
-    let (consensus_context, consensus_config) = (context.clone(), config.clone());
-    let head = log_store.get_head();
-    let run_consensus = move |drivers: &Drivers| {
-        let (context, config) = (consensus_context, consensus_config);
-        let seed = generate_seed()?;
-        let mut consensus =
-            Consensus::new(context.clone(), config.clone(), wal_contents, head, seed, read_clock());
+    let Extensions { application, mut wrap_context, mut wrap_consensus, wrap_ledger, .. } =
+        extensions;
+    let setup = ConsensusSetup {
+        federation: context.federation.clone(),
+        config: config.clone(),
+        wal: wal_contents,
+        head: log_store.get_head(),
+        is_disk_copy,
+    };
+    let (first_context, process_seed) = (context.clone(), generate_seed()?);
+    let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
+        let ConsensusSetup { federation, config, wal, head, is_disk_copy } = setup;
+        let number = federation.configuration.number.0;
+        let context = if number == 0 {
+            Context { federation, ..first_context.clone() }
+        } else {
+            let context =
+                build_context(federation, &secrets).expect("a switch keeps all server keys");
+            wrap_context.iter_mut().fold(context, |context, wrap| wrap(context))
+        };
+        let seed = Digest::compute_sha256(&[&process_seed, &number.to_le_bytes()]).0;
+        let mut consensus = Consensus::new(context.clone(), config.clone(), wal, head, seed, now);
         if is_disk_copy {
             consensus.mark_disk_as_copy();
         }
-        let machine: ConsensusMachine = match wrap_consensus {
+        match &mut wrap_consensus {
             Some(wrap) => wrap(consensus, &context, &config),
             None => Box::new(consensus),
-        };
-        drivers.run_consensus(machine);
+        }
+    };
+    let run_consensus = move |drivers: &Drivers| {
+        let machine = ConfigurationSwitch::new(setup, Box::new(create_machine), read_clock());
+        drivers.run_consensus(Box::new(machine));
         Ok(())
     };
     let (context, ledger_config) =
@@ -277,7 +294,7 @@ fn start_threads(
             seed,
             read_clock(),
         )?);
-        if let Some(wrap) = wrap_ledger {
+        if let Some(mut wrap) = wrap_ledger {
             machine = wrap(machine, &context, &config);
         }
         drivers.run_ledger(machine);

@@ -2,6 +2,7 @@
 
 use crate::{AccountFile, LogReader};
 use bytes::Bytes;
+use rampart_core::ledger::control::{ActivatedChange, ControlState};
 use rampart_core::ledger::{
     Application, DayRecordKey, EventOutcome, Executor, PREFETCHED_EVENT_COUNT, StoreError,
 };
@@ -47,6 +48,8 @@ pub enum AuditError {
     Checkpoint { commit_index: CommitIndex, field: &'static str },
     #[error("no stored certificate covers the entries after position {0}")]
     UncertifiedEntries(Position),
+    #[error("stored transition certificate of position {0} is corrupt or invalid")]
+    InvalidTransition(Position),
     #[error("{0}; a start of the server replaces it")]
     DoubtfulEnd(String),
     #[error("stored proof of day {0} is corrupt")]
@@ -153,11 +156,16 @@ impl Audit<'_> {
         if let Some(cause) = &self.log.doubt_cause {
             return Err(AuditError::DoubtfulEnd(cause.to_string()));
         }
+        let control_state = replay.executor.get_control_state();
+        control_state
+            .get_activated_changes()
+            .iter()
+            .try_for_each(|it| self.verify_transition(it))?;
         Ok(AuditReport {
             certificate_count: replay.state_count,
             entry_count: replay.frontier.get_size(),
             day_count: replay.day_ends.len() as u64,
-            recomputed_day_count: self.verify_days(&replay.day_ends)?,
+            recomputed_day_count: self.verify_days(&replay.day_ends, control_state)?,
             discarded_bytes: self.log.count_invalid_bytes()?,
             log_root: replay.frontier.compute_root(),
         })
@@ -240,8 +248,32 @@ impl Audit<'_> {
         error.map_or(Ok(()), Err)
     }
 
+    /// Verifies the stored certificate of a transition. A server fetches one that is absent.
+    fn verify_transition(&self, activated: &ActivatedChange) -> Result<(), AuditError> {
+        let position = activated.final_time.position;
+        let key = DayRecordKey::Transition(position);
+        if !self.log.has_day_record_file(key)? {
+            return Ok(());
+        }
+        let root = self.log.read_subtree_hashes(std::slice::from_ref(&(0..position.0)))?[0];
+        let is_valid = |state: CertifiedState| {
+            let certificate = &state.certificate;
+            activated.is_final_state(&state, &root)
+                && self
+                    .verifier
+                    .verify_quorum(&certificate.to_statement(), &certificate.quorum)
+                    .is_ok()
+        };
+        let state = self.log.read_day_record(key)?.and_then(|it| borsh::from_slice(&it).ok());
+        state.is_some_and(is_valid).then_some(()).ok_or(AuditError::InvalidTransition(position))
+    }
+
     /// Returns the number of proofs that were not stored.
-    fn verify_days(&self, day_ends: &[DayEnd]) -> Result<u64, AuditError> {
+    fn verify_days(
+        &self,
+        day_ends: &[DayEnd],
+        control_state: &ControlState,
+    ) -> Result<u64, AuditError> {
         let results = day_ends.par_iter().enumerate().map(|(index, day_end)| {
             let seed = match index.checked_sub(1) {
                 Some(previous) => {
@@ -249,15 +281,21 @@ impl Audit<'_> {
                 }
                 None => day_proof::compute_first_seed(&self.federation.id),
             };
-            self.verify_day(day_end, seed).map(u64::from)
+            let parameters = control_state
+                .find_day_parameters(self.federation.get_parameters(), day_end.certificate.day);
+            self.verify_day(day_end, seed, parameters.iterations).map(u64::from)
         });
         results.collect::<Vec<_>>().into_iter().sum()
     }
 
     /// Returns whether the proof had to be recomputed.
-    fn verify_day(&self, day_end: &DayEnd, seed: Digest) -> Result<bool, AuditError> {
+    fn verify_day(
+        &self,
+        day_end: &DayEnd,
+        seed: Digest,
+        iterations: u64,
+    ) -> Result<bool, AuditError> {
         let (certificate, day) = (&day_end.certificate, day_end.certificate.day);
-        let iterations = self.federation.get_parameters().day_iterations;
         (self.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum))
             .map_err(|error| AuditError::DayCertificate(day, error))?;
         let is_certified = |proof: &DayProof| {
@@ -353,10 +391,7 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
                 ("day", checkpoint.day == self.executor.get_day()),
                 ("committee_digest", checkpoint.committee_digest == self.committee_digest),
                 ("resume_digest", checkpoint.resume_digest == state.resume_state.compute_digest()),
-                (
-                    "control state",
-                    state.resume_state.control == self.executor.get_control_state().get_summary(),
-                ),
+                ("control state", self.executor.get_control_state().is_certified_by(&state)),
             ];
             if let Some((field, _)) = comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
                 return Err(AuditError::Checkpoint {

@@ -40,3 +40,14 @@ pub enum ControlSummary {
         digests: ControlDigests,
     },
 }
+
+impl ControlSummary {
+    /// Returns whether the next commit belongs to a configuration other than 0.
+    pub fn follows_change(&self) -> bool {
+        match self {
+            Self::Dormant => false,
+            Self::Active { configuration_number, .. } => configuration_number.0 > 0,
+            Self::Final { .. } => true,
+        }
+    }
+}

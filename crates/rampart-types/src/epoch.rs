@@ -4,8 +4,8 @@
 //! so that clients verify the certificates of all epochs alike.
 
 use crate::{
-    CertifiedState, Checkpoint, CommitIndex, CommitRules, Epoch, Federation, MAX_JSON_INTEGER,
-    Position,
+    CertifiedState, Checkpoint, CommitIndex, CommitRules, ConfigurationNumber, Epoch, Federation,
+    MAX_JSON_INTEGER, Position,
 };
 
 /// The range of commit indexes of one epoch. It lasts 158 years with rounds of 5 ms.
@@ -14,6 +14,17 @@ const COMMITS_PER_EPOCH: u64 = 1_000_000_000_000;
 impl Epoch {
     /// The last epoch whose commit indexes JSON represents exactly.
     pub const MAX: Self = Self(MAX_JSON_INTEGER / COMMITS_PER_EPOCH - 1);
+
+    /// Returns the epoch field of the DAG of configuration `number` in this epoch (M1).
+    #[must_use]
+    pub fn add_configuration(self, number: ConfigurationNumber) -> Self {
+        self + (u64::from(number.0) << 32)
+    }
+
+    /// Inverts [`Self::add_configuration`]. The results order the DAGs of a log.
+    pub fn split_configuration(self) -> (Self, ConfigurationNumber) {
+        (Self(self.0 & u64::from(u32::MAX)), ConfigurationNumber((self.0 >> 32) as u32))
+    }
 
     /// Returns the index of the checkpoint that precedes this epoch's first commit.
     pub fn get_start_index(self) -> CommitIndex {

@@ -84,7 +84,7 @@ impl Federation {
 
     /// Returns the epoch field of vertex and coin signatures, which differs for every DAG (M1).
     pub fn get_signed_epoch(&self) -> Epoch {
-        self.epoch + (u64::from(self.configuration.number.0) << 32)
+        self.epoch.add_configuration(self.configuration.number)
     }
 
     /// Returns the mean batch bytes that one author may propose in a round.

@@ -7,6 +7,8 @@ use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
 
 /// The largest supported `gc_depth`.
 pub const MAX_GC_DEPTH: u64 = 1000;
+/// The largest supported `round_payload_bytes`.
+pub const MAX_ROUND_PAYLOAD_BYTES: u64 = 1 << 24;
 /// The parameters of a genesis or plan of version 1.
 const VERSION_1_NAMES: [&str; 9] = [
     "wave_length",
@@ -138,7 +140,7 @@ impl Parameters {
             ("wave_length", self.wave_length, 4..=8),
             ("leader_slot_count", self.leader_slot_count, 1..=16),
             ("gc_depth", self.gc_depth, 12..=MAX_GC_DEPTH),
-            ("round_payload_bytes", self.round_payload_bytes, 1 << 12..=1 << 24),
+            ("round_payload_bytes", self.round_payload_bytes, 1 << 12..=MAX_ROUND_PAYLOAD_BYTES),
             ("replay_window", self.replay_window, 1..=100_000_000),
             ("day_iterations", self.day_iterations, 1..=MAX_JSON_INTEGER),
             ("day_min_duration_ms", self.day_min_duration_ms, 1..=365 * 86_400_000),

@@ -1,7 +1,7 @@
 //! The records that control events carry (M2).
 
 use crate::crypto::ceremony::{Descriptor, Signed};
-use crate::{AccountKey, EventId, MemberId, ParameterValue};
+use crate::{AccountKey, Digest, EventId, MemberId, ParameterValue};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,10 @@ pub enum Record {
         action: RequestAction,
     },
     Announce(Announcement),
+    /// The signer can run the result of the pending change with this ID (M7).
+    Ready {
+        change_id: Digest,
+    },
 }
 
 /// One part of a proposal.

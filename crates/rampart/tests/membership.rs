@@ -6,10 +6,10 @@ use rampart::cluster::find_free_ports;
 use rampart_client::ServerClient;
 use rampart_server::{Config, Home};
 use rampart_types::api::ErrorCode;
-use rampart_types::crypto::AccountSigner;
-use rampart_types::{EventKind, MAX_BODY_BYTES, Nonce, Position};
+use rampart_types::crypto::{AccountSigner, FederationVerifier};
+use rampart_types::{ConfigurationChain, EventKind, MAX_BODY_BYTES, Nonce, Position};
 use serde_json::{Value, json};
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 use support::command::{CommandResult, run_rampart};
 use support::{TestCluster, wait_until};
 
@@ -66,6 +66,63 @@ fn proposal_passes_and_survives_a_restart_a_lost_disk_and_an_audit() {
     run_as(&cluster, 1, &format!("{vote} yes")).expect_failure(1, "is void");
     cluster.kill(1);
     assert_eq!(run_as(&cluster, 1, "audit --json").expect_json(0)["entry_count"], 5);
+}
+
+/// Proposes `options` with the home of server 0, and votes with those of servers 1 and 2.
+fn pass_proposal(cluster: &TestCluster, options: &str) -> Value {
+    let proposal = run_as(cluster, 0, &format!("proposal create {options} --json")).expect_json(0);
+    let vote = format!("proposal vote {} yes --json", proposal["id"].as_str().unwrap());
+    run_as(cluster, 1, &vote).expect_json(0);
+    run_as(cluster, 2, &vote).expect_json(0)
+}
+
+#[test]
+fn parameters_change_and_survive_an_absence_a_restart_a_lost_disk_and_an_audit() {
+    let mut cluster = TestCluster::start(4, 0);
+    let (directory, url) = (cluster.get_directory().to_owned(), cluster.get_url(0));
+    run_rampart(&directory, "keygen --output account.json").expect_success();
+    let submit_event = |kind| {
+        let arguments = format!("submit --json --server {url} --key account.json --kind {kind}");
+        run_rampart(&directory, &arguments).stdout
+    };
+    submit_event("registration");
+    cluster.kill(3);
+    for (number, min_age, verdict) in [(1, 1000, "account_too_young"), (2, 0, "accepted")] {
+        pass_proposal(
+            &cluster,
+            &format!("--set post_min_age={min_age} --set day_iterations={}", 500 + number),
+        );
+        wait_until("the change is activated", || {
+            (0..3).all(|it| fetch_list(&cluster, it, "member")["configuration_number"] == number)
+        });
+        assert!(submit_event("post").contains(verdict), "configuration {number}");
+    }
+    cluster.start_server(3);
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    cluster.wipe(2);
+    (0..4).for_each(|index| cluster.restart(index));
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    assert!(submit_event("post").contains("accepted"));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for index in 0..4 {
+        let server = ServerClient::new(&cluster.get_url(index)).unwrap();
+        let reply = runtime.block_on(server.get_configurations(Default::default())).unwrap().body;
+        let verifier = Arc::new(FederationVerifier::new(cluster.federation.clone()).unwrap());
+        let mut chain = ConfigurationChain::new(cluster.federation.configuration.clone(), verifier);
+        reply.configurations.into_iter().for_each(|it| chain.add_transition(it).unwrap());
+        assert_eq!(chain.get_latest_configuration().number.0, 2, "server {index}");
+        run_as(&cluster, index, "audit").expect_success();
+    }
+    let reason = pass_proposal(&cluster, "--protocol-version 1000")["reason"].to_string();
+    assert!(reason.contains("protocol version 1000; 0 are ready"), "{reason}");
+
+    let mut paths =
+        fs::read_dir(cluster.get_home(3).join("data")).unwrap().map(|it| it.unwrap().path());
+    fs::write(paths.find(|it| it.to_string_lossy().contains("/transition-")).unwrap(), "x")
+        .unwrap();
+    run_as(&cluster, 3, "audit").expect_failure(1, "transition certificate");
+    cluster.restart(3);
+    wait_until("the certificate is replaced", || run_as(&cluster, 3, "audit").exit_code == Some(0));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A module imports only those on the lines below it:
 //!
 //! ```text
-//! machine
+//! machine         switch
 //! responder       replay
 //! checkpoint      relay
 //! proposer        availability    mempool
@@ -26,6 +26,7 @@ mod recovery;
 mod relay;
 mod replay;
 mod responder;
+mod switch;
 mod synchronizer;
 
 pub use checkpoint::MAX_UNEXECUTED_COMMITS;
@@ -39,4 +40,5 @@ pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
 pub use machine::Consensus;
 pub use mempool::MAX_QUEUED_BYTES;
 pub use replay::{CommitReplay, DagExcerpt, TooManyVersions};
+pub use switch::{ConfigurationSwitch, ConsensusFactory, ConsensusMachine, ConsensusSetup};
 pub use synchronizer::PENDING_WINDOW_ROUNDS;

@@ -29,6 +29,7 @@ pub struct TooManyVersions {
 /// Vertices and batches of one server. A replay verifies all that it uses of them.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct DagExcerpt {
+    /// The signed epoch, which also names the configuration (M1).
     epoch: Epoch,
     /// Selects the rules of the first commit. Later ones follow the previous commit's.
     is_legacy: bool,
@@ -54,7 +55,8 @@ impl DagExcerpt {
 
 impl From<&WalContents> for DagExcerpt {
     fn from(wal: &WalContents) -> Self {
-        let (epoch, is_legacy) = (wal.get_epoch().unwrap_or_default(), wal.is_legacy());
+        let (epoch, is_legacy) =
+            (WalRecord::find_epoch(&wal.records).unwrap_or_default(), wal.is_legacy());
         let mut excerpt = Self { epoch, is_legacy, ..Self::default() };
         for record in wal.records.iter().cloned() {
             match record {
@@ -82,7 +84,7 @@ pub struct CommitReplay {
 }
 
 impl CommitReplay {
-    /// Starts after `head`, whose epoch must be that of `context`.
+    /// Starts after `head`, whose epoch and configuration must be those of `context`.
     pub fn new(context: Context, head: Option<CertifiedState>) -> Self {
         let tip = head.map(|CertifiedState { certificate, resume_state }| {
             (certificate.checkpoint.commit_index, certificate.checkpoint.gc_round, resume_state)
@@ -110,8 +112,10 @@ impl CommitReplay {
         let own_vertex = (excerpt.vertices.iter().map(|(vertex, _)| vertex))
             .filter(|vertex| vertex.author == self.context.own_index)
             .max_by_key(|vertex| vertex.round);
-        if excerpt.epoch != federation.epoch {
-            return own_vertex.filter(|_| excerpt.epoch > federation.epoch).map(|it| it.round);
+        let [excerpt_dag, own_dag] =
+            [excerpt.epoch, federation.get_signed_epoch()].map(Epoch::split_configuration);
+        if excerpt_dag != own_dag {
+            return own_vertex.filter(|_| excerpt_dag > own_dag).map(|it| it.round);
         }
         let (index, gc_round, resume_state) = self.tip.clone().unwrap_or_else(|| {
             let rules = if excerpt.is_legacy { CommitRules::Legacy } else { CommitRules::Current };

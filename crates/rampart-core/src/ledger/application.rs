@@ -20,6 +20,9 @@ pub trait Application: Send + Sync {
         day: Day,
         get_registration_day: RegistrationLookup<'_>,
     ) -> Result<Verdict, StoreError>;
+
+    /// Takes the parameters of a configuration other than 0, before the first of its verdicts.
+    fn set_parameters(&mut self, _parameters: &Parameters) {}
 }
 
 /// The default application: privileges unlock with an account's age.
@@ -40,6 +43,10 @@ impl AccountRules {
 }
 
 impl Application for AccountRules {
+    fn set_parameters(&mut self, parameters: &Parameters) {
+        *self = Self::new(parameters);
+    }
+
     fn decide_verdict(
         &self,
         header: &EventHeader,

@@ -1,13 +1,14 @@
 //! The block that ends an epoch's log and starts the next epoch (R6).
 
+use super::chain::store_final_state;
 use super::effects::Effects;
 use super::log::Log;
 use super::{Application, CertifiedBlock, HaltReason, LedgerStore, StoreError};
 use crate::Context;
 use crate::protocol::{Commit, LogPrefix};
 use rampart_types::{
-    CertifiedState, Checkpoint, Coin, CommitCertificate, Epoch, Position, QuorumSignature,
-    ResumeState, Round,
+    CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, Epoch, Position,
+    QuorumSignature, ResumeState, Round,
 };
 
 /// A stored log, followed by the entries of replayed commits.
@@ -41,7 +42,8 @@ impl EpochStart {
             own_vertex_created_at: None,
         });
         commits.into_iter().for_each(|commit| log.enqueue_commit(Box::new(commit)));
-        while log.get_executed_index() < index {
+        // M13: the commits after a final one are discarded, and so is the empty one.
+        while log.has_queued_commits() {
             log.rebuild_replay_set(&mut Effects::default())?;
             (log.control.restore_state(&*log.store, &mut Effects::default())).map_err(
                 |reason| match reason {
@@ -54,16 +56,27 @@ impl EpochStart {
             }
             log.execute_commits(&mut Effects::default())?;
         }
-        let last_commit = log.executed_commits.back().expect("the empty commit is executed");
-        let checkpoint =
-            Checkpoint { commit_index: epoch.get_start_index(), ..last_commit.checkpoint };
-        let resume_state = last_commit.resume_state.clone();
+        let last_commit = log.executed_commits.back().expect("a commit is executed");
+        // At a final position the checkpoint is that of the transition, whether or not this server
+        // has its certificate.
+        let control = last_commit.control_state.get_first_summary(last_commit.checkpoint.log_size);
+        let resume_state = ResumeState { control, ..ResumeState::default() };
+        let checkpoint = Checkpoint {
+            commit_index: epoch.get_start_index(),
+            resume_digest: resume_state.compute_digest(),
+            ..last_commit.checkpoint
+        };
         Ok(Self { log, checkpoint, resume_state })
     }
 
     /// Returns the checkpoint that `q` servers sign in order to start the epoch.
     pub fn get_checkpoint(&self) -> Checkpoint {
         self.checkpoint
+    }
+
+    /// Returns the index of the last executed commit. Those after a final commit are discarded.
+    pub fn get_executed_index(&self) -> CommitIndex {
+        self.log.get_executed_index()
     }
 
     /// Drops the replayed commits after the log of `planned`. Returns whether the checkpoint is
@@ -73,11 +86,13 @@ impl EpochStart {
             .log
             .store
             .get_head()
-            .map(|head| (0, head.certificate.checkpoint, head.resume_state.control));
+            .zip(self.log.control.get_state())
+            .map(|(head, state)| (0, head.certificate.checkpoint, state));
         let commits = (1..).zip(&self.log.executed_commits);
-        let ends = commits.map(|(count, it)| (count, it.checkpoint, it.resume_state.control));
-        let planned_end = ends.chain(head).find_map(|(commit_count, checkpoint, control)| {
+        let ends = commits.map(|(count, it)| (count, it.checkpoint, &it.control_state));
+        let planned_end = ends.chain(head).find_map(|(commit_count, checkpoint, control_state)| {
             let Checkpoint { log_size, log_root, day, .. } = checkpoint;
+            let control = control_state.get_first_summary(log_size);
             let resume_state = ResumeState { control, ..ResumeState::default() };
             let resume_digest = resume_state.compute_digest();
             (planned == Checkpoint { log_size, log_root, day, resume_digest, ..self.checkpoint })
@@ -107,6 +122,7 @@ impl EpochStart {
             block.entries.extend(commit.entries);
             block.leaf_hashes.extend(commit.leaf_hashes);
         }
+        store_final_state(&mut *self.log.store, &block.state)?;
         self.log.store.append(&block)?;
         self.log.store.sync()
     }

@@ -5,7 +5,8 @@ use super::replay_set::{ReplayKey, ReplaySet};
 use super::{Application, RegistrationLookup, StoreError};
 use foldhash::quality::FixedState;
 use rampart_types::{
-    AccountKey, Day, DayEnd, Entry, EntryContent, Event, EventKind, Federation, Position, Verdict,
+    AccountKey, ConfigurationNumber, Day, DayEnd, Entry, EntryContent, Event, EventKind,
+    Federation, Position, Verdict,
 };
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -27,6 +28,8 @@ pub const PREFETCHED_EVENT_COUNT: usize = 128;
 /// The deterministic state that decides the next entry. The ledger and the audit share it.
 pub struct Executor {
     application: Box<dyn Application>,
+    /// The configuration whose parameters `application` has.
+    application_number: ConfigurationNumber,
     replay_window: u64,
     log_size: Position,
     day: Day,
@@ -44,6 +47,7 @@ impl Executor {
         let (parameters, hasher) = (federation.get_parameters(), FixedState::with_seed(hash_seed));
         Self {
             application,
+            application_number: ConfigurationNumber(0),
             replay_window: parameters.replay_window,
             log_size: Position(0),
             day: Day(0),
@@ -91,6 +95,10 @@ impl Executor {
         }
         if !self.replay_set.insert(event) {
             return Ok(EventOutcome::Duplicate);
+        }
+        let number = self.control_state.get_configuration().number;
+        if std::mem::replace(&mut self.application_number, number) != number {
+            self.application.set_parameters(&self.control_state.build_parameters());
         }
         let get_day = |account: &_| match self.new_registrations.get(account) {
             Some(day) => Ok(Some(i64::from(day.0))),

@@ -3,7 +3,7 @@
 use super::{DayRecordKey, LedgerStore, StoreError};
 use crate::protocol::ForkProof;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{CommitIndex, Day, Epoch, Position, encode};
+use rampart_types::{CommitIndex, Day, Epoch, MAX_PROTOCOL_VERSION, Position, encode};
 
 /// Why the ledger has stopped.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -23,6 +23,11 @@ pub enum HaltReason {
     Fork { commit_index: CommitIndex, position: Position, proof: Option<Box<ForkProof>> },
     #[error("the certified proof of day {0} differs from the hash chain of that day's seed")]
     InvalidDayProof(Day),
+    #[error(
+        "the federation has activated protocol version {0}, but this release implements at most \
+         version {MAX_PROTOCOL_VERSION}; upgrade and restart this server"
+    )]
+    UpgradeRequired(u32),
 }
 
 /// The stored form of the reasons that a restart does not remove. New variants go at the end.
@@ -63,14 +68,14 @@ impl HaltReason {
         Some(Self::Fork { commit_index, position, proof: Some(Box::new(proof)) })
     }
 
-    /// Makes the halt durable, unless it is a storage failure.
+    /// Makes the halt durable, unless it is a storage failure or an upgrade ends it.
     pub(super) fn write_record(
         &self,
         store: &mut dyn LedgerStore,
         epoch: Epoch,
     ) -> Result<(), StoreError> {
         let record = match self.clone() {
-            Self::Store(_) => return Ok(()),
+            Self::Store(_) | Self::UpgradeRequired(_) => return Ok(()),
             Self::CheckpointMismatch(index) => HaltRecord::CheckpointMismatch(index),
             Self::EntryMismatch(position) => HaltRecord::EntryMismatch(position),
             Self::Fork { commit_index, position, proof } => {

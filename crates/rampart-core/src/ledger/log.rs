@@ -1,5 +1,6 @@
 //! The log: stored certified blocks, followed by executed commits that wait for a certificate.
 
+use super::chain::store_final_state;
 use super::control::{ControlState, ControlTracker};
 use super::effects::Effects;
 use super::executor::PREFETCHED_EVENT_COUNT;
@@ -13,8 +14,8 @@ use crate::protocol::{Commit, ForkProof, LedgerReport, MAX_CHUNK_BYTES, Position
 use crate::{Context, Timestamp};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Day, DayEnd, Digest, Entry, Epoch,
-    Event, Position, ResumeState,
+    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, ConfigurationNumber, Day, DayEnd,
+    Digest, Entry, Epoch, Event, Position, ResumeState, Round,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -41,7 +42,7 @@ impl From<&CertifiedState> for LogHead {
 pub(super) struct ExecutedCommit {
     pub checkpoint: Checkpoint,
     pub resume_state: ResumeState,
-    control_state: Arc<ControlState>,
+    pub control_state: Arc<ControlState>,
     pub entries: Vec<Entry>,
     pub leaf_hashes: Vec<Digest>,
     own_vertex_created_at: Option<Timestamp>,
@@ -63,6 +64,12 @@ pub(super) struct Log {
     frontier: MerkleFrontier,
     /// Commits that wait for execution. Consensus bounds their number.
     queued_commits: VecDeque<Box<Commit>>,
+    /// The configuration whose DAG has ordered `queued_commits`.
+    dag_number: ConfigurationNumber,
+    /// The control state after `syncing_blocks`, if it was restored at the start of their fsync.
+    syncing_control_state: Option<Arc<ControlState>>,
+    /// The last configuration that consensus has been told of.
+    reported_number: ConfigurationNumber,
     /// The commits that follow `head`, without gaps. Consensus bounds their number.
     pub executed_commits: VecDeque<ExecutedCommit>,
     unsynced_blocks: Vec<ServedBlock>,
@@ -96,6 +103,9 @@ impl Log {
             control: ControlTracker::open(&context.federation, &*store)?,
             span_collectors: Default::default(),
             unstored_spans: Vec::new(),
+            dag_number: context.federation.configuration.number,
+            syncing_control_state: None,
+            reported_number: ConfigurationNumber(0),
             context,
             frontier: read_frontier(&*store, head.log_size)?,
             store,
@@ -145,6 +155,21 @@ impl Log {
 
     pub fn enqueue_commit(&mut self, commit: Box<Commit>) {
         self.queued_commits.push_back(commit);
+    }
+
+    pub fn has_queued_commits(&self) -> bool {
+        !self.queued_commits.is_empty()
+    }
+
+    /// Takes later commits as those of the DAG of configuration `number`.
+    pub fn start_configuration(&mut self, number: ConfigurationNumber) {
+        self.queued_commits.clear();
+        self.dag_number = number;
+    }
+
+    /// Returns whether the executed entries include the last one of the DAG's configuration (M7).
+    fn has_dag_ended(&self) -> bool {
+        self.executor.get_control_state().get_configuration().number != self.dag_number
     }
 
     /// Reads one chunk of the last replay window into the replay set.
@@ -201,6 +226,7 @@ impl Log {
         }
         let mut event_count = 0;
         while !self.is_rebuilding_replay_set()
+            && !self.has_dag_ended()
             && let Some(commit) = self.queued_commits.pop_front()
         {
             assert_eq!(commit.index, self.get_executed_index() + 1, "commit indexes have a gap");
@@ -212,6 +238,9 @@ impl Log {
                 effects.schedule_poll(effects.now);
                 break;
             }
+        }
+        if self.has_dag_ended() {
+            self.queued_commits.clear();
         }
         Ok(())
     }
@@ -230,6 +259,9 @@ impl Log {
             let authors: Vec<_> = chunk.iter().map(|event| event.get_header().account).collect();
             for (event, author_day) in chunk.iter().zip(self.store.get_registration_days(&authors))
             {
+                if self.has_dag_ended() {
+                    break;
+                }
                 let get_registration_day =
                     |account: &_| match *account == event.get_header().account {
                         true => Ok(author_day),
@@ -248,7 +280,8 @@ impl Log {
         // D4: the first valid certificate of the current day ends it, after the commit's events.
         let verifier = &self.context.verifier;
         let day_certificate = commit.day_certificates.into_iter().find(|certificate| {
-            certificate.day == self.executor.get_day()
+            !self.has_dag_ended()
+                && certificate.day == self.executor.get_day()
                 && verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum).is_ok()
         });
         if let Some(certificate) = day_certificate {
@@ -257,11 +290,19 @@ impl Log {
         leaf_hashes.extend(entries[leaf_hashes.len()..].iter().map(Entry::compute_leaf_hash));
         self.frontier.extend(&leaf_hashes);
         let control_state = self.executor.get_control_state().clone();
-        let resume_state =
-            ResumeState { control: control_state.get_summary(), ..commit.resume_state };
+        let (gc_round, resume_state) = if self.has_dag_ended() {
+            // The next DAG starts empty.
+            let control = control_state.get_first_summary(self.executor.get_log_size());
+            (Round(0), ResumeState { control, ..ResumeState::default() })
+        } else {
+            (
+                commit.gc_round,
+                ResumeState { control: control_state.get_summary(), ..commit.resume_state },
+            )
+        };
         let checkpoint = Checkpoint {
             commit_index: commit.index,
-            gc_round: commit.gc_round,
+            gc_round,
             log_size: self.executor.get_log_size(),
             log_root: self.frontier.compute_root(),
             day: self.executor.get_day(),
@@ -383,6 +424,7 @@ impl Log {
         block: CertifiedBlock,
         own_vertex_created_at: Option<Timestamp>,
     ) -> Result<(), StoreError> {
+        store_final_state(&mut *self.store, &block.state)?;
         self.store.append(&block)?;
         self.head = LogHead::from(&block.state);
         self.executor.remove_stored_registrations(self.head.log_size);
@@ -403,8 +445,44 @@ impl Log {
     pub fn start_sync(&mut self, effects: &mut Effects) {
         if self.has_unsynced_blocks() && self.syncing_blocks.is_empty() {
             self.syncing_blocks = std::mem::take(&mut self.unsynced_blocks);
+            self.syncing_control_state = self.control.get_state().cloned();
             effects.start_job(Work::Sync(self.store.start_sync()));
         }
+    }
+
+    /// Reports the configuration of a durable log whose control state has been restored.
+    pub fn report_restored_configuration(
+        &mut self,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        if !self.has_unsynced_blocks()
+            && self.syncing_blocks.is_empty()
+            && let Some(state) = self.control.get_state()
+            && state.get_configuration().number > self.reported_number
+            && let Some(head) = self.store.get_head()
+        {
+            self.report_configuration(&head, &state.clone(), effects)?;
+        }
+        Ok(())
+    }
+
+    /// Tells consensus of a new configuration after the durable `head`, if this release can run it (M12).
+    fn report_configuration(
+        &mut self,
+        head: &CertifiedState,
+        control_state: &ControlState,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        let configuration = control_state.get_configuration();
+        if !control_state.is_version_supported() {
+            return Err(HaltReason::UpgradeRequired(configuration.protocol_version));
+        }
+        if std::mem::replace(&mut self.reported_number, configuration.number) < configuration.number
+        {
+            let (head, configuration) = (Box::new(head.clone()), Arc::new(configuration.clone()));
+            effects.send_report(LedgerReport::Configuration { head, configuration });
+        }
+        Ok(())
     }
 
     /// Announces the blocks that the outstanding fsync has made durable (L7).
@@ -412,7 +490,11 @@ impl Log {
         self.store.complete_sync()?;
         let last = self.syncing_blocks.last().expect("an fsync covers at least one block");
         self.served_day = LogHead::from(&last.block.state).day;
-        effects.send_report(LedgerReport::Certified(Box::new(last.block.state.clone())));
+        let head = Box::new(last.block.state.clone());
+        if let Some(control_state) = self.syncing_control_state.take() {
+            self.report_configuration(&head, &control_state, effects)?;
+        }
+        effects.send_report(LedgerReport::Certified(head));
         effects.outputs.extend(self.syncing_blocks.drain(..).map(LedgerOutput::Served));
         Ok(())
     }

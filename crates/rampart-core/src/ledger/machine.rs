@@ -1,5 +1,6 @@
 //! Routes the ledger's inputs to its components, and polls them in order of urgency.
 
+use super::chain::ChainFetcher;
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
 use super::evidence::EvidenceTracker;
@@ -33,6 +34,7 @@ pub struct Ledger {
     record_writer: RecordWriter,
     sources: Sources,
     catch_up: CatchUp,
+    chain: ChainFetcher,
     repair: Repair,
     fork_detector: ForkDetector,
     evidence: EvidenceTracker,
@@ -64,7 +66,6 @@ impl Ledger {
         let progress_recorder =
             ProgressRecorder::open(&*log.store, context.clone(), &mut current_day, now)?;
         let verified_day = progress_recorder.get_stored_verified_day();
-        let day_iterations = federation.get_parameters().day_iterations;
         let max_job_count = config.max_verification_job_count;
         let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
         let mut effects = Effects { now, deadline: now, ..Effects::default() };
@@ -74,8 +75,9 @@ impl Ledger {
             current_day,
             day_shares: DayShares::new(context.clone(), config.request_timeout, day),
             missing_proofs: MissingProofs::new(federation.clone(), &config),
-            past_days: PastDays::new(day_iterations, max_job_count, verified_day),
+            past_days: PastDays::new(max_job_count, verified_day),
             progress_recorder,
+            chain: ChainFetcher::default(),
             record_writer: RecordWriter::default(),
             sources: Sources::new(federation.committee, &config, source_seed),
             repair: Repair::new(context.clone(), &config, source_seed),
@@ -116,6 +118,9 @@ impl Ledger {
             }
             LedgerInput::Request(LedgerRequest::CatchUp(target)) => {
                 self.catch_up.raise_target(target, &mut self.sources)
+            }
+            LedgerInput::Request(LedgerRequest::StartConfiguration(number)) => {
+                self.log.start_configuration(number)
             }
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
@@ -187,6 +192,16 @@ impl Ledger {
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
+            LedgerMessage::Transition(state) => {
+                let store = &mut *self.log.store;
+                self.chain.handle_state(
+                    &self.context,
+                    store,
+                    (sender, &state),
+                    sources,
+                    effects,
+                )?;
+            }
             LedgerMessage::LogRoot(certificate) if is_forked => {
                 self.catch_up.follow_peer(&self.log, certificate, sources);
             }
@@ -237,10 +252,24 @@ impl Ledger {
         log.rebuild_replay_set(effects)?;
         log.control.restore_state(&*log.store, effects)?;
         log.control.publish_state(record_writer, effects);
+        log.report_restored_configuration(effects)?;
         log.execute_commits(effects)?;
         log.store_replay_keys()?;
+        self.chain.poll(log, sources, effects);
         self.missing_proofs.poll(log, record_writer, sources, effects)?;
-        self.past_days.poll(&*log.store, &self.missing_proofs, record_writer, effects)?;
+        if let Some(state) = log.control.get_state() {
+            let find_parameters =
+                |day| state.find_day_parameters(self.context.federation.get_parameters(), day);
+            self.current_day.parameters = find_parameters(self.current_day.get_day());
+            let get_iterations = |day| find_parameters(day).iterations;
+            self.past_days.poll(
+                &*log.store,
+                &self.missing_proofs,
+                record_writer,
+                get_iterations,
+                effects,
+            )?;
+        }
         // A reply that contradicts this log may be valid on another branch.
         self.fork_detector.send_state(log, sources.take_excluded_peers(), effects);
         if self.fork_detector.is_fork_proven() {
@@ -258,6 +287,10 @@ impl Ledger {
     }
 
     fn poll_current_day(&mut self) -> Result<(), StoreError> {
+        if self.log.control.get_state().is_none() {
+            // The parameters of the day are unknown.
+            return Ok(());
+        }
         let (store, writer, effects) =
             (&*self.log.store, &mut self.record_writer, &mut self.effects);
         if let Some(proof_digest) = self.current_day.poll(store, writer, effects)? {

@@ -2,6 +2,7 @@
 //! days and catches up from peers.
 
 mod application;
+mod chain;
 pub mod control;
 mod day;
 mod effects;

@@ -48,6 +48,8 @@ pub enum DayRecordKey {
     ControlState(u64),
     /// The last presented certificate that the log did not reach at once.
     Evidence,
+    /// The state of the final commit that ends at this position (M10).
+    Transition(Position),
 }
 
 /// An fsync of the log, or a step of a write of day records, that has not run yet.

@@ -24,7 +24,7 @@ impl std::fmt::Debug for Payload {
 impl ConsensusMessage {
     /// Returns the class of the replies if the message is a request.
     pub fn get_reply_class(&self) -> Option<TrafficClass> {
-        match self {
+        match self.get_untagged() {
             Self::VerticesRequest { .. }
             | Self::VersionsRequest(_)
             | Self::ParentsRequest(_)
@@ -146,6 +146,8 @@ pub enum ConsensusMessage {
     FreshnessProbe { nonce: u64 },
     /// When it had received `nonce`, the sender had stored and signed no log longer than `log_size`.
     FreshnessReport { nonce: u64, log_size: Position },
+    /// Another message, in the DAG of a configuration other than 0 (M8).
+    Tagged(super::TaggedMessage),
 }
 
 /// A server's vote on a vertex that it has accepted (V9).

@@ -2,8 +2,8 @@
 
 use crate::Timestamp;
 use rampart_types::{
-    Batch, CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, DayCertificate,
-    EventId, Position, ResumeState, Round,
+    Batch, CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, Configuration,
+    ConfigurationNumber, DayCertificate, EventId, Position, ResumeState, Round,
 };
 use std::sync::Arc;
 
@@ -38,6 +38,9 @@ pub enum LedgerRequest {
     /// may raise the target as it learns of higher ones. It also keeps sending any commit whose batches
     /// it has, because no peer may have stored the target yet.
     CatchUp(Box<CommitCertificate>),
+    /// Later commits are of the DAG of this configuration. The ledger discards the commits that
+    /// follow a final one until then (M7).
+    StartConfiguration(ConfigurationNumber),
 }
 
 /// From the ledger to consensus.
@@ -48,6 +51,10 @@ pub enum LedgerReport {
     /// The log is durable up to this state, through `Certify` or catch-up. Consensus may now
     /// delete data below its GC round, and continues from it if it is ahead of consensus.
     Certified(Box<CertifiedState>),
+    /// The log is durable up to `head`, after which `configuration` applies. It is sent once for
+    /// each configuration other than 0, and precedes the `Certified` report of `head` unless the
+    /// control state was still being restored.
+    Configuration { head: Box<CertifiedState>, configuration: Arc<Configuration> },
     /// The events of a block that catch-up appends, and the size of the log that ends with it.
     Downloaded { event_ids: Vec<EventId>, log_size: Position },
     /// The certificate that this server's vertices carry from now on. `None` once the day has ended.

@@ -42,6 +42,8 @@ pub enum DataRequest {
     DayProof(Day),
     /// Entries for a repair. The requester can verify them, so the reply needs no other data.
     UnverifiedEntries(PositionRange),
+    /// The state of the final commit that ends at this position (M10).
+    Transition(Position),
 }
 
 /// A non-empty prefix of a requested range, with the proof that it is certified.
@@ -86,6 +88,8 @@ pub enum LedgerMessage {
     /// Answers [`DataRequest::UnverifiedEntries`] with the sender's intact entries of `range`, as
     /// ascending runs with their first positions. Below [`MIN_FULL_REPLY_BYTES`] it has all of them.
     UnverifiedEntries { range: PositionRange, runs: Vec<(Position, Payload)> },
+    /// Answers [`DataRequest::Transition`].
+    Transition(Box<CertifiedState>),
 }
 
 impl LedgerMessage {
@@ -93,6 +97,9 @@ impl LedgerMessage {
     pub fn get_answered_request(&self) -> Option<(DataRequest, usize)> {
         match self {
             Self::Head(_) => Some((DataRequest::Head, 0)),
+            Self::Transition(state) => {
+                Some((DataRequest::Transition(state.certificate.checkpoint.log_size), 0))
+            }
             Self::Entries { range, chunk } => {
                 Some((DataRequest::Entries(*range), chunk.entries.0.len()))
             }

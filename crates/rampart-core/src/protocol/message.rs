@@ -60,6 +60,14 @@ impl Envelope {
 }
 
 impl Message {
+    /// Returns the consensus message without its configuration tag.
+    pub fn get_consensus_message(&self) -> Option<&ConsensusMessage> {
+        match self {
+            Self::Consensus(message) => Some(message.get_untagged()),
+            Self::Ledger(_) | Self::Refusal(_) => None,
+        }
+    }
+
     /// Returns the class of the replies if the message is a request. A request reaches its machine
     /// only at its turn in the uplink scheduler.
     pub fn get_reply_class(&self) -> Option<TrafficClass> {
@@ -73,27 +81,29 @@ impl Message {
     /// Subtracts the vertices that a request names from `max_count`. If they exceed it, the request
     /// keeps the first `max_count`, and the result asks for the others.
     pub fn split_request(&mut self, max_count: &mut usize) -> Option<Self> {
-        let remainder = match self {
-            Self::Consensus(ConsensusMessage::VerticesRequest { round, authors }) => {
+        let Self::Consensus(message) = self else { return None };
+        let number = message.get_configuration_number().unwrap_or_default();
+        let remainder = match message.get_untagged_mut() {
+            ConsensusMessage::VerticesRequest { round, authors } => {
                 let others: ServerSet = authors.iter().skip(*max_count).collect();
                 **authors -= others;
                 *max_count -= authors.len();
                 let (round, authors) = (*round, Box::new(others));
                 (!others.is_empty()).then_some(ConsensusMessage::VerticesRequest { round, authors })
             }
-            Self::Consensus(ConsensusMessage::VersionsRequest(ids)) => {
+            ConsensusMessage::VersionsRequest(ids) => {
                 let others = ids.split_off(ids.len().min(*max_count));
                 *max_count -= ids.len();
                 (!others.is_empty()).then_some(ConsensusMessage::VersionsRequest(others))
             }
             // Only the reply shows its number of vertices, so it ends the turn.
-            Self::Consensus(ConsensusMessage::ChainRequest { .. }) => {
+            ConsensusMessage::ChainRequest { .. } => {
                 *max_count = 0;
                 None
             }
             _ => None,
         };
-        remainder.map(Self::Consensus)
+        remainder.map(|it| Self::Consensus(it.add_tag(number)))
     }
 
     /// Returns the memory of the fields that are many times larger decoded than encoded, because a
@@ -101,7 +111,7 @@ impl Message {
     pub fn get_expanded_bytes(&self) -> usize {
         let (Self::Consensus(message) | Self::Refusal(message)) = self else { return 0 };
         let get_edge_bytes = |vertex: &Vertex| size_of_val(&vertex.edges[..]);
-        match message {
+        match message.get_untagged() {
             ConsensusMessage::Vertex(vertex) | ConsensusMessage::Ancestry { vertex, .. } => {
                 get_edge_bytes(vertex)
             }
@@ -130,7 +140,9 @@ impl Message {
     /// Returns whether the message is payload, which other messages may overtake on a slow link.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Consensus(message) => matches!(message, ConsensusMessage::Batch(_)),
+            Self::Consensus(message) => {
+                matches!(message.get_untagged(), ConsensusMessage::Batch(_))
+            }
             Self::Ledger(message) => message.is_bulk(),
             Self::Refusal(_) => false,
         }

@@ -6,6 +6,7 @@ mod handoff;
 mod ledger_message;
 mod message;
 mod prefix_proof;
+mod tagged_message;
 mod wal_record;
 
 pub use consensus_message::*;
@@ -14,4 +15,5 @@ pub use handoff::*;
 pub use ledger_message::*;
 pub use message::*;
 pub use prefix_proof::*;
+pub use tagged_message::*;
 pub use wal_record::*;

@@ -3,7 +3,7 @@
 use super::consensus_message::Payload;
 use super::message::Envelope;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{Epoch, Round, ServerIndex, ServerSet, Vertex, VertexId};
+use rampart_types::{ConfigurationNumber, Epoch, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::sync::Arc;
 
 /// Two signed versions of one (round, author).
@@ -62,7 +62,8 @@ pub enum WalRecord {
     /// This server signs no vertex at or below `floor`, and none at all while `is_recovering`.
     /// Repeated in every segment; the last record holds.
     SigningState { floor: Round, is_recovering: bool },
-    /// The epoch of all records, repeated in every group commit. Logs of the legacy rules have none.
+    /// The signed epoch of all records (M1), repeated in every group commit.
+    /// Logs of the legacy rules have none.
     Epoch(Epoch),
     /// A result of votes that peers or this server's later vertices rely on.
     Attestation(AttestationRecord),
@@ -110,7 +111,7 @@ pub struct WalWrite {
 #[derive(Debug)]
 pub struct PendingWrite {
     write: WalWrite,
-    envelopes: Vec<Envelope>,
+    pub(crate) envelopes: Vec<Envelope>,
 }
 
 impl PendingWrite {
@@ -143,7 +144,12 @@ pub struct WalContents {
 impl WalContents {
     /// Returns the epoch that the records name.
     pub fn get_epoch(&self) -> Option<Epoch> {
-        WalRecord::find_epoch(&self.records)
+        WalRecord::find_epoch(&self.records).map(|it| it.split_configuration().0)
+    }
+
+    /// Returns the configuration to whose DAG the records belong.
+    pub fn get_configuration_number(&self) -> ConfigurationNumber {
+        WalRecord::find_epoch(&self.records).unwrap_or_default().split_configuration().1
     }
 
     /// Returns whether the vertices were accepted under the legacy commit rules.

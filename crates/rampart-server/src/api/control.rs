@@ -86,11 +86,24 @@ pub(super) async fn submit_own_records(api: &Arc<Api>) {
         }
         let signing_api = api.clone();
         let job = move || sign_records(&signing_api, &records, label.committed_position);
-        let events = handle.0.workers.run_job(job).await;
-        let mut submitted_bytes = api.submitted_bytes.lock();
-        *submitted_bytes += events.iter().map(|event| event.as_bytes().len() as u64).sum::<u64>();
-        handle.submit(events);
+        submit_events(api, handle.0.workers.run_job(job).await);
     }
+}
+
+/// Gives each new DAG all pending events, because the previous one has discarded them (M8).
+pub(super) async fn resubmit_pending_events(api: &Api) {
+    loop {
+        api.handle.0.dag_replaced.notified().await;
+        let events = api.pending.lock().list_events();
+        submit_events(api, events);
+    }
+}
+
+/// Gives `events` to consensus without admission checks.
+fn submit_events(api: &Api, events: Vec<VerifiedEvent>) {
+    let mut submitted_bytes = api.submitted_bytes.lock();
+    *submitted_bytes += events.iter().map(|event| event.as_bytes().len() as u64).sum::<u64>();
+    api.handle.submit(events);
 }
 
 /// Returns the records that this server must add to `state`.
@@ -101,7 +114,8 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
         address: handle.get_config().public_address.as_ref().map(ToString::to_string),
         highest_version: MAX_PROTOCOL_VERSION,
     };
-    state.find_missing_announcement(&member.identity_key, &announcement).into_iter().collect()
+    let announcement = state.find_missing_announcement(&member.identity_key, &announcement);
+    announcement.into_iter().chain(state.find_missing_ready_record(&member.identity_key)).collect()
 }
 
 /// Omits a record for which the system gives no random nonce. It is due again after its timeout.

@@ -5,31 +5,56 @@ use super::reply::{self, ApiResult};
 use super::request::Request;
 use http::StatusCode;
 use rampart_core::ledger::control::{ControlState, Progress, Stage};
+use rampart_storage::LogReader;
 use rampart_types::api::{
     ChangeStatus, ConfigurationsReply, ErrorCode, ErrorReply, MemberStatus, MembersReply,
     ProgressStatus, ProposalStatus, ProposalsReply, RequestStatus, StageName,
 };
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
-use rampart_types::{Action, ConfigurationNumber, EventId, MemberId, ServerSet};
+use rampart_types::{Action, ConfigurationNumber, EventId, MemberId, ServerSet, encode};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-const PENDING_REASON: &str = "its change has started, and waits for the switch to the next \
-                              configuration, which this release cannot perform";
+/// A page of the chain ends with the element that reaches this encoded size.
+const MAX_CHAIN_PAGE_BYTES: usize = 256 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ChainParameters {
-    #[serde(default, rename = "after")]
-    _after: ConfigurationNumber,
+    #[serde(default)]
+    after: ConfigurationNumber,
 }
 
-/// A server runs only configuration 0, so its chain has no transition.
-pub(super) fn get_configurations(api: &Api, request: &Request) -> ApiResult {
-    request.head.parse_query::<ChainParameters>()?;
-    let configuration_number = api.handle.get_federation().configuration.number;
-    let reply = ConfigurationsReply { configuration_number, configurations: Vec::new() };
-    Ok(reply::build_json(api.handle.get_label(), StatusCode::OK, &reply))
+pub(super) async fn get_configurations(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let ChainParameters { after } = request.head.parse_query()?;
+    let (label, state) = (api.handle.get_label(), get_control_state(api)?);
+    let read_page = move |log: &LogReader| {
+        // The control state can be ahead of the durable log.
+        let (changes, log_size) = (state.get_activated_changes(), log.get_log_size());
+        let changes = &changes[..changes.partition_point(|it| it.final_time.position <= log_size)];
+        let mut configuration_number = ConfigurationNumber(changes.len() as u32);
+        let (mut configurations, mut byte_count) = (Vec::new(), 0);
+        for activated in changes.iter().skip(after.0 as usize) {
+            let Some(transition) = log.read_transition(activated)? else {
+                // The chain ends here until a peer has supplied the certificate.
+                configuration_number = activated.change.number - 1;
+                break;
+            };
+            byte_count += encode(&transition).len();
+            configurations.push(transition);
+            if byte_count >= MAX_CHAIN_PAGE_BYTES {
+                break;
+            }
+        }
+        let reply = ConfigurationsReply { configuration_number, configurations };
+        Ok(reply::build_json(label, StatusCode::OK, &reply))
+    };
+    api.read_log(&request.lease, read_page).await
+}
+
+fn get_control_state(api: &Api) -> Result<Arc<ControlState>, ErrorReply> {
+    let message = "this server is reading the control state from its log";
+    api.handle.get_control_state().ok_or_else(|| ErrorReply::new(ErrorCode::Unavailable, message))
 }
 
 pub(super) async fn get_members(api: &Arc<Api>, request: &Request) -> ApiResult {
@@ -50,12 +75,7 @@ async fn describe_state<T: Serialize>(
     describe: impl FnOnce(&ControlState) -> T + Send + 'static,
 ) -> ApiResult {
     let label = api.handle.get_label();
-    let state = api.handle.get_control_state().ok_or_else(|| {
-        ErrorReply::new(
-            ErrorCode::Unavailable,
-            "this server is reading the control state from its log",
-        )
-    })?;
+    let state = get_control_state(api)?;
     let build_reply = move || reply::build_json(label, StatusCode::OK, describe(&state));
     api.read_log(&request.lease, move |_| Ok(build_reply())).await
 }
@@ -119,6 +139,23 @@ fn describe_proposals(state: &ControlState) -> ProposalsReply {
     }
 }
 
+/// Returns what the pending change of `state` waits for.
+fn describe_pending_change(state: &ControlState) -> String {
+    let configuration = state.get_configuration();
+    let pending = state.get_pending_change().expect("a proposal or request is pending");
+    if configuration.needs_new_coin(&pending.change) {
+        return "it changes members or server keys, and waits for the generation of a new coin \
+                key, which this release cannot perform"
+            .to_owned();
+    }
+    format!(
+        "it waits for {} members that are current and implement protocol version {}; {} are ready",
+        configuration.get_committee().get_quorum(),
+        pending.change.protocol_version,
+        pending.ready_members.len()
+    )
+}
+
 fn describe_progress<'a>(
     state: &ControlState,
     id: EventId,
@@ -142,7 +179,7 @@ fn describe_progress<'a>(
         Stage::Queued => {
             (StageName::Queued, "it waits for the next day's change of requests".to_owned())
         }
-        Stage::Pending => (StageName::Pending, PENDING_REASON.to_owned()),
+        Stage::Pending => (StageName::Pending, describe_pending_change(state)),
         Stage::Void(error) => (StageName::Void, error.to_string()),
         Stage::Activated(number) => {
             (StageName::Activated, format!("it is part of configuration {number}"))

@@ -120,6 +120,7 @@ pub async fn serve(
     tokio::try_join!(
         transport::accept_connections(listeners, &api, stream_runtime),
         control::submit_own_records(&api).map(Ok),
+        control::resubmit_pending_events(&api).map(Ok),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
         quotas::measure_log(&api, api.handle.subscribe_blocks(), debt_file_pool, Arc::new(home))
             .map(Ok),

@@ -145,6 +145,13 @@ impl PendingTable {
         self.events.get_mut(id).filter(is_due).map(|pending| pending.submitted_at = now).is_some()
     }
 
+    /// Returns all pending events, the oldest first.
+    pub fn list_events(&self) -> Vec<VerifiedEvent> {
+        let mut events: Vec<_> = self.events.values().collect();
+        events.sort_unstable_by_key(|pending| pending.admitted_at);
+        events.into_iter().map(|pending| pending.event.clone()).collect()
+    }
+
     /// Removes the event `id` and notifies its waiters. Returns when it was admitted, if it was.
     pub fn resolve_event(&mut self, id: &EventId, outcome: Outcome) -> Option<Instant> {
         let pending = self.events.remove(id)?;

@@ -275,7 +275,7 @@ pub(super) async fn get_account(api: &Arc<Api>, request: &Request) -> ApiResult 
     if snapshot.position < position {
         return Ok(snapshot.build_not_found(message));
     }
-    let parameters = api.handle.get_federation().get_parameters();
+    let parameters = api.handle.get_parameters();
     let unlock_days = UnlockDays {
         vote: registration_day,
         post: registration_day + i64::from(parameters.post_min_age),

@@ -155,7 +155,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::Status => Ok(status::get_status(api)),
         Route::Diagnostics => status::get_diagnostics(api, request).await,
         Route::Genesis => status::get_genesis(api, request).await,
-        Route::Configurations => membership::get_configurations(api, request),
+        Route::Configurations => membership::get_configurations(api, request).await,
         Route::Members => membership::get_members(api, request).await,
         Route::Proposals => membership::get_proposals(api, request).await,
         Route::Liveness => Ok(status::get_liveness(api)),

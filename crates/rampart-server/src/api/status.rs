@@ -30,6 +30,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
     let progress = Some(ledger.day_progress)
         .filter(|progress| progress.day == snapshot.day)
         .unwrap_or_default();
+    let day_parameters = handle.get_day_parameters();
     let label = snapshot.get_label();
     let causes = handle.list_causes(label.state);
     // The first agrees with `is_recovering`. The second may be newer, and covers stalls and halts.
@@ -42,6 +43,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
         federation_id: federation.id,
         server_index: handle.get_context().own_index,
         server_count: committee.get_size(),
+        configuration_number: consensus.configuration_number,
         round: consensus.round,
         commit_index: checkpoint.map(|checkpoint| checkpoint.commit_index).unwrap_or_default(),
         log_root: checkpoint.map(|checkpoint| checkpoint.log_root),
@@ -61,14 +63,14 @@ pub(super) fn get_status(api: &Api) -> Reply {
         equivocators: equivocators.iter().collect(),
         day_progress: DayProgress {
             completed_iterations: progress.completed_iterations,
-            day_iterations: parameters.day_iterations,
+            day_iterations: day_parameters.iterations,
             elapsed_ms: progress.counted_duration.as_millis() as u64,
-            day_min_duration_ms: parameters.day_min_duration_ms,
+            day_min_duration_ms: day_parameters.min_duration_ms,
             chain_duration_ms: handle
                 .0
                 .health
                 .chain_speed
-                .estimate_duration_ms(parameters.day_iterations),
+                .estimate_duration_ms(day_parameters.iterations),
         },
         submit_latency_ms: api.metrics.get_latency_quantiles(),
         disk: handle.0.health.get_disk_space(),

@@ -52,7 +52,7 @@ pub(super) fn get_grace_period(handle: &ServerHandle, code: CauseCode) -> Durati
 }
 
 fn get_day_duration(handle: &ServerHandle) -> Duration {
-    Duration::from_millis(handle.get_federation().get_parameters().day_min_duration_ms)
+    Duration::from_millis(handle.get_day_parameters().min_duration_ms)
 }
 
 struct Diagnosis<'a> {
@@ -229,7 +229,7 @@ impl Diagnosis<'_> {
     }
 
     fn check_day(&mut self) {
-        let step_count = self.handle.get_federation().get_parameters().day_iterations;
+        let step_count = self.handle.get_day_parameters().iterations;
         let chain_ms = self.handle.0.health.chain_speed.estimate_duration_ms(step_count);
         let (chain, day) = (Duration::from_millis(chain_ms), get_day_duration(self.handle));
         if chain > day {

@@ -50,6 +50,7 @@ impl Health {
                 | HaltReason::EntryMismatch(_)
                 | HaltReason::InvalidDayProof(_),
             ) => CauseCode::CheckpointMismatch,
+            Some(HaltReason::UpgradeRequired(_)) => CauseCode::UpgradeRequired,
             Some(HaltReason::Fork { .. }) => CauseCode::ForkedLog,
             None if error.is::<StoreError>() || error.is::<std::io::Error>() => {
                 CauseCode::StorageError

@@ -72,10 +72,10 @@ impl NetworkCounters {
     /// Counts `message`, whose encoding has `byte_count` bytes.
     pub(super) fn count_received_message(&self, message: &Message, byte_count: usize) {
         self.received_messages.inc();
-        let counter = match message {
-            Message::Consensus(ConsensusMessage::Vertex(_)) => &self.received_vertex_bytes,
-            Message::Consensus(ConsensusMessage::Batch(_)) => &self.received_batch_bytes,
-            Message::Consensus(ConsensusMessage::Forward { .. }) => &self.received_forward_bytes,
+        let counter = match message.get_consensus_message() {
+            Some(ConsensusMessage::Vertex(_)) => &self.received_vertex_bytes,
+            Some(ConsensusMessage::Batch(_)) => &self.received_batch_bytes,
+            Some(ConsensusMessage::Forward { .. }) => &self.received_forward_bytes,
             _ if message.get_reply_class().is_some() => &self.received_request_bytes,
             _ if message.is_bulk() => &self.received_history_bytes,
             _ => return,

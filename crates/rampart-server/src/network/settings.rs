@@ -1,7 +1,7 @@
 //! Limits and timers of peer links, derived from the federation's size.
 
 use rampart_core::consensus::ConsensusConfig;
-use rampart_types::Federation;
+use rampart_types::{Federation, MAX_EVENT_BYTES, MAX_ROUND_PAYLOAD_BYTES};
 use std::time::Duration;
 
 /// The size limit of a ledger message.
@@ -52,9 +52,11 @@ impl LinkSettings {
             (federation.committee.get_size(), consensus.round_interval);
         let shortest_round =
             round_interval.min(ConsensusConfig::for_committee(federation.committee).round_interval);
+        // Links outlast a change of `round_payload_bytes`.
+        let max_batch_bytes = MAX_ROUND_PAYLOAD_BYTES as usize / server_count + MAX_EVENT_BYTES;
         Self {
-            max_message_bytes: federation.get_max_batch_bytes()
-                + federation.get_max_batch_bytes().max(MAX_LEDGER_MESSAGE_BYTES)
+            max_message_bytes: max_batch_bytes
+                + max_batch_bytes.max(MAX_LEDGER_MESSAGE_BYTES)
                 + MESSAGE_SLACK_BYTES,
             round_interval,
             coalescing_delay: match server_count {

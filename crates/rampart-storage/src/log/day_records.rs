@@ -106,6 +106,7 @@ fn format_file_name(key: DayRecordKey) -> String {
         DayRecordKey::ControlState(slot) => format!("control-state-{slot}"),
         DayRecordKey::Progress => "day-progress".to_owned(),
         DayRecordKey::Evidence => "evidence".to_owned(),
+        DayRecordKey::Transition(position) => format!("transition-{position}"),
         DayRecordKey::Halt => "halt".to_owned(),
         DayRecordKey::ReplayKeys(index) => format!("replay-keys-{index}"),
         DayRecordKey::Proof(day) => format!("day-proof-{day}"),

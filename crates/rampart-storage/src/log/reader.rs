@@ -3,9 +3,11 @@
 use super::{Log, convert_io_error};
 use crate::error::LogResult;
 use bytes::Bytes;
+use rampart_core::ledger::control::ActivatedChange;
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_types::{
-    AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Event, EventId, Position, merkle,
+    AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Event, EventId, Position, Transition,
+    merkle,
 };
 use std::ops::{Range, RangeInclusive};
 use std::{io, sync::Arc};
@@ -152,6 +154,16 @@ impl LogReader {
     /// Returns the first intact state whose log size is at least `min_log_size`.
     pub fn find_state(&self, min_log_size: Position) -> Result<Option<CertifiedState>, StoreError> {
         self.log.find_state(&self.log.get_served_tip(), min_log_size)
+    }
+
+    /// Returns the element of the chain for `activated`, unless its certificate is not stored yet.
+    pub fn read_transition(
+        &self,
+        activated: &ActivatedChange,
+    ) -> Result<Option<Transition>, StoreError> {
+        let record =
+            self.read_day_record(DayRecordKey::Transition(activated.final_time.position))?;
+        Ok(record.and_then(|it| activated.build_transition(borsh::from_slice(&it).ok()?)))
     }
 
     /// Iterates over all stored states in log order, with an error for each corrupt one.

@@ -142,6 +142,7 @@ impl Server<'_> {
                 let state = CertifiedState { certificate: *certificate, resume_state };
                 self.inputs.push(ConsensusInput::Ledger(LedgerReport::Certified(state.into())));
             }
+            LedgerRequest::StartConfiguration(_) => unreachable!("the trace has one DAG"),
             LedgerRequest::CatchUp(_) => panic!("the server has fallen behind the trace"),
         }
     }

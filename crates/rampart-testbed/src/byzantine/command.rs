@@ -7,7 +7,7 @@ use rampart_core::Context;
 use rampart_server::{Extensions, Home, run_server};
 use rampart_types::{Round, ServerIndex, ServerSet};
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// The arguments of `liar`.
 #[derive(clap::Args)]
@@ -43,13 +43,17 @@ pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
     }
     let accomplices: ServerSet = accomplices.into_iter().map(ServerIndex).collect();
     // The server wraps its context first, so the plan gets the truthful signer.
-    let plan = Arc::new(OnceLock::new());
+    let plans = Arc::new(parking_lot::Mutex::new(std::collections::BTreeMap::new()));
     let get_plan = move |context: &Context| {
         let create_plan = || {
             LiarPlan::new(&behaviour, accomplices, context, seed)
                 .with_onset_round(onset_round.map(Round))
         };
-        plan.get_or_init(create_plan).clone()
+        plans
+            .lock()
+            .entry(context.federation.configuration.number)
+            .or_insert_with(create_plan)
+            .clone()
     };
     let (get_consensus_plan, get_ledger_plan) = (get_plan.clone(), get_plan.clone());
     let extensions = Extensions {

@@ -101,6 +101,7 @@ impl LyingLedger {
                 LedgerMessage::UnverifiedEntries { runs, .. } => {
                     runs.iter_mut().for_each(|(_, entries)| flip_last_bit(entries))
                 }
+                LedgerMessage::Transition(state) => state.certificate.quorum.signature.0[0] ^= 1,
                 LedgerMessage::DayProof { proof, .. } => flip_last_bit(proof),
                 _ => {}
             }

@@ -28,6 +28,9 @@ pub struct SimulateArguments {
     /// Adds random proposals, votes, requests and announcements to the load.
     #[arg(long)]
     control_events: bool,
+    /// Change parameters during each run, which replaces the DAG
+    #[arg(long)]
+    switches: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, value_name = "J")]
     jobs: Option<usize>,
@@ -75,6 +78,9 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         CURRENT_SEED.set(Some(seed));
         let draw = if arguments.sustained { Scenario::draw_sustained } else { Scenario::draw };
         let mut scenario = draw(seed, arguments.servers);
+        if arguments.switches {
+            scenario = scenario.with_switches();
+        }
         if arguments.control_events {
             scenario = scenario.with_control_events();
         }

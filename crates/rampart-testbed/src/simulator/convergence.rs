@@ -153,6 +153,10 @@ impl Simulation {
     fn find_corrupt_log(&mut self, servers: ServerSet) -> Result<Option<String>, Violation> {
         for server in servers.iter() {
             let reader = self.get_process(server).log_reader.clone();
+            let changes = self.checker.get_control_state().get_activated_changes();
+            if !changes.iter().all(|it| matches!(reader.read_transition(it), Ok(Some(_)))) {
+                return Ok(Some(format!("server {server} stores the whole chain")));
+            }
             if !self.checker.check_stored_log(server, &reader)? {
                 return Ok(Some(format!("server {server} repairs its log")));
             }

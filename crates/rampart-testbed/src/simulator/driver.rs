@@ -7,9 +7,9 @@ use super::server::{Clock, MachineKind, MachineThread, Process, ProcessView};
 use super::simulation::{Action, Task};
 use super::{CrashKind, NetworkModel, PlantedBug, Simulation};
 use crate::byzantine::{LiarPlan, LyingConsensus, LyingLedger};
-use rampart_core::Timestamp;
 use rampart_core::consensus::{
-    Consensus, ConsensusInput, ConsensusOutput, ConsensusStatus, VerificationJob,
+    ConfigurationSwitch, Consensus, ConsensusInput, ConsensusMachine, ConsensusOutput,
+    ConsensusSetup, ConsensusStatus, VerificationJob,
 };
 use rampart_core::ledger::{
     AccountRules, HaltReason, JobKind, Ledger, LedgerInput, LedgerJob, LedgerOutput, LedgerStore,
@@ -17,6 +17,7 @@ use rampart_core::ledger::{
 };
 use rampart_core::link::UplinkScheduler;
 use rampart_core::protocol::{LedgerReport, LedgerRequest, PendingWrite, WalRecord};
+use rampart_core::{Context, Timestamp};
 use rampart_storage::{AccountFile, OpenError, Storage, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
 use rand::RngExt;
@@ -78,14 +79,19 @@ impl Simulation {
             }
             _ => {}
         }
-        let plan = scenario.liars.get(&server).map(|behaviours| {
-            LiarPlan::new(behaviours, scenario.get_liar_set(), &state.context, scenario.seed)
-                .with_onset_round(scenario.onset_round)
-        });
-        let mut context = state.context.clone();
-        if let Some(plan) = &plan {
-            context.signer = plan.wrap_signer(context.signer);
-        }
+        let behaviours = scenario.liars.get(&server).cloned();
+        let (liars, seed, onset_round) =
+            (scenario.get_liar_set(), scenario.seed, scenario.onset_round);
+        let add_plan = move |mut context: Context| {
+            let plan = behaviours.as_ref().map(|behaviours| {
+                LiarPlan::new(behaviours, liars, &context, seed).with_onset_round(onset_round)
+            });
+            if let Some(plan) = &plan {
+                context.signer = plan.wrap_signer(context.signer);
+            }
+            (context, plan)
+        };
+        let (context, plan) = add_plan(state.context.clone());
         let own_config = scenario.server_configs.get(&server);
         let (head, config) =
             (log_store.get_head(), own_config.unwrap_or(&scenario.consensus_config));
@@ -96,14 +102,33 @@ impl Simulation {
         if !wal_contents.records.iter().any(|it| matches!(it, WalRecord::Vertex { .. })) {
             consensus_config.recovery_grace_period = FOUNDING_GRACE_PERIOD;
         }
-        let consensus = Consensus::new(
-            context.clone(),
-            consensus_config,
-            wal_contents,
+        let (keys, first_dag) = (self.keys.clone(), (context.clone(), plan.clone()));
+        let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
+            let ConsensusSetup { federation, config, wal, head, .. } = setup;
+            let (context, plan) = match federation.configuration.number.0 {
+                0 => (Context { federation, ..first_dag.0.clone() }, first_dag.1.clone()),
+                _ => add_plan(keys.create_context(federation, server)),
+            };
+            let consensus =
+                Consensus::new(context.clone(), config.clone(), wal, head, consensus_seed, now);
+            let Some(plan) = plan else { return Box::new(consensus) };
+            Box::new(LyingConsensus::new(
+                plan,
+                context,
+                &config,
+                consensus,
+                keys.create_event_signer(),
+            ))
+        };
+        let setup = ConsensusSetup {
+            federation: context.federation.clone(),
+            config: consensus_config,
+            wal: wal_contents,
             head,
-            consensus_seed,
-            now,
-        );
+            is_disk_copy: false,
+        };
+        let consensus = ConfigurationSwitch::new(setup, Box::new(create_machine), now);
+        let consensus = MachineThread::new(Box::new(consensus));
         let ledger = Ledger::new(
             context.clone(),
             scenario.ledger_config.clone(),
@@ -116,18 +141,9 @@ impl Simulation {
             now,
         );
         let ledger = Box::new(ledger.map_err(|error| error.to_string())?);
-        let (consensus, ledger) = match plan {
-            None => (MachineThread::new(Box::new(consensus)), MachineThread::new(ledger)),
-            Some(plan) => (
-                MachineThread::new(Box::new(LyingConsensus::new(
-                    plan.clone(),
-                    context,
-                    config,
-                    consensus,
-                    self.keys.create_event_signer(),
-                ))),
-                MachineThread::new(Box::new(LyingLedger::new(plan, ledger))),
-            ),
+        let ledger = match plan {
+            None => MachineThread::new(ledger),
+            Some(plan) => MachineThread::new(Box::new(LyingLedger::new(plan, ledger))),
         };
         let upload_bytes_per_second = match scenario.network {
             NetworkModel::Random { .. } => {
@@ -334,6 +350,11 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let excluded_peers = status.equivocations.iter().map(|proof| proof.first.author).collect();
         self.checker.observe_bans(server, status.banned_peers | excluded_peers)?;
+        if status.configuration_number
+            != self.get_process(server).view.consensus.configuration_number
+        {
+            self.resubmit_pending_events(server);
+        }
         let view = &mut self.get_process(server).view;
         view.has_recovered_disk |= status.is_recovering;
         view.max_pending_vertex_count =

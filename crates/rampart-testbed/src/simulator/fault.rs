@@ -35,13 +35,13 @@ pub enum MessageClass {
 impl MessageClass {
     /// Returns whether `message` belongs to the class.
     pub fn contains(self, message: &Message) -> bool {
-        let class = match message {
-            Message::Consensus(ConsensusMessage::Vertex(_)) => Self::Vertices,
-            Message::Consensus(
+        let class = match message.get_consensus_message() {
+            Some(ConsensusMessage::Vertex(_)) => Self::Vertices,
+            Some(
                 ConsensusMessage::CheckpointShare { .. }
                 | ConsensusMessage::CheckpointAggregate { .. },
-            )
-            | Message::Ledger(LedgerMessage::DayShare { .. }) => Self::Shares,
+            ) => Self::Shares,
+            _ if matches!(message, Message::Ledger(LedgerMessage::DayShare { .. })) => Self::Shares,
             _ if message.is_bulk() => Self::Bulk,
             _ => Self::Others,
         };

@@ -30,6 +30,13 @@ impl Simulation {
         self.queue.push(noticed_at, Action::UpdateLinks(server));
     }
 
+    /// Makes a server crash in the middle of the disk operation after the next `operation_count`.
+    pub fn arm_crash(&mut self, server: ServerIndex, kind: CrashKind, operation_count: u64) {
+        let state = &mut self.servers[server.as_usize()];
+        state.armed_crash = Some(kind);
+        state.disk.fail_after(operation_count);
+    }
+
     /// Ends a server's process for the rest of the run.
     pub fn stop_server(&mut self, server: ServerIndex) {
         self.scenario.stopped_servers.insert(server);
@@ -134,10 +141,7 @@ impl Simulation {
                     let state = &mut self.servers[server.as_usize()];
                     state.outage_count += 1;
                     match after_operation_count {
-                        Some(operation_count) => {
-                            state.armed_crash = Some(kind);
-                            state.disk.fail_after(operation_count);
-                        }
+                        Some(count) => self.arm_crash(server, kind, count),
                         None => self.crash_server(server, kind),
                     }
                 }

@@ -7,12 +7,13 @@ use crate::byzantine::{EventSigner, LIAR_ACCOUNT_INDEX};
 use parking_lot::Mutex;
 use rampart_core::Context;
 use rampart_types::crypto::{
-    AccountSigner, FederationVerifier, ServerSigner, Signer, Verifier, deal_federation,
+    AccountSigner, FederationVerifier, ServerSecrets, ServerSigner, Signer, Verifier,
+    deal_federation,
 };
 use rampart_types::{
     BlsPublicKey, Digest, Event, EventHeader, EventKind, Federation, GENESIS_VERSION, Genesis,
-    GenesisServer, IdentityKey, Nonce, Parameters, Position, Round, Signature, SignatureShare,
-    Statement,
+    GenesisServer, IdentityKey, Nonce, Parameters, Position, Round, ServerIndex, Signature,
+    SignatureShare, Statement,
 };
 use rand::RngExt;
 use std::{collections::HashMap, sync::Arc};
@@ -20,7 +21,7 @@ use std::{collections::HashMap, sync::Arc};
 /// A signer that remembers what each share signs, because share messages do not say.
 pub struct RecordingSigner {
     inner: Box<dyn Signer>,
-    statements: Mutex<HashMap<SignatureShare, Statement>>,
+    statements: Arc<Mutex<HashMap<SignatureShare, Statement>>>,
 }
 
 impl RecordingSigner {
@@ -55,6 +56,8 @@ pub struct Keys {
     /// The servers' identity keys, if they are real.
     pub identity_signers: Vec<AccountSigner>,
     model: Option<ModelKeys>,
+    /// Empty in the model scheme.
+    secrets: Arc<[ServerSecrets]>,
 }
 
 /// Returns `genesis` in version 1 if that can express `parameters`. Coins depend on the federation
@@ -71,7 +74,7 @@ impl Keys {
     /// Derives the keys of `scenario` from its seed.
     pub fn generate(scenario: &Scenario) -> Self {
         let random = &mut create_random(scenario.seed, 1);
-        let record = |inner| Arc::new(RecordingSigner { inner, statements: Mutex::default() });
+        let record = |inner| Arc::new(RecordingSigner { inner, statements: Arc::default() });
         let create_federation = |genesis| {
             Arc::new(
                 Federation::new(select_lowest_version(genesis, &scenario.parameters))
@@ -98,6 +101,7 @@ impl Keys {
                 signers,
                 identity_signers,
                 model: None,
+                secrets: secrets.into(),
             };
         }
         let create_member = |index| GenesisServer {
@@ -125,6 +129,7 @@ impl Keys {
             signers,
             identity_signers: Vec::new(),
             model: Some(model),
+            secrets: Arc::default(),
         }
     }
 
@@ -138,6 +143,31 @@ impl Keys {
             verifier: self.verifier.clone(),
         };
         servers.map(create_context).collect()
+    }
+
+    /// Returns the context of server `own_index` in the configuration of `federation`.
+    pub fn create_context(&self, federation: Arc<Federation>, own_index: ServerIndex) -> Context {
+        let (inner, verifier): (Box<dyn Signer>, Arc<dyn Verifier>) = match &self.model {
+            Some(model) => {
+                let model = model.with_federation(federation.clone());
+                (Box::new(model.create_signer(own_index)), Arc::new(model))
+            }
+            None => {
+                let signer = ServerSigner::new(&federation, &self.secrets[own_index.as_usize()]);
+                let verifier = FederationVerifier::new(federation.clone());
+                (
+                    Box::new(signer.expect("dealt keys match")),
+                    Arc::new(verifier.expect("dealt keys decode")),
+                )
+            }
+        };
+        let statements = self.signers[own_index.as_usize()].statements.clone();
+        Context {
+            federation,
+            own_index,
+            signer: Arc::new(RecordingSigner { inner, statements }),
+            verifier,
+        }
     }
 
     /// Returns the signer of the liars' own events.

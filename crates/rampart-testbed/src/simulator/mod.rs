@@ -28,6 +28,7 @@ mod server;
 mod shared_data;
 mod simulation;
 mod stages;
+mod switches;
 mod traffic;
 mod transport;
 mod wide_area;

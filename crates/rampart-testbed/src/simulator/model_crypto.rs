@@ -47,6 +47,11 @@ impl ModelKeys {
         Self { federation, secret, accepts_forged_events: false }
     }
 
+    /// Returns the same keys for another configuration.
+    pub fn with_federation(&self, federation: Arc<Federation>) -> Self {
+        Self { federation, ..self.clone() }
+    }
+
     /// Returns the signer of server `index`.
     pub fn create_signer(&self, index: ServerIndex) -> ModelSigner {
         ModelSigner { keys: self.clone(), index }
@@ -63,7 +68,11 @@ impl ModelKeys {
     }
 
     fn compute_tag(&self, domain: Domain, message: &[u8]) -> [u8; 32] {
-        Digest::compute_sha256(&[&self.secret[..16], &[domain as u8], message]).0
+        // Configuration 0 adds no bytes, so that each recorded seed keeps its coins.
+        let number = self.federation.configuration.number.0;
+        let is_bound = number > 0 && matches!(domain, Domain::Vertex | Domain::Coin);
+        let suffix: &[u8] = if is_bound { &number.to_le_bytes() } else { &[] };
+        Digest::compute_sha256(&[&self.secret[..16], &[domain as u8], message, suffix]).0
     }
 
     fn compute_statement_tag(&self, statement: &Statement) -> [u8; 32] {

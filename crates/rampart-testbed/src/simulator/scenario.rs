@@ -142,6 +142,8 @@ pub struct Scenario {
     pub load: Load,
     /// See [`Self::with_control_events`].
     pub control_events_per_second: f64,
+    /// See [`Self::with_switches`].
+    pub switch_count: u32,
     pub faults: Vec<Fault>,
     /// The time at which all faults end. Liars and the adversarial scheduler continue.
     pub fault_duration: Duration,
@@ -229,6 +231,7 @@ impl Scenario {
                 burst_factor: 1.0,
             },
             control_events_per_second: 0.0,
+            switch_count: 0,
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
             phases: Vec::new(),

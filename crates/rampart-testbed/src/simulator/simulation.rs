@@ -55,6 +55,7 @@ pub enum Action {
     UpdateLinks(ServerIndex),
     SubmitNewEvent,
     SubmitControlEvent,
+    SubmitOwnRecords,
     Resubmit(VerifiedEvent),
     BeginFault(usize),
     EndFault(usize, Option<RuleId>),
@@ -81,6 +82,7 @@ pub struct Simulation {
     pub(super) scheduler: Option<AdversarialScheduler>,
     pub(super) workload: Workload,
     /// Created for the first control event.
+    pub(super) switch_load: Option<super::switches::SwitchLoad>,
     pub(super) control_load: Option<super::control_load::ControlLoad>,
     pub(super) checker: Checker,
     pub(super) sent_messages: Option<Vec<SentMessage>>,
@@ -115,6 +117,7 @@ impl Simulation {
             workload: Workload::new(&scenario, create_random(seed, 5)),
             checker: Checker::new(&scenario, keys.federation.clone(), keys.verifier.clone()),
             control_load: None,
+            switch_load: None,
             sent_messages: None,
             is_healed: false,
             intact_server: None,
@@ -127,6 +130,9 @@ impl Simulation {
             simulation.queue.push(fault.start, Action::BeginFault(index));
         }
         simulation.queue.push(Duration::ZERO, Action::SubmitNewEvent);
+        if simulation.scenario.switch_count > 0 {
+            simulation.start_switch_load();
+        }
         if simulation.scenario.control_events_per_second > 0.0 {
             simulation.queue.push(Duration::ZERO, Action::SubmitControlEvent);
         }
@@ -219,6 +225,7 @@ impl Simulation {
             Action::UpdateLinks(server) => self.update_links(server),
             Action::SubmitNewEvent => self.submit_new_event(),
             Action::SubmitControlEvent => self.submit_control_event(),
+            Action::SubmitOwnRecords => self.submit_own_records(),
             Action::Resubmit(event) => self.resubmit_event(event),
             Action::BeginFault(_) | Action::EndFault(..) if self.is_healed => {}
             Action::BeginFault(index) => self.begin_fault(index)?,

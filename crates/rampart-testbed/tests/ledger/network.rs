@@ -300,7 +300,11 @@ impl Network {
             }
             LedgerOutput::Control(state) => process.control_state = Some(state),
             LedgerOutput::Status(status) => process.status = *status,
-            LedgerOutput::Report(LedgerReport::Downloaded { .. } | LedgerReport::Evidence(_)) => {}
+            LedgerOutput::Report(
+                LedgerReport::Downloaded { .. }
+                | LedgerReport::Configuration { .. }
+                | LedgerReport::Evidence(_),
+            ) => {}
             LedgerOutput::Halted(reason) => process.halt_reason = Some(reason),
         }
     }

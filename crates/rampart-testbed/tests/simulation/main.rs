@@ -24,5 +24,6 @@ mod round_trips;
 mod seeds;
 mod slow_uplinks;
 mod support;
+mod switches;
 mod undecided_slots;
 mod withheld_vertices;

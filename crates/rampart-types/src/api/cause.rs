@@ -56,7 +56,8 @@ define_cause_codes! {
     CheckpointMismatch = "checkpoint_mismatch", Error;
     /// The server has halted because a valid certificate contradicts its stored log.
     ForkedLog = "forked_log", Error;
-    /// The stored data follows earlier commit rules, and needs a resume.
+    /// The stored data follows earlier commit rules, and needs a resume; or the server has halted at
+    /// a protocol version that it does not implement.
     UpgradeRequired = "upgrade_required", Error;
     /// More than `f` servers have lost their disks, so commits need a resume.
     TooManyLostDisks = "too_many_lost_disks", Error;

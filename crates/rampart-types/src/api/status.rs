@@ -18,6 +18,9 @@ pub struct Status {
     pub federation_id: FederationId,
     pub server_index: ServerIndex,
     pub server_count: usize,
+    /// The configuration whose DAG the server runs. `round` restarts when it changes.
+    #[serde(default)]
+    pub configuration_number: crate::ConfigurationNumber,
     /// The highest round with a quorum of accepted vertices.
     pub round: Round,
     /// The index of the served checkpoint, or 0 before the first one.

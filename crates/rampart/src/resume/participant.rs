@@ -6,6 +6,7 @@ use anyhow::{Context as _, Result, ensure};
 use rampart_core::Context;
 use rampart_core::consensus::{CommitReplay, DagExcerpt};
 use rampart_core::ledger::LedgerStore;
+use rampart_core::ledger::control::read_control_state;
 use rampart_core::protocol::WalContents;
 use rampart_server::{EpochState, Home, PlanSummary, RollbackDetector};
 use rampart_storage::{LogStore, Wal, atomic_file::replace_file};
@@ -23,7 +24,7 @@ const FORCED_MARKER_NAME: &str = "forced-epoch";
 /// A server's keys and its locked data directory.
 pub(super) struct Participant {
     home: Home,
-    /// Verifies the vertices of the epoch in which the stored log ends.
+    /// Verifies the vertices of the epoch and configuration in which the stored log ends.
     pub context: Context,
     pub epochs: EpochState,
     pub head: Option<CertifiedState>,
@@ -82,8 +83,15 @@ impl Participant {
             .max_by_key(|plan| plan.epoch);
         let head = storage.log_store.get_head();
         let head_index = head.as_ref().map(|head| head.certificate.checkpoint.commit_index);
-        let federation =
+        let mut federation =
             Federation { epoch: head_index.unwrap_or_default().get_epoch(), ..federation };
+        if head.as_ref().is_some_and(|head| head.resume_state.control.follows_change()) {
+            let state = read_control_state(&federation, &storage.log_store).context(
+                "cannot read the active configuration; run the server until it has repaired its log",
+            )?;
+            federation.configuration = state.get_configuration().clone();
+            federation.parameters = state.build_parameters();
+        }
         let detached_state = storage.log_store.find_last_detached_state()?;
         let participant = Self {
             home: home.clone(),

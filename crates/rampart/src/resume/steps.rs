@@ -133,7 +133,11 @@ impl Resume {
         let checkpoint = start.get_checkpoint();
         epoch_ends.push((log_epoch, checkpoint.log_size));
         for export in &exports.summaries {
-            check_export(export, log_epoch, own.replay.get_index())?;
+            check_export(
+                export,
+                log_epoch,
+                own.replay.get_index().min(start.get_executed_index()),
+            )?;
         }
         let ready =
             exports.select_servers(|it| it.last_index >= head_index && it.used_epoch < epoch);

@@ -4,8 +4,10 @@ use anyhow::Result;
 use rampart::cluster::{FederationSpec, create_federation};
 use rampart::resume::{Resume, StepReport, follow_epoch};
 use rampart_core::consensus::{
-    Admission, Consensus, ConsensusConfig, ConsensusInput, ConsensusOutput,
+    Admission, ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusInput, ConsensusMachine,
+    ConsensusOutput, ConsensusSetup,
 };
+use rampart_core::ledger::control::ControlState;
 use rampart_core::ledger::{
     AccountRules, Ledger, LedgerConfig, LedgerInput, LedgerOutput, LedgerStore,
 };
@@ -18,7 +20,7 @@ use rampart_storage::{
 use rampart_types::crypto::{AccountSigner, verify_events};
 use rampart_types::{
     Checkpoint, CommitCertificate, Digest, Entry, Epoch, EventId, EventKind, Nonce, Position,
-    ServerIndex,
+    Record, ServerIndex, encode,
 };
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
@@ -39,7 +41,8 @@ pub const FINISH: Step = Resume::install_epoch;
 
 struct Process {
     context: Context,
-    consensus: Consensus,
+    consensus: ConfigurationSwitch,
+    control_state: Option<Arc<ControlState>>,
     ledger: Ledger,
     wal: Wal,
     log: LogReader,
@@ -238,6 +241,45 @@ impl LocalFederation {
         self.processes.clear();
     }
 
+    /// Runs all servers for `tick_count` ticks. Each submits what `find_record` returns for its
+    /// certified state, once.
+    pub fn submit_records(
+        &mut self,
+        tick_count: usize,
+        find_record: impl Fn(ServerIndex, &ControlState) -> Option<Record>,
+    ) {
+        self.start_servers(&ALL_SERVERS);
+        let mut submitted = std::collections::BTreeSet::new();
+        for _ in 0..tick_count {
+            for (&index, process) in &mut self.processes {
+                let state = process.control_state.as_ref().filter(|_| process.is_admitting);
+                let body = state
+                    .and_then(|it| find_record(process.context.own_index, it))
+                    .map(|it| encode(&it));
+                let Some(body) = body.filter(|it| submitted.insert((index, it.clone()))) else {
+                    continue;
+                };
+                self.event_count += 1;
+                let seed = *self.homes[index].read_secrets().unwrap().get_identity_seed();
+                let (id, nonce) =
+                    (process.context.federation.id, Nonce(self.event_count.to_le_bytes()));
+                let event = AccountSigner::from_seed(seed).sign_event(
+                    &id,
+                    EventKind::Control,
+                    Position(10_000),
+                    nonce,
+                    &body,
+                );
+                let events = verify_events(&*process.context.verifier, vec![event.unwrap()]);
+                process
+                    .consensus_inputs
+                    .push(ConsensusInput::Submit(events.into_iter().flatten().collect()));
+            }
+            self.run_tick();
+        }
+        self.processes.clear();
+    }
+
     /// Checks that all servers save events, and serve every entry that any has served.
     #[track_caller]
     pub fn expect_complete_logs(&mut self) {
@@ -344,10 +386,21 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
     let Storage { wal, wal_contents, log_store, log_reader: log, maintenance, .. } =
         home.open_server_storage(&federation, &secrets, &home.read_config()?)?;
     let context = build_context(federation.clone(), &secrets)?;
-    let seed = Digest::compute_blake3(&rampart_types::encode(&(seed, context.own_index))).0;
+    let seed = Digest::compute_blake3(&encode(&(seed, context.own_index))).0;
     let (head, now) = (log_store.get_head(), Timestamp::ZERO);
     let config = ConsensusConfig::for_committee(federation.committee);
-    let consensus = Consensus::new(context.clone(), config, wal_contents, head, seed, now);
+    let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
+        let context = build_context(setup.federation, &secrets).unwrap();
+        Box::new(Consensus::new(context, setup.config, setup.wal, setup.head, seed, now))
+    };
+    let setup = ConsensusSetup {
+        federation: federation.clone(),
+        config,
+        wal: wal_contents,
+        head,
+        is_disk_copy: false,
+    };
+    let consensus = ConfigurationSwitch::new(setup, Box::new(create_machine), now);
     let application = Box::new(AccountRules::new(federation.get_parameters()));
     let (config, store) = (LedgerConfig::default(), Box::new(log_store));
     let ledger = Ledger::new(context.clone(), config, store, application, seed, now)?;
@@ -358,6 +411,7 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
         wal,
         log,
         maintenance,
+        control_state: None,
         consensus_inputs: Vec::new(),
         ledger_inputs: Vec::new(),
         is_admitting: false,
@@ -442,7 +496,8 @@ impl Process {
                     }
                     while self.maintenance.run_step().unwrap() {}
                 }
-                LedgerOutput::Status(_) | LedgerOutput::Control(_) => {}
+                LedgerOutput::Control(state) => self.control_state = Some(state),
+                LedgerOutput::Status(_) => {}
                 LedgerOutput::Halted(reason) => panic!("server {index} halts: {reason}"),
             }
         }

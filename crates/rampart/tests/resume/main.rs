@@ -12,6 +12,7 @@ mod restored_homes;
 mod split_attempts;
 #[path = "../support/mod.rs"]
 mod support;
+mod switches;
 mod upgrade;
 
 use serde_json::Value;

@@ -7,7 +7,8 @@ use crate::protocol::{
 };
 use crate::{LinkEvent, Timestamp, link::compute_min_round_interval};
 use rampart_types::{
-    BatchHeader, CommitIndex, Committee, Round, ServerIndex, ServerSet, VerifiedEvent,
+    BatchHeader, CommitIndex, Committee, ConfigurationNumber, Round, ServerIndex, ServerSet,
+    VerifiedEvent,
 };
 use std::time::Duration;
 
@@ -107,6 +108,8 @@ pub enum ConsensusInput {
     /// Events from clients. The driver admits them only while `ConsensusStatus::admission` is
     /// `Open`. Consensus proposes or forwards them until they are ordered.
     Submit(Vec<VerifiedEvent>),
+    /// Makes the next poll return a `Status`.
+    StatusRequest,
     /// The oldest outstanding [`PendingWrite`] is durable.
     WriteCompleted,
     /// The result of [`VerificationJob::run`].
@@ -219,6 +222,10 @@ pub struct ConsensusStatus {
     pub admission: Admission,
     /// Whether the server is rebuilding a lost or stale disk, and therefore signs nothing.
     pub is_recovering: bool,
+    /// The configuration of the running DAG, to which all rounds refer.
+    pub configuration_number: ConfigurationNumber,
+    /// Whether the server has completed the handshake of this DAG, and may sign (R2).
+    pub has_confirmed_disk: bool,
     /// Whether the disk is a copy that peers have yet to confirm, so that the server signs nothing.
     pub is_unconfirmed_copy: bool,
     /// Whether [`ConsensusConfig::recovery_grace_period`] is running.

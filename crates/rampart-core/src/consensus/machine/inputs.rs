@@ -21,6 +21,9 @@ impl Consensus {
             ConsensusInput::Refusal { sender, request } => self.handle_refusal(sender, &request),
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
             ConsensusInput::Submit(events) => self.mempool.submit_events(&self.view, events),
+            ConsensusInput::StatusRequest => self.report_status(true),
+            // `ConfigurationSwitch` handles it.
+            ConsensusInput::Ledger(LedgerReport::Configuration { .. }) => {}
             ConsensusInput::WriteCompleted => {
                 self.effects.complete_write();
                 self.certifier.complete_write(&self.view, &mut self.effects);
@@ -133,6 +136,8 @@ impl Consensus {
             ConsensusMessage::RecoveryRequest { nonce } => {
                 self.recovery.answer_request(&self.view, &mut self.effects, sender, nonce)
             }
+            // `ConfigurationSwitch` removes the tag of this DAG.
+            ConsensusMessage::Tagged(_) => {}
             ConsensusMessage::RecoveryReply(reply) => self.handle_recovery_reply(sender, reply),
             ConsensusMessage::FreshnessProbe { nonce } => {
                 self.freshness.receive_probe(sender, nonce)

@@ -44,6 +44,8 @@ impl Consensus {
         let status = ConsensusStatus {
             admission,
             is_recovering: self.recovery.is_recovering(),
+            configuration_number: self.view.context.federation.configuration.number,
+            has_confirmed_disk: self.recovery.may_sign(),
             is_unconfirmed_copy: self.recovery.is_unconfirmed_copy(),
             is_waiting_for_absent_peers: self.recovery.get_deadline().is_some(),
             signing_floor: self.recovery.get_signing_floor(),

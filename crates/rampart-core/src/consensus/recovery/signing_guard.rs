@@ -162,7 +162,10 @@ impl Recovery {
     /// Returns the records that restore this state.
     pub fn to_records(&self) -> [WalRecord; 2] {
         let (floor, is_recovering) = (self.signing_floor, self.is_recovering());
-        [WalRecord::Epoch(self.federation.epoch), WalRecord::SigningState { floor, is_recovering }]
+        [
+            WalRecord::Epoch(self.federation.get_signed_epoch()),
+            WalRecord::SigningState { floor, is_recovering },
+        ]
     }
 
     /// Stores the recovering marker, ahead of any own vertex that peers supply.

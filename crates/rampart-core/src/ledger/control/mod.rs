@@ -9,9 +9,12 @@ mod submitter;
 #[cfg(test)]
 mod tests;
 mod tracker;
+mod transition;
 
 pub use change::{ChangeError, plan_proposal, verify_descriptors};
 pub use proposal::*;
 pub use state::ControlState;
 pub use submitter::RecordSubmitter;
 pub(super) use tracker::ControlTracker;
+pub use tracker::read_control_state;
+pub use transition::{ActivatedChange, DayParameters};

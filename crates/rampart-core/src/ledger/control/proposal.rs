@@ -84,4 +84,6 @@ pub struct PendingChange {
     pub abort_day: Day,
     /// The intended result. Its `dealings_digest` is `None` until the activation.
     pub change: Arc<ConfigurationChange>,
+    /// The members whose `ready` record is ordered (M7).
+    pub ready_members: ServerSet,
 }

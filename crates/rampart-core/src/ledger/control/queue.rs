@@ -3,8 +3,8 @@
 use super::change::ChangeBuilder;
 use super::members::MemberTable;
 use super::{
-    ChangeError, ControlState, LogTime, PendingChange, Progress, Proposal, Stage, plan_proposal,
-    verify_descriptors,
+    ActivatedChange, ChangeError, ControlState, LogTime, PendingChange, Progress, Proposal, Stage,
+    plan_proposal, verify_descriptors,
 };
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::{
@@ -87,6 +87,8 @@ impl ControlState {
             proposal.count_votes(committee, now);
         }
         state.advance_queue(now);
+        Arc::make_mut(&mut state.activated_changes)
+            .push(ActivatedChange { final_time: now, change: change.clone() });
         change
     }
 
@@ -151,6 +153,7 @@ impl ControlState {
             // The shift is at most 3: four aborts take 30 days, which is the whole lifetime.
             abort_day: now.day + (TIMEOUT_DAYS << abort_count),
             change: Arc::new(planned.change),
+            ready_members: ServerSet::EMPTY,
         })
     }
 

@@ -2,7 +2,8 @@
 
 use super::members::MemberTable;
 use super::{
-    ChangeError, LogTime, PendingChange, Progress, Proposal, Request, Stage, verify_descriptors,
+    ActivatedChange, ChangeError, LogTime, PendingChange, Progress, Proposal, Request, Stage,
+    verify_descriptors,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::crypto::is_strong_key;
@@ -34,6 +35,7 @@ pub struct ControlState {
     pub(super) pending_change: Option<PendingChange>,
     /// The day on which requests last started a change.
     pub(super) last_request_change_day: Option<rampart_types::Day>,
+    pub(super) activated_changes: Arc<Vec<ActivatedChange>>,
     #[borsh(skip)]
     digest: OnceLock<Digest>,
 }
@@ -51,6 +53,7 @@ impl ControlState {
             requests: BTreeMap::new(),
             pending_change: None,
             last_request_change_day: None,
+            activated_changes: Arc::default(),
             digest: OnceLock::new(),
         })
     }
@@ -115,6 +118,7 @@ impl ControlState {
             requests,
             pending_change,
             last_request_change_day,
+            activated_changes,
             digest: _,
         } = self;
         let proposals = (proposals.iter())
@@ -124,7 +128,11 @@ impl ControlState {
             (b"rampart/control_state/v1", is_dormant, members.configuration.digest),
             (candidate_keys, announcements),
             (proposals.collect::<Vec<_>>(), requests.collect::<Vec<_>>()),
-            (pending_change.as_ref().map(|it| (it.id, it.abort_day)), last_request_change_day),
+            (
+                pending_change.as_ref().map(|it| (it.id, it.abort_day, it.ready_members)),
+                last_request_change_day,
+            ),
+            activated_changes.iter().map(|it| it.final_time).collect::<Vec<_>>(),
         )))
     }
 
@@ -162,6 +170,12 @@ impl ControlState {
             }
             Some(Record::Announce(announcement)) => {
                 state.apply_announcement(key, announcement, now)
+            }
+            Some(Record::Ready { change_id }) => {
+                let has_quorum = state.count_ready_record(&key, change_id);
+                if has_quorum {
+                    self.activate_change(None, now);
+                }
             }
             None => {}
         }

@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 mod changes;
 mod floods;
+mod transitions;
 
 /// A log whose events have no valid signatures, which the control state never checks.
 struct TestLog {
@@ -212,7 +213,7 @@ fn digest_after_every_kind_of_record_is_pinned() {
     let ControlSummary::Active { digests, .. } = log.state.get_summary() else { panic!("dormant") };
     assert_eq!(
         digests.control_state.to_string(),
-        "b6744cfacb7fbbe4a4802cbb182165c8946093bd75752f1e2c31f24143572c4b"
+        "24f06c7f5601e4ccb2a41d3cc67fdd46326205c8479a5f6c194b520c8640f482"
     );
 }
 

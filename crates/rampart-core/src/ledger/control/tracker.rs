@@ -45,10 +45,8 @@ pub(in crate::ledger) struct ControlTracker {
 impl ControlTracker {
     pub fn open(federation: &Federation, store: &dyn LedgerStore) -> Result<Self, StoreError> {
         let state = ControlState::new(&federation.genesis);
-        let (log_size, summary) = match store.get_head() {
-            Some(head) => (head.certificate.checkpoint.log_size, head.resume_state.control),
-            None => (Position(0), state.get_summary()),
-        };
+        let head = store.get_head();
+        let log_size = head.as_ref().map_or(Position(0), |it| it.certificate.checkpoint.log_size);
         let mut copies = vec![StateCopy { position: Position(0), state, slot: 1 }];
         for slot in 0..2 {
             let record = store.read_day_record(DayRecordKey::ControlState(slot))?;
@@ -56,8 +54,11 @@ impl ControlTracker {
                 copies.push(StateCopy { position, state, slot });
             }
         }
-        let certified_state =
-            copies.iter().map(|copy| &copy.state).find(|it| it.get_summary() == summary).cloned();
+        let certified_state = copies
+            .iter()
+            .map(|copy| &copy.state)
+            .find(|it| head.as_ref().is_none_or(|head| it.is_certified_by(head)))
+            .cloned();
         copies.retain(|copy| copy.position <= log_size);
         copies.sort_by_key(|copy| copy.position);
         let mut current = copies.pop().expect("the state of the empty log is retained");
@@ -154,11 +155,36 @@ impl ControlTracker {
     }
 
     fn check_digest(&self, certified: &CertifiedState) -> Result<(), HaltReason> {
-        match self.current.state.get_summary() == certified.resume_state.control {
+        match self.current.state.is_certified_by(certified) {
             true => Ok(()),
+            // A later version may interpret the entries differently.
+            false if !self.current.state.is_version_supported() => {
+                Err(HaltReason::UpgradeRequired(
+                    self.current.state.get_configuration().protocol_version,
+                ))
+            }
             false => {
                 Err(HaltReason::CheckpointMismatch(certified.certificate.checkpoint.commit_index))
             }
         }
     }
+}
+
+/// Returns the certified control state at the end of the log in `store`.
+pub fn read_control_state(
+    federation: &Federation,
+    store: &dyn LedgerStore,
+) -> Result<Arc<ControlState>, HaltReason> {
+    let mut tracker = ControlTracker::open(federation, store)?;
+    while !tracker.is_restored {
+        let progress = (tracker.current.position, tracker.older_copies.len());
+        tracker.restore_state(store, &mut Effects::default())?;
+        if !tracker.is_restored
+            && progress == (tracker.current.position, tracker.older_copies.len())
+            && let Some(range) = store.get_corrupt_ranges().pop()
+        {
+            return Err(StoreError::Corrupt(range).into());
+        }
+    }
+    Ok(tracker.current.state)
 }

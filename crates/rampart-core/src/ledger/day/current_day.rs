@@ -2,6 +2,7 @@
 
 use super::{RecordWriter, read_proof, read_seed};
 use crate::Timestamp;
+use crate::ledger::control::DayParameters;
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::{DayRecordKey, LedgerStore, StoreError};
@@ -16,6 +17,8 @@ pub(in crate::ledger) struct CurrentDay {
     federation: Arc<Federation>,
     job_iterations: u64,
     day: Day,
+    /// Those of `day`. The caller sets them before each poll.
+    pub parameters: DayParameters,
     /// The chain as of the last completed job. `None` until the seed is read.
     prover: Option<DayProver>,
     /// Jobs are sequential, across days too, so at most one is outstanding.
@@ -33,6 +36,7 @@ impl CurrentDay {
     /// Starts counting `day` from zero.
     pub fn new(federation: Arc<Federation>, job_iterations: u64, day: Day, now: Timestamp) -> Self {
         Self {
+            parameters: federation.get_parameters().into(),
             federation,
             job_iterations: job_iterations.max(1),
             day,
@@ -69,7 +73,7 @@ impl CurrentDay {
 
     pub fn get_completed_iterations(&self) -> u64 {
         match self.proof_digest {
-            Some(_) => self.federation.get_parameters().day_iterations,
+            Some(_) => self.parameters.iterations,
             None => self.prover.as_ref().map_or(0, DayProver::get_completed_steps),
         }
     }
@@ -113,7 +117,7 @@ impl CurrentDay {
     fn check_stored_records(&mut self, store: &dyn LedgerStore) -> Result<(), StoreError> {
         let Some(seed) = read_seed(store, &self.federation.id, self.day)? else { return Ok(()) };
         if self.prover.as_ref().is_none_or(|prover| prover.get_seed() != seed) {
-            let day_iterations = self.federation.get_parameters().day_iterations;
+            let day_iterations = self.parameters.iterations;
             self.prover = Some(DayProver::new(self.day, seed, day_iterations));
             self.inherited_duration = Duration::ZERO;
         }
@@ -129,7 +133,7 @@ impl CurrentDay {
         writer: &mut RecordWriter,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
-        let day_iterations = self.federation.get_parameters().day_iterations;
+        let day_iterations = self.parameters.iterations;
         if self.prover.is_none() {
             let seed = read_seed(store, &self.federation.id, self.day)?;
             self.prover = seed.map(|seed| DayProver::new(self.day, seed, day_iterations));
@@ -151,6 +155,6 @@ impl CurrentDay {
     }
 
     fn get_min_duration(&self) -> Duration {
-        Duration::from_millis(self.federation.get_parameters().day_min_duration_ms)
+        Duration::from_millis(self.parameters.min_duration_ms)
     }
 }

@@ -39,6 +39,8 @@ pub(in crate::ledger) struct MissingProofs {
     /// The first proofs are requested. One that no peer supplies in time moves to the end.
     queue: VecDeque<MissingProof>,
     is_recomputing: bool,
+    /// The `day_iterations` of the proof that is being recomputed.
+    recomputed_iterations: u64,
 }
 
 impl MissingProofs {
@@ -50,6 +52,7 @@ impl MissingProofs {
             first_unchecked_day: Day(0),
             queue: VecDeque::new(),
             is_recomputing: false,
+            recomputed_iterations: 0,
         }
     }
 
@@ -119,7 +122,7 @@ impl MissingProofs {
         }
         self.store_obtained_proofs(writer)?;
         self.expire_fetch(effects);
-        self.start_recomputation(effects);
+        self.start_recomputation(log, effects);
         for missing in self.queue.iter_mut().take(MAX_REQUESTED_PROOF_COUNT) {
             missing.fetch_deadline.get_or_insert(effects.now + self.fetch_timeout);
             if missing.obtained_proof.is_none() {
@@ -179,19 +182,22 @@ impl MissingProofs {
     }
 
     /// Recomputes the earliest overdue proof, unless another recomputation runs.
-    fn start_recomputation(&mut self, effects: &mut Effects) {
+    fn start_recomputation(&mut self, log: &Log, effects: &mut Effects) {
         let overdue = self.queue.iter().filter(|it| it.is_overdue && it.obtained_proof.is_none());
         if !self.is_recomputing
             && let Some(missing) = overdue.min_by_key(|it| it.day)
+            && let Some(state) = log.control.get_state()
         {
-            let day_iterations = self.federation.get_parameters().day_iterations;
+            let day_iterations =
+                state.find_day_parameters(self.federation.get_parameters(), missing.day).iterations;
+            self.recomputed_iterations = day_iterations;
             self.start_job(DayProver::new(missing.day, missing.seed, day_iterations), effects);
         }
     }
 
     fn start_job(&mut self, prover: DayProver, effects: &mut Effects) {
-        let day_iterations = self.federation.get_parameters().day_iterations;
-        let step_count = self.job_iterations.min(day_iterations - prover.get_completed_steps());
+        let step_count =
+            self.job_iterations.min(self.recomputed_iterations - prover.get_completed_steps());
         effects.start_job(Work::Recomputation { prover, step_count });
         self.is_recomputing = true;
     }

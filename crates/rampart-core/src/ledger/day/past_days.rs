@@ -42,12 +42,12 @@ impl SegmentsJob {
 
 struct OpenDay {
     proof: Arc<DayProof>,
+    day_iterations: u64,
     unstarted_job_count: usize,
     incomplete_job_count: usize,
 }
 
 pub(in crate::ledger) struct PastDays {
-    day_iterations: u64,
     max_job_count: usize,
     outstanding_job_count: usize,
     verified_day: Day,
@@ -58,9 +58,8 @@ pub(in crate::ledger) struct PastDays {
 }
 
 impl PastDays {
-    pub fn new(day_iterations: u64, max_job_count: usize, verified_day: Day) -> Self {
+    pub fn new(max_job_count: usize, verified_day: Day) -> Self {
         Self {
-            day_iterations,
             max_job_count: max_job_count.max(1),
             outstanding_job_count: 0,
             verified_day,
@@ -96,6 +95,7 @@ impl PastDays {
         store: &dyn LedgerStore,
         missing_proofs: &MissingProofs,
         writer: &RecordWriter,
+        get_day_iterations: impl Fn(Day) -> u64,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
         while self.open_days.len() < MAX_OPEN_DAY_COUNT
@@ -104,9 +104,11 @@ impl PastDays {
             && let Some(proof) = read_proof(store, day)?
         {
             let is_computed = self.computed_digests.remove(&day) == Some(proof.compute_digest());
-            let job_count = if is_computed { 0 } else { get_group_count(self.day_iterations) };
+            let day_iterations = get_day_iterations(day);
+            let job_count = if is_computed { 0 } else { get_group_count(day_iterations) };
             self.open_days.push_back(OpenDay {
                 proof: Arc::new(proof),
+                day_iterations,
                 unstarted_job_count: job_count,
                 incomplete_job_count: job_count,
             });
@@ -126,7 +128,7 @@ impl PastDays {
                 self.outstanding_job_count += 1;
                 effects.start_job(Work::Segments(SegmentsJob {
                     proof: day.proof.clone(),
-                    day_iterations: self.day_iterations,
+                    day_iterations: day.day_iterations,
                     first_segment: day.unstarted_job_count * SEGMENT_GROUP_SIZE,
                 }));
             }
@@ -145,7 +147,7 @@ mod tests {
 
     #[test]
     fn computed_digests_are_bounded_while_an_earlier_day_is_unverified() {
-        let mut past_days = PastDays::new(1, 1, Day(0));
+        let mut past_days = PastDays::new(1, Day(0));
         for day in 1..=2 * MAX_COMPUTED_DIGEST_COUNT as u32 {
             let mut prover = DayProver::new(Day(day), Digest::default(), 1);
             prover.advance(1);

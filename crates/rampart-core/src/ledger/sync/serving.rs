@@ -1,5 +1,6 @@
 //! Answers a peer's request for stored data. The uplink scheduler decides when (S1).
 
+use crate::ledger::chain::read_kept_final_state;
 use crate::ledger::effects::Effects;
 use crate::ledger::fork_detector::prove_prefix;
 use crate::ledger::log::{Log, ignore_read_error};
@@ -44,7 +45,11 @@ fn read_reply(
 ) -> Result<Option<LedgerMessage>, StoreError> {
     Ok(match request {
         // A resume may have voided these. The requester checks entries against its own log.
-        DataRequest::Head | DataRequest::DayProof(_) if !log.has_reached_epoch() => None,
+        DataRequest::Head | DataRequest::DayProof(_) | DataRequest::Transition(_)
+            if !log.has_reached_epoch() =>
+        {
+            None
+        }
         DataRequest::UnverifiedEntries(range) => {
             let runs = log.store.read_intact_entries(range.first..=range.last, chunk_bytes)?;
             let runs = runs.into_iter().map(|it| (it.first_position, Payload(it.bytes.into())));
@@ -54,6 +59,9 @@ fn read_reply(
         DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
         DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
+        DataRequest::Transition(position) => {
+            read_kept_final_state(log, position)?.map(|it| LedgerMessage::Transition(Box::new(it)))
+        }
         DataRequest::DayProof(day) if day >= log.get_head().day => None,
         DataRequest::DayProof(day) => (log.store.read_day_record(DayRecordKey::Proof(day))?)
             .map(|proof| LedgerMessage::DayProof { day, proof: Payload(proof.into()) }),

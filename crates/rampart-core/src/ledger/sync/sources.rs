@@ -36,7 +36,7 @@ impl RequestClass {
             DataRequest::Head | DataRequest::Entries(_) | DataRequest::UnverifiedEntries(_) => {
                 Self::Download
             }
-            DataRequest::DayProof(_) => Self::DayProof,
+            DataRequest::DayProof(_) | DataRequest::Transition(_) => Self::DayProof,
         }
     }
 }

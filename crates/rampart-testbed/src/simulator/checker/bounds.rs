@@ -17,12 +17,12 @@ const MAX_BURST_COMMIT_COUNT: u64 = 128;
 /// Checks the queues that the process's last status and its driver show.
 pub fn check_queues(
     federation: &Federation,
+    gc_depth: u64,
     server: ServerIndex,
     process: &Process,
 ) -> Result<(), Violation> {
     let (view, status) = (&process.view, &process.view.consensus);
     let floor = view.served.map_or(0, |checkpoint| checkpoint.gc_round.0);
-    let gc_depth = federation.get_parameters().gc_depth;
     let round_count = (status.round - floor).0.max(2 * gc_depth) + PENDING_WINDOW_ROUNDS;
     let is_commit =
         |input: &&LedgerInput| matches!(input, LedgerInput::Request(LedgerRequest::Execute(_)));

@@ -1,13 +1,13 @@
 //! Checks every served entry against an independent replay of the ledger's rules (L1 to L4, D4).
 
 use crate::{byzantine::LIAR_ACCOUNT_INDEX, simulator::model_crypto::ModelKeys};
-use rampart_core::ledger::control::ControlState;
+use rampart_core::ledger::control::{ControlState, DayParameters};
 use rampart_types::crypto::{AccountSigner, Verifier};
 use rampart_types::day_proof::{DayProver, compute_first_seed, compute_next_seed};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
     AccountKey, Checkpoint, Day, DayEnd, Digest, Entry, EntryContent, Event, EventId, EventKind,
-    Federation, Position, Verdict,
+    Federation, Parameters, Position, Verdict,
 };
 use std::{collections::HashMap, sync::Arc};
 
@@ -25,6 +25,10 @@ pub struct LogChecker {
     prefixes: Vec<(Digest, Day)>,
     registration_days: HashMap<AccountKey, Day>,
     pub control_state: Arc<ControlState>,
+    /// The parameters of each configuration.
+    pub parameters: Vec<Parameters>,
+    /// The parameters at the first position of each day.
+    pub day_parameters: Vec<DayParameters>,
     day: Day,
     day_seed: Digest,
 }
@@ -40,6 +44,8 @@ impl LogChecker {
         Self {
             day_seed: compute_first_seed(&federation.id),
             control_state: ControlState::new(&federation.genesis),
+            parameters: vec![federation.parameters.clone()],
+            day_parameters: vec![federation.get_parameters().into()],
             federation,
             verifier,
             submitted_events: HashMap::new(),
@@ -72,6 +78,9 @@ impl LogChecker {
             EntryContent::DayEnd(day_end) => self.check_day_end(day_end)?,
         }
         self.control_state.apply_entry(entry);
+        if self.control_state.get_final_position() == Some(entry.position) {
+            self.parameters.push(self.control_state.build_parameters());
+        }
         self.entries.push(entry.clone());
         self.frontier.push(entry.compute_leaf_hash());
         self.prefixes.push((self.frontier.compute_root(), self.day));
@@ -92,7 +101,8 @@ impl LogChecker {
         event: &Event,
         verdict: Verdict,
     ) -> Result<(), String> {
-        let (header, parameters) = (event.get_header(), self.federation.get_parameters());
+        let (header, parameters) =
+            (event.get_header(), &self.parameters[self.parameters.len() - 1]);
         let is_submitted = self.submitted_events.get(&event.get_id()) == Some(event);
         require(is_submitted || self.is_signed_by_liars(event), || {
             format!("no client signed {event:?}")
@@ -131,7 +141,7 @@ impl LogChecker {
 
     fn check_day_end(&mut self, day_end: &DayEnd) -> Result<(), String> {
         let certificate = &day_end.certificate;
-        let iterations = self.federation.get_parameters().day_iterations;
+        let iterations = self.day_parameters[self.day.0 as usize].iterations;
         let mut prover = DayProver::new(self.day, self.day_seed, iterations);
         prover.advance(iterations);
         let proof_digest = prover.get_proof().map(|proof| proof.compute_digest());
@@ -143,6 +153,7 @@ impl LogChecker {
             self.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum);
         verification.map_err(|error| error.to_string())?;
         self.day = self.day + 1;
+        self.day_parameters.extend(self.parameters.last().map(DayParameters::from));
         self.day_seed = compute_next_seed(&self.federation.id, day_end);
         Ok(())
     }

@@ -21,7 +21,7 @@ use rampart_types::{
     Checkpoint, CommitIndex, Day, Entry, Event, EventId, Federation, Position, Round, ServerIndex,
     ServerSet, Statement,
 };
-use signing::SigningChecker;
+use signing::{SigningChecker, get_round_offset};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What one server has served from its current disk.
@@ -177,12 +177,15 @@ impl Checker {
         message: &Message,
         signer: &RecordingSigner,
     ) -> Result<(), Violation> {
-        match message {
+        match (message, message.get_consensus_message()) {
             _ if self.liars.contains(sender) => Ok(()),
-            Message::Consensus(ConsensusMessage::Vertex(vertex)) if vertex.author == sender => {
-                self.signing.observe_vertex(vertex)
+            (Message::Consensus(tagged), Some(ConsensusMessage::Vertex(vertex)))
+                if vertex.author == sender =>
+            {
+                self.signing
+                    .observe_vertex(vertex, get_round_offset(tagged.get_configuration_number()))
             }
-            Message::Consensus(ConsensusMessage::CheckpointShare { commit_index, share }) => {
+            (_, Some(ConsensusMessage::CheckpointShare { commit_index, share })) => {
                 match signer.find_statement(share) {
                     Some(Statement::Checkpoint(signed)) if signed.commit_index == *commit_index => {
                         self.agreement.observe_share(now, sender, signed)
@@ -193,11 +196,11 @@ impl Checker {
                     }
                 }
             }
-            Message::Consensus(ConsensusMessage::RecoveryRequest { nonce }) => {
+            (_, Some(ConsensusMessage::RecoveryRequest { nonce })) => {
                 self.signing.observe_recovery_request(sender, *nonce);
                 Ok(())
             }
-            Message::Ledger(LedgerMessage::DayShare { day, .. }) => {
+            (Message::Ledger(LedgerMessage::DayShare { day, .. }), _) => {
                 self.days.observe_share(now, sender, *day)
             }
             _ => Ok(()),
@@ -210,10 +213,12 @@ impl Checker {
         recipient: ServerIndex,
         message: &ConsensusMessage,
     ) {
-        if let ConsensusMessage::RecoveryReply(RecoveryReply { nonce, latest_vertex, .. }) = message
+        if let ConsensusMessage::RecoveryReply(RecoveryReply { nonce, latest_vertex, .. }) =
+            message.get_untagged()
         {
             let shown_vertex = latest_vertex.as_ref().filter(|_| !self.liars.contains(sender));
-            let shown_round = shown_vertex.map_or(Round(0), |vertex| vertex.round);
+            let offset = get_round_offset(message.get_configuration_number());
+            let shown_round = shown_vertex.map_or(Round(0), |vertex| vertex.round + offset);
             self.signing.observe_recovery_reply(recipient, sender, *nonce, shown_round);
         }
     }
@@ -302,7 +307,10 @@ impl Checker {
             let fresh_at = process.clock.to_simulated_time(reading);
             self.agreement.check_confirmation(server, process.view.served, fresh_at)?;
         }
-        bounds::check_queues(&self.federation, server, process)
+        let number = process.view.consensus.configuration_number.0 as usize;
+        // A start with a corrupt log can be in a configuration that no server has served yet.
+        let Some(parameters) = self.log.parameters.get(number) else { return Ok(()) };
+        bounds::check_queues(&self.federation, parameters.gc_depth, server, process)
     }
 
     /// Reads a server's whole log from its disk, and compares it with what servers have served.
@@ -354,6 +362,7 @@ impl Checker {
             }
             self.log.observe_entry(entry).map_err(|reason| reject(size, reason))?;
         }
+        self.days.parameters.extend(&self.log.day_parameters[self.days.parameters.len()..]);
         if size != checkpoint.log_size {
             return Err(reject(size, format!("the checkpoint has size {}", checkpoint.log_size)));
         }

@@ -1,9 +1,18 @@
 //! Checks that no honest server sends two vertices of one round (V5, R2).
+//!
+//! Rounds restart in each configuration, so every round here includes its DAG's offset.
 
 use super::Violation;
-use rampart_types::{Committee, Digest, Round, ServerIndex, ServerSet, Vertex};
+use rampart_types::{
+    Committee, ConfigurationNumber, Digest, Round, ServerIndex, ServerSet, Vertex,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+/// Returns the value that makes the rounds of configuration `number` follow all earlier ones.
+pub fn get_round_offset(number: Option<ConfigurationNumber>) -> u64 {
+    u64::from(number.unwrap_or_default().0) << 32
+}
 
 /// A rollback that the responders of a start might all be unable to show.
 struct Rollback {
@@ -25,9 +34,10 @@ struct Probe {
 /// The vertices that honest servers have sent.
 pub struct SigningChecker {
     committee: Committee,
-    digests: BTreeSet<Digest>,
+    digests: BTreeSet<(Round, Digest)>,
     signed_rounds: Vec<BTreeSet<Round>>,
-    latest_vertices: Vec<Option<Arc<Vertex>>>,
+    /// With the offsets of their DAGs.
+    latest_vertices: Vec<Option<(Arc<Vertex>, u64)>>,
     /// Servers that have lost a disk and not proposed since.
     recovering_servers: ServerSet,
     /// Servers whose rollback might be invisible to all responders. They count toward `f` permanently.
@@ -59,13 +69,15 @@ impl SigningChecker {
 
     /// Returns the highest round that `server` has sent.
     pub fn get_sent_round(&self, server: ServerIndex) -> Round {
-        self.latest_vertices[server.as_usize()].as_ref().map_or(Round(0), |vertex| vertex.round)
+        self.latest_vertices[server.as_usize()]
+            .as_ref()
+            .map_or(Round(0), |(vertex, offset)| vertex.round + *offset)
     }
 
     /// Records a vertex that its honest author has sent.
-    pub fn observe_vertex(&mut self, vertex: &Arc<Vertex>) -> Result<(), Violation> {
-        let (server, round, digest) = (vertex.author, vertex.round, *vertex.get_digest());
-        if !self.digests.insert(digest) {
+    pub fn observe_vertex(&mut self, vertex: &Arc<Vertex>, offset: u64) -> Result<(), Violation> {
+        let (server, round, digest) = (vertex.author, vertex.round + offset, *vertex.get_digest());
+        if !self.digests.insert((round, digest)) {
             return Ok(());
         }
         if !self.signed_rounds[server.as_usize()].insert(round) {
@@ -78,7 +90,7 @@ impl SigningChecker {
             rollback.max_stored_round = rollback.max_stored_round.max(round + 1);
         }
         if round > self.get_sent_round(server) {
-            self.latest_vertices[server.as_usize()] = Some(vertex.clone());
+            self.latest_vertices[server.as_usize()] = Some((vertex.clone(), offset));
             self.recovering_servers.remove(server);
         }
         Ok(())
@@ -129,11 +141,11 @@ impl SigningChecker {
         let Some(backup_round) = backup_round else { return };
         // The copy may hold one vertex that was not sent yet. Any `q - 1` responders include one
         // of `f + 1` servers that have durably referenced a later vertex.
-        let references_lost_vertex = |vertex: &&Arc<Vertex>| {
+        let references_lost_vertex = |(vertex, offset): &&(Arc<Vertex>, u64)| {
             !self.get_faulty_servers().contains(vertex.author)
                 && vertex.edges.iter().any(|group| {
                     group.parents.contains(server)
-                        && vertex.get_parent_round(group) > backup_round + 1
+                        && vertex.get_parent_round(group) + *offset > backup_round + 1
                 })
         };
         let witnesses = self.latest_vertices.iter().flatten().filter(references_lost_vertex);
@@ -168,7 +180,7 @@ mod tests {
     /// Rolls a server of 4 back from round 15 to round 10. Its peers then show `shown_rounds`.
     fn create_rollback(shown_rounds: [u64; 3]) -> SigningChecker {
         let mut checker = SigningChecker::new(Committee::new(4).unwrap());
-        (1..=15).for_each(|round| checker.observe_vertex(&create_vertex(round, 0)).unwrap());
+        (1..=15).for_each(|round| checker.observe_vertex(&create_vertex(round, 0), 0).unwrap());
         checker.observe_disk_loss(SERVER, Some(Round(10)));
         checker.observe_recovery_request(SERVER, 7);
         for (round, responder) in shown_rounds.into_iter().zip(1..) {
@@ -180,15 +192,15 @@ mod tests {
     #[test]
     fn rollback_is_excused_only_if_no_awaited_responder_shows_it() {
         let twin = create_vertex(12, 1);
-        assert!(create_rollback([10, 10, 15]).observe_vertex(&twin).is_ok());
-        assert!(create_rollback([10, 15, 10]).observe_vertex(&twin).is_err());
+        assert!(create_rollback([10, 10, 15]).observe_vertex(&twin, 0).is_ok());
+        assert!(create_rollback([10, 15, 10]).observe_vertex(&twin, 0).is_err());
     }
 
     #[test]
     fn rollback_excuses_only_the_lost_rounds() {
         let mut checker = create_rollback([10, 10, 10]);
-        checker.observe_vertex(&create_vertex(15, 1)).unwrap();
-        checker.observe_vertex(&create_vertex(16, 0)).unwrap();
-        assert!(checker.observe_vertex(&create_vertex(16, 1)).is_err());
+        checker.observe_vertex(&create_vertex(15, 1), 0).unwrap();
+        checker.observe_vertex(&create_vertex(16, 0), 0).unwrap();
+        assert!(checker.observe_vertex(&create_vertex(16, 1), 0).is_err());
     }
 }

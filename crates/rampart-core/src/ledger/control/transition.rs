@@ -1,0 +1,138 @@
+//! Counts `ready` records, and derives what depends on the activated changes (M7, M10).
+
+use super::{ControlState, LogTime};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::{
+    CertifiedState, ConfigurationChange, ControlSummary, Day, Digest, IdentityKey,
+    MAX_PROTOCOL_VERSION, ParameterValue, Parameters, Position, Record, Transition,
+};
+
+/// A change that has taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ActivatedChange {
+    /// The position and day of the previous configuration's last entry.
+    pub final_time: LogTime,
+    pub change: ConfigurationChange,
+}
+
+impl ActivatedChange {
+    /// Returns whether `state` is that of this change's final commit, in a log with `final_root` at
+    /// that position. Verifies no signature.
+    pub fn is_final_state(&self, state: &CertifiedState, final_root: &Digest) -> bool {
+        let checkpoint = &state.certificate.checkpoint;
+        matches!(state.resume_state.control, ControlSummary::Final { .. })
+            && (checkpoint.log_size, checkpoint.log_root) == (self.final_time.position, *final_root)
+            && checkpoint.resume_digest == state.resume_state.compute_digest()
+    }
+
+    /// Returns the element of the chain, if `state` is that of this change's final commit.
+    pub fn build_transition(&self, state: CertifiedState) -> Option<Transition> {
+        let ControlSummary::Final { digests, .. } = state.resume_state.control else { return None };
+        let certificate = state.certificate;
+        (certificate.checkpoint.log_size == self.final_time.position).then(|| Transition {
+            change: self.change.clone(),
+            digests,
+            certificate,
+        })
+    }
+}
+
+/// The values of `day_iterations` and `day_min_duration_ms` for one day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DayParameters {
+    pub iterations: u64,
+    pub min_duration_ms: u64,
+}
+
+impl From<&Parameters> for DayParameters {
+    fn from(parameters: &Parameters) -> Self {
+        Self {
+            iterations: parameters.day_iterations,
+            min_duration_ms: parameters.day_min_duration_ms,
+        }
+    }
+}
+
+impl ControlState {
+    /// Returns the activated changes. Element `i` leads to configuration `i + 1`.
+    pub fn get_activated_changes(&self) -> &[ActivatedChange] {
+        &self.activated_changes
+    }
+
+    /// Returns the last position of the previous configuration, if there is one.
+    pub fn get_final_position(&self) -> Option<Position> {
+        self.activated_changes.last().map(|it| it.final_time.position)
+    }
+
+    /// Returns whether this release implements the active configuration's protocol version (M12).
+    pub fn is_version_supported(&self) -> bool {
+        self.get_configuration().protocol_version <= MAX_PROTOCOL_VERSION
+    }
+
+    /// Returns the parameters of the active configuration.
+    pub fn build_parameters(&self) -> Parameters {
+        Parameters::from_map(&self.get_configuration().parameters)
+            .expect("the parameters of the genesis and of each change are validated")
+    }
+
+    /// Returns the parameters at the first position of `day`, which must have started. A change
+    /// therefore never affects the day in which it is activated.
+    pub fn find_day_parameters(&self, genesis_parameters: &Parameters, day: Day) -> DayParameters {
+        let count = self.activated_changes.partition_point(|it| it.final_time.day < day);
+        let find_value = |name: &str| {
+            let mut changes = self.activated_changes[..count].iter().rev();
+            changes.find_map(|it| match it.change.parameters.get(name)? {
+                ParameterValue::Integer(value) => Some(*value),
+                _ => None,
+            })
+        };
+        DayParameters {
+            iterations: find_value("day_iterations").unwrap_or(genesis_parameters.day_iterations),
+            min_duration_ms: find_value("day_min_duration_ms")
+                .unwrap_or(genesis_parameters.day_min_duration_ms),
+        }
+    }
+
+    /// Returns what the first checkpoint with `log_size` entries certifies. It differs from
+    /// [`Self::get_summary`] only at a final position.
+    pub fn get_first_summary(&self, log_size: Position) -> ControlSummary {
+        match self.get_summary() {
+            ControlSummary::Active { digests, .. }
+                if self.get_final_position() == Some(log_size) =>
+            {
+                let next_configuration_digest = self.get_configuration().digest;
+                ControlSummary::Final { next_configuration_digest, digests }
+            }
+            summary => summary,
+        }
+    }
+
+    /// Returns whether `certified` covers this state.
+    pub fn is_certified_by(&self, certified: &CertifiedState) -> bool {
+        [self.get_summary(), self.get_first_summary(certified.certificate.checkpoint.log_size)]
+            .contains(&certified.resume_state.control)
+    }
+
+    /// Returns the `ready` record of the member with `key`, if this release can run the result of
+    /// the pending change and the record is not counted yet.
+    pub fn find_missing_ready_record(&self, key: &IdentityKey) -> Option<Record> {
+        let (pending, (index, _)) = (self.pending_change.as_ref()?, self.members.find_by_key(key)?);
+        let is_missing = !pending.ready_members.contains(index)
+            && pending.change.protocol_version <= MAX_PROTOCOL_VERSION
+            && !self.get_configuration().needs_new_coin(&pending.change);
+        is_missing.then_some(Record::Ready { change_id: pending.id })
+    }
+
+    /// Counts a `ready` record, and returns whether it completes a quorum. No record counts for a
+    /// change that lacks its coin key.
+    pub(super) fn count_ready_record(&mut self, key: &IdentityKey, change_id: Digest) -> bool {
+        let configuration = &self.members.configuration;
+        let pending = (self.pending_change.as_mut())
+            .filter(|it| it.id == change_id && !configuration.needs_new_coin(&it.change));
+        let (Some(pending), Some((index, _))) = (pending, self.members.find_by_key(key)) else {
+            return false;
+        };
+        pending.ready_members.insert(index);
+        pending.ready_members.len() >= configuration.get_committee().get_quorum()
+    }
+}
