@@ -3,6 +3,7 @@
 mod backoff;
 mod downlink_meter;
 mod peer_table;
+mod read_limiter;
 mod request_tracker;
 mod token_bucket;
 mod uplink;
@@ -10,6 +11,7 @@ mod uplink;
 pub use backoff::*;
 pub use downlink_meter::*;
 pub use peer_table::*;
+pub use read_limiter::*;
 pub use request_tracker::*;
 pub use token_bucket::*;
 pub use uplink::*;

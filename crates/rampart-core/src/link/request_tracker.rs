@@ -62,6 +62,8 @@ struct Item {
     /// The sources that have been asked in the current pass over all sources.
     asked: ServerSet,
     timeout_count: u32,
+    /// Orders the latest attempts of all items.
+    attempt_number: u64,
     /// The start of the next pass, once the current one has asked every source.
     next_pass_at: Option<Timestamp>,
     backoff: Backoff,
@@ -88,6 +90,7 @@ pub struct RequestTracker<Key> {
     max_burst_count: usize,
     sources: Vec<Source>,
     timeout_count: u64,
+    attempt_count: u64,
     /// The longest time for which an item without a free source is not examined, and the shortest
     /// between two passes, in half timeouts.
     idle_factor: u32,
@@ -107,6 +110,7 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             max_burst_count: usize::MAX,
             sources: vec![source; committee.get_size()],
             timeout_count: 0,
+            attempt_count: 0,
             idle_factor: 1,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
@@ -191,9 +195,28 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         let is_solicited = item.unanswered.contains(sender);
         item.unanswered.remove(sender);
         if self.end_request(key, sender) {
-            self.sources[sender.as_usize()].failure_rate *= 0.75;
+            self.record_success(sender);
         }
         is_solicited
+    }
+
+    /// Records that `sender`, which answers in order, has supplied `key`. Its later requests time out
+    /// at `deadline` or later, and a late reply improves its rank. So a busy source causes no
+    /// duplicates, and ranks before a silent one. It can postpone a request once for each earlier one.
+    pub fn observe_progress(&mut self, key: Key, sender: ServerIndex, deadline: Timestamp) {
+        let Some(item) = self.items.get(&key).filter(|it| it.unanswered.contains(sender)) else {
+            return;
+        };
+        if !item.awaited.contains(sender) {
+            return self.record_success(sender);
+        }
+        let later_items = self.items.iter().filter(|(_, it)| {
+            it.awaited.contains(sender)
+                && it.attempt_number > item.attempt_number
+                && it.deadline < Some(deadline)
+        });
+        let keys: Vec<_> = later_items.map(|(key, _)| *key).collect();
+        keys.into_iter().for_each(|key| self.set_deadline(key, deadline));
     }
 
     /// Tries another source at once, because `sender` lacks `key` or cannot queue the request.
@@ -254,6 +277,8 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
                     saturated_sources.insert(peer);
                 }
             }
+            self.attempt_count += 1;
+            item.attempt_number = self.attempt_count;
             item.asked |= item.awaited;
             item.unanswered |= item.awaited;
             self.outstanding_count += usize::from(round_trip.is_some());
@@ -263,6 +288,10 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             self.set_deadline(key, round_trip.map_or(idle_until, |it| now + it + policy.timeout));
         }
         requests
+    }
+
+    fn record_success(&mut self, peer: ServerIndex) {
+        self.sources[peer.as_usize()].failure_rate *= 0.75;
     }
 
     fn expire_deadlines(&mut self, now: Timestamp) {

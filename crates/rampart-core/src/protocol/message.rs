@@ -3,9 +3,15 @@
 //! Links are authenticated and may drop, delay, reorder or duplicate any message.
 
 use super::consensus_message::ConsensusMessage;
-use super::ledger_message::LedgerMessage;
+use super::ledger_message::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{ServerSet, Vertex};
+
+/// The expected sizes at 1,000 servers of a vertex, of a twin with many edge groups, and of a vertex
+/// with the digests of its parents.
+const VERTEX_BYTES: usize = 1 << 10;
+const TWIN_BYTES: usize = 4 << 10;
+const ANCESTRY_BYTES: usize = 32 << 10;
 
 /// A message for one of a peer's two state machines.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -51,6 +57,28 @@ impl Envelope {
     /// Returns the envelope with all its messages in `class`.
     pub fn with_class(self, class: TrafficClass) -> Self {
         Self { class, ..self }
+    }
+
+    /// Returns the expected size of one recipient's replies. Small ones count as 0.
+    pub fn estimate_reply_bytes(&self) -> usize {
+        use ConsensusMessage::*;
+        let estimate_bytes = |message: &Message| match message {
+            Message::Consensus(message) => match message.get_untagged() {
+                BatchRequest { header, .. } => header.size as usize,
+                VerticesRequest { authors, .. } => authors.len() * VERTEX_BYTES,
+                VersionsRequest(ids) => ids.len() * TWIN_BYTES,
+                ChainRequest { ids, round_count } => {
+                    ids.len() * usize::from(*round_count) * TWIN_BYTES
+                }
+                AncestryRequest { .. } => ANCESTRY_BYTES,
+                _ => 0,
+            },
+            Message::Ledger(LedgerMessage::Request(request)) if *request != DataRequest::Head => {
+                MAX_CHUNK_BYTES
+            }
+            _ => 0,
+        };
+        self.messages.iter().map(estimate_bytes).sum()
     }
 
     /// Returns the class of `message`, which is one of `messages`.

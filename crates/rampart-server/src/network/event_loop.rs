@@ -4,11 +4,10 @@ use super::frame::write_segment;
 use super::handshake::Connection;
 use super::inbound::Inbound;
 use super::link::{Link, LinkContext, LinkError, READ_BUFFER_BYTES, ReadOutcome};
-use super::read_limiter::ReadLimiter;
 use super::{Command, Network, NetworkSetup};
 use crate::read_clock;
 use mio::{Events, Interest, Poll, Token};
-use rampart_core::link::{Turn, UplinkScheduler};
+use rampart_core::link::{ReadLimiter, Turn, UplinkScheduler};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
 use rand::SeedableRng;
@@ -48,11 +47,7 @@ impl EventLoop {
             links: committee.iter().map(|_| None).collect(),
             context: LinkContext {
                 inbound: Inbound::new(setup.inboxes, committee),
-                limiter: ReadLimiter::new(
-                    committee.get_size(),
-                    setup.settings.shortest_round,
-                    setup.settings.download_bytes_per_second,
-                ),
+                limiter: ReadLimiter::new(setup.settings.read_rates),
                 uplink: UplinkScheduler::new(
                     committee,
                     setup.own_index,
@@ -158,7 +153,8 @@ impl EventLoop {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Send { recipients, messages } => {
+            Command::Send { recipients, messages, reply_bytes } => {
+                self.context.limiter.expect_replies(recipients, reply_bytes);
                 let LinkContext { uplink, counters, now, .. } = &mut self.context;
                 let link_count =
                     recipients.iter().filter(|peer| self.links[peer.as_usize()].is_some()).count();
@@ -168,9 +164,6 @@ impl EventLoop {
             }
             Command::CompleteAnswers(peers) => {
                 peers.iter().for_each(|peer| self.context.uplink.complete_answer(peer))
-            }
-            Command::ExpectHistory(peers) => {
-                peers.iter().for_each(|peer| self.context.limiter.add_history_credit(peer))
             }
             Command::AddLink { connection, is_handled } => {
                 self.add_link(*connection);
@@ -229,6 +222,7 @@ impl EventLoop {
                     self.update_link(peer, Link::write);
                 }
                 Some(Turn::Answer { peer, requests }) => inbound.push_requests(peer, requests),
+                Some(Turn::Report { byte_count }) => inbound.push_uplink_usage(byte_count),
                 None => break,
             }
         }

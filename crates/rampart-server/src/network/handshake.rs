@@ -1,8 +1,10 @@
 //! Turns a TCP connection into an authenticated one: TLS, and then one hello in each direction.
 
+use super::tcp::configure_socket;
 use super::{NetworkSetup, PeerMismatch, PeerTable, tls};
 use crate::PEER_PROTOCOL_VERSION;
 use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_core::link::ReadRates;
 use rampart_types::{Epoch, Federation, FederationId, ServerIndex, encode};
 use rustls::pki_types::ServerName;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,10 +14,6 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 const HELLO_BYTES: usize = 68;
-/// The kernel takes no more data while this much is unsent, so a slow link's backlog stays in the
-/// send queue, where other messages can overtake payload.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_KERNEL_BYTES: u32 = 32 << 10;
 
 /// Follows the protocol version.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -106,6 +104,7 @@ pub(super) struct Identity {
     acceptor: TlsAcceptor,
     incarnation: u64,
     hello_count: AtomicU64,
+    read_rates: ReadRates,
     keepalive_interval: Duration,
     peers: Arc<PeerTable>,
     /// Outlasts the pauses between the dials of two processes that take a link from each other.
@@ -122,6 +121,7 @@ impl Identity {
             acceptor: Arc::new(server).into(),
             incarnation: getrandom::u64()?,
             hello_count: AtomicU64::new(0),
+            read_rates: setup.settings.read_rates,
             keepalive_interval: setup.settings.keepalive_interval,
             peers: setup.peers.clone(),
             duplicate_report_duration: setup.settings.max_dial_backoff * 5,
@@ -134,9 +134,7 @@ impl Identity {
         socket: TcpStream,
         dialled_peer: Option<ServerIndex>,
     ) -> Result<Connection, HandshakeError> {
-        socket.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
+        configure_socket((&socket).into(), self.read_rates)?;
         let mut stream: TlsStream<_> = if dialled_peer.is_some() {
             let name = ServerName::from(socket.peer_addr()?.ip());
             self.connector.connect(name, socket).await?.into()

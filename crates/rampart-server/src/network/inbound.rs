@@ -137,6 +137,11 @@ impl Inbound {
         }
     }
 
+    /// Adds a report of the uplink scheduler to the next [`Self::flush_inputs`].
+    pub fn push_uplink_usage(&mut self, byte_count: usize) {
+        self.consensus_inputs.push(ConsensusInput::UplinkUsed(byte_count).into());
+    }
+
     /// Adds a link event for both machines to the next [`Self::flush_inputs`].
     pub fn push_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
         self.consensus_inputs.push(ConsensusInput::Link { peer, event }.into());

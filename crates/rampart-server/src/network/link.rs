@@ -3,12 +3,11 @@
 use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
-use super::read_limiter::ReadLimiter;
-use super::tcp_info::read_retransmitted_bytes;
+use super::tcp::read_retransmitted_bytes;
 use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
 use bytes::Bytes;
-use rampart_core::link::UplinkScheduler;
+use rampart_core::link::{ReadLimiter, UplinkScheduler};
 use rampart_core::protocol::{Message, TrafficClass};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{ServerIndex, ServerSet};
@@ -24,8 +23,7 @@ const MAX_FRAMES_PER_TURN: usize = 64;
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 /// A peer cannot demand keepalives more often than this.
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
-/// The time between two reads of a link's retransmissions while it has none. Otherwise each write
-/// reads them, which costs about a tenth of the write.
+/// The time between two reads of a link's retransmissions while it has none. Otherwise each write reads them.
 const RETRANSMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The reason that a link closes.
@@ -193,6 +191,7 @@ impl Link {
             self.retransmission_check_at = context.now + RETRANSMISSION_CHECK_INTERVAL;
         } else {
             context.counters.retransmitted_bytes.inc_by(byte_count);
+            context.uplink.charge_retransmission(context.now, self.peer, byte_count as usize);
         }
         Ok(())
     }

@@ -13,10 +13,9 @@ mod handshake;
 mod inbound;
 mod link;
 mod peer_table;
-mod read_limiter;
 mod resolver;
 mod settings;
-mod tcp_info;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -34,7 +33,7 @@ use bytes::Bytes;
 use event_loop::EventLoop;
 use handshake::{Connection, Identity};
 use rampart_core::link::OutgoingMessage;
-use rampart_core::protocol::{DataRequest, Envelope, LedgerMessage, Message, TrafficClass};
+use rampart_core::protocol::{Envelope, Message, TrafficClass};
 use rampart_types::{Federation, ServerIndex, ServerSet, encode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
@@ -55,10 +54,10 @@ enum Command {
     Send {
         recipients: ServerSet,
         messages: Vec<OutgoingMessage<Bytes>>,
+        /// The expected size of each recipient's replies.
+        reply_bytes: usize,
     },
     CompleteAnswers(ServerSet),
-    /// One request for history has been sent to each of these peers.
-    ExpectHistory(ServerSet),
     AddLink {
         connection: Box<Connection>,
         is_handled: tokio::sync::oneshot::Sender<()>,
@@ -109,18 +108,16 @@ impl Network {
         envelopes: impl IntoIterator<Item = Envelope>,
         answered_peers: ServerSet,
     ) {
-        let mut commands = Vec::new();
-        for envelope in envelopes {
-            let (recipients, mut messages) = (envelope.recipients, Vec::new());
-            for message in &envelope.messages {
-                if matches!(message, Message::Ledger(LedgerMessage::Request(request)) if *request != DataRequest::Head)
-                {
-                    commands.push(Command::ExpectHistory(recipients));
-                }
-                messages.push(encode_message(message, envelope.get_class(message)));
-            }
-            commands.push(Command::Send { recipients, messages });
-        }
+        let build_command = |envelope: Envelope| Command::Send {
+            recipients: envelope.recipients,
+            messages: envelope
+                .messages
+                .iter()
+                .map(|it| encode_message(it, envelope.get_class(it)))
+                .collect(),
+            reply_bytes: envelope.estimate_reply_bytes(),
+        };
+        let mut commands: Vec<_> = envelopes.into_iter().map(build_command).collect();
         commands.extend(
             (!answered_peers.is_empty()).then_some(Command::CompleteAnswers(answered_peers)),
         );

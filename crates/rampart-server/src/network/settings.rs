@@ -1,6 +1,6 @@
 //! Limits and timers of peer links, derived from the federation's size.
 
-use rampart_core::consensus::ConsensusConfig;
+use rampart_core::{consensus::ConsensusConfig, link::ReadRates};
 use rampart_types::{Federation, MAX_EVENT_BYTES, MAX_ROUND_PAYLOAD_BYTES};
 use std::time::Duration;
 
@@ -38,10 +38,7 @@ pub(crate) struct LinkSettings {
     pub ping_interval: Duration,
     /// The longest pause between two dials of an unreachable peer.
     pub max_dial_backoff: Duration,
-    /// The shorter of `round_interval` and the default one, which peers may have.
-    pub shortest_round: Duration,
-    /// The assumed capacity of the downlink: that of the uplink, or of the federation's link.
-    pub download_bytes_per_second: u64,
+    pub read_rates: ReadRates,
     /// The uplink's capacity.
     pub upload_bytes_per_second: u64,
 }
@@ -50,8 +47,6 @@ impl LinkSettings {
     pub fn new(federation: &Federation, consensus: &ConsensusConfig) -> Self {
         let (server_count, round_interval) =
             (federation.committee.get_size(), consensus.round_interval);
-        let shortest_round =
-            round_interval.min(ConsensusConfig::for_committee(federation.committee).round_interval);
         // Links outlast a change of `round_payload_bytes`.
         let max_batch_bytes = MAX_ROUND_PAYLOAD_BYTES as usize / server_count + MAX_EVENT_BYTES;
         Self {
@@ -67,10 +62,7 @@ impl LinkSettings {
             keepalive_interval: (round_interval * 6).max(Duration::from_secs(1)),
             ping_interval: (round_interval * 30).max(Duration::from_secs(2)),
             max_dial_backoff: (round_interval * 20).max(Duration::from_secs(1)),
-            shortest_round,
-            download_bytes_per_second: consensus
-                .upload_bytes_per_second
-                .max(federation.get_link_bytes_per_second()),
+            read_rates: consensus.compute_read_rates(federation),
             upload_bytes_per_second: consensus.upload_bytes_per_second,
         }
     }

@@ -3,6 +3,7 @@
 use super::checker::Violation;
 use super::network::{draw_exponential, draw_uniform};
 use super::processor::{Processor, Work};
+use super::read_limits::ReadLimits;
 use super::server::{Clock, MachineKind, MachineThread, Process, ProcessView};
 use super::simulation::{Action, Task};
 use super::{CrashKind, NetworkModel, PlantedBug, Simulation};
@@ -159,6 +160,8 @@ impl Simulation {
                 config.round_interval,
             ),
             uplink_poll_at: None,
+            read_limits: matches!(scenario.network, NetworkModel::WideArea { .. })
+                .then(|| ReadLimits::new(&self.keys.federation, config)),
             processor: Processor::new(state.hardware.cpu_cost_factor),
             clock,
             consensus,
@@ -223,6 +226,7 @@ impl Simulation {
                     self.poll_uplink(server);
                 }
             }
+            Task::RetryReads => self.retry_reads(server),
             Task::Write(pending) => {
                 let has_wal = !self.scenario.shares_data;
                 let initial_sync_time = self.compute_sync_time(server);

@@ -22,6 +22,7 @@ mod network;
 mod phases;
 mod processor;
 mod progress;
+mod read_limits;
 mod scenario;
 mod scheduler;
 mod server;

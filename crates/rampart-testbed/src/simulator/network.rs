@@ -95,6 +95,8 @@ pub struct Transmission {
     pub is_postponed: bool,
     /// Whether it has waited in the queue of the recipient's downlink already.
     pub has_passed_downlink: bool,
+    /// Whether the recipient's limit on reads has admitted it.
+    pub is_read: bool,
 }
 
 /// A decoded message that all recipients share, with its class and its encoded size.

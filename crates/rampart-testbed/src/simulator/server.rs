@@ -1,5 +1,6 @@
 //! The state of one simulated server: its disk, its clock and its process.
 
+use super::read_limits::ReadLimits;
 use super::{CrashKind, Hardware, processor::Processor, simulation::Action};
 use crate::memory_disk::MemoryDisk;
 use rampart_core::consensus::{ConsensusInput, ConsensusOutput, ConsensusStatus};
@@ -127,6 +128,8 @@ pub struct Process {
     pub maintenance: LogMaintenance,
     pub uplink: UplinkScheduler<Rc<Message>>,
     pub uplink_poll_at: Option<Duration>,
+    /// Only the wide-area model has downlinks to protect.
+    pub read_limits: Option<ReadLimits>,
     pub connected_peers: ServerSet,
     pub has_outstanding_write: bool,
     pub outstanding_job_count: usize,

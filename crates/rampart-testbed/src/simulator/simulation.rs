@@ -23,6 +23,8 @@ pub enum Task {
     Poll(MachineKind),
     /// Carries out the turns of the uplink scheduler.
     PollUplink,
+    /// Reads from the peers that were above their limits.
+    RetryReads,
     /// Performs a group commit.
     Write(Box<PendingWrite>),
     /// Makes the records that precede the next group commit durable.

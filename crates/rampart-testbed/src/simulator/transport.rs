@@ -98,6 +98,9 @@ impl Simulation {
             }
         }
         if let Some(process) = &mut self.servers[sender.as_usize()].process {
+            if let Some(limits) = &mut process.read_limits {
+                limits.limiter.expect_replies(recipients, envelope.estimate_reply_bytes());
+            }
             process.uplink.push_messages(time, recipients, &messages);
         } else {
             recipients
@@ -131,6 +134,9 @@ impl Simulation {
                         .into_iter()
                         .for_each(|request| self.push_message(peer, server, request));
                 }
+                Some(Turn::Report { byte_count }) => {
+                    self.push_consensus_input(server, ConsensusInput::UplinkUsed(byte_count))
+                }
                 None => {
                     let deadline = process.uplink.get_deadline();
                     return deadline
@@ -163,6 +169,7 @@ impl Simulation {
             byte_count: std::mem::take(&mut byte_count),
             is_postponed: false,
             has_passed_downlink: false,
+            is_read: false,
         };
         if messages.len() > 1 && self.network.has_rule(sender, recipient) {
             messages
@@ -195,7 +202,7 @@ impl Simulation {
         });
     }
 
-    pub(super) fn deliver(&mut self, mut transmission: Transmission, sent_at: Duration) {
+    pub(super) fn deliver(&mut self, transmission: Transmission, sent_at: Duration) {
         let Transmission { sender, recipient, .. } = transmission;
         // A power loss also destroys part of what the sender's kernel had queued.
         let power_lost_at = self.servers[sender.as_usize()].power_lost_at;
@@ -204,6 +211,7 @@ impl Simulation {
         {
             return;
         }
+        let Some(mut transmission) = self.limit_read(transmission, sent_at) else { return };
         let now = self.get_time();
         let delay = self.network.enter_downlink(now, &mut transmission);
         if !delay.is_zero() {

@@ -164,7 +164,7 @@ fn bursts_above_the_default_author_rates_cause_no_refusal() {
 #[should_panic(expected = "known issue X4")]
 fn bursts_above_the_link_capacity_cause_no_refusal_with_the_default_genesis() {
     let mut refused_count = 0;
-    for report in run_seeds("--rate 2400 --burst-factor 2 --seconds 3") {
+    for report in run_seeds("--rate 2400 --burst-factor 2 --seconds 6") {
         assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
         assert_refused_percent(&report, 4);
         refused_count += report.refused_count;
@@ -258,11 +258,9 @@ fn measure_reached_percent(flood_behaviour: &str) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue K12")]
 fn a_returning_server_reaches_an_overloaded_log_while_a_liar_floods() {
-    let percent = measure_reached_percent("flood-within-rules");
-    assert!(percent >= 100, "control: {percent}% of the log");
-    let percent = measure_reached_percent("flood");
-    assert!(percent >= 70, "regression of K12: {percent}% of the log");
-    assert!(percent >= 100, "known issue K12: {percent}% of the log");
+    for behaviour in ["flood-within-rules", "flood"] {
+        let percent = measure_reached_percent(behaviour);
+        assert!(percent >= 100, "{behaviour}: {percent}% of the log");
+    }
 }

@@ -101,17 +101,22 @@ fn commits_take_under_25_rounds_with_a_slow_server_beside_a_liar_that_acknowledg
 }
 
 #[test]
-#[should_panic(expected = "known issue K24")]
 fn commits_take_under_5_seconds_while_liars_with_faster_links_flood() {
     let arguments = "--rate 900 --seconds 10 --byzantine-link-factor 10";
     let attack = "--behaviour flood,flood-forwards,bad-shares";
-    assert_known_latency(
-        "K24",
-        arguments,
-        "--crashed-percent 33",
-        attack,
-        RegressionBounds::new(19, 75),
-    );
+    assert_latency_of_seeds(arguments, attack, 0..1, 10);
+}
+
+#[test]
+fn commits_take_under_5_seconds_while_flooders_leave_f_servers_without_their_batches() {
+    let attack = "--byzantine-link-factor 3 --onset-round 20 \
+        --behaviour flood-within-rules,request-large-batches,batch-for-quorum";
+    for modifier in ["", ",delay-acks", ",rotate-targets"] {
+        assert_latency(
+            &format!("{PEAK_ARGUMENTS} --uplink-mbit 15.5 --seconds 12 {attack}{modifier}"),
+            2,
+        );
+    }
 }
 
 #[test]

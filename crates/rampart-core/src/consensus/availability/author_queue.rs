@@ -207,7 +207,7 @@ impl AuthorQueue {
                 && !view.peers.is_downlink_congested();
             let expected_at = in_transit_since + self.estimate_transit_duration(view, proposal);
             if acknowledger_count >= committee.get_quorum() {
-                fetcher.fetch_urgent(proposal, view.now);
+                fetcher.fetch_urgent(proposal, !self.pending[index].is_vertex_fetched, view.now);
             } else if view.now < expected_at && !is_lost {
                 continue;
             } else if acknowledger_count >= committee.get_majority() {

@@ -12,6 +12,9 @@ use std::{collections::BTreeMap, time::Duration};
 /// The timeout of an overdue request. Such a batch may still get its quorum without this server, and
 /// is then requested again, so eager requests would double the replies.
 const OVERDUE_TIMEOUT_ROUNDS: u32 = 8;
+/// The size, in seconds of the author rate, from which a withheld batch counts against its author.
+/// Smaller ones cause no backlog, in which a silent source is expensive.
+const MIN_WITHHELD_SECONDS: f64 = 0.05;
 
 /// The missing batches that are being requested.
 pub struct BatchFetcher {
@@ -21,6 +24,8 @@ pub struct BatchFetcher {
     overdue: RequestTracker<Proposal>,
     /// The commit that waits for each ordered batch, and the servers that may hold the batch.
     ordered: BTreeMap<Proposal, (CommitIndex, ServerSet)>,
+    /// The timeout of the last urgent requests.
+    urgent_timeout: Duration,
     /// The rate at which a holder can supply this server when every requester uses its share.
     source_bytes_per_second: f64,
 }
@@ -33,6 +38,7 @@ impl BatchFetcher {
             urgent: urgent.with_burst_limit(MAX_BATCH_REQUEST_COUNT),
             overdue,
             ordered: BTreeMap::new(),
+            urgent_timeout: Duration::ZERO,
             source_bytes_per_second: rate.bytes_per_second,
         }
     }
@@ -54,11 +60,16 @@ impl BatchFetcher {
         }
     }
 
-    /// Fetches a batch that a commit is about to order.
-    pub fn fetch_urgent(&mut self, proposal: Proposal, now: Timestamp) {
+    /// Fetches a batch that a commit is about to order. If it `is_withheld`, its author has sent
+    /// the vertex alone, and is unlikely to supply other batches.
+    pub fn fetch_urgent(&mut self, proposal: Proposal, is_withheld: bool, now: Timestamp) {
         if !self.urgent.contains(proposal) {
             self.overdue.remove(proposal);
             self.urgent.insert(proposal, now);
+            let seconds = proposal.get_size() as f64 / self.source_bytes_per_second;
+            if is_withheld && seconds > MIN_WITHHELD_SECONDS {
+                self.urgent.record_failure(proposal.author);
+            }
         }
     }
 
@@ -71,11 +82,17 @@ impl BatchFetcher {
         now: Timestamp,
     ) {
         self.ordered.insert(proposal, (commit_index, holders));
-        self.fetch_urgent(proposal, now);
+        self.fetch_urgent(proposal, false, now);
     }
 
     /// Ends the fetch of a batch that `sender` has supplied, and returns whether it was asked.
-    pub fn complete_fetch(&mut self, proposal: Proposal, sender: ServerIndex) -> bool {
+    pub fn complete_fetch(
+        &mut self,
+        proposal: Proposal,
+        sender: ServerIndex,
+        now: Timestamp,
+    ) -> bool {
+        self.urgent.observe_progress(proposal, sender, now + self.urgent_timeout);
         let is_requested = self.urgent.accept_reply(proposal, sender)
             | self.overdue.accept_reply(proposal, sender);
         self.cancel_fetch(proposal);
@@ -161,7 +178,6 @@ impl BatchFetcher {
         let backlog_duration = Duration::from_secs_f64(
             byte_count as f64 / source_count as f64 / self.source_bytes_per_second,
         );
-        // A holder guarantees 1.6 times the author rate, and usually gives more.
         let timeout = (2 * round_duration).max(backlog_duration / 2);
         let request_count = self.compute_urgent_request_count(view);
         RequestPolicy {

@@ -220,7 +220,7 @@ impl Availability {
         let (mut is_ordered, mut is_requested) = (false, false);
         for proposal in self.store.iter_proposals(header) {
             is_ordered |= self.fetcher.is_ordered(proposal);
-            is_requested |= self.fetcher.complete_fetch(proposal, sender);
+            is_requested |= self.fetcher.complete_fetch(proposal, sender, view.now);
         }
         if is_ordered {
             return self.start_verification(view, effects, header, bytes);

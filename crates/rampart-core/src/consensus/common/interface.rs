@@ -5,10 +5,13 @@ use super::verification_job::{VerificationJob, VerificationResult};
 use crate::protocol::{
     ConsensusMessage, Envelope, Equivocation, LedgerReport, LedgerRequest, PendingWrite, WalRecord,
 };
-use crate::{LinkEvent, Timestamp, link::compute_min_round_interval};
+use crate::{
+    LinkEvent, Timestamp,
+    link::{ReadRates, compute_min_round_interval},
+};
 use rampart_types::{
-    BatchHeader, CommitIndex, Committee, ConfigurationNumber, Round, ServerIndex, ServerSet,
-    VerifiedEvent,
+    AuthorRate, BatchHeader, CommitIndex, Committee, ConfigurationNumber, Federation, Round,
+    ServerIndex, ServerSet, VerifiedEvent,
 };
 use std::time::Duration;
 
@@ -82,6 +85,21 @@ impl ConsensusConfig {
             compute_min_round_interval(committee.get_size() - 1, bytes_per_second);
     }
 
+    /// Returns the rates of a downlink that equals the uplink, or the link of genesis if that is faster.
+    pub fn compute_read_rates(&self, federation: &Federation) -> ReadRates {
+        let link_rate = self.upload_bytes_per_second.max(federation.get_link_bytes_per_second());
+        ReadRates {
+            server_count: federation.committee.get_size(),
+            download_bytes_per_second: link_rate as f64,
+            author_bytes_per_second: AuthorRate::for_receiver(federation, Some(link_rate))
+                .bytes_per_second,
+            round_interval: self.round_interval,
+            shortest_round: self
+                .round_interval
+                .min(Self::for_committee(federation.committee).round_interval),
+        }
+    }
+
     /// Returns [`Self::twin_limit_percent`] of `byte_count`.
     pub(crate) fn scale_twin_limit(&self, byte_count: usize) -> usize {
         byte_count * self.twin_limit_percent.min(100) / 100
@@ -117,6 +135,8 @@ pub enum ConsensusInput {
     Ledger(LedgerReport),
     /// The time for which the previous poll was due or running and had no core.
     CpuWait(Duration),
+    /// This many further bytes of replies have delayed own batches on the uplink.
+    UplinkUsed(usize),
 }
 
 /// An output of the consensus machine.

@@ -29,6 +29,9 @@ impl Consensus {
                 self.certifier.complete_write(&self.view, &mut self.effects);
             }
             ConsensusInput::CpuWait(duration) => self.view.timing.add_cpu_wait(duration),
+            ConsensusInput::UplinkUsed(byte_count) => {
+                self.mempool.charge_uplink(&self.view, byte_count)
+            }
             ConsensusInput::Verified(result) => self.handle_verification(result),
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.freshness.observe_executed(checkpoint.log_size);

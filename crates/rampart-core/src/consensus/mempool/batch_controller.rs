@@ -160,15 +160,22 @@ impl BatchController {
     /// Returns the size that no batch exceeds at `time`, if `share` of the author's burst is usable.
     pub fn get_balance(&self, view: &View, time: Timestamp, share: f64) -> usize {
         // On a link far below that of genesis, a maximum batch would hold many seconds of the rate.
-        let period_bytes =
-            self.author_rate.bytes_per_second * self.compute_batch_period(view).as_secs_f64();
-        let max_bytes = (2.0 * period_bytes) as usize + MAX_EVENT_BYTES;
+        let max_bytes = (2.0 * self.compute_period_bytes(view)) as usize + MAX_EVENT_BYTES;
         let burst_bytes = (self.author_rate.burst_bytes.min(max_bytes) as f64 * share) as usize;
         match self.get_uplink_bytes(view, time) {
             0 => 0,
             uplink_bytes => (self.author_bucket.get_balance(burst_bytes, view.now))
                 .min(uplink_bytes + MAX_EVENT_BYTES),
         }
+    }
+
+    /// Returns what recent batches have left of the author rate of one batch period.
+    pub fn get_spare_bytes(&self, view: &View) -> usize {
+        self.author_bucket.get_balance(self.compute_period_bytes(view).ceil() as usize, view.now)
+    }
+
+    fn compute_period_bytes(&self, view: &View) -> f64 {
+        self.author_rate.bytes_per_second * self.compute_batch_period(view).as_secs_f64()
     }
 
     /// Returns the size limit of a repeated proposal or an accepted forward. It reaches any earlier
@@ -313,6 +320,11 @@ impl BatchController {
             self.unacknowledged.add_batch(header, self.get_time());
             self.unstored.add_batch(header, self.commit_clock.get_time());
         }
+    }
+
+    /// Charges `byte_count` bytes of replies to the uplink.
+    pub fn charge_uplink(&mut self, view: &View, byte_count: usize) {
+        self.uplink_bucket.spend(byte_count / count_recipients(view), view.now);
     }
 
     /// Records that a quorum acknowledges an own batch.

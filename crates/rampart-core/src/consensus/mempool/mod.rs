@@ -49,6 +49,17 @@ pub enum Attempt {
     First,
 }
 
+/// The claim of a forward on the next batch of its relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ForwardPriority {
+    /// Within its origin's reservation.
+    Reserved,
+    /// May fill [`UNRESERVED_SHARE`].
+    Unreserved,
+    /// Its origin has no reservation, unlike others. It gets their spare rate, but no burst (U4).
+    NewOrigin,
+}
+
 /// The events and batches for which this server is responsible.
 pub struct Mempool {
     /// Indexed by [`Attempt`].
@@ -205,15 +216,16 @@ impl Mempool {
 
     /// Reserves room for `forward` in the next batch, if it fits behind all queued events.
     ///
-    /// A forward that `is_reserved` may also pass the own events that are a round younger, with up to
+    /// A reserved forward may also pass the own events that are a round younger, with up to
     /// half of the rate. A backlog then drains oldest first, wherever it was admitted. Within the same
     /// half, one that is too late anyway passes closed windows, so that those censor no slow origin.
     pub fn try_reserve_relayed(
         &mut self,
         view: &View,
         forward: ForwardHeader,
-        is_reserved: bool,
+        priority: ForwardPriority,
     ) -> bool {
+        let is_reserved = priority == ForwardPriority::Reserved;
         let round_duration = view.timing.get_active_round_duration();
         let batch_time = view.now + round_duration;
         let age = Duration::from_millis(forward.age_ms.into());
@@ -224,6 +236,8 @@ impl Mempool {
         let fits_buckets = |queued_bytes: usize| {
             queued_bytes + forward.size <= self.controller.get_balance(view, batch_time, share)
                 && queued_bytes < self.controller.get_uplink_bytes(view, batch_time)
+                && (priority != ForwardPriority::NewOrigin
+                    || queued_bytes < self.controller.get_spare_bytes(view))
         };
         let fits_behind = |queued_bytes: usize| {
             let required_bytes = queued_bytes + forward.size.saturating_sub(MAX_EVENT_BYTES);
@@ -259,6 +273,12 @@ impl Mempool {
             Some(events) => self.relayed.push_back(events),
             None => self.relayed_bytes -= size,
         }
+    }
+
+    /// Deducts `byte_count` bytes of replies from the uplink's rate for own batches, so that events go
+    /// to other relays instead of a queue in the uplink.
+    pub fn charge_uplink(&mut self, view: &View, byte_count: usize) {
+        self.controller.charge_uplink(view, byte_count);
     }
 
     /// Sets the link rate from which the author rate follows.

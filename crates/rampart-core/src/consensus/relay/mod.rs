@@ -40,9 +40,9 @@ impl Relay {
         let max_bytes = (view.context.federation.get_max_batch_bytes() / FORWARDS_PER_ROUND)
             .max(MAX_EVENT_BYTES);
         let mut is_excess = may_propose;
-        let try_accept = |is_reserved| {
+        let try_accept = |priority| {
             is_excess = false;
-            size <= max_bytes && mempool.try_reserve_relayed(view, header, is_reserved)
+            size <= max_bytes && mempool.try_reserve_relayed(view, header, priority)
         };
         let is_accepted = may_propose
             && size >= EVENT_OVERHEAD_BYTES

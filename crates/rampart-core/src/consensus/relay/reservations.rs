@@ -1,17 +1,20 @@
 //! Divides a relay's rate among the origins, in proportion to their use of it (journal/relay-fairness.md).
 //!
 //! A relay cannot tell a busy server from a Byzantine one with valid events. But usage counts only
-//! while the relay refuses nothing, so a flood cannot change the shares that it finds.
+//! while the relay refuses no other origin, so a flood cannot change the shares that it finds.
 
+use crate::consensus::mempool::ForwardPriority;
 use crate::{Timestamp, link::TokenBucket};
 use rampart_types::{Committee, MAX_EVENT_BYTES, ServerIndex};
 use std::{collections::VecDeque, time::Duration};
 
 /// The total usage, in seconds of the relay's rate, at which all usage is halved.
 const MAX_USAGE_SECONDS: f64 = 1800.0;
+/// The offers of all origins without usage, as a share of the relay's rate, from which they get no burst.
+const MAX_NEW_OFFER_SHARE: f64 = 0.5;
 /// The time for which an unused reservation accrues.
 const BURST_SECONDS: f64 = 4.0;
-/// The time before and after a refusal in which no usage counts.
+/// The time before and after a refusal in which no usage of other origins counts.
 const SATURATION_DURATION: Duration = Duration::from_secs(1);
 /// The rate of an origin's refused bytes, as a share of the relay's rate, that counts as a flood.
 /// An honest origin stays below it, because each refusal shrinks its window.
@@ -34,11 +37,14 @@ pub(super) struct Reservations {
     usage_seconds: f64,
     /// The usage that counts from the given time, unless a forward is refused first.
     pending_usage: VecDeque<(Timestamp, ServerIndex, f64)>,
-    saturated_until: Timestamp,
+    /// The last two origins that were refused, the latest first, and the ends of their saturations.
+    saturations: [(ServerIndex, Timestamp); 2],
     /// Counts the refused bytes of the origins that are within their own limit.
     refused: TokenBucket,
     /// Counts the unreserved bytes that are accepted while `refused` is empty.
     contended: TokenBucket,
+    /// Counts the bytes that origins without usage offer beside established ones.
+    new_offers: TokenBucket,
 }
 
 impl Reservations {
@@ -50,9 +56,10 @@ impl Reservations {
             origins: vec![origin; committee.get_size()],
             usage_seconds: 0.0,
             pending_usage: VecDeque::new(),
-            saturated_until: Timestamp::ZERO,
+            saturations: Default::default(),
             refused: bucket,
             contended: bucket,
+            new_offers: bucket,
         }
     }
 
@@ -63,7 +70,7 @@ impl Reservations {
         now: Timestamp,
         bytes_per_second: f64,
         (origin_index, size): (ServerIndex, usize),
-        try_accept: impl FnOnce(bool) -> bool,
+        try_accept: impl FnOnce(ForwardPriority) -> bool,
     ) -> bool {
         self.count_usage(now);
         let origin = &mut self.origins[origin_index.as_usize()];
@@ -81,14 +88,24 @@ impl Reservations {
         let total_burst = (2.0 * bytes_per_second) as usize + MAX_EVENT_BYTES;
         let is_contended = !is_reserved && self.refused.get_balance(total_burst, now) == 0;
         let is_limited = is_contended && self.contended.get_balance(refused_burst, now) == 0;
-        if is_flooding || is_limited || !try_accept(is_reserved) {
+        let mut priority =
+            if is_reserved { ForwardPriority::Reserved } else { ForwardPriority::Unreserved };
+        if origin.usage_seconds == 0.0 && self.usage_seconds > 0.0 && !is_flooding {
+            let max_rate = bytes_per_second * MAX_NEW_OFFER_SHARE;
+            self.new_offers.set_bytes_per_second(max_rate, now);
+            charge_bounded(&mut self.new_offers, max_rate as usize, size, now);
+            if self.new_offers.get_balance(max_rate as usize / 2, now) == 0 {
+                priority = ForwardPriority::NewOrigin;
+            }
+        }
+        if is_flooding || is_limited || !try_accept(priority) {
             // One large event must not look like a flood.
             let charge = if size <= MAX_EVENT_BYTES { size.min(refused_burst / 2) } else { size };
-            charge_refusal(&mut origin.refused, refused_burst, charge, now);
+            charge_bounded(&mut origin.refused, 2 * refused_burst, charge, now);
             if !is_flooding {
-                charge_refusal(&mut self.refused, total_burst, charge, now);
-                self.pending_usage.clear();
-                self.saturated_until = now + SATURATION_DURATION;
+                // A short debt frees new honest origins as soon as each flooder exceeds its own limit.
+                charge_bounded(&mut self.refused, total_burst * 9 / 8, charge, now);
+                self.record_saturation(origin_index, now);
             }
             return false;
         }
@@ -97,11 +114,20 @@ impl Reservations {
         } else if is_contended {
             self.contended.spend(size, now);
         }
-        if now >= self.saturated_until {
+        if self.saturations.iter().all(|(refused, end)| *refused == origin_index || now >= *end) {
             let seconds = size as f64 / bytes_per_second;
             self.pending_usage.push_back((now + SATURATION_DURATION, origin_index, seconds));
         }
         true
+    }
+
+    /// A busy origin is often refused once, so its own refusals must not keep it without a reservation.
+    fn record_saturation(&mut self, refused_origin: ServerIndex, now: Timestamp) {
+        self.pending_usage.retain(|(_, origin, _)| *origin == refused_origin);
+        if self.saturations[0].0 != refused_origin {
+            self.saturations[1] = self.saturations[0];
+        }
+        self.saturations[0] = (refused_origin, now + SATURATION_DURATION);
     }
 
     fn count_usage(&mut self, now: Timestamp) {
@@ -116,9 +142,9 @@ impl Reservations {
     }
 }
 
-/// Charges `byte_count` up to a debt of `burst_bytes`, so that the debt ends soon after a flood.
-fn charge_refusal(bucket: &mut TokenBucket, burst_bytes: usize, byte_count: usize, now: Timestamp) {
-    bucket.spend(byte_count.min(bucket.get_balance(2 * burst_bytes, now)), now);
+/// Charges `byte_count` up to `max_bytes` in all, so that the debt ends soon after a flood.
+fn charge_bounded(bucket: &mut TokenBucket, max_bytes: usize, byte_count: usize, now: Timestamp) {
+    bucket.spend(byte_count.min(bucket.get_balance(max_bytes, now)), now);
 }
 
 #[cfg(test)]
@@ -139,7 +165,8 @@ mod tests {
                 (1..=flooder_count).filter(|it| step >= 1000 && (step + it) % step_count == 0);
             let offers = flooders.map(|origin| (origin, size));
             for (origin, size) in offers.chain((step % 10 == 0).then_some((0, 1000))) {
-                let try_accept = |is_reserved| {
+                let try_accept = |priority| {
+                    let is_reserved = priority == ForwardPriority::Reserved;
                     size <= batches.get_balance(if is_reserved { 32_000 } else { 22_000 }, now)
                 };
                 if reservations.offer_forward(now, RATE, (ServerIndex(origin), size), try_accept) {
@@ -163,5 +190,29 @@ mod tests {
         let [established_bytes, flooded_bytes] = run_flood(133, 4000, 100);
         assert_eq!(established_bytes, 700_000);
         assert!((3 * RATE as usize..6 * RATE as usize).contains(&flooded_bytes), "{flooded_bytes}");
+    }
+
+    #[test]
+    fn a_busy_origin_earns_a_reservation_despite_its_refusals_and_many_new_origins_get_no_burst() {
+        let mut reservations = Reservations::new(Committee::new(400).unwrap());
+        let mut offer_forward = |origin, step: u32, is_accepted| {
+            let mut result = None;
+            reservations.offer_forward(
+                STEP * step,
+                RATE,
+                (ServerIndex(origin), 4000),
+                |priority| {
+                    result = Some(priority);
+                    is_accepted
+                },
+            );
+            result.unwrap()
+        };
+        for index in 0..10 {
+            offer_forward(0, 50 * index, index % 3 > 0);
+        }
+        let priorities = [1, 2, 3, 4, 0].map(|origin| offer_forward(origin, 500, true));
+        use ForwardPriority::*;
+        assert_eq!(priorities, [Unreserved, Unreserved, NewOrigin, NewOrigin, Reserved]);
     }
 }

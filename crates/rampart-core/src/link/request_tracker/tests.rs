@@ -165,3 +165,27 @@ fn one_poll_sends_at_most_the_burst_limit_to_a_source() {
     assert_eq!(fixture.request_keys(&[0, 1, 2, 3, 4]).len(), 3);
     assert_eq!(fixture.wait_for_requests(), [3, 4].map(|key| (ServerIndex(1), key)));
 }
+
+#[test]
+fn a_reply_postpones_only_the_later_requests_to_its_sender() {
+    let committee = Committee::new(4).unwrap();
+    let (mut tracker, mut peers) = (RequestTracker::new(committee, 0), PeerTable::new(committee));
+    let (source, timeout) = (ServerIndex(1), Duration::from_secs(1));
+    peers.handle_link_event(source, crate::LinkEvent::Connected);
+    let policy = RequestPolicy {
+        timeout,
+        fan_out: 1..=1,
+        reply_duration: timeout,
+        max_outstanding_count: 3,
+        max_requests_per_source: 3,
+    };
+    (0..3).for_each(|key| tracker.insert(key, Timestamp::ZERO));
+    let get_sources = |_| ServerSet::from_iter([source]);
+    assert_eq!(tracker.poll_requests(&peers, &policy, Timestamp::ZERO, get_sources).len(), 3);
+    tracker.observe_progress(1, source, timeout * 3);
+    tracker.remove(1);
+    for (now, expected_count) in [(timeout * 2, 1), (timeout * 3, 2)] {
+        tracker.poll_requests(&peers, &policy, now, |_| ServerSet::EMPTY);
+        assert_eq!(tracker.get_timeout_count(), expected_count);
+    }
+}

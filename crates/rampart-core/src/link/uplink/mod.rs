@@ -5,6 +5,7 @@
 //! share of the paced rate, own batches get `2f` shares, and an unused share goes to the others.
 //! Replies also have a limit of their own. `docs/policy.md` has the resulting bounds.
 
+mod answers;
 mod lane;
 mod pacer;
 mod reply_charge;
@@ -15,7 +16,8 @@ mod tests;
 
 pub use lane::{Lane, MAX_CONTROL_MESSAGE_BYTES, OutgoingMessage, Segment};
 pub use pacer::{
-    PACKET_OVERHEAD_BYTES, compute_min_round_interval, compute_wire_bytes, count_packets,
+    CONTROL_BYTES_PER_ROUND, PACKET_OVERHEAD_BYTES, compute_min_round_interval, compute_wire_bytes,
+    count_packets,
 };
 pub use reply_charge::MIN_REPLY_BYTES;
 pub use request_queue::{MAX_BATCH_REQUEST_COUNT, MAX_QUEUED_REQUEST_COUNT};
@@ -52,6 +54,9 @@ const VERTEX_CREDIT_DURATION: Duration = Duration::from_secs(32);
 /// The number of those vertices in a smaller committee. A returning server needs `gc_depth` rounds from
 /// its peers at any `n`, and a slow uplink takes seconds for them at the [`ReplyCharge`].
 const MIN_VERTEX_CREDIT_COUNT: usize = 400;
+/// The bytes of replies that one retransmitted byte costs its peer. Replies that overfill a peer's
+/// downlink then slow down, and a peer with 3% loss keeps about 80% of its share.
+const RETRANSMISSION_PENALTY_FACTOR: usize = 4;
 
 /// What the driver does next.
 #[derive(Debug)]
@@ -61,6 +66,8 @@ pub enum Turn<'a, P> {
     /// Gives `requests` to their machine, which is the same for all of them. The driver pushes the
     /// replies and then calls [`UplinkScheduler::complete_answer`].
     Answer { peer: ServerIndex, requests: Vec<Message> },
+    /// Tells consensus that `byte_count` further bytes of replies have delayed own batches.
+    Report { byte_count: usize },
 }
 
 struct Peer<P> {
@@ -70,6 +77,8 @@ struct Peer<P> {
     round_trip: Duration,
     /// The virtual time up to which the peer has used its share of the replies.
     reply_usage: u64,
+    /// The cost of retransmissions that the next reply adds to `reply_usage`.
+    penalty: usize,
     /// Whether a request has been refused since the last answer.
     has_refusal: bool,
     /// The messages that are exempt from the [`ReplyCharge`].
@@ -84,6 +93,7 @@ impl<P: Clone> Peer<P> {
             requests: RequestQueue::default(),
             round_trip: Duration::ZERO,
             reply_usage,
+            penalty: 0,
             has_refusal: false,
             vertex_credit,
         }
@@ -130,6 +140,8 @@ pub struct UplinkScheduler<P> {
     reply_order: BTreeSet<(u64, ServerIndex)>,
     /// The cost by which own batches are behind replies since both have had a backlog.
     batch_deficit: i64,
+    /// The replies that have delayed own batches since the last [`Turn::Report`].
+    unreported_bytes: usize,
     segments: Vec<Segment<P>>,
 }
 
@@ -172,6 +184,7 @@ impl<P: Clone> UplinkScheduler<P> {
             batch_peers: ServerSet::EMPTY,
             reply_order: BTreeSet::new(),
             batch_deficit: 0,
+            unreported_bytes: 0,
             pacer,
             segments: Vec::new(),
         }
@@ -249,37 +262,21 @@ impl<P: Clone> UplinkScheduler<P> {
         dropped_count
     }
 
-    /// Queues a `request` of `peer` whose encoding has `byte_count` bytes and whose reply has
-    /// `class`. If the queue overflows, returns the refusal of the dropped request, which the
-    /// driver pushes as [`TrafficClass::Repair`]. Until the next answer, further overflows are
-    /// silent, or refusals could take the peer's whole share.
-    pub fn push_request(
-        &mut self,
-        peer: ServerIndex,
-        class: TrafficClass,
-        request: Message,
-        byte_count: usize,
-    ) -> Option<Message> {
-        if byte_count > MAX_REQUEST_BYTES {
-            return None;
+    /// Charges `byte_count` bytes that TCP has retransmitted to `peer` (U2).
+    pub fn charge_retransmission(&mut self, now: Timestamp, peer: ServerIndex, byte_count: usize) {
+        self.pacer.charge_unpaced_write(now, byte_count);
+        let state = &mut self.peers[peer.as_usize()];
+        // Losses while a peer requests nothing must not delay its next request.
+        if !state.requests.is_empty() || state.has_messages(Lane::Reply) {
+            state.penalty += byte_count * RETRANSMISSION_PENALTY_FACTOR;
         }
-        if let Some(request) = self.peers[peer.as_usize()].requests.push_request(class, request) {
-            let is_first = !std::mem::replace(&mut self.peers[peer.as_usize()].has_refusal, true);
-            return request.into_refusal().filter(|_| is_first);
-        }
-        self.schedule_reply(peer);
-        None
-    }
-
-    /// Records that the replies of the last [`Turn::Answer`] for `peer` have been pushed.
-    pub fn complete_answer(&mut self, peer: ServerIndex) {
-        self.answered_peers.remove(peer);
-        self.history_peers.remove(peer);
-        self.schedule_reply(peer);
     }
 
     /// Returns the next turn that is due at `now`.
     pub fn poll_turn(&mut self, now: Timestamp) -> Option<Turn<'_, P>> {
+        if self.unreported_bytes > self.pacer.compute_bytes(MIN_BURST_DURATION) {
+            return Some(Turn::Report { byte_count: std::mem::take(&mut self.unreported_bytes) });
+        }
         self.reply_limiter.advance_time(now);
         if now >= self.deferred_until && !self.deferred_peers.is_empty() {
             self.control_peers |= std::mem::take(&mut self.deferred_peers);
@@ -399,44 +396,6 @@ impl<P: Clone> UplinkScheduler<P> {
         })
     }
 
-    /// Returns the class that the next turn of `peer` answers. History waits for the ledger, and a
-    /// spare request for own batches, among which the requested batch often is.
-    fn select_request_class(&self, peer: ServerIndex) -> Option<TrafficClass> {
-        let state = &self.peers[peer.as_usize()];
-        state.requests.select_class(|class| match class {
-            TrafficClass::History => self.history_peers.len() < MAX_ANSWERED_REQUEST_COUNT,
-            TrafficClass::Spare => !state.has_messages(Lane::OwnBatch),
-            _ => true,
-        })
-    }
-
-    /// Takes the requests of one turn. The turns of all requesters name about `n` vertices together,
-    /// so that the onset of a flood cannot occupy consensus with replies that would only be queued.
-    fn pop_requests(&mut self, peer: ServerIndex, class: TrafficClass) -> Vec<Message> {
-        self.answered_peers.insert(peer);
-        let requester_count = self.reply_order.len() + self.answered_peers.len();
-        let mut vertex_count =
-            (self.peers.len() / requester_count).max(4 * MAX_ANSWERED_REQUEST_COUNT);
-        let Peer { requests, has_refusal, .. } = &mut self.peers[peer.as_usize()];
-        *has_refusal = false;
-        let requests = requests.start_turn(class);
-        if class == TrafficClass::History {
-            self.history_peers.insert(peer);
-        }
-        let max_count = if class == TrafficClass::Repair { MAX_ANSWERED_REQUEST_COUNT } else { 1 };
-        let mut turn = Vec::new();
-        while turn.len() < max_count
-            && vertex_count > 0
-            && let Some(mut request) = requests.pop_front()
-        {
-            if let Some(remainder) = request.split_request(&mut vertex_count) {
-                requests.push_front(remainder);
-            }
-            turn.push(request);
-        }
-        turn
-    }
-
     /// Takes one write from `lane` of `peer`, after its control messages, and charges it.
     fn fill_segments(&mut self, now: Timestamp, peer: ServerIndex, lane: Lane) {
         let is_congested = self.congested_peers.contains(peer);
@@ -464,18 +423,25 @@ impl<P: Clone> UplinkScheduler<P> {
                 if has_credit { 0 } else { self.reply_charge.get_min_bytes(now) },
                 self.min_history_reply_bytes,
             );
-            state.reply_usage += cost as u64;
+            let penalty =
+                std::mem::take(&mut state.penalty).min(self.reply_limiter.get_max_penalty());
+            if !self.batch_order.is_empty() && self.reply_charge.has_batch_load(now) {
+                self.unreported_bytes += count_bytes(paced_segments);
+            }
+            state.reply_usage += (cost + penalty) as u64;
             state.requests.charge_reply(cost);
-            self.reply_limiter.charge_reply(cost);
+            self.reply_limiter.charge_reply(cost + penalty);
             self.schedule_reply(peer);
             self.batch_deficit += (cost * self.batch_weight / self.compute_reply_weight()) as i64;
         } else {
             self.reply_charge.observe_batch(count_bytes(paced_segments), now);
-            self.batch_deficit -= compute_wire_bytes(count_bytes(paced_segments)) as i64;
+            let wire_bytes = compute_wire_bytes(count_bytes(paced_segments));
+            self.reply_limiter.observe_batch(wire_bytes);
+            self.batch_deficit -= wire_bytes as i64;
         }
         let byte_count = count_bytes(&self.segments);
         match lane {
-            Lane::Control => self.pacer.charge_control_write(now, byte_count),
+            Lane::Control => self.pacer.charge_unpaced_write(now, byte_count),
             Lane::OwnBatch | Lane::Reply => self.pacer.charge_paced_write(now, byte_count),
         }
         self.schedule_writes(peer);

@@ -13,7 +13,7 @@ pub const PACKET_OVERHEAD_BYTES: usize = 90;
 pub(super) const MIN_BURST_DURATION: Duration = Duration::from_millis(25);
 /// The control messages of one round for one peer, with their packet headers: a vertex, a share, an
 /// aggregate and occasional requests.
-const CONTROL_BYTES_PER_ROUND: usize = 1024;
+pub const CONTROL_BYTES_PER_ROUND: usize = 1024;
 
 /// Returns the shortest round whose control messages for `peer_count` peers fit half of the paced rate.
 pub fn compute_min_round_interval(peer_count: usize, upload_bytes_per_second: u64) -> Duration {
@@ -36,8 +36,8 @@ pub(super) struct Pacer {
     burst_duration: Duration,
     /// The time at which the paced rate has paid for all writes.
     paid_until: Timestamp,
-    /// The time at which half of the paced rate has paid for the charged control writes.
-    control_paid_until: Timestamp,
+    /// The time at which half of the paced rate has paid for the charged unpaced writes.
+    unpaced_paid_until: Timestamp,
     paused_until: Timestamp,
 }
 
@@ -48,7 +48,7 @@ impl Pacer {
             // A driver may poll as rarely as 24 times a round.
             burst_duration: MIN_BURST_DURATION.max(round_interval / 12),
             paid_until: Timestamp::ZERO,
-            control_paid_until: Timestamp::ZERO,
+            unpaced_paid_until: Timestamp::ZERO,
             paused_until: Timestamp::ZERO,
         }
     }
@@ -80,12 +80,12 @@ impl Pacer {
         self.paid_until = self.paid_until.max(now) + self.compute_duration(byte_count);
     }
 
-    /// Control messages take at most half of the paced rate, so that short rounds on a slow uplink
-    /// do not starve the other lanes.
-    pub fn charge_control_write(&mut self, now: Timestamp, byte_count: usize) {
-        if self.control_paid_until <= now + self.burst_duration * 4 {
-            self.control_paid_until =
-                self.control_paid_until.max(now) + self.compute_duration(byte_count) * 2;
+    /// Control messages and retransmissions take at most half of the paced rate, so that short rounds
+    /// on a slow uplink do not starve the other lanes.
+    pub fn charge_unpaced_write(&mut self, now: Timestamp, byte_count: usize) {
+        if self.unpaced_paid_until <= now + self.burst_duration * 4 {
+            self.unpaced_paid_until =
+                self.unpaced_paid_until.max(now) + self.compute_duration(byte_count) * 2;
             self.charge_paced_write(now, byte_count);
         }
     }

@@ -39,9 +39,11 @@ impl ReplyCharge {
 
     /// Returns the least that a reply is charged at `now`.
     pub fn get_min_bytes(&self, now: Timestamp) -> usize {
-        match self.batch_load.get_balance(self.burst_bytes, now) {
-            0 => MIN_REPLY_BYTES,
-            _ => self.idle_bytes,
-        }
+        if self.has_batch_load(now) { MIN_REPLY_BYTES } else { self.idle_bytes }
+    }
+
+    /// Returns whether own batches exceed [`BATCH_SHARE_OF_UPLINK`].
+    pub fn has_batch_load(&self, now: Timestamp) -> bool {
+        self.batch_load.get_balance(self.burst_bytes, now) == 0
     }
 }

@@ -8,15 +8,25 @@ use crate::Timestamp;
 use rampart_types::Committee;
 use std::time::Duration;
 
-/// The share of the uplink for the replies to up to `f` requesters. Each further one adds as much
-/// as one of those gets, which is 1.6 times the author rate.
-const TOTAL_SHARE_OF_UPLINK: f64 = 1.0 / 3.0;
+/// The share of the uplink for own batches and the replies to up to `f` requesters together (U3). The
+/// rest is left for control messages, and for a burst or a backlog of own batches.
+const BULK_SHARE_OF_UPLINK: f64 = 2.0 / 3.0;
+/// The range of those replies. Each further requester adds as much as one of those gets. At the
+/// minimum, `q` sources still outrun the batches of `f` authors by 80%. At the maximum, all peers
+/// together fill a downlink.
+const REPLY_SHARES_OF_UPLINK: [f64; 2] = [0.2, 1.0 / 3.0];
 /// The time for which an unused share accrues, for one requester and for the total.
 const BURST_DURATION: Duration = Duration::from_millis(500);
+/// The time constant of the mean rate of own batches.
+const BATCH_AVERAGE_SECONDS: f64 = 1.0;
+/// The longest time for which retransmissions alone postpone a peer's next reply.
+const MAX_PENALTY_SECONDS: f64 = 0.5;
 
 pub(super) struct ReplyLimiter {
-    guaranteed_bytes_per_second: f64,
-    total_bytes_per_second: f64,
+    upload_bytes_per_second: f64,
+    max_faulty: usize,
+    /// The share of the uplink that own batches have lately taken.
+    batch_share: f64,
     /// The usage by which a new requester precedes those with a backlog.
     credit_bytes: u64,
     virtual_time: f64,
@@ -28,11 +38,10 @@ pub(super) struct ReplyLimiter {
 impl ReplyLimiter {
     pub fn new(committee: Committee, upload_bytes_per_second: u64) -> Self {
         let link_rate = upload_bytes_per_second.max(1) as f64;
-        let total_bytes_per_second = link_rate * TOTAL_SHARE_OF_UPLINK;
         Self {
-            guaranteed_bytes_per_second: total_bytes_per_second
-                / committee.get_max_faulty().max(1) as f64,
-            total_bytes_per_second,
+            upload_bytes_per_second: link_rate,
+            max_faulty: committee.get_max_faulty().max(1),
+            batch_share: 0.0,
             credit_bytes: (link_rate * BURST_DURATION.as_secs_f64()) as u64
                 / committee.get_size() as u64,
             virtual_time: 0.0,
@@ -44,7 +53,19 @@ impl ReplyLimiter {
     /// Advances the virtual time at the guaranteed rate.
     pub fn advance_time(&mut self, now: Timestamp) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
-        self.virtual_time += self.guaranteed_bytes_per_second * elapsed.as_secs_f64();
+        self.virtual_time += self.get_guaranteed_rate() * elapsed.as_secs_f64();
+        self.batch_share /= 1.0 + elapsed.as_secs_f64() / BATCH_AVERAGE_SECONDS;
+    }
+
+    /// Records a write of own batches with `wire_bytes`, which lowers the limit on replies.
+    pub fn observe_batch(&mut self, wire_bytes: usize) {
+        self.batch_share +=
+            wire_bytes as f64 / self.upload_bytes_per_second / BATCH_AVERAGE_SECONDS;
+    }
+
+    /// Returns the limit on the penalty that one reply is charged for retransmissions.
+    pub fn get_max_penalty(&self) -> usize {
+        (self.get_guaranteed_rate() * MAX_PENALTY_SECONDS) as usize
     }
 
     /// Returns the lowest usage with which a peer starts to wait.
@@ -54,8 +75,7 @@ impl ReplyLimiter {
 
     /// Returns when a peer with `usage` may have a turn.
     pub fn get_due_time(&self, usage: u64) -> Timestamp {
-        let seconds =
-            (usage as f64 - self.virtual_time).max(0.0) / self.guaranteed_bytes_per_second;
+        let seconds = (usage as f64 - self.virtual_time).max(0.0) / self.get_guaranteed_rate();
         (self.updated_at + Duration::from_secs_f64(seconds))
             .min(self.paid_until.saturating_sub(BURST_DURATION))
     }
@@ -67,8 +87,18 @@ impl ReplyLimiter {
 
     /// Charges a reply to the total. Guaranteed replies above it leave only a short debt.
     pub fn charge_reply(&mut self, cost: usize) {
-        let duration = Duration::from_secs_f64(cost as f64 / self.total_bytes_per_second);
+        let duration = Duration::from_secs_f64(cost as f64 / self.get_total_rate());
         let now = self.updated_at;
         self.paid_until = self.paid_until.clamp(now, now + BURST_DURATION * 2) + duration;
+    }
+
+    fn get_total_rate(&self) -> f64 {
+        let [min_share, max_share] = REPLY_SHARES_OF_UPLINK;
+        self.upload_bytes_per_second
+            * (BULK_SHARE_OF_UPLINK - self.batch_share).clamp(min_share, max_share)
+    }
+
+    fn get_guaranteed_rate(&self) -> f64 {
+        self.get_total_rate() / self.max_faulty as f64
     }
 }

@@ -22,6 +22,7 @@ struct Driver {
     writes: Vec<Write>,
     replies: Vec<OutgoingMessage<()>>,
     answer_count: usize,
+    reported_bytes: usize,
     are_machines_paused: bool,
 }
 
@@ -48,7 +49,15 @@ impl Driver {
             scheduler.handle_link_event(peer, round_trip);
         }
         let (now, writes, replies) = (Timestamp::ZERO, Vec::new(), Vec::new());
-        Self { scheduler, now, writes, replies, answer_count: 0, are_machines_paused: false }
+        Self {
+            scheduler,
+            now,
+            writes,
+            replies,
+            answer_count: 0,
+            reported_bytes: 0,
+            are_machines_paused: false,
+        }
     }
 
     fn push_proposal(&mut self, batch_bytes: usize) -> usize {
@@ -80,6 +89,7 @@ impl Driver {
                     segments: segments.to_vec(),
                 }),
                 Some(Turn::Answer { peer, requests }) => self.answer_requests(peer, requests),
+                Some(Turn::Report { byte_count }) => self.reported_bytes += byte_count,
                 None => {
                     let deadline = self.scheduler.get_deadline().unwrap_or(end);
                     assert!(deadline > self.now, "the deadline {deadline:?} has passed");
@@ -170,7 +180,7 @@ fn a_vertex_waits_only_within_its_slack_whatever_round_trips_other_peers_claim()
 #[test]
 fn classes_share_the_uplink_by_weight_and_leave_the_router_queue_short() {
     for (peer_count, expected_percents) in
-        [(399, [42.0, 42.0]), (266, [42.0, 42.0]), (133, [56.0, 28.0])]
+        [(399, [42.0, 42.0]), (266, [42.0, 42.0]), (133, [61.0, 24.0])]
     {
         let class = TrafficClass::History;
         let mut driver = Driver::new();
@@ -194,6 +204,69 @@ fn up_to_f_requesters_get_a_third_of_an_idle_uplink() {
         let percent = driver.compute_percent(1..=peer_count, TrafficClass::History);
         assert!((31.0..=35.0).contains(&percent), "{peer_count}: {percent}");
     }
+}
+
+/// Runs 10 s with `batch_bytes` in each round, while `requester_count` peers flood requests.
+fn run_flood_beside_batches(requester_count: u16, batch_bytes: usize) -> Driver {
+    let mut driver = Driver::new();
+    driver.start_flood(1..=requester_count, TrafficClass::History, 100_000);
+    for _ in 0..50 {
+        driver.push_proposal(batch_bytes);
+        driver.run_for(ROUND_INTERVAL);
+    }
+    driver
+}
+
+#[test]
+fn f_flooders_leave_an_author_its_whole_rate() {
+    let driver = run_flood_beside_batches(133, 7400);
+    assert_eq!(driver.compute_percent(1..=399, TrafficClass::OwnBatch), 59.0);
+    assert!(driver.compute_percent(1..=133, TrafficClass::History) >= 19.0);
+}
+
+#[test]
+fn only_replies_that_delay_own_batches_are_reported() {
+    let [idle_percent, busy_percent] = [10, 7400].map(|batch_bytes| {
+        10 * run_flood_beside_batches(266, batch_bytes).reported_bytes / UPLOAD_BYTES_PER_SECOND
+    });
+    assert!(
+        idle_percent == 0 && (38..=42).contains(&busy_percent),
+        "{idle_percent}, {busy_percent}"
+    );
+}
+
+#[test]
+fn retransmissions_count_against_the_paced_rate() {
+    let mut driver = Driver::new();
+    driver.push_proposal(1_000_000);
+    for _ in 0..500 {
+        driver.scheduler.charge_retransmission(driver.now, ServerIndex(1), 50_000);
+        driver.run_for(STEP * 10);
+    }
+    assert_eq!(driver.compute_percent(1..=399, TrafficClass::OwnBatch), 65.0);
+}
+
+#[test]
+fn heavy_loss_halves_the_replies_of_a_peer_and_light_loss_costs_little() {
+    let [lossless_percent, light_percent, heavy_percent] = [0, 3, 30].map(|loss_percent| {
+        let mut driver = Driver::new();
+        driver.start_flood(1..=133, TrafficClass::History, 20_000);
+        for _ in 0..100 {
+            let first_index = driver.writes.len();
+            driver.run_for(ROUND_INTERVAL / 2);
+            for write in &driver.writes[first_index..] {
+                let byte_count = count_bytes(&write.segments) * loss_percent / 100;
+                driver.scheduler.charge_retransmission(
+                    driver.now,
+                    ServerIndex(write.peer),
+                    byte_count,
+                );
+            }
+        }
+        driver.compute_percent(1..=133, TrafficClass::History)
+    });
+    assert!(light_percent > 0.85 * lossless_percent, "{light_percent}% of {lossless_percent}%");
+    assert!(heavy_percent < 0.6 * lossless_percent, "{heavy_percent}% of {lossless_percent}%");
 }
 
 #[test]
@@ -391,15 +464,15 @@ fn paused_peers_get_the_bytes_of_their_batches_as_replies() {
         let mut driver = Driver::new();
         driver.start_flood(1..=133, TrafficClass::History, 32 << 10);
         for _ in 0..50 {
-            let batch = [build_message(TrafficClass::OwnBatch, 4000)];
+            let batch = [build_message(TrafficClass::OwnBatch, 3200)];
             driver.scheduler.push_messages(driver.now, build_set(first_recipient..400), &batch);
             driver.run_for(ROUND_INTERVAL);
         }
         driver.compute_percent(1..=133, TrafficClass::History)
     });
-    // The omitted batches are 10.6% of the uplink.
+    // The omitted batches are 8.5% of the uplink. Larger batches would also lower the limit (U3).
     let extra_percent = paused_percent - unpaused_percent;
-    assert!((8.0..=11.0).contains(&extra_percent), "{unpaused_percent}%, {paused_percent}%");
+    assert!((7.0..=9.0).contains(&extra_percent), "{unpaused_percent}%, {paused_percent}%");
 }
 
 /// Keeps the queue of peer 1 full of repair requests for 20 s, beside requests of `classes`.

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::consensus::common::ForwardHeader;
+use crate::consensus::mempool::ForwardPriority;
 
 const FORWARD_BYTES: usize = 500;
 const QUEUED_AT: Timestamp = Duration::from_secs(10);
@@ -16,7 +17,9 @@ fn offer_forwards(age_ms: u16, is_reserved: bool) -> [usize; 2] {
     mempool.submit_events(view, vec![fixture.sign_event(); 2000]);
     let header =
         ForwardHeader { origin: ServerIndex(1), forward_id: 0, age_ms, size: FORWARD_BYTES };
-    let accepted = (0..1000).filter(|_| mempool.try_reserve_relayed(view, header, is_reserved));
+    let priority =
+        if is_reserved { ForwardPriority::Reserved } else { ForwardPriority::Unreserved };
+    let accepted = (0..1000).filter(|_| mempool.try_reserve_relayed(view, header, priority));
     let accepted_bytes = accepted.count() * FORWARD_BYTES;
     let round_seconds = view.timing.get_active_round_duration().as_secs_f64();
     [accepted_bytes, (mempool.get_bytes_per_second() * round_seconds) as usize]
@@ -94,7 +97,7 @@ fn a_forward_that_was_accepted_after_a_pause_is_proposed_in_short_rounds() {
     let events = event.as_bytes().repeat(160_000 / event.as_bytes().len());
     let size = events.len();
     let header = ForwardHeader { origin: ServerIndex(1), forward_id: 0, age_ms: 0, size };
-    assert!(mempool.try_reserve_relayed(view, header, true));
+    assert!(mempool.try_reserve_relayed(view, header, ForwardPriority::Reserved));
     // This proposal precedes the verification, and ends the pause.
     assert!(mempool.take_batch(view, effects, Round(2)).is_none());
     mempool.complete_relayed(size, Some(events.into()));

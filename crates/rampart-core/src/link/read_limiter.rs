@@ -4,9 +4,9 @@
 //! total. Otherwise TCP slows it down. Flooders therefore get the larger of their guarantees and
 //! what the honest peers leave.
 
-use rampart_core::protocol::MAX_CHUNK_BYTES;
-use rampart_core::{Timestamp, link::TokenBucket};
-use rampart_types::ServerIndex;
+use super::{CONTROL_BYTES_PER_ROUND, TokenBucket};
+use crate::{Timestamp, protocol::MAX_CHUNK_BYTES};
+use rampart_types::{ServerIndex, ServerSet};
 use std::time::Duration;
 
 /// The guaranteed operations, which are reads and frames. An honest peer causes about four.
@@ -17,10 +17,23 @@ const SPARE_OPERATIONS_PER_SECOND: f64 = 8000.0;
 /// The guaranteed bytes, in equal shares of the downlink. They cover a peer's full batches,
 /// forwards and vertices, and give `f` peers 42% of the link.
 const GUARANTEED_LINK_SHARES: f64 = 1.25;
-/// The share of the downlink for all peers together. It keeps the queue in the routers short.
-const TOTAL_SHARE_OF_DOWNLINK: f64 = 0.85;
-/// The limit on the unused credit for requested history.
-const MAX_HISTORY_CREDIT_BYTES: usize = 8 * MAX_CHUNK_BYTES;
+/// The total is what all peers send at the author rate: 71% of the downlink at 400 servers. This limit
+/// keeps the queue in the routers short in small committees and on slow links, where that is more.
+const MAX_TOTAL_SHARE_OF_DOWNLINK: f64 = 0.85;
+/// The limit on the unused credit for requested replies.
+const MAX_REPLY_CREDIT_BYTES: usize = 8 * MAX_CHUNK_BYTES;
+
+/// The values from which the limits follow.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadRates {
+    pub server_count: usize,
+    pub download_bytes_per_second: f64,
+    /// The author rate of such links (B5).
+    pub author_bytes_per_second: f64,
+    pub round_interval: Duration,
+    /// The shorter of `round_interval` and the default one, which peers may have.
+    pub shortest_round: Duration,
+}
 
 /// The guarantees and the total of one resource. The total's burst is one second.
 struct SharedLimit {
@@ -55,19 +68,17 @@ impl SharedLimit {
 }
 
 /// The limits of all peers. They outlive reconnects.
-pub(super) struct ReadLimiter {
+pub struct ReadLimiter {
     operations: SharedLimit,
     bytes: SharedLimit,
     /// The bytes that this server has requested of each peer, which count toward no limit.
-    history_credits: Vec<usize>,
+    reply_credits: Vec<usize>,
 }
 
 impl ReadLimiter {
-    pub fn new(
-        server_count: usize,
-        shortest_round: Duration,
-        download_bytes_per_second: u64,
-    ) -> Self {
+    /// Starts with full buckets.
+    pub fn new(rates: ReadRates) -> Self {
+        let ReadRates { server_count, shortest_round, .. } = rates;
         let create_limit = |guaranteed_rate, guaranteed_burst, total_rate| SharedLimit {
             guarantees: vec![TokenBucket::new(guaranteed_rate); server_count],
             guaranteed_burst,
@@ -76,16 +87,16 @@ impl ReadLimiter {
         let operation_rate = OPERATIONS_PER_ROUND / shortest_round.as_secs_f64();
         let total_operation_rate =
             operation_rate * server_count as f64 / 2.0 + SPARE_OPERATIONS_PER_SECOND;
-        let link_rate = download_bytes_per_second as f64;
+        let (link_rate, author_rate) =
+            (rates.download_bytes_per_second, rates.author_bytes_per_second);
+        let control_rate = CONTROL_BYTES_PER_ROUND as f64 / rates.round_interval.as_secs_f64();
         let byte_rate = link_rate * GUARANTEED_LINK_SHARES / server_count as f64;
+        let total_byte_rate = ((author_rate + control_rate) * server_count as f64)
+            .min(link_rate * MAX_TOTAL_SHARE_OF_DOWNLINK);
         Self {
             operations: create_limit(operation_rate, OPERATION_BURST_COUNT, total_operation_rate),
-            bytes: create_limit(
-                byte_rate,
-                2 * byte_rate as usize,
-                link_rate * TOTAL_SHARE_OF_DOWNLINK,
-            ),
-            history_credits: vec![0; server_count],
+            bytes: create_limit(byte_rate, 2 * byte_rate as usize, total_byte_rate),
+            reply_credits: vec![0; server_count],
         }
     }
 
@@ -96,24 +107,28 @@ impl ReadLimiter {
 
     /// Returns whether more bytes of `peer` may be read.
     pub fn allows_bytes(&self, peer: ServerIndex, now: Timestamp) -> bool {
-        self.history_credits[peer.as_usize()] > 0 || self.bytes.has_capacity(peer, now)
+        self.reply_credits[peer.as_usize()] > 0 || self.bytes.has_capacity(peer, now)
     }
 
+    /// Charges one frame of `peer`.
     pub fn charge_frame(&mut self, peer: ServerIndex, now: Timestamp) {
         self.operations.charge_amount(peer, 1, now);
     }
 
+    /// Charges one read of `byte_count` bytes from `peer`.
     pub fn charge_read(&mut self, peer: ServerIndex, byte_count: usize, now: Timestamp) {
-        let credit = &mut self.history_credits[peer.as_usize()];
+        let credit = &mut self.reply_credits[peer.as_usize()];
         self.bytes.charge_amount(peer, byte_count.saturating_sub(*credit), now);
         *credit = credit.saturating_sub(byte_count);
         self.operations.charge_amount(peer, 1, now);
     }
 
-    /// Exempts the reply to a history request, because catch-up adapts to the real downlink.
-    pub fn add_history_credit(&mut self, peer: ServerIndex) {
-        let credit = &mut self.history_credits[peer.as_usize()];
-        *credit = MAX_HISTORY_CREDIT_BYTES.min(*credit + MAX_CHUNK_BYTES);
+    /// Lets each of `peers` send `byte_count` requested bytes. Requests adapt to the real downlink.
+    pub fn expect_replies(&mut self, peers: ServerSet, byte_count: usize) {
+        for peer in peers.iter().take_while(|_| byte_count > 0) {
+            let credit = &mut self.reply_credits[peer.as_usize()];
+            *credit = MAX_REPLY_CREDIT_BYTES.min(*credit + byte_count);
+        }
     }
 }
 
@@ -124,7 +139,14 @@ mod tests {
     const SECOND_COUNT: usize = 20;
 
     fn create_limiter() -> ReadLimiter {
-        ReadLimiter::new(400, Duration::from_millis(200), 25_000_000)
+        let round_interval = Duration::from_millis(200);
+        ReadLimiter::new(ReadRates {
+            server_count: 400,
+            download_bytes_per_second: 25e6,
+            author_bytes_per_second: 39.5e3,
+            round_interval,
+            shortest_round: round_interval,
+        })
     }
 
     /// Returns the reads a second of 133 flooders, while 266 peers send full batches unhindered.
@@ -158,14 +180,14 @@ mod tests {
     #[test]
     fn flooders_take_under_half_of_the_downlink() {
         let byte_count = measure_flood(128 << 10) * (128 << 10);
-        assert!((10_000_000..12_500_000).contains(&byte_count), "{byte_count}");
+        assert!((10_000_000..11_000_000).contains(&byte_count), "{byte_count}");
     }
 
     #[test]
-    fn requested_history_may_exceed_the_assumed_downlink() {
+    fn requested_replies_may_exceed_the_assumed_downlink() {
         let (mut limiter, peer) = (create_limiter(), ServerIndex(1));
         for _ in 0..100 {
-            limiter.add_history_credit(peer);
+            limiter.expect_replies(ServerSet::from_iter([peer]), MAX_CHUNK_BYTES);
             assert!(limiter.allows_bytes(peer, Timestamp::ZERO));
             limiter.charge_read(peer, MAX_CHUNK_BYTES, Timestamp::ZERO);
         }

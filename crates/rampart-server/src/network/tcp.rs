@@ -1,0 +1,78 @@
+//! The options and statistics of a link's TCP socket.
+
+use mio::net::TcpStream;
+use rampart_core::link::ReadRates;
+use std::io;
+
+/// The kernel takes no more data while this much is unsent, so a slow link's backlog stays in the
+/// send queue, where other messages can overtake payload.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_KERNEL_BYTES: u32 = 32 << 10;
+/// The link rate for each peer up to which sockets use Reno. That would limit
+/// faster connections: Reno reaches about 190 KB/s at 0.1% loss and a round trip of 290 ms.
+#[cfg(target_os = "linux")]
+const MAX_LIMITED_BYTES_PER_SECOND: f64 = 256e3;
+
+/// Sets the options of a connected `socket`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(super) fn configure_socket(socket: socket2::SockRef<'_>, rates: ReadRates) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
+        let peer_rate = rates.download_bytes_per_second / rates.server_count as f64;
+        if peer_rate <= MAX_LIMITED_BYTES_PER_SECOND {
+            // Linux allows every process this loss-based congestion control, and no other (U1).
+            socket.set_tcp_congestion(b"reno")?;
+        }
+    }
+    socket.set_tcp_nodelay(true)
+}
+
+/// Returns the payload bytes that the kernel has retransmitted on `socket`.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(super) fn read_retransmitted_bytes(socket: &TcpStream) -> io::Result<u64> {
+    use std::os::fd::AsRawFd;
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes to it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (descriptor, pointer) = (socket.as_raw_fd(), (&raw mut info).cast());
+        match libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, pointer, &mut length) {
+            0 => Ok(info.tcpi_bytes_retrans),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+/// Returns 0, because only Linux reports retransmitted bytes in this way.
+#[cfg(not(target_os = "linux"))]
+pub(super) fn read_retransmitted_bytes(_: &TcpStream) -> io::Result<u64> {
+    Ok(0)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use socket2::{Domain, Socket, Type};
+    use std::time::Duration;
+
+    #[test]
+    fn sockets_use_reno_unless_each_peer_has_a_high_rate() {
+        let create_socket = || Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let [large_committee_name, small_committee_name] = [400, 4].map(|server_count| {
+            let (socket, round_interval) = (create_socket(), Duration::from_millis(200));
+            let rates = ReadRates {
+                server_count,
+                download_bytes_per_second: 25e6,
+                author_bytes_per_second: 0.0,
+                round_interval,
+                shortest_round: round_interval,
+            };
+            configure_socket((&socket).into(), rates).unwrap();
+            socket.tcp_congestion().unwrap()
+        });
+        assert!(large_committee_name.starts_with(b"reno"));
+        assert_eq!(small_committee_name, create_socket().tcp_congestion().unwrap());
+    }
+}
