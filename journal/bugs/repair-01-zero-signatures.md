@@ -12,3 +12,5 @@
 | One of three searches does, and the requester defers a copy's last entry if its key has small order | At least 18 seeds exceed 60 s | One of the two cases takes 30 s, and the other is not repaired. Two of the four tests fail |
 
 - **Fix:** none of these was kept. Storage format 5 records each entry's position and checksum, so its repair reads no signature.
+- **Test:** `logs_whose_events_have_zero_signatures_are_repaired`. The storage fixtures have all-zero signatures again.
+- **Rerun:** in format 5, three such cases on four processes take 1.5 to 1.6 s, after the write-ahead logs have pruned the block.
