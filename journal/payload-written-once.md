@@ -42,3 +42,16 @@ need about 2.5 GB/s. No run on a quiet machine had the setting off at such a loa
 A server with its own disk writes 15 MB/s at peak even with two copies. It would gain nothing, and would pay
 with scattered reads: a batch is 2 to 4 KB at 100 to 400 servers, so a 32 KiB frame takes 8 to 16 reads. The
 cost to catch-up from a cold cache is not measured. Batches that are never ordered would also stay on disk.
+
+## Removal
+
+[Format 5](segments.md) has no payload store: pruning, erasure and the repair all need an entry to be one record in one file. Release 0.3.0
+(`9514d56`) has the last version. It was measured first, with 100 servers on one disk at 10,000 events a second for 10 s, alternately.
+
+| `write_payload_once` | Load average | Written, GB | Saved a second | Refused | p99, ms |
+|---|---|---|---|---|---|
+| `true` | 77, 118, 176 | 2.7, 2.6, 2.1 | 9,785, 9,707, 7,182 | 0, 87, 14,904 | 2,235, 3,134, 5,496 |
+| `false` | 91, 166, 185 | 4.7, 3.8, 4.0 | 9,165, 8,109, 8,170 | 3,095, 17,471, 16,629 | 2,347, 4,814, 5,244 |
+
+A saved event costs 49 kB of writes instead of 28 kB. The setting `false` refused more in each pair, but other work raised the machine's load from run to run,
+so the cost in throughput is not isolated. The earlier 65,000 opaque events a second on one machine would need 3.5 GB/s, which that disk lacks. A server with its own disk loses nothing.
