@@ -630,7 +630,7 @@ components:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]
       required: [version, federation_id, server_index, server_count, round, commit_index, log_root,
-        verified_day, staleness_ms, suggested_expiry_position, is_accepting_events, is_recovering,
+        verified_day, staleness_ms, suggested_expiry_position, is_accepting_events, is_recovering, is_follower,
         catch_up_target, halt_reason, pending_event_count, peers, equivocators, day_progress,
         submit_latency_ms, limits, peer_protocol_version, causes, disk]
       properties:
@@ -650,6 +650,7 @@ components:
         suggested_expiry_position: { $ref: "#/components/schemas/Count" }
         is_accepting_events: { type: boolean }
         is_recovering: { type: boolean }
+        is_follower: { type: boolean }
         catch_up_target: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         halt_reason: { oneOf: [{ type: string }, { type: "null" }] }
         pending_event_count: { $ref: "#/components/schemas/Count" }

@@ -40,10 +40,10 @@ impl CpuWaitMeter {
         Self { completed_at: read_clock(), cpu_time: read_thread_cpu_time() }
     }
 
-    /// Ends a step that was due at `due_at`, and returns the time since then without CPU use.
-    pub fn complete_step(&mut self, due_at: Timestamp) -> Duration {
+    /// Ends a step that was due at `due_at`, and returns the time since then and the part of it without CPU use.
+    pub fn complete_step(&mut self, due_at: Timestamp) -> (Duration, Duration) {
         let previous = std::mem::replace(self, Self::new());
         let elapsed = self.completed_at.saturating_sub(due_at.max(previous.completed_at));
-        elapsed.saturating_sub(self.cpu_time - previous.cpu_time)
+        (elapsed, elapsed.saturating_sub(self.cpu_time - previous.cpu_time))
     }
 }

@@ -8,8 +8,9 @@ use crate::pool::{Priority, WorkerPool};
 use crate::prover::IdleProver;
 use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
 use anyhow::{Context as _, Result, anyhow};
+use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
-use rampart_core::consensus::{ConsensusInput, ConsensusOutput, VerificationJob};
+use rampart_core::consensus::{BusyTime, ConsensusInput, ConsensusOutput, VerificationJob};
 use rampart_core::ledger::{HaltReason, JobKind, LedgerInput, LedgerJob, LedgerOutput};
 use rampart_core::protocol::{LedgerRequest, PendingWrite, WalRecord};
 use rampart_core::{Machine, Timestamp};
@@ -43,6 +44,8 @@ pub(crate) struct Drivers {
     idle_prover: Arc<IdleProver>,
     proof_relays: Arc<WorkerPool>,
     log_syncer: Arc<WorkerPool>,
+    /// The ledger thread's busy time that consensus has not been given.
+    ledger_busy_time: Mutex<Duration>,
     is_stopped: AtomicBool,
     /// Whether consensus has stopped for a fork, while the ledger and the links continue.
     is_forked: AtomicBool,
@@ -61,6 +64,7 @@ impl Drivers {
             proof_relays: WorkerPool::new("proof-relay", Priority::Normal, thread_count)?,
             // The second thread starts when a write of day records overlaps the log's fsync.
             log_syncer: WorkerPool::new("log-sync", Priority::Normal, 2)?,
+            ledger_busy_time: Mutex::default(),
             is_stopped: AtomicBool::new(false),
             is_forked: AtomicBool::new(false),
         }))
@@ -116,6 +120,7 @@ impl Drivers {
         let detector = &shared.health.consensus_step;
         let (mut deadline, mut banned_peers) = (Timestamp::ZERO, ServerSet::EMPTY);
         let (mut meter, mut cpu_wait) = (CpuWaitMeter::new(), Duration::ZERO);
+        let mut busy_time = BusyTime::default();
         while let Some((mut inputs, due_at)) = inbox.take_all_with_due_time(deadline) {
             if self.is_forked.load(Relaxed) {
                 // A turn that never ends would block the peer's requests to the ledger.
@@ -124,6 +129,8 @@ impl Drivers {
                 continue;
             }
             inputs.push(ConsensusInput::CpuWait(cpu_wait).into());
+            busy_time.ledger = std::mem::take(&mut self.ledger_busy_time.lock());
+            inputs.push(ConsensusInput::Busy(busy_time).into());
             let (outputs, answered_peers) = run_step(&mut *machine, inputs, poll_seconds, detector);
             let (mut envelopes, mut requests) = (Vec::new(), Vec::new());
             for output in outputs {
@@ -155,7 +162,7 @@ impl Drivers {
             self.network.send_with_answers(envelopes, answered_peers);
             shared.inboxes.ledger.extend(requests);
             deadline = machine.get_deadline();
-            cpu_wait = meter.complete_step(due_at);
+            (busy_time.consensus, cpu_wait) = meter.complete_step(due_at);
         }
     }
 
@@ -214,7 +221,8 @@ impl Drivers {
         let (inbox, poll_seconds) = (&shared.inboxes.ledger, &shared.metrics.ledger_poll_seconds);
         let detector = &shared.health.ledger_step;
         let mut deadline = Timestamp::ZERO;
-        while let Some(inputs) = inbox.take_all(deadline) {
+        let mut meter = CpuWaitMeter::new();
+        while let Some((inputs, due_at)) = inbox.take_all_with_due_time(deadline) {
             let (outputs, answered_peers) = run_step(&mut *machine, inputs, poll_seconds, detector);
             let (mut envelopes, mut reports) = (Vec::new(), Vec::new());
             for output in outputs {
@@ -233,6 +241,7 @@ impl Drivers {
             shared.inboxes.consensus.extend(reports);
             self.network.send_with_answers(envelopes, answered_peers);
             deadline = machine.get_deadline();
+            *self.ledger_busy_time.lock() += meter.complete_step(due_at).0;
         }
     }
 

@@ -141,6 +141,8 @@ impl MetricWriter<'_> {
             ),
             ("commit_index", "Last ordered commit", status.commit_index.0),
             ("recovering", "1 while a lost or stale disk is rebuilt", status.is_recovering.into()),
+            ("follower", "1 while this server is a follower", status.is_follower.into()),
+            ("follower_peers", "Peers that are followers", status.follower_peers.len() as u64),
             ("queued_event_bytes", "Events not yet proposed", status.queued_event_bytes as u64),
             ("pending_vertices", "Vertices that lack a parent", status.pending_vertex_count as u64),
             (
@@ -180,6 +182,7 @@ impl MetricWriter<'_> {
             ),
             ("congested_rounds", "Rounds with late own batches", counters.congested_round_count),
             ("reproposed_batches", "Batches proposed again", counters.reproposed_batch_count),
+            ("follower_entries", "Entries into follower mode", counters.follower_entry_count),
             ("supplied_coins", "Coins that a peer combined", counters.supplied_coin_count),
             (
                 "unverified_batches",

@@ -78,6 +78,7 @@ define_scenario_tests! {
     full_disk_halts_until_restart: "full-disk",
     slow_link_and_withheld_batches_stall_nobody: "slow-link",
     frozen_servers_recover: "frozen-servers",
+    server_short_of_cpu_time_follows_until_a_quorum_needs_it: "follower",
     memory_levels_off_with_a_slow_link: "slow-link-memory",
     memory_levels_off_with_a_frozen_server: "frozen-server-memory",
     one_way_link_recovers: "one-way-link",

@@ -7,7 +7,7 @@
 //! responder       replay
 //! checkpoint      relay
 //! proposer        availability    mempool
-//! synchronizer    committer       recovery    attestation    freshness
+//! synchronizer    committer       recovery    attestation    freshness    follower
 //! common
 //! dag
 //! ```
@@ -18,6 +18,7 @@ mod checkpoint;
 mod committer;
 mod common;
 mod dag;
+mod follower;
 mod freshness;
 mod machine;
 mod mempool;
@@ -32,7 +33,7 @@ mod synchronizer;
 pub use checkpoint::MAX_UNEXECUTED_COMMITS;
 pub use committer::{FALLBACK_WAVE_LENGTH, Wave, permute_authors};
 pub use common::{
-    Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
+    Admission, BusyTime, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
     ConsensusStatus, PayloadPurpose, RECOVERY_GRACE_PERIOD, ResumeCause, RoundSummary,
     VerificationJob, VerificationResult,
 };

@@ -63,6 +63,11 @@ impl Executor {
         self.log_size
     }
 
+    /// Returns whether the replay set holds `event`.
+    pub(super) fn has_position(&self, event: &Event) -> bool {
+        self.replay_set.contains(event)
+    }
+
     /// Returns the day of the next entry.
     pub fn get_day(&self) -> Day {
         self.day

@@ -153,6 +153,18 @@ impl Log {
         self.unread_range.get_entry_count() > 0
     }
 
+    /// Answers [`crate::protocol::LedgerRequest::FindSaved`].
+    pub fn report_saved(&self, events: &[Event], effects: &mut Effects) {
+        let saved_events = events.iter().filter(|event| self.executor.has_position(event));
+        let event_ids: Vec<_> = saved_events.map(Event::get_id).collect();
+        let log_size = self.head.log_size;
+        if !event_ids.is_empty()
+            || events.iter().any(|it| it.get_header().expiry_position <= log_size)
+        {
+            effects.send_report(LedgerReport::Downloaded { event_ids, log_size });
+        }
+    }
+
     pub fn enqueue_commit(&mut self, commit: Box<Commit>) {
         self.queued_commits.push_back(commit);
     }

@@ -116,6 +116,12 @@ impl Ledger {
             LedgerInput::Request(LedgerRequest::Certify(certificate)) => {
                 self.log.certify(&certificate)?;
             }
+            LedgerInput::Request(LedgerRequest::FindSaved(events)) => {
+                self.log.report_saved(&events, effects)
+            }
+            LedgerInput::Request(LedgerRequest::SetFollower(is_follower)) => {
+                self.catch_up.set_follower(is_follower)
+            }
             LedgerInput::Request(LedgerRequest::CatchUp(target)) => {
                 self.catch_up.raise_target(target, &mut self.sources)
             }

@@ -37,18 +37,21 @@ impl KeyTable {
         ((u128::from(hasher.hash_one(key)) * self.slots.len() as u128) >> 64) as usize
     }
 
-    /// Adds `key` and returns whether it was absent. A slot must be unused.
-    fn insert(&mut self, key: u128, hasher: &FixedState) -> bool {
+    /// Returns the slot of `key`, or the unused one that it would take. A slot must be unused.
+    fn find_index(&self, key: u128, hasher: &FixedState) -> usize {
         let mut index = self.get_first_index(key, hasher);
-        while self.slots[index] != EMPTY_KEY {
-            if self.slots[index] == key {
-                return false;
-            }
+        while self.slots[index] != EMPTY_KEY && self.slots[index] != key {
             index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
         }
-        self.slots[index] = key;
-        self.key_count += 1;
-        true
+        index
+    }
+
+    /// Adds `key` and returns whether it was absent. A slot must be unused.
+    fn insert(&mut self, key: u128, hasher: &FixedState) -> bool {
+        let index = self.find_index(key, hasher);
+        let was_absent = std::mem::replace(&mut self.slots[index], key) == EMPTY_KEY;
+        self.key_count += usize::from(was_absent);
+        was_absent
     }
 
     /// Grows the table to at least `min_slot_count` slots if three quarters of it are used.
@@ -83,6 +86,14 @@ impl ReplaySet {
         let bucket_span = replay_window.div_ceil(BUCKET_COUNT);
         let first_bucket_index = (log_size.0 + 1) / bucket_span;
         Self { bucket_span, first_bucket_index, buckets: VecDeque::new(), hasher }
+    }
+
+    /// Returns whether `event` has been added, and its bucket is not dropped.
+    pub fn contains(&self, event: &Event) -> bool {
+        let ReplayKey { key, expiry_position } = event.into();
+        let table = self.get_bucket_offset(expiry_position).and_then(|it| self.buckets.get(it));
+        table
+            .is_some_and(|it| it.key_count > 0 && it.slots[it.find_index(key, &self.hasher)] == key)
     }
 
     /// Adds `event` and returns whether it was absent. An event of a dropped bucket is not kept.

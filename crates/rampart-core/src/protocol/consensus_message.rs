@@ -148,6 +148,10 @@ pub enum ConsensusMessage {
     FreshnessReport { nonce: u64, log_size: Position },
     /// Another message, in the DAG of a configuration other than 0 (M8).
     Tagged(super::TaggedMessage),
+    /// Whether the sender is a follower, which needs no vertices, batches or shares for the next seconds (Y2).
+    FollowerLease { is_active: bool },
+    /// Whether the sender lacks a quorum without the followers (Y4).
+    Recall { is_active: bool },
 }
 
 /// A server's vote on a vertex that it has accepted (V9).

@@ -3,7 +3,7 @@
 use crate::Timestamp;
 use rampart_types::{
     Batch, CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, Configuration,
-    ConfigurationNumber, DayCertificate, EventId, Position, ResumeState, Round,
+    ConfigurationNumber, DayCertificate, Event, EventId, Position, ResumeState, Round,
 };
 use std::sync::Arc;
 
@@ -41,6 +41,11 @@ pub enum LedgerRequest {
     /// Later commits are of the DAG of this configuration. The ledger discards the commits that
     /// follow a final one until then (M7).
     StartConfiguration(ConfigurationNumber),
+    /// Report as `Downloaded` those of a follower's events that have a position already, because no
+    /// later download brings them.
+    FindSaved(Vec<Event>),
+    /// Whether this server is a follower, whose downloads follow each other without a pause (Y3).
+    SetFollower(bool),
 }
 
 /// From the ledger to consensus.

@@ -52,6 +52,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
         suggested_expiry_position: snapshot.position + parameters.replay_window.div_ceil(2),
         is_accepting_events: admissions == [Admission::Open; 2] && !pending.is_full(),
         is_recovering: consensus.is_recovering,
+        is_follower: consensus.is_follower,
         catch_up_target: ledger.catch_up_target,
         halt_reason: handle.get_halt_reason().map(str::to_owned),
         pending_event_count: pending.get_event_count(),

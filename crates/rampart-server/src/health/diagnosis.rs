@@ -120,6 +120,11 @@ impl Diagnosis<'_> {
             );
             self.add_cause(CauseCode::RecoveringDisk, message);
         }
+        if status.is_follower {
+            let message = "this server is short of CPU time, so it downloads the log and forwards \
+                           its clients' events; it votes again when a quorum needs it";
+            self.add_cause(CauseCode::FollowerMode, message);
+        }
         if self.handle.get_admission() == Admission::Overloaded {
             let queued_bytes = status.queued_event_bytes;
             let message = format!("submissions are refused while {queued_bytes} bytes are queued");

@@ -143,7 +143,9 @@ impl Server<'_> {
                 self.inputs.push(ConsensusInput::Ledger(LedgerReport::Certified(state.into())));
             }
             LedgerRequest::StartConfiguration(_) => unreachable!("the trace has one DAG"),
-            LedgerRequest::CatchUp(_) => panic!("the server has fallen behind the trace"),
+            LedgerRequest::CatchUp(_)
+            | LedgerRequest::FindSaved(_)
+            | LedgerRequest::SetFollower(_) => panic!("the server has fallen behind the trace"),
         }
     }
 }

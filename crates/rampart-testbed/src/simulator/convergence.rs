@@ -19,6 +19,8 @@ pub struct RunSummary {
     /// The time from the end of the faults until the run converged.
     pub convergence_duration: Duration,
     pub action_count: u64,
+    /// The times that the honest processes which still run have become followers.
+    pub follower_entry_count: u64,
     pub round: Round,
     /// The newest checkpoint that an honest server has served.
     pub checkpoint: Checkpoint,
@@ -107,6 +109,7 @@ impl Simulation {
             duration: self.get_time(),
             convergence_duration: self.get_time() - healed_at,
             action_count: self.action_count,
+            follower_entry_count: self.sum_counters(|it| it.follower_entry_count),
             round: views.map(|view| view.consensus.round).max().unwrap_or_default(),
             checkpoint: self.checker.get_latest_checkpoint().expect("a commit is served"),
         })

@@ -312,8 +312,9 @@ impl Simulation {
 
     fn poll_consensus(&mut self, server: ServerIndex) -> Result<(), Violation> {
         let now = self.get_time();
+        let vertex_duration = self.servers[server.as_usize()].vertex_duration;
         let process = self.get_process(server);
-        let (outputs, deadline) = process.consensus.poll(process.clock.read(now));
+        let (outputs, deadline) = process.poll_consensus(now, vertex_duration);
         let deadline = process.clock.to_simulated_time(deadline);
         self.add_work(server, Work::Poll);
         self.schedule_poll(server, MachineKind::Consensus, deadline.max(now) + POLL_DURATION);

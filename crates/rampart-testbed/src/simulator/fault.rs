@@ -2,7 +2,7 @@
 
 use super::network::draw_uniform;
 use super::scenario::{choose, create_random};
-use super::{LinkEffect, ROUND_INTERVAL, Scenario};
+use super::{LinkEffect, NetworkModel, ROUND_INTERVAL, Scenario};
 use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message};
 use rampart_types::{ServerIndex, ServerSet};
 use rand::RngExt;
@@ -61,6 +61,8 @@ pub enum FaultKind {
     Pause(ServerSet),
     /// The server's fsyncs and jobs take `factor` times as long.
     Slowdown { server: ServerIndex, factor: u32 },
+    /// The servers have half of the CPU time that the vertices of paced rounds need.
+    CpuShortage(ServerSet),
     /// The server's disk has no free space. The server restarts when the fault ends.
     FullDisk(ServerIndex),
     /// The server is down, and returns with an empty disk.
@@ -144,6 +146,29 @@ fn draw_kind(category: u32, scenario: &Scenario, random: &mut ChaCha8Rng) -> Fau
         11 => FaultKind::CorruptDisk(server),
         _ => FaultKind::RestoredDisk(server),
     }
+}
+
+/// Adds a [`FaultKind::CpuShortage`] of up to `f + 1` honest servers, or of all, to every tenth run. It starts
+/// early, so that the other faults meet followers.
+pub(super) fn draw_cpu_shortage(scenario: &mut Scenario) {
+    let random = &mut create_random(!scenario.seed, 21);
+    if scenario.seed % 10 != 8 {
+        return;
+    }
+    let (size, max_faulty) = (scenario.committee.get_size(), scenario.committee.get_max_faulty());
+    let count =
+        choose(random, &[1, 1, 1, max_faulty, max_faulty, max_faulty, max_faulty + 1, size]);
+    let servers = scenario.get_honest_set().iter().sample(random, count).into_iter().collect();
+    // Rounds that the network slows leave enough CPU time.
+    if let NetworkModel::Random { max_link_delay, mean_jitter } = &mut scenario.network {
+        *max_link_delay = (*max_link_delay).min(ROUND_INTERVAL / 3);
+        *mean_jitter = (*mean_jitter).min(ROUND_INTERVAL / 10);
+    }
+    let delay = ROUND_INTERVAL * choose(random, &[80, 120, 160]);
+    scenario.faults.iter_mut().for_each(|fault| fault.start += delay);
+    scenario.fault_duration += delay;
+    let (start, duration) = (Duration::ZERO, scenario.fault_duration);
+    scenario.faults.push(Fault { start, duration, kind: FaultKind::CpuShortage(servers) });
 }
 
 /// Returns the faults that keep 40% of the honest servers down from the start, for up to `max_delay`.

@@ -44,6 +44,15 @@ impl Simulation {
         self.crash_server(server, CrashKind::Kill);
     }
 
+    /// Starts or ends a [`FaultKind::CpuShortage`] of `servers`.
+    pub fn set_cpu_shortage(&mut self, servers: ServerSet, is_active: bool) {
+        let peer_count = (self.scenario.committee.get_size() as u32 - 1).max(1);
+        let duration = self.scenario.consensus_config.round_interval * 2 / peer_count;
+        for server in servers.iter() {
+            self.servers[server.as_usize()].vertex_duration = duration * u32::from(is_active);
+        }
+    }
+
     /// Suspends a server's process. Its clock keeps counting.
     pub fn pause_server(&mut self, server: ServerIndex) {
         self.servers[server.as_usize()].pause_count += 1;
@@ -106,6 +115,7 @@ impl Simulation {
     pub fn heal_faults(&mut self) -> Result<(), Violation> {
         tracing::debug!(time = ?self.get_time(), "heal");
         self.is_healed = true;
+        self.set_cpu_shortage(self.scenario.committee.to_set(), false);
         self.network.list_rules().into_iter().for_each(|id| self.remove_rule(id));
         for server in self.scenario.committee.iter() {
             while self.servers[server.as_usize()].pause_count > 0 {
@@ -152,6 +162,7 @@ impl Simulation {
             FaultKind::Slowdown { server, factor } => {
                 self.servers[server.as_usize()].slowdown_factor = factor;
             }
+            FaultKind::CpuShortage(servers) => self.set_cpu_shortage(servers, true),
             FaultKind::FullDisk(server) => self.set_disk_full(server, true),
             FaultKind::WipedDisk(server) => {
                 if self.can_lose_disk(server) {
@@ -206,6 +217,7 @@ impl Simulation {
             FaultKind::Slowdown { server, .. } => {
                 self.servers[server.as_usize()].slowdown_factor = 1
             }
+            FaultKind::CpuShortage(servers) => self.set_cpu_shortage(servers, false),
             FaultKind::FullDisk(server) => {
                 self.set_disk_full(server, false);
                 self.start_server(server)?;

@@ -51,6 +51,8 @@ pub struct Processor {
     /// The time of all work so far, without verification.
     work_duration: Duration,
     verification_duration: Duration,
+    /// The part of the used duration that consensus has been told of.
+    reported_duration: Duration,
 }
 
 impl Processor {
@@ -81,6 +83,12 @@ impl Processor {
     /// Returns the simulated time up to `now` that work has left to verification.
     pub fn compute_idle_duration(&self, now: Duration) -> Duration {
         self.busy_until.max(now) - self.work_duration
+    }
+
+    /// Returns the CPU time since the last call.
+    pub fn take_busy_time(&mut self) -> Duration {
+        let used_duration = self.get_used_duration();
+        used_duration - std::mem::replace(&mut self.reported_duration, used_duration)
     }
 
     /// Returns the CPU time so far.

@@ -270,6 +270,7 @@ impl Scenario {
         }
         scenario.faults = draw_faults(&scenario, random);
         scenario.faults.extend(draw_log_faults(&scenario));
+        super::fault::draw_cpu_shortage(&mut scenario);
         scenario
     }
 

@@ -3,13 +3,16 @@
 use super::read_limits::ReadLimits;
 use super::{CrashKind, Hardware, processor::Processor, simulation::Action};
 use crate::memory_disk::MemoryDisk;
-use rampart_core::consensus::{ConsensusInput, ConsensusOutput, ConsensusStatus};
+use rampart_core::consensus::{BusyTime, ConsensusInput, ConsensusOutput, ConsensusStatus};
 use rampart_core::ledger::{LedgerInput, LedgerOutput, LedgerStatus};
-use rampart_core::protocol::Message;
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_core::{Context, Machine, Timestamp, link::UplinkScheduler};
 use rampart_storage::{LogMaintenance, LogReader, Wal};
 use rampart_types::{Checkpoint, CommitIndex, Position, Round, ServerIndex, ServerSet};
 use std::{rc::Rc, time::Duration};
+
+/// The work after which a step of consensus takes no further message.
+const MAX_STEP_DURATION: Duration = Duration::from_millis(50);
 
 /// Names one of a server's two machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,6 +144,44 @@ pub struct Process {
 }
 
 impl Process {
+    /// Polls consensus at the simulated time `now`. Each received vertex keeps its thread busy for
+    /// `vertex_duration`, and the peers' inputs beyond [`MAX_STEP_DURATION`] wait, as in full sockets.
+    pub fn poll_consensus(
+        &mut self,
+        now: Duration,
+        vertex_duration: Duration,
+    ) -> (Vec<ConsensusOutput>, Timestamp) {
+        let mut step_duration = Duration::ZERO;
+        let must_wait = |input: &mut ConsensusInput| match input {
+            ConsensusInput::Message { .. } | ConsensusInput::Link { .. }
+                if step_duration >= MAX_STEP_DURATION =>
+            {
+                true
+            }
+            ConsensusInput::Message { message: ConsensusMessage::Vertex(_), .. } => {
+                // A follower discards vertices unverified.
+                step_duration += vertex_duration * u32::from(!self.view.consensus.is_follower);
+                false
+            }
+            _ => false,
+        };
+        let backlog: Vec<_> = self.consensus.inbox.extract_if(.., must_wait).collect();
+        let consensus = self.processor.take_busy_time() + step_duration;
+        if !consensus.is_zero() {
+            let consensus = consensus.mul_f64(self.clock.rate);
+            self.consensus
+                .inbox
+                .push(ConsensusInput::Busy(BusyTime { consensus, ..BusyTime::default() }));
+        }
+        let (outputs, deadline) = self.consensus.poll(self.clock.read(now));
+        self.consensus.schedule.busy_until = now + step_duration;
+        self.consensus.inbox.extend(backlog);
+        match step_duration.is_zero() {
+            true => (outputs, deadline),
+            false => (outputs, self.clock.read(now + step_duration)),
+        }
+    }
+
     /// Returns the poll schedule of one machine.
     pub fn get_schedule(&mut self, kind: MachineKind) -> &mut PollSchedule {
         match kind {
@@ -163,6 +204,8 @@ pub struct Server {
     pub pause_count: u32,
     /// Multiplies the duration of fsyncs and jobs.
     pub slowdown_factor: u32,
+    /// The time that consensus takes for a received vertex, during a shortage of CPU time.
+    pub vertex_duration: Duration,
     pub is_disk_full: bool,
     /// The crash that the next failed disk operation stands for.
     pub armed_crash: Option<CrashKind>,
@@ -185,6 +228,7 @@ impl Server {
             outage_count: 0,
             pause_count: 0,
             slowdown_factor: 1,
+            vertex_duration: Duration::ZERO,
             is_disk_full: false,
             armed_crash: None,
             power_lost_at: None,

@@ -8,6 +8,7 @@ mod days;
 mod delays;
 mod distance;
 mod exclusions;
+mod followers;
 mod forks;
 mod freshness;
 mod heavy_histories;

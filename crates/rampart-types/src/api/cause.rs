@@ -87,6 +87,8 @@ define_cause_codes! {
     EpochNotStarted = "epoch_not_started", Info;
     /// The server rebuilds a lost or stale data directory, and signs nothing meanwhile.
     RecoveringDisk = "recovering_disk", Info;
+    /// The server is short of CPU time, and downloads the log instead of voting.
+    FollowerMode = "follower_mode", Warning;
     /// The server downloads entries that it has missed.
     DownloadingLog = "downloading_log", Info;
     /// The process has just started.

@@ -38,6 +38,9 @@ pub struct Status {
     pub is_accepting_events: bool,
     /// Whether the server is rebuilding a lost or stale disk.
     pub is_recovering: bool,
+    /// Whether the server is short of CPU time, and downloads the log instead of voting.
+    #[serde(default)]
+    pub is_follower: bool,
     /// The log size that catch-up is downloading.
     pub catch_up_target: Option<Position>,
     /// The cause of the `halted` state.

@@ -17,6 +17,8 @@ use rampart_types::{CommitIndex, Parameters, Round};
 pub struct CatchUpController {
     target_index: CommitIndex,
     is_following: bool,
+    /// Whether following lasts however small the lag is, and no vertices arrive (Y2).
+    is_follower: bool,
     /// The estimated last commit whose batches peers have omitted during the last pause.
     paused_index: CommitIndex,
     /// Whether the highest certificate is more than `gc_depth / 2` commits ahead of execution.
@@ -37,6 +39,11 @@ impl CatchUpController {
         self.target_index
     }
 
+    /// Records whether this server is a follower.
+    pub fn set_follower(&mut self, is_follower: bool) {
+        self.is_follower = is_follower;
+    }
+
     /// Returns whether the download replaces live batches. The server then proposes nothing.
     pub fn is_following(&self) -> bool {
         self.is_following
@@ -45,7 +52,7 @@ impl CatchUpController {
     /// Returns whether this server requests no vertices, because the download will raise its floor
     /// above them.
     pub fn skips_vertices(&self) -> bool {
-        self.is_following && (self.is_far_behind || self.is_gap_covered)
+        self.is_following && (self.is_follower || self.is_far_behind || self.is_gap_covered)
     }
 
     /// Returns whether commits with omitted batches are neither executed nor within the target,
@@ -79,12 +86,14 @@ impl CatchUpController {
                 network_round + view.timing.count_rounds(view.peers.get_round_trip_bound());
             self.paused_index =
                 index + (resumed_round - certified_round.0).0.min(PENDING_WINDOW_ROUNDS);
-        } else {
+        }
+        if !self.is_following || self.is_follower {
             self.return_round = certified_round + view.get_parameters().wave_length;
         }
         self.is_gap_covered =
             (view.dag.get_floor() + 1..=highest.checkpoint.gc_round).contains(&self.return_round);
-        self.is_following = highest.checkpoint.gc_round > view.get_base_round()
+        self.is_following = self.is_follower
+            || highest.checkpoint.gc_round > view.get_base_round()
             || match self.is_following {
                 // The rest of the download shares the link with the batches, so it must be short.
                 true => is_behind || is_approaching,

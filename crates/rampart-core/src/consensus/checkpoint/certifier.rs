@@ -276,7 +276,7 @@ impl Certifier {
                 commit.own_share = OwnShare::Durable(share);
                 self.collectors.entry(*index).or_default().insert(view.context.own_index, share);
                 effects.multicast(
-                    commit.aggregators & view.get_other_servers(),
+                    commit.aggregators & view.get_other_voters(),
                     vec![ConsensusMessage::CheckpointShare { commit_index: *index, share }],
                 );
             }
@@ -330,11 +330,14 @@ impl Certifier {
                 false => Duration::ZERO,
             };
             self.next_request_at = view.now + min_delay.max(view.timing.get_round_duration() / 2);
-            if let Some(peer) =
-                view.peers.draw_nearby(view.get_other_servers(), &mut effects.random)
-            {
-                effects.send(peer, self.build_request());
-            }
+            self.request_certificate(view, effects);
+        }
+    }
+
+    /// Asks a nearby voter for its certificate.
+    pub fn request_certificate(&self, view: &View, effects: &mut Effects) {
+        if let Some(peer) = view.peers.draw_nearby(view.get_other_voters(), &mut effects.random) {
+            effects.send(peer, self.build_request());
         }
     }
 
@@ -354,7 +357,7 @@ impl Certifier {
         }
         let quorum = Box::new(certificate.quorum.clone());
         let message = ConsensusMessage::CheckpointAggregate { commit_index, quorum };
-        effects.multicast(recipients, vec![message]);
+        effects.multicast(recipients - view.followers, vec![message]);
     }
 
     fn is_overdue(&self, view: &View) -> bool {
@@ -367,7 +370,8 @@ impl Certifier {
         index > self.certified_index && index <= self.certified_index + window
     }
 
-    fn get_highest_index(&self) -> CommitIndex {
+    /// Returns the index of [`Self::get_highest`], or 0.
+    pub fn get_highest_index(&self) -> CommitIndex {
         self.highest.as_ref().map_or(CommitIndex(0), |highest| highest.checkpoint.commit_index)
     }
 }

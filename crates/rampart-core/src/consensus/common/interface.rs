@@ -137,6 +137,15 @@ pub enum ConsensusInput {
     CpuWait(Duration),
     /// This many further bytes of replies have delayed own batches on the uplink.
     UplinkUsed(usize),
+    /// The busy time since the previous such input.
+    Busy(BusyTime),
+}
+
+/// The time for which each machine's thread was running, or was due and had no core (Y1).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BusyTime {
+    pub consensus: Duration,
+    pub ledger: Duration,
 }
 
 /// An output of the consensus machine.
@@ -179,7 +188,7 @@ pub enum Admission {
     Open,
     /// Queued events wait too long, or fill the queue.
     Overloaded,
-    /// The server does not propose: it is starting, recovering its disk or far behind.
+    /// The server does not propose: it is starting, recovering its disk, or far behind and no follower.
     #[default]
     Unavailable,
 }
@@ -234,6 +243,8 @@ pub struct ConsensusCounters {
     pub unverified_batch_count: u64,
     /// Coins that a peer supplied, so that this server did not combine their shares.
     pub supplied_coin_count: u64,
+    /// The times that this server has become a follower.
+    pub follower_entry_count: u64,
 }
 
 /// A snapshot of the consensus machine.
@@ -255,6 +266,10 @@ pub struct ConsensusStatus {
     pub resume_cause: Option<ResumeCause>,
     /// By the peers' reports, the stored log holds everything that was saved before this time (Z5).
     pub confirmed_at: Option<Timestamp>,
+    /// Whether the server is short of CPU time, and downloads the log instead of voting (Y1).
+    pub is_follower: bool,
+    /// The peers that report that of themselves.
+    pub follower_peers: ServerSet,
     /// The highest round with a quorum of accepted vertices.
     pub round: Round,
     /// When `round` last increased.

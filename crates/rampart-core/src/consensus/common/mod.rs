@@ -8,7 +8,7 @@ mod view;
 
 pub use effects::Effects;
 pub use interface::{
-    Admission, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
+    Admission, BusyTime, ConsensusConfig, ConsensusCounters, ConsensusInput, ConsensusOutput,
     ConsensusStatus, ForwardHeader, PayloadPurpose, RECOVERY_GRACE_PERIOD, ResumeCause,
     RoundSummary,
 };

@@ -13,6 +13,8 @@ pub struct View {
     pub dag: Dag,
     pub authors: Authors,
     pub peers: PeerTable,
+    /// The peers that are followers, and so get no vertices, batches or shares (Y2).
+    pub followers: ServerSet,
     pub timing: Timing,
 }
 
@@ -32,6 +34,11 @@ impl View {
         let mut servers = self.context.federation.members;
         servers.remove(self.context.own_index);
         servers
+    }
+
+    /// Returns the other servers that are no followers.
+    pub fn get_other_voters(&self) -> ServerSet {
+        self.get_other_servers() - self.followers
     }
 
     /// Returns the round on which the DAG can be extended: its quorum round, or its floor after a join.

@@ -1,12 +1,21 @@
 //! Connects the mempool, the forwarder and the relay to the other components.
 
 use super::Consensus;
-use crate::consensus::common::{Admission, ForwardHeader};
-use crate::protocol::Payload;
-use rampart_types::{Batch, Event, EventId, Position, ServerIndex};
+use crate::consensus::common::{Admission, ConsensusOutput, ForwardHeader};
+use crate::consensus::relay::OriginMode;
+use crate::protocol::{LedgerRequest, Payload};
+use rampart_types::{Batch, Event, EventId, Position, ServerIndex, ServerSet, VerifiedEvent};
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Consensus {
+    pub(super) fn submit_events(&mut self, events: Vec<VerifiedEvent>) {
+        if self.is_serving_by_download() {
+            let copies = events.iter().map(|event| Event::clone(event)).collect();
+            self.effects.push(ConsensusOutput::Ledger(LedgerRequest::FindSaved(copies)));
+        }
+        self.mempool.submit_events(&self.view, events);
+    }
+
     pub(super) fn handle_forward(
         &mut self,
         origin: ServerIndex,
@@ -15,7 +24,7 @@ impl Consensus {
         events: Payload,
     ) {
         let header = ForwardHeader { origin, forward_id, age_ms, size: events.0.len() };
-        let may_propose = self.get_admission() != Admission::Unavailable;
+        let may_propose = self.may_propose() && self.get_admission() != Admission::Unavailable;
         let Self { view, effects, .. } = self;
         if self.relay.try_accept_forward(view, effects, &mut self.mempool, header, may_propose) {
             self.batches.verify_forward(view, header, events.0);
@@ -31,14 +40,20 @@ impl Consensus {
     }
 
     pub(super) fn forward_excess(&mut self) {
+        let is_keeping_up = self.is_serving_by_download() && self.follower_mode.is_keeping_up();
+        self.forwarder.set_mode(match (self.catch_up.is_following(), is_keeping_up) {
+            (_, true) => OriginMode::Follower,
+            (true, false) => OriginMode::CatchingUp,
+            (false, false) => OriginMode::Voter,
+        });
         let Self { view, effects, .. } = self;
         if let Some(rate) = self.link_rates.update_receiver_rate(view, effects) {
             self.batches.set_link_rate(view, rate);
         }
         self.mempool.set_link_rate(view, self.link_rates.find_quorum_rate(view));
         self.mempool.adjust_limits(view, effects, self.batches.get_unverified_bytes());
-        let avoided = self.proposer.get_avoided();
-        self.forwarder.set_following(self.catch_up.is_following());
+        // Only proposals update that set.
+        let avoided = if is_keeping_up { ServerSet::EMPTY } else { self.proposer.get_avoided() };
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
         let (unproposed_bytes, late_bytes) = self.forwarder.count_unproposed_bytes();
         self.mempool.update_admission(view, unproposed_bytes, late_bytes);
@@ -55,7 +70,8 @@ impl Consensus {
             ids.contains(&event.get_id()) || event.get_header().expiry_position <= log_size
         };
         self.mempool.release_events(is_released);
-        self.forwarder.release_events(is_released);
+        let byte_count = self.forwarder.release_events(is_released);
+        self.mempool.observe_downloaded(byte_count);
     }
 
     pub(super) fn retry_late_forwards(&mut self) {

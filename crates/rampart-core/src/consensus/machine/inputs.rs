@@ -13,17 +13,20 @@ impl Consensus {
     pub(super) fn route_input(&mut self, input: ConsensusInput) {
         match input {
             ConsensusInput::Message { sender, message } => {
-                if !self.view.peers.is_banned(sender) && self.can_handle(&message) {
+                if !self.view.peers.is_banned(sender)
+                    && self.can_handle(&message)
+                    && !self.is_ignored_by_follower(&message)
+                {
                     self.meter_message(sender, &message);
                     self.route_message(sender, message);
                 }
             }
             ConsensusInput::Refusal { sender, request } => self.handle_refusal(sender, &request),
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
-            ConsensusInput::Submit(events) => self.mempool.submit_events(&self.view, events),
             ConsensusInput::StatusRequest => self.report_status(true),
             // `ConfigurationSwitch` handles it.
             ConsensusInput::Ledger(LedgerReport::Configuration { .. }) => {}
+            ConsensusInput::Submit(events) => self.submit_events(events),
             ConsensusInput::WriteCompleted => {
                 self.effects.complete_write();
                 self.certifier.complete_write(&self.view, &mut self.effects);
@@ -32,6 +35,7 @@ impl Consensus {
             ConsensusInput::UplinkUsed(byte_count) => {
                 self.mempool.charge_uplink(&self.view, byte_count)
             }
+            ConsensusInput::Busy(busy_time) => self.follower_mode.add_busy_time(busy_time),
             ConsensusInput::Verified(result) => self.handle_verification(result),
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.freshness.observe_executed(checkpoint.log_size);
@@ -148,6 +152,10 @@ impl Consensus {
             ConsensusMessage::FreshnessReport { nonce, log_size } => {
                 self.freshness.receive_report(sender, nonce, log_size)
             }
+            ConsensusMessage::FollowerLease { is_active } => self.handle_lease(sender, is_active),
+            ConsensusMessage::Recall { is_active } => {
+                self.follower_mode.set_recall(sender, is_active)
+            }
             ConsensusMessage::DiskLost => self.recovery.add_lost_disk(&self.view, sender),
             request @ (ConsensusMessage::VerticesRequest { .. }
             | ConsensusMessage::VersionsRequest(_)
@@ -182,6 +190,8 @@ impl Consensus {
         self.view.peers.handle_link_event(peer, event);
         if matches!(event, LinkEvent::Connected | LinkEvent::Disconnected) {
             self.batches.forget_pins(peer);
+            self.follower_peers.set_lease(self.view.now, peer, false);
+            self.follower_mode.set_recall(peer, false);
             self.link_rates.forget_peer(peer);
             self.slow_disks.set_write_duration(peer, Duration::ZERO);
         }

@@ -2,6 +2,7 @@
 //! routes each input to one of them, and `poll` runs them in order.
 
 mod congestion;
+mod follower;
 mod forwarding;
 mod freshness;
 mod inputs;
@@ -21,6 +22,7 @@ use crate::consensus::checkpoint::{CatchUpController, Certifier, Delivery};
 use crate::consensus::committer::CoinExchange;
 use crate::consensus::common::{Admission, ConsensusInput, ConsensusOutput, Effects, View};
 use crate::consensus::dag::Dag;
+use crate::consensus::follower::{FollowerMode, FollowerPeers};
 use crate::consensus::freshness::Freshness;
 use crate::consensus::mempool::{LinkRates, Mempool};
 use crate::consensus::proposer::{ProposalWait, Proposer, SlowDisks};
@@ -70,6 +72,12 @@ pub struct Consensus {
     delivery: Delivery,
     certifier: Certifier,
     catch_up: CatchUpController,
+    follower_mode: FollowerMode,
+    follower_peers: FollowerPeers,
+    /// See [`crate::consensus::follower::Progress::own_vertex_lag`].
+    own_vertex_lag: u64,
+    /// Whether the mempool has dropped its batches since this server last became a follower.
+    has_abandoned_batches: bool,
     freshness: Freshness,
     /// The first ordered commit whose history holds a vertex of this process.
     first_own_commit: Option<CommitIndex>,

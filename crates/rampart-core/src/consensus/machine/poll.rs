@@ -12,6 +12,7 @@ const MIN_SEGMENT_DURATION: Duration = Duration::from_secs(1);
 impl Consensus {
     pub(super) fn run_components(&mut self) {
         self.view.peers.lift_expired_bans(self.view.now);
+        self.view.followers = self.follower_peers.expire_leases(self.view.now);
         self.accept_vertices();
         self.recovery.check_latest_vertex(&self.view, &mut self.effects);
         self.recovery.try_finish(&self.view, &mut self.effects);
@@ -23,10 +24,11 @@ impl Consensus {
             self.schedule.deadline = self.view.now;
             return;
         }
-        if !self.recovery.is_suspended() {
+        if !self.recovery.is_suspended() && !self.follower_mode.is_active() {
             self.order_commits();
         }
         self.certifier.certify_checkpoints(&self.view, &mut self.effects);
+        self.update_follower_mode();
         let Self { view, effects, .. } = self;
         let needs_floor = self.attestations.has_pipelined_walk();
         self.catch_up.update_target(
@@ -39,10 +41,16 @@ impl Consensus {
         self.effects.write_ahead(self.write_ahead_bytes);
         self.request_missing();
         self.forward_excess();
-        self.run_availability();
+        // A follower leaves its backlog of batches unverified, and the floor passes them.
+        if !self.follower_mode.is_active() {
+            self.run_availability();
+        }
         self.resolve_stall();
-        let is_following = self.catch_up.is_following();
-        self.batch_pauses.send_requests(&self.view, &mut self.effects, is_following);
+        self.recall_followers();
+        // A follower's lease pauses the batches too.
+        let needs_pause = self.catch_up.is_following() && !self.follower_mode.is_active();
+        self.batch_pauses.send_requests(&self.view, &mut self.effects, needs_pause);
+        self.send_follower_messages();
         let has_advanced = std::mem::take(&mut self.schedule.has_advanced);
         let is_confirmed = self.freshness.confirm_probes();
         self.report_status(has_advanced || is_confirmed);
@@ -91,6 +99,8 @@ impl Consensus {
             self.mempool.observe_commit(self.view.now);
             self.mempool.expire_batches(commit.gc_round);
             let own_round = self.committer.find_latest_round(self.view.context.own_index);
+            let parent_round = self.committer.get_resume_state().round - 1;
+            self.own_vertex_lag = (parent_round - own_round.unwrap_or(commit.gc_round).0).0;
             let created_at = own_round.and_then(|round| self.proposer.get_creation_time(round));
             self.first_own_commit = self.first_own_commit.or(created_at.and(Some(commit.index)));
             self.delivery.push(commit, created_at);
@@ -104,9 +114,18 @@ impl Consensus {
         );
     }
 
+    /// Returns the quorum round, which the stored commits advance while the DAG does not.
+    pub(super) fn get_latest_round(&self) -> Round {
+        let quorum_round = self.view.dag.get_quorum_round();
+        match self.is_serving_by_download() {
+            true => quorum_round.max(self.stored.resume_state.round),
+            false => quorum_round,
+        }
+    }
+
     /// Updates the pacing mode and the round estimate.
     fn observe_progress(&mut self) {
-        let quorum_round = self.view.dag.get_quorum_round();
+        let quorum_round = self.get_latest_round();
         let has_advanced = self.view.timing.observe_round(quorum_round, self.view.now);
         let has_local_work = self.mempool.has_work()
             || self.forwarder.is_busy()
@@ -151,7 +170,7 @@ impl Consensus {
             false => Vec::new(),
         };
         self.effects.start_write(
-            self.view.get_other_servers(),
+            self.view.get_other_voters(),
             self.batch_pauses.get_paused_peers(),
             starts_segment.then_some(floor),
             attachments,
@@ -170,7 +189,9 @@ impl Consensus {
         let is_lagging = network_round
             > self.stored.resume_state.round + 3 * parameters.wave_length
             || self.catch_up.has_uncovered_pause(self.certifier.get_executed_index());
-        self.certifier.request_overdue(&self.view, &mut self.effects, is_lagging);
+        if !self.follower_mode.is_active() {
+            self.certifier.request_overdue(&self.view, &mut self.effects, is_lagging);
+        }
         self.retry_late_forwards();
     }
 
@@ -190,7 +211,11 @@ impl Consensus {
         if self.catch_up.is_following() && is_storing && self.recovery.may_sign() {
             self.effects.schedule_write(now);
         }
-        let write_duration = self.certifier.get_write_duration();
+        // Peers must not slow their rounds for a follower.
+        let write_duration = match self.follower_mode.is_active() {
+            true => Duration::ZERO,
+            false => self.certifier.get_write_duration(),
+        };
         self.slow_disks.send_report(&self.view, &mut self.effects, write_duration);
         let mut messages = Vec::new();
         // The announcement makes peers wait for this server, which cannot propose on a blocked disk.
@@ -224,6 +249,9 @@ impl Consensus {
             || self.attestations.is_busy(&self.view)
             || (matches!(self.proposal_wait, ProposalWait::Quorum { .. })
                 && !self.view.timing.is_stalled(self.view.now));
+        // A follower repairs no DAG, and the timer of its certificate requests suffices for retries.
+        let needs_repair = (needs_repair && !self.follower_mode.is_active())
+            || (self.is_serving_by_download() && self.mempool.get_own_bytes() > 0);
         let proposal_due_at = match self.proposal_wait {
             ProposalWait::Timer(due_at) | ProposalWait::Backlog(due_at) => Some(due_at),
             ProposalWait::Quorum { timeout_at, .. } => timeout_at,
@@ -232,13 +260,15 @@ impl Consensus {
         let imprecise_deadlines = [
             needs_repair.then_some(self.schedule.next_repair_at),
             self.get_vertex_request_deadline(),
-            self.batches.get_deadline(),
+            self.batches.get_deadline().filter(|_| !self.follower_mode.is_active()),
         ];
         let slack = self.view.timing.get_timer_slack();
         let deadlines = [
             imprecise_deadlines.into_iter().flatten().min().map(|due_at| due_at + slack),
             proposal_due_at,
             self.recovery.get_deadline(),
+            self.is_serving_by_download().then(|| self.follower_mode.get_request_time()),
+            self.follower_peers.get_deadline(),
             self.effects.get_write_deadline(),
         ];
         let stall_check_at =

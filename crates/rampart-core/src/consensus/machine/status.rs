@@ -11,7 +11,7 @@ impl Consensus {
     pub(super) fn get_admission(&self) -> Admission {
         // No peer references the batches of a server whose key has signed twins.
         let excluded = self.view.authors.get_excluded(self.view.get_base_round());
-        if !self.may_propose()
+        if !(self.may_propose() || self.is_serving_by_download())
             || self.recovery.find_resume_cause(&self.view).is_some()
             || excluded.contains(self.view.context.own_index)
         {
@@ -51,7 +51,9 @@ impl Consensus {
             signing_floor: self.recovery.get_signing_floor(),
             resume_cause: self.recovery.find_resume_cause(&self.view),
             confirmed_at: self.freshness.get_confirmation_time(),
-            round: dag.get_quorum_round(),
+            is_follower: self.follower_mode.is_active(),
+            follower_peers: self.view.followers,
+            round: self.get_latest_round(),
             round_advanced_at: self.view.timing.get_round_advanced_at(),
             round_interval: self.view.timing.get_round_interval(),
             commit_index: self.committer.get_index(),

@@ -79,7 +79,7 @@ impl Consensus {
         }
         let backlog_deadline = self.batches.get_backlog_deadline();
         let signing_floor = self.recovery.get_signing_floor();
-        let paused_peers = self.batch_pauses.get_paused_peers();
+        let paused_peers = self.batch_pauses.get_paused_peers() | self.view.followers;
         let parents = match self.proposer.select_parents(
             &self.view,
             &mut self.effects,

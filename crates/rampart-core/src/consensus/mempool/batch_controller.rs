@@ -89,6 +89,13 @@ impl BatchController {
         }
     }
 
+    /// Forgets the batches in flight, and the congestion that they have shown.
+    pub fn reset_windows(&mut self, view: &View) {
+        let initial = Self::new(view.timing.get_config(), &view.context.federation);
+        (self.unacknowledged, self.unstored) = (initial.unacknowledged, initial.unstored);
+        self.ordered.clear();
+    }
+
     /// Returns the time on the [`RoundClock`].
     pub fn get_time(&self) -> Timestamp {
         self.clock.get_time()

@@ -3,6 +3,7 @@
 mod admission;
 mod batch_controller;
 mod event_queue;
+mod handover;
 mod link_rates;
 mod own_batches;
 mod recent_bytes;

@@ -88,6 +88,11 @@ impl OwnBatches {
         self.batches.iter_mut().for_each(|own| own.own_events.retain(|event| !is_removed(event)));
     }
 
+    /// Returns the own events that have not been queued again.
+    pub fn into_uncopied_events(self) -> impl Iterator<Item = Event> {
+        self.batches.into_iter().filter(|own| !own.is_copied).flat_map(|own| own.own_events)
+    }
+
     /// Iterates over the proposals above the GC round.
     pub fn iter_proposals(&self) -> impl DoubleEndedIterator<Item = (Round, BatchHeader)> {
         self.batches.iter().filter_map(|own| Some((own.round?, own.batch.header)))

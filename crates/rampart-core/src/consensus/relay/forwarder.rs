@@ -6,9 +6,9 @@
 
 use super::forward::{Forward, Progress, find_settled_round};
 use super::relay_table::{FORWARDS_PER_ROUND, REUSE_ROUNDS, RelayTable, get_forwarding_round};
-use crate::consensus::common::{Effects, View};
+use crate::consensus::common::{ConsensusOutput, Effects, View};
 use crate::consensus::mempool::{Attempt, Mempool, QueuedEvent, RecentBytes};
-use crate::protocol::{ConsensusMessage, Payload};
+use crate::protocol::{ConsensusMessage, LedgerRequest, Payload};
 use crate::{Timestamp, link::Backoff};
 use rampart_types::{Batch, Committee, Event, Round, ServerIndex, ServerSet};
 use rand::Rng;
@@ -22,6 +22,20 @@ const CONGESTION_TIMEOUT_ROUNDS: u64 = 10;
 /// The time in which a relay gets events saved (P4). A following origin adds three round trips, for
 /// the forward, the certificate and the download.
 const FOLLOWING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The same in rounds for a follower, whose download is at most about a second behind.
+const FOLLOWER_TIMEOUT_ROUNDS: u32 = 10;
+
+/// What the origin of forwards sees of their progress.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OriginMode {
+    /// The relay's batch, its acknowledgements and its delivery.
+    Voter,
+    /// The events in a download that may be far behind (R4).
+    CatchingUp,
+    /// The events in a download that keeps up with the certificates (Y3).
+    Follower,
+}
 
 /// A relay and a forward ID.
 type ForwardKey = (ServerIndex, u64);
@@ -55,8 +69,7 @@ pub struct Forwarder {
     proposed: RecentBytes,
     returned: RecentBytes,
     unproposed: UnproposedBytes,
-    /// Whether this server follows the log.
-    is_following: bool,
+    mode: OriginMode,
     /// Doubles its timeout while the download brings none of its events, as when it is far behind.
     following_backoff: Backoff,
     backed_off_at: Timestamp,
@@ -72,16 +85,16 @@ impl Forwarder {
             proposed: RecentBytes::default(),
             returned: RecentBytes::default(),
             unproposed: UnproposedBytes::default(),
-            is_following: false,
+            mode: OriginMode::Voter,
             following_backoff: Backoff::default(),
             backed_off_at: Timestamp::ZERO,
         }
     }
 
     /// Records whether this server follows the log, so that it has no current DAG and proposes nothing.
-    pub fn set_following(&mut self, is_following: bool) {
-        self.is_following = is_following;
-        if !is_following {
+    pub fn set_mode(&mut self, mode: OriginMode) {
+        self.mode = mode;
+        if mode == OriginMode::Voter {
             self.following_backoff = Backoff::default();
         }
     }
@@ -104,17 +117,17 @@ impl Forwarder {
         self.proposed.expire_samples(cutoff);
         self.returned.expire_samples(cutoff);
         if mempool.get_own_bytes() == 0
-            || view.timing.is_stalled(view.now) && !self.is_following
+            || view.timing.is_stalled(view.now) && self.mode == OriginMode::Voter
             || self.are_relays_full()
         {
             return;
         }
         let round = view.get_base_round();
-        let proposers = match self.is_following {
+        let proposers = match self.mode != OriginMode::Voter {
             true => view.get_other_servers(),
             false => view.dag.get_authors(round) | view.dag.get_authors(round - 1),
         };
-        let candidates = (proposers & view.peers.get_reachable()) - avoided;
+        let candidates = (proposers & view.peers.get_reachable()) - avoided - view.followers;
         for attempt in [Attempt::Retry, Attempt::First] {
             while let Some((index, queued)) = self.find_excess(view, mempool, attempt)
                 && let Some((relay, max_bytes)) =
@@ -150,10 +163,14 @@ impl Forwarder {
     ) -> Option<(usize, &'a QueuedEvent)> {
         let round_bytes = self.relays.get_round_bytes();
         if attempt == Attempt::Retry {
-            let kept_bytes = if self.is_following { 0 } else { mempool.get_next_batch_bytes(view) };
+            let kept_bytes =
+                if self.mode != OriginMode::Voter { 0 } else { mempool.get_next_batch_bytes(view) };
             return mempool.find_event(attempt, kept_bytes.min(round_bytes));
         }
-        let cutoff = view.now.saturating_sub(get_forwarding_round(view) * OVERDUE_ROUNDS);
+        let cutoff = view.now.saturating_sub(match self.mode {
+            OriginMode::Follower => get_forwarding_round(view) / FORWARDS_PER_ROUND as u32,
+            _ => get_forwarding_round(view) * OVERDUE_ROUNDS,
+        });
         let is_excess = mempool.get_own_bytes() > round_bytes * 2 / 3;
         mempool
             .find_event(attempt, 0)
@@ -231,8 +248,10 @@ impl Forwarder {
         }
     }
 
-    /// Releases the events that `is_released` accepts.
-    pub fn release_events(&mut self, is_released: impl Fn(&Event) -> bool) {
+    /// Releases the events that `is_released` accepts. Returns the size of the completed forwards
+    /// whose proposal this server has not seen.
+    pub fn release_events(&mut self, is_released: impl Fn(&Event) -> bool) -> usize {
+        let initial_bytes = self.unproposed.total;
         let is_complete = |_: &_, forward: &mut Forward| {
             forward.events.retain(|queued| !is_released(&queued.event));
             forward.events.is_empty()
@@ -241,6 +260,7 @@ impl Forwarder {
             self.complete_forward(relay, &forward);
             self.following_backoff = Backoff::default();
         }
+        initial_bytes - self.unproposed.total
     }
 
     fn complete_forward(&mut self, relay: ServerIndex, forward: &Forward) {
@@ -267,9 +287,15 @@ impl Forwarder {
         let settled_round = find_settled_round(view, &get_available) - extra_rounds;
         let stored_round = stored_round - extra_rounds;
         let quorum = view.get_committee().get_quorum();
+        let saving_timeout = match self.mode {
+            OriginMode::Follower => {
+                (get_forwarding_round(view) * FOLLOWER_TIMEOUT_ROUNDS).min(FOLLOWING_TIMEOUT)
+            }
+            _ => FOLLOWING_TIMEOUT,
+        };
         let is_late = |(relay, _): &ForwardKey, forward: &mut Forward| {
-            if self.is_following {
-                let timeout = FOLLOWING_TIMEOUT + view.peers.get_bounded_round_trip(*relay) * 3;
+            if self.mode != OriginMode::Voter {
+                let timeout = saving_timeout + view.peers.get_bounded_round_trip(*relay) * 3;
                 return view.now >= forward.sent_at + self.following_backoff.get_delay(timeout);
             }
             if let Progress::Proposed(round) = forward.progress
@@ -285,14 +311,20 @@ impl Forwarder {
         };
         for ((relay, _), forward) in self.forwards.extract_if(.., is_late).collect::<Vec<_>>() {
             effects.counters.forward_retry_count += 1;
+            if self.mode == OriginMode::Follower {
+                let events = forward.events.iter().map(|it| it.event.clone()).collect();
+                effects.push(ConsensusOutput::Ledger(LedgerRequest::FindSaved(events)));
+            }
             let sent_at = forward.sent_at;
             self.take_back(view, mempool, relay, forward);
-            if self.is_following && sent_at >= self.backed_off_at {
+            if self.mode != OriginMode::Voter && sent_at >= self.backed_off_at {
                 self.following_backoff.take_delay(FOLLOWING_TIMEOUT);
                 self.backed_off_at = view.now;
             }
-            // If it follows the log or its own batches expire too, this server is the slow one.
-            if self.is_following || mempool.iter_expired_batches().next().is_some() {
+            // If it catches up or its own batches expire too, this server is the slow one.
+            if self.mode == OriginMode::CatchingUp
+                || mempool.iter_expired_batches().next().is_some()
+            {
                 self.relays.set_rank(relay, effects.random.next_u64());
             } else {
                 self.relays.observe_failure(view, relay, sent_at);

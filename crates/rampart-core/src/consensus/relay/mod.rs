@@ -12,7 +12,7 @@ use rampart_types::{Committee, EVENT_OVERHEAD_BYTES, MAX_EVENT_BYTES};
 use relay_table::FORWARDS_PER_ROUND;
 use reservations::Reservations;
 
-pub use forwarder::Forwarder;
+pub use forwarder::{Forwarder, OriginMode};
 
 /// Decides which of its peers' forwards this server proposes.
 pub struct Relay {

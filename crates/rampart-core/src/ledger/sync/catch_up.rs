@@ -2,7 +2,7 @@
 
 use super::chunk::verify_state;
 use super::download::Download;
-use super::{ChunkResult, Sources};
+use super::{ChunkJob, ChunkResult, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, MAX_CHUNKS_PER_SYNC};
 use crate::ledger::{HaltReason, LedgerConfig, StoreError};
@@ -11,10 +11,12 @@ use crate::{Context, Timestamp};
 use rampart_types::{
     CertifiedState, CommitCertificate, CommitIndex, Entry, Event, Position, ServerIndex,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The limit on verified states that wait for their entries. The highest are dropped.
 const MAX_STATE_COUNT: usize = 1024;
+/// The number of recent certificates that a chunk may repeat without another signature check.
+const MAX_VERIFIED_CERTIFICATE_COUNT: usize = 32;
 
 pub(in crate::ledger) struct CatchUp {
     context: Context,
@@ -32,6 +34,10 @@ pub(in crate::ledger) struct CatchUp {
     /// The chunks that count toward [`MAX_CHUNKS_PER_SYNC`].
     unsynced_chunk_count: usize,
     next_head_request_at: Timestamp,
+    verified_certificates: VecDeque<CommitCertificate>,
+    is_follower: bool,
+    /// The estimate of a follower's previous download. It starts one for each certificate.
+    mean_entry_bytes: Option<usize>,
 }
 
 impl CatchUp {
@@ -46,7 +52,14 @@ impl CatchUp {
             states: BTreeMap::new(),
             unsynced_chunk_count: 0,
             next_head_request_at: Timestamp::ZERO,
+            verified_certificates: VecDeque::new(),
+            is_follower: false,
+            mean_entry_bytes: None,
         }
+    }
+
+    pub fn set_follower(&mut self, is_follower: bool) {
+        (self.is_follower, self.mean_entry_bytes) = (is_follower, None);
     }
 
     /// Returns the log size at which the download ends, while one runs.
@@ -59,6 +72,7 @@ impl CatchUp {
             if self.target.is_some() {
                 sources.grow_small_chunks();
             }
+            self.remember_certificate(&certificate);
             self.target = Some(certificate);
         }
     }
@@ -98,11 +112,22 @@ impl CatchUp {
         &mut self,
         sender: ServerIndex,
         range: PositionRange,
-        chunk: Box<LogChunk>,
+        mut chunk: Box<LogChunk>,
         effects: &mut Effects,
     ) {
         if let Some(download) = &mut self.download {
-            download.handle_chunk(sender, range, chunk, self.anchor.is_some(), effects);
+            // The signers of one checkpoint differ between servers, so the verified ones replace the sender's.
+            let certificate = &mut chunk.state.certificate;
+            let verified = self
+                .verified_certificates
+                .iter()
+                .find(|it| it.checkpoint == certificate.checkpoint);
+            let has_verified_certificate = verified.map(|it| certificate.clone_from(it)).is_some();
+            let is_anchored = self.anchor.is_some();
+            download.start_job(
+                ChunkJob { sender, range, chunk, is_anchored, has_verified_certificate },
+                effects,
+            );
         }
     }
 
@@ -161,7 +186,9 @@ impl CatchUp {
                 *index > head.commit_index && LogHead::from(&*state).log_size <= end
             });
             if self.states.is_empty() {
-                self.download = None;
+                let entry_bytes = self.download.take().and_then(|it| it.get_mean_entry_bytes());
+                self.mean_entry_bytes =
+                    entry_bytes.or(self.mean_entry_bytes).filter(|_| self.is_follower);
                 self.next_head_request_at = Timestamp::ZERO;
             }
         }
@@ -199,6 +226,7 @@ impl CatchUp {
             }
             let Some(state) = download.verify_next_chunk(sources, effects) else { return Ok(()) };
             self.unsynced_chunk_count += 1;
+            self.remember_certificate(&state.certificate);
             self.insert_state(state);
         }
         effects.schedule_poll(effects.now);
@@ -230,7 +258,11 @@ impl CatchUp {
             none => {
                 effects.schedule_poll(effects.now);
                 sources.open_window(effects.now);
-                none.insert(Download::new(&self.config, log.read_stored_frontier()?))
+                none.insert(Download::new(
+                    &self.config,
+                    log.read_stored_frontier()?,
+                    self.mean_entry_bytes,
+                ))
             }
         };
         download.extend_to(end);
@@ -264,6 +296,16 @@ impl CatchUp {
             self.insert_state(anchor);
         }
         Ok(())
+    }
+
+    fn remember_certificate(&mut self, certificate: &CommitCertificate) {
+        // A certificate of an earlier epoch also needs an epoch proof.
+        let is_current =
+            certificate.checkpoint.commit_index.get_epoch() == self.context.federation.epoch;
+        if is_current && !self.verified_certificates.contains(certificate) {
+            self.verified_certificates.push_front(certificate.clone());
+            self.verified_certificates.truncate(MAX_VERIFIED_CERTIFICATE_COUNT);
+        }
     }
 
     fn get_target_index(&self) -> Option<CommitIndex> {

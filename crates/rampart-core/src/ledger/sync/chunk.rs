@@ -38,6 +38,8 @@ pub(in crate::ledger) struct ChunkJob {
     pub chunk: Box<LogChunk>,
     /// Whether the range ends at a state of this server's own log, and so needs no epoch proof.
     pub is_anchored: bool,
+    /// Whether the certificate of `chunk.state` is known to be valid and of this epoch.
+    pub has_verified_certificate: bool,
 }
 
 #[derive(Debug)]
@@ -61,10 +63,11 @@ pub(in crate::ledger) struct DecodedChunk {
 
 impl ChunkJob {
     pub fn run(self, context: &Context) -> ChunkResult {
-        let Self { sender, range, chunk, is_anchored } = self;
+        let Self { sender, range, chunk, is_anchored, has_verified_certificate } = self;
         let result =
             decode_entries(&context.federation.id, range, &chunk.entries).and_then(|entries| {
                 match is_anchored {
+                    _ if has_verified_certificate => verify_resume_state(&chunk.state)?,
                     true => verify_certificate(context, &chunk.state)?,
                     false => verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?,
                 }
@@ -154,10 +157,15 @@ pub(super) fn verify_state(
     verify_certificate(context, state)
 }
 
+fn verify_resume_state(state: &CertifiedState) -> Result<(), ReplyError> {
+    match state.resume_state.compute_digest() == state.certificate.checkpoint.resume_digest {
+        true => Ok(()),
+        false => Err(ReplyError::ResumeState),
+    }
+}
+
 fn verify_certificate(context: &Context, state: &CertifiedState) -> Result<(), ReplyError> {
     let certificate = &state.certificate;
-    if state.resume_state.compute_digest() != certificate.checkpoint.resume_digest {
-        return Err(ReplyError::ResumeState);
-    }
+    verify_resume_state(state)?;
     Ok(context.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum)?)
 }

@@ -6,7 +6,7 @@ use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::{CertifiedBlock, LedgerConfig};
-use crate::protocol::{DataRequest, LogChunk, MAX_CHUNK_BYTES, PositionRange};
+use crate::protocol::{DataRequest, MAX_CHUNK_BYTES, PositionRange};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, MAX_EVENT_BYTES, Position, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};
@@ -58,17 +58,25 @@ pub(super) struct Download {
 
 impl Download {
     /// Starts after the log of `frontier`.
-    pub fn new(config: &LedgerConfig, frontier: MerkleFrontier) -> Self {
+    pub fn new(
+        config: &LedgerConfig,
+        frontier: MerkleFrontier,
+        mean_entry_bytes: Option<usize>,
+    ) -> Self {
         Self {
             chunk_bytes: config.chunk_bytes.clamp(1, MAX_CHUNK_BYTES),
             window_bytes: config.download_window_bytes,
-            mean_entry_bytes: None,
+            mean_entry_bytes,
             end: Position(frontier.get_size()),
             frontier,
             slots: BTreeMap::new(),
             gaps: BTreeMap::new(),
             verified_chunks: VecDeque::new(),
         }
+    }
+
+    pub fn get_mean_entry_bytes(&self) -> Option<usize> {
+        self.mean_entry_bytes
     }
 
     pub fn get_end(&self) -> Position {
@@ -141,20 +149,14 @@ impl Download {
     }
 
     /// Starts the job for a solicited chunk.
-    pub fn handle_chunk(
-        &mut self,
-        sender: ServerIndex,
-        range: PositionRange,
-        chunk: Box<LogChunk>,
-        is_anchored: bool,
-        effects: &mut Effects,
-    ) {
+    pub fn start_job(&mut self, job: ChunkJob, effects: &mut Effects) {
+        let range = job.range;
         if let Some(slot) = self.slots.get_mut(&range.first)
             && slot.last == range.last
             && matches!(slot.stage, Stage::Requested)
         {
             slot.stage = Stage::Decoding;
-            effects.start_job(Work::Chunk(ChunkJob { sender, range, chunk, is_anchored }));
+            effects.start_job(Work::Chunk(job));
         }
     }
 

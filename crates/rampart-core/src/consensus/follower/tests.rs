@@ -1,0 +1,93 @@
+use super::*;
+use crate::consensus::common::BusyTime;
+use rampart_types::{CommitIndex, Committee, ServerIndex};
+use std::time::Duration;
+
+/// One server of seven, whose quorum certifies five commits a second.
+struct Server {
+    mode: FollowerMode,
+    now: Duration,
+    progress: Progress,
+}
+
+impl Server {
+    fn new() -> Self {
+        let mode = FollowerMode::new(Committee::new(7).unwrap());
+        Self {
+            mode,
+            now: Duration::ZERO,
+            progress: Progress {
+                round_duration: Duration::from_millis(200),
+                ..Progress::default()
+            },
+        }
+    }
+
+    fn create_follower() -> Self {
+        let mut server = Self::new();
+        assert!(server.run_seconds(3, 2, 1000));
+        server
+    }
+
+    /// As a voter it executes `commit_count` commits a second, and is busy for `busy_ms` of it.
+    /// Returns whether it is a follower afterwards.
+    fn run_seconds(&mut self, seconds: u64, commit_count: u64, busy_ms: u64) -> bool {
+        for _ in 0..seconds {
+            let Progress { certified_index, executed_index, .. } = &mut self.progress;
+            *certified_index = *certified_index + 5;
+            *executed_index = match self.mode.is_active() {
+                true => *certified_index,
+                false => (*executed_index + commit_count).min(*certified_index),
+            };
+            let consensus = Duration::from_millis(busy_ms);
+            self.mode.add_busy_time(BusyTime { consensus, ..BusyTime::default() });
+            self.advance_second();
+        }
+        self.mode.is_active()
+    }
+
+    fn advance_second(&mut self) -> bool {
+        self.now += Duration::from_secs(1);
+        self.mode.update_mode(self.now, self.progress, Duration::from_secs(1), true);
+        self.mode.is_active()
+    }
+}
+
+#[test]
+fn entry_needs_both_a_lag_and_a_busy_thread() {
+    assert!(!Server::new().run_seconds(20, 5, 1000));
+    assert!(!Server::new().run_seconds(20, 2, 200));
+    assert!(Server::new().run_seconds(20, 2, 1000));
+}
+
+#[test]
+fn a_server_that_catches_up_after_an_absence_stays_a_voter() {
+    let mut server = Server::new();
+    server.progress.certified_index = CommitIndex(1000);
+    assert!(!server.run_seconds(20, 10, 1000));
+}
+
+#[test]
+fn a_lasting_shortage_causes_five_returns_in_20_minutes() {
+    let mut server = Server::new();
+    let states: Vec<_> = (0..1200).map(|_| server.run_seconds(1, 2, 1000)).collect();
+    assert_eq!(states.windows(2).filter(|pair| pair == &[true, false]).count(), 5);
+}
+
+#[test]
+fn a_recall_needs_f_plus_1_peers_and_outlasts_its_withdrawal_by_60_seconds() {
+    let mut server = Server::create_follower();
+    [1, 2, 2].into_iter().for_each(|peer| server.mode.set_recall(ServerIndex(peer), true));
+    assert!(server.run_seconds(5, 2, 1000));
+    server.mode.set_recall(ServerIndex(3), true);
+    assert!((0..300).all(|_| !server.run_seconds(1, 2, 1000)));
+    server.mode.set_recall(ServerIndex(3), false);
+    assert!(!server.run_seconds(59, 2, 1000));
+    assert!(server.run_seconds(1, 2, 1000));
+}
+
+#[test]
+fn a_follower_votes_after_4_seconds_without_a_certificate() {
+    let mut server = Server::create_follower();
+    assert_eq!([(); 4].map(|()| server.advance_second()), [true, true, true, false]);
+}

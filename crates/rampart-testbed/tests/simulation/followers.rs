@@ -1,0 +1,171 @@
+//! Servers that are short of CPU time (Y1 to Y5).
+
+use crate::support::*;
+use rampart_core::consensus::Admission;
+use rampart_core::protocol::ConsensusMessage::{Batch, Recall};
+use rampart_core::protocol::Message;
+use rampart_testbed::byzantine::Behaviour;
+use rampart_testbed::simulator::{
+    FaultKind, LinkEffect, LinkRule, MessageClass, Scenario, Simulation, run_scenario,
+};
+use rampart_types::{Committee, ServerIndex, ServerSet};
+use rayon::prelude::*;
+use std::time::Duration;
+
+/// The pairs of a server count and a follower count.
+const SIZES: [(usize, u16); 5] = [(4, 1), (7, 1), (7, 2), (10, 1), (10, 3)];
+
+fn find_followers(simulation: &Simulation) -> ServerSet {
+    let is_follower = |it: &_| simulation.get_view(*it).is_some_and(|it| it.consensus.is_follower);
+    simulation.get_scenario().committee.iter().filter(is_follower).collect()
+}
+
+/// Runs `scenario` for 10 s, by when its first `follower_count` servers must be followers.
+fn start_with_followers(scenario: Scenario, follower_count: u16) -> TestResult<Simulation> {
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(Duration::from_secs(3))?;
+    simulation.set_cpu_shortage(build_set(0..follower_count), true);
+    simulation.run_for(Duration::from_secs(7))?;
+    let round = get_view(&simulation, follower_count).consensus.round;
+    assert_eq!(find_followers(&simulation), build_set(0..follower_count), "in round {round}");
+    Ok(simulation)
+}
+
+/// Submits an event to `server`, and returns the time until that server serves it.
+fn measure_receipt(simulation: &mut Simulation, server: u16) -> TestResult<Duration> {
+    let started_at = simulation.get_time();
+    let id = submit_event(simulation, server)?;
+    simulation.run_until("the origin serves the event", |it| {
+        let position = it.get_checker().find_position(&id);
+        position.is_some_and(|position| position <= get_view(it, server).get_served_size())
+    })?;
+    Ok(simulation.get_time() - started_at)
+}
+
+#[test]
+fn a_follower_is_fresh_accepts_events_and_serves_each_commit_within_a_second() -> TestResult {
+    for (server_count, follower_count) in SIZES {
+        let mut simulation = start_with_followers(create_scenario(server_count), follower_count)?;
+        for _ in 0..10 {
+            let saved_size = simulation.get_checker().get_latest_checkpoint().unwrap().log_size;
+            simulation.run_for(Duration::from_secs(1))?;
+            let view = get_view(&simulation, 0).clone();
+            assert!(view.consensus.is_follower && view.get_served_size() >= saved_size);
+            assert_eq!(view.consensus.admission, Admission::Open);
+            let latency = measure_receipt(&mut simulation, 0)?;
+            assert!(latency < Duration::from_secs(1), "{latency:?}");
+        }
+        let confirmed_at = get_view(&simulation, 0).consensus.confirmed_at;
+        simulation.run_for(Duration::from_secs(2))?;
+        assert!(get_view(&simulation, 0).consensus.confirmed_at > confirmed_at);
+        simulation.converge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_gets_its_events_saved_beside_faulty_relays_and_sources() -> TestResult {
+    use Behaviour::{DropForwards, IgnoreRequests, StallHistory};
+    let scenario = create_liar_scenario(7, &[DropForwards, IgnoreRequests, StallHistory]);
+    let mut simulation = start_with_followers(scenario, 1)?;
+    for _ in 0..10 {
+        let latency = measure_receipt(&mut simulation, 0)?;
+        assert!(latency < Duration::from_secs(5), "{latency:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_returns_at_most_five_times_in_20_minutes() -> TestResult {
+    let mut scenario = create_scenario(4);
+    scenario.load.events_per_second = 10.0;
+    scenario.parameters.day_min_duration_ms = 60_000;
+    let mut simulation = start_with_followers(scenario, 1)?;
+    simulation.run_for(Duration::from_secs(1190))?;
+    let status = &get_view(&simulation, 0).consensus;
+    assert!(status.is_follower);
+    assert_eq!(status.counters.follower_entry_count, 6);
+    Ok(())
+}
+
+#[test]
+fn commits_resume_when_f_servers_stop_voting_beside_followers() -> TestResult {
+    for (server_count, follower_count) in SIZES {
+        let mut simulation = start_with_followers(create_scenario(server_count), follower_count)?;
+        let committee = simulation.get_scenario().committee;
+        committee.iter().skip(committee.get_quorum()).for_each(|it| simulation.pause_server(it));
+        let paused_at = simulation.get_time();
+        simulation.run_until("the followers vote", |it| find_followers(it).is_empty())?;
+        let recall_delay = simulation.get_time() - paused_at;
+        assert!(recall_delay < Duration::from_secs(2), "{recall_delay:?}");
+        let delay = recall_delay + measure_receipt(&mut simulation, follower_count)?;
+        println!("{server_count} servers, {follower_count} followers: {delay:?}");
+        assert!(delay < Duration::from_secs(5), "{server_count} servers: {delay:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn events_commit_again_when_f_servers_stop_acknowledging_beside_followers() -> TestResult {
+    for (server_count, follower_count) in SIZES {
+        let mut simulation = start_with_followers(create_scenario(server_count), follower_count)?;
+        let committee = simulation.get_scenario().committee;
+        // These servers keep voting, but get no batch that they could acknowledge.
+        let faulty_servers = committee.iter().skip(committee.get_quorum()).collect();
+        let rule = LinkRule::new(committee.to_set(), faulty_servers, LinkEffect::Drop(1.0));
+        simulation.add_rule(rule.with_selector(|it| matches!(it, Message::Consensus(Batch(_)))));
+        let delay = measure_receipt(&mut simulation, follower_count)?;
+        println!("{server_count} servers, {follower_count} followers: {delay:?}");
+        assert!(delay < Duration::from_secs(20), "{server_count} servers: {delay:?}");
+        assert!(find_followers(&simulation).is_empty());
+        simulation.converge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_gets_no_recall_votes_after_its_own_timeout() -> TestResult {
+    let mut simulation = start_with_followers(create_scenario(4), 1)?;
+    let rule = LinkRule::new(build_set(1..4), build_set([0]), LinkEffect::Drop(1.0));
+    simulation.add_rule(rule.with_selector(|it| matches!(it, Message::Consensus(Recall { .. }))));
+    simulation.stop_server(ServerIndex(3));
+    let delay = measure_receipt(&mut simulation, 1)?;
+    assert!((4..8).contains(&delay.as_secs()), "{delay:?}");
+    Ok(())
+}
+
+#[test]
+fn no_server_becomes_a_follower_while_all_are_equally_short_of_cpu_time() -> TestResult {
+    let mut simulation = Simulation::new(create_scenario(7))?;
+    simulation.set_cpu_shortage(build_set(0..7), true);
+    simulation.run_for(Duration::from_secs(30))?;
+    assert_eq!(simulation.converge()?.follower_entry_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_server_that_lags_with_spare_cpu_time_stays_a_voter() -> TestResult {
+    let mut simulation = Simulation::new(create_scenario(4))?;
+    let effect = LinkEffect::Delay(Duration::from_secs(2));
+    let rule = LinkRule::new(build_set(1..4), build_set([0]), effect);
+    simulation.add_rule(rule.with_selector(|it| MessageClass::Vertices.contains(it)));
+    simulation.run_for(Duration::from_secs(20))?;
+    assert!(get_view(&simulation, 0).catch_up_index.is_some());
+    assert_eq!(simulation.converge()?.follower_entry_count, 0);
+    Ok(())
+}
+
+#[test]
+fn seeds_with_a_shortage_have_followers_and_keep_every_promise() {
+    let has_shortage =
+        |it: &Scenario| it.faults.iter().any(|it| matches!(it.kind, FaultKind::CpuShortage(_)));
+    let scenarios = (2000..).map(|seed| Scenario::draw(seed, Committee::new(4)));
+    let scenarios: Vec<_> = scenarios.filter(has_shortage).take(40).collect();
+    let had_follower = |scenario: &&Scenario| match run_scenario((*scenario).clone()) {
+        Ok(summary) => summary.follower_entry_count > 0,
+        Err(violation) => panic!("seed {}: {violation}", scenario.seed),
+    };
+    let run_count = scenarios.par_iter().filter(had_follower).count();
+    println!("{run_count} runs had a follower");
+    assert!(run_count >= 8, "{run_count} runs had a follower; expected at least 8");
+}
