@@ -25,3 +25,17 @@ slowed all rounds from 9.5 to about 7 a second, because it reported slow writes.
   With the timeouts of a congested downlink they pause for 1.7 to 2.6 s (simulated, 4 to 10 servers). If only acknowledgements stop, an event takes 2.2 to 7.4 s.
 - Requesting certificates earlier on a busy server started downloads in a general overload, and raised the modelled p99 from under 5 s to 5.2 and 6.1 s. It was removed.
 - A probe with the first vertex gets no report, and only changed the schedules of six seeded tests. It was removed.
+
+## Result: half of the CPU time is marginal
+
+One of 16 servers had 0.125 cores for 22 s and a sixteenth of the clients. The runs alternated, at loads of 25 to 139.
+
+| Program | Its lag at the end, s | p99 to the last server, s | Rounds a second |
+|---|---|---|---|
+| Without the mode, and with the previous store | 12.1; 21.5 | 13.9; 22.0 | 5.7; 7.7 |
+| With the mode | 2.2, after 0.7 to 1.1 for 6 s; 19.7; 19.7 | 6.0; 20.8; 21.1 | 7.8; 7.9; 9.9 |
+
+So the goal of 1 s is missed, and the cause in the two bad runs is not established. Clients took about half of a follower's 0.15 cores in an earlier profile,
+and 16 servers have few vertices to save. 400 servers are unmeasured.
+
+With all of 4 servers at 0.12 cores and 30,000 events/s offered, one pair of runs saved 6,829 events/s with a p99 of 10.8 s before, and 12,572 with 14.5 s after.
