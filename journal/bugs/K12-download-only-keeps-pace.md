@@ -1,4 +1,4 @@
-# K12: under overload on slow uplinks, a returned server never became `current` (partly open)
+# K12: under overload on slow uplinks, a returned server never became `current`
 
 **Known from** the project's own caveats. An independent test of stalls, by a model, showed it on ten processes, with and without flooders.
 
@@ -14,8 +14,8 @@ fix of stalls/02 was merged it was 100%, in one run.
 
 **Cost.** On a slow downlink, up to 24 chunks queue instead of about four. Not measured.
 
-**Still open.** A model's test shows it beside a liar that has a ten times faster link and floods beyond the rules, as in [K24](K24-floods.md). Seven simulated servers on 2 Mbit/s are overloaded, and one is absent for 20 s.
+**The remainder.** A model's test showed it beside a liar that has a ten times faster link and floods beyond the rules, as in [K24](K24-floods.md). Seven simulated servers on 2 Mbit/s are overloaded, and one is absent for 20 s.
 It is still 21 s behind after 145 s. Beside a flood within the rules it comes within 5 s in about 60 s. Thirteen servers on 3 Mbit/s need about 115 and 35 s, and 35 s if the flooders' links are not faster.
-`bandwidth::a_returning_server_reaches_an_overloaded_log_while_a_liar_floods` is expected to fail. The cause is not isolated.
+`bandwidth::a_returning_server_reaches_an_overloaded_log_while_a_liar_floods` passes since the model applies a server's limit on reads. It has one seed, and a slightly lower limit left the server at 41% of the log, so the margin is small.
 
 **Failed attempts.** With two outstanding requests for each source, the lag rose to 34 s and was 12 s at the end. Following the log until the lag is one wave changed nothing.

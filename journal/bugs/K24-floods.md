@@ -2,9 +2,9 @@
 
 Open. Found by the project's own benchmarks of 400 servers, which a model ran, with a p99 of 8 to 14 s. An independent test of stalls, by a model, showed it on 16 processes.
 
-**Cause.** Not isolated on real servers. In the model, liars with faster links fill the honest downlinks.
+**Cause.** Replies and retransmissions filled the honest uplinks, which is fixed. Liars with faster links still fill the honest downlinks.
 
-**Test.** `latency_limits::commits_take_under_5_seconds_while_liars_with_faster_links_flood` is expected to fail: a p99 of 11 s on 13 modelled servers. The model has no limit on reads, which a server has, so it shows one mechanism and not the measured run. Figures of the wide-area model are predictions, from one seed unless stated.
+**Test.** `latency_limits::commits_take_under_5_seconds_while_liars_with_faster_links_flood` had a p99 of 11 s on 13 modelled servers. With [the bounds on floods](../flood-bounds.md), and a server's limit on reads in the model, three seeds have 4.9 to 5.0 s and refuse 4 to 7%. Real TCP still takes 11 to 14 s beside such liars. Figures of the wide-area model are predictions, from one seed unless stated.
 
 **Failed attempts.** Three seeds have a p99 of 10.7 to 12.7 s. A tenth of the uplink for replies, in place of a third, gave 11.1 to 11.6 s. Suppressing downloads and requests for overdue batches gave 10.7 to 12.7 s.
 So the honest servers' own traffic is not the cause in this test. The p99 is 2.1 to 2.4 s if the liars have ordinary links, or flood within the rules: unrequested bytes fill the downlinks, which only a limit on reads can prevent.

@@ -14,3 +14,5 @@ Open. Found by the project's own simulation test, which a model ran. `920c0be` p
 | Duplicate batches count as congestion, in which no overdue batch is requested | 5.8 to 8.1 s |
 | The downlink always counts as congested | 6.3 to 7.9 s |
 | No batch is requested, and no timeout starts a download | 6.5 to 8.0 s |
+
+With [the bounds on floods](../flood-bounds.md), six seeds have a p99 of 6.4 to 7.6 s, against 5.5 to 8.1 s before.

@@ -17,3 +17,5 @@ Open. Known from [the analysis of relays](../relay-fairness.md#priority-for-esta
 The test's 1,500 events a second need nearly all of the honest authors' rates, so it passes only if the liars get almost nothing. With the kept rule, 600, 900 and 1,200 a second have no refusal.
 
 **Test.** `latency_limits::a_new_hot_server_refuses_nothing_while_liars_forward_fresh_events` is expected to fail: 12% are refused on 13 modelled servers, and none without the liars' load. The [decoy batch](../author-rate.md#delayed-acknowledgements) of the same ID has no test, because no behaviour builds it. Figures of the wide-area model are predictions, from one seed unless stated.
+
+With [the bounds on floods](../flood-bounds.md#open), six seeds refuse 10 to 17%, against 8 to 12% before. A larger committee refuses more.
