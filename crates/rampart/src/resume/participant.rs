@@ -95,11 +95,7 @@ impl Participant {
         let detached_state = storage.log_store.find_last_detached_state()?;
         let participant = Self {
             home: home.clone(),
-            context: rampart_server::build_context(
-                Arc::new(federation),
-                &secrets,
-                Default::default(),
-            )?,
+            context: rampart_server::build_context(Arc::new(federation), &secrets)?,
             epochs,
             head,
             detached_certificate: detached_state.map(|state| state.certificate),
