@@ -303,7 +303,7 @@ fn up_and_down_refuse_invalid_arguments() {
         ("up --servers 4 --base-port 65530", 1, "need ports 65530 to 65537"),
         ("up --servers 4 --gc-depth 1", 1, "gc_depth is 1"),
         ("up --servers 1024 --gc-depth 1000", 1, "need about 4636 GB of memory"),
-        ("up --servers 100 --accounts 4000000000", 1, "4000000000 accounts need about 680"),
+        ("up --servers 1024 --gc-depth 1000 --accounts 12000000", 1, "need about 4845 GB"),
         ("up --servers 4 --round-interval-ms 0", 1, "round_interval_ms is 0"),
         ("down", 1, "cannot read dev/cluster.json"),
     ];
