@@ -12,47 +12,50 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 OLD_PROGRAM, NEW_DIRECTORY, DIRECTORY, BASE_PORT = sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3]), int(sys.argv[4])
 NEW_PROGRAM, HOMES = NEW_DIRECTORY / "rampart", [DIRECTORY / f"server-{index}" for index in range(4)]
 RATE, OLD_SECONDS, NEW_SECONDS = 10_000, 40, 20
-processes = {}
+processes: dict[Path | str, subprocess.Popen[bytes]] = {}
 
 
-def run_command(*arguments):
+def run_command(*arguments: object) -> str:
     return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
-def start_server(program, home):
-    processes[home] = subprocess.Popen([program, "run", "--home", home], stderr=open(home / "server.log", "a"))
+def start_server(program: Path | str, home: Path) -> None:
+    with open(home / "server.log", "a") as log_file:
+        processes[home] = subprocess.Popen([program, "run", "--home", home], stderr=log_file)
 
 
-def kill_processes(keys):
-    for method in (subprocess.Popen.kill, subprocess.Popen.wait):
-        for key in keys:
-            method(processes[key])
+def kill_processes(keys: Collection[Path | str]) -> None:
+    for key in keys:
+        processes[key].kill()
+    for key in keys:
+        processes[key].wait()
 
 
-def is_current(index):
+def is_current(index: int) -> bool:
     try:
-        return urllib.request.urlopen(f"http://127.0.0.1:{BASE_PORT + 2 * index + 1}/readyz").status == 200
+        return bool(urllib.request.urlopen(f"http://127.0.0.1:{BASE_PORT + 2 * index + 1}/readyz").status == 200)
     except OSError:
         return False
 
 
-def wait_until(predicate):
+def wait_until(predicate: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 60
     while not predicate():
         assert time.monotonic() < deadline, "timeout"
         time.sleep(0.01)
 
 
-def list_files(home):
+def list_files(home: Path) -> dict[Path, tuple[int, int]]:
     return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in (home / "data").iterdir()}
 
 
-def upgrade_under_load():
+def upgrade_under_load() -> None:
     for home in HOMES:
         start_server(OLD_PROGRAM, home)
     wait_until(lambda: all(map(is_current, range(len(HOMES)))))
@@ -83,7 +86,8 @@ def upgrade_under_load():
     kill_processes(HOMES)
     for home in HOMES:
         files = list_files(home)
-        result = subprocess.run([OLD_PROGRAM, "run", "--home", home], capture_output=True, text=True, timeout=10)
+        result = subprocess.run([OLD_PROGRAM, "run", "--home", home], capture_output=True, text=True, timeout=10,
+                                check=False)
         assert "format version" in result.stderr and list_files(home) == files, result.stderr
         print(run_command(NEW_PROGRAM, "audit", "--home", home, "--json"))
 
