@@ -10,7 +10,7 @@ use prometheus_client::registry::Registry;
 use rampart_core::consensus::{Admission, ConsensusInput, ConsensusStatus};
 use rampart_core::ledger::control::{ControlState, DayParameters};
 use rampart_core::ledger::{CertifiedBlock, LedgerStatus, ServedBlock};
-use rampart_core::protocol::Commit;
+use rampart_core::protocol::{Commit, Equivocation};
 use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
 use rampart_types::api::{Label, ServerState};
@@ -190,6 +190,13 @@ impl ServerHandle {
     /// Returns why the server is halted, if it is.
     pub fn get_halt_reason(&self) -> Option<&str> {
         self.0.health.get_halt_reason()
+    }
+
+    /// Returns the proof that excludes this server, while its exclusion lasts.
+    pub(crate) fn find_own_exclusion(&self) -> Option<Equivocation> {
+        let (status, own_index) = (self.0.consensus_status.lock(), self.get_context().own_index);
+        let proof = status.equivocations.iter().find(|it| it.first.author == own_index);
+        proof.filter(|it| it.excluded_until > status.round).cloned()
     }
 
     /// Returns whether the server takes submissions.

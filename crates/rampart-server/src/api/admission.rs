@@ -124,7 +124,9 @@ pub(super) async fn process_submissions(
         let (admission, now) = (api.handle.get_admission(), tokio::time::Instant::now());
         // A server whose threads were not scheduled for some rounds cannot propose until it has
         // processed them. It holds new events meanwhile, and admits those whose `wait_ms` ends.
+        // An excluded server is `current` too, but its exclusion outlasts every wait.
         let is_holding = admission == Admission::Unavailable
+            && api.handle.find_own_exclusion().is_none()
             && api.handle.get_label().state == ServerState::Current
             && now < started_at + AVAILABILITY_TIMEOUT;
         let mut due: Vec<_> = held.extract_if(.., |it| !is_holding || it.is_due(now)).collect();

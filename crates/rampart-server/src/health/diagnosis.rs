@@ -92,10 +92,7 @@ impl Diagnosis<'_> {
 
     fn check_consensus(&mut self) {
         let status = self.handle.get_consensus_status();
-        let own_index = self.handle.get_context().own_index;
-        if let Some(proof) = status.equivocations.iter().find(|it| it.first.author == own_index)
-            && proof.excluded_until > status.round
-        {
+        if let Some(proof) = self.handle.find_own_exclusion() {
             let message = format!(
                 "this server's key signed two vertices of round {}, so a second process has used \
                  it; this server is excluded and refuses submissions until round {}",
