@@ -36,8 +36,16 @@ Three requests for batches of any size were not kept, because large ones would q
 Not waiting for blocked peers added edges to twins in every round, and stopped commits in four of eight seeds of [X7](X7-referenced-wide-twins.md).
 A paced stall timeout in fix 4 shortened only one of 54 runs, from 16 to 13 s.
 
-**What remains.** After an absence that outlasts the wait, the recovery takes about 25 round trips. With round trips of 250 ms, 39 of 54 simulated runs exceed 5 s: five take 8 to 16 s, and the others up to 7.1 s.
-In the slowest, the servers fetched further chains in two successive rounds.
+**A feedback loop.** A `ChainRequest` at first covered only as many rounds as the chain had had so far, to waste at most half of a fetch. That doubling took five round trips for each chain.
+When a fetch outlasted the peers' wait of 4 s, they referenced further chains, and every round then took 5 s. One seed stayed in that loop for 58 s. Each request now fills its reply.
+
+| Simulated recovery after an absence of 6 s, seeds 1 to 24 | Doubling | Full requests |
+|---|---|---|
+| `fork-bomb`, round trips of 250 ms | 5.0 to 7.0 s, and 12, 17 and 58 s | 4.2 to 6.9 s |
+| `equivocate-randomly`, 250 ms | 1.8 to 6.8 s | 1.8 to 5.3 s |
+| `equivocate-per-server`, 120 ms | 2.8 to 5.5 s (22 seeds) | 2.2 to 4.9 s |
+
+**What remains.** After an absence that outlasts the wait, the recovery takes about 20 round trips. With round trips of 250 ms, 9 of those 48 runs exceed 5 s. The loop itself remains possible with longer chains or round trips.
 A `ChainRequest` covers `48 / e` rounds with `e` excluded authors, so it gains nothing above 48 of them.
 
 **Cost.** A new peer message. If excluded and stopped servers together exceed `f`, each stop pauses commits for up to 2 s.

@@ -36,13 +36,14 @@ pub struct ChainRequests {
 impl ChainRequests {
     /// Returns the request for the ancestors of the new ones among `twins`, which are of one round.
     ///
-    /// It covers as many rounds as the chain has had below the base round, so at most half of a fetch is
-    /// wasted. Each ancestor also needs a `ParentsRequest`, and those must fit the supplier's queue.
+    /// It covers as many rounds as fit one reply: a server that fetches more slowly than its peers wait
+    /// makes them reference further chains. Each ancestor also needs a `ParentsRequest`, and those must
+    /// fit the supplier's queue.
     pub fn take_request(&mut self, view: &View, twins: &[VertexId]) -> Option<ConsensusMessage> {
         let round = twins.first()?.round;
         let author_count = view.get_excluded().len().max(twins.len());
-        let round_count = ((view.get_base_round() - round.0).0)
-            .min((round - view.dag.get_floor().0 - 1).0)
+        let round_count = (round - view.dag.get_floor().0 - 1)
+            .0
             .min((MAX_REQUESTED_VERSION_COUNT / author_count) as u64)
             as u8;
         let is_new = |id: &VertexId| round_count > 0 && self.ids.insert(*id);
