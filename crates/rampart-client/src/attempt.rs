@@ -2,9 +2,9 @@
 
 use crate::{BulkReply, ClientError, FederationClient};
 use futures::StreamExt;
-use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode, ServerState};
+use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode};
 use rampart_types::crypto::MAX_ABSENCE_ID_COUNT;
-use rampart_types::{Epoch, Event, EventId, ServerIndex};
+use rampart_types::{ConfigurationNumber, Epoch, Event, EventId, Position, ServerIndex};
 use std::{collections::HashMap, time::Duration};
 
 /// The limit on the requests for statements of absence that one attempt has in flight.
@@ -25,6 +25,8 @@ pub(crate) struct Attempt {
     pub expiry_witnesses: HashMap<EventId, ServerIndex>,
     /// The server's epoch before it has signed `expiry_witnesses`, whose statements name no epoch.
     pub witness_epoch: Epoch,
+    /// The configuration whose members have signed `expiry_witnesses`.
+    pub witness_configuration: ConfigurationNumber,
     wait: Duration,
     reply: Option<BulkReply>,
 }
@@ -45,6 +47,7 @@ impl Attempt {
             expired_indexes: Vec::new(),
             expiry_witnesses: HashMap::new(),
             witness_epoch: Epoch(0),
+            witness_configuration: ConfigurationNumber(0),
             wait,
             reply: None,
         }
@@ -68,19 +71,24 @@ impl Attempt {
             Some(reply) => reply,
             None => {
                 let byte_count = self.events.iter().map(|event| event.as_bytes().len()).sum();
-                let mut upload = client.request_size.start_upload(byte_count, server.reply_timeout);
+                let mut upload =
+                    client.request_size.start_upload(byte_count, server.reply_timeout / 3);
                 let reply = server.submit_bulk(&self.events, self.wait).await?;
                 upload.record_acceptance();
                 self.reply.insert(reply)
             }
         };
         let frame = reply.read_frame().await?;
-        if frame.as_ref().is_some_and(may_be_outdated) {
-            client.refresh_known_epoch().await;
+        if let Some(frame) = frame.as_ref().filter(|frame| has_final_outcomes(frame)) {
+            client.confirm_epoch(frame.label).await;
         }
         match frame.as_ref().map(|frame| &frame.outcomes) {
             Some(BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes }) => {
                 self.expired_indexes.extend(event_indexes);
+            }
+            Some(BulkOutcomes::Saved(group)) => {
+                let verify = || client.get_verifier().verify_certificate(&group.certificate);
+                client.verify_reply(server, verify).await?;
             }
             Some(_) => {}
             // At the end of the reply, the number of requests does not depend on the server's frames.
@@ -108,23 +116,33 @@ impl Attempt {
     /// Adds to `expiry_witnesses` those events at `expired_indexes` that get a valid statement.
     async fn fetch_witnesses(&mut self, client: &FederationClient) {
         let server = &client.servers[self.server_index];
+        // Retired members can sign statements, so a certificate must reach the expiry too.
+        let mut certified_size = Position(0);
         if !self.expired_indexes.is_empty()
             && let Ok(reply) = server.get_checkpoint().await
-            && client.get_verifier().verify_certificate(&reply.body).is_ok()
+            && let verify = (|| client.get_verifier().verify_certificate(&reply.body))
+            && client.verify_reply(server, verify).await.is_ok()
             && client.record_checkpoint(&reply.body.checkpoint).is_ok()
         {
             self.witness_epoch = reply.body.checkpoint.commit_index.get_epoch();
+            certified_size = reply.body.checkpoint.log_size;
         }
+        self.witness_configuration = client.get_configuration_number();
         let fetch_statement = async |indexes: &[u16]| {
             let events: Vec<_> =
                 indexes.iter().map(|index| &self.events[usize::from(*index)]).collect();
             let ids: Vec<_> = events.iter().map(|event| event.get_id()).collect();
             let statement = server.get_absence_statement(&ids).await.ok()?.body;
-            let has_expired =
-                |event: &&Event| event.get_header().expiry_position <= statement.log_size;
+            let has_expired = |event: &&Event| {
+                event.get_header().expiry_position <= statement.log_size.min(certified_size)
+            };
             let witnesses = (events.into_iter().filter(has_expired))
                 .map(|event| (event.get_id(), statement.server_index));
-            statement.is_valid(client.get_federation(), &ids).then(|| witnesses.collect::<Vec<_>>())
+            let chain = client.get_verifier().get_chain();
+            let members = &chain.get_latest_configuration().members;
+            let is_valid =
+                statement.is_signed_by_member(&client.get_federation().id, members, &ids);
+            is_valid.then(|| witnesses.collect::<Vec<_>>())
         };
         let requests: Vec<_> =
             self.expired_indexes.chunks(MAX_ABSENCE_ID_COUNT).map(&fetch_statement).collect();
@@ -136,13 +154,12 @@ impl Attempt {
     }
 }
 
-/// Returns whether `frame` has final outcomes from a server that may have missed a resume.
-fn may_be_outdated(frame: &BulkFrame) -> bool {
-    matches!(frame.label.state, ServerState::NoQuorum | ServerState::Halted)
-        && matches!(
-            frame.outcomes,
-            BulkOutcomes::Saved(_) | BulkOutcomes::Refused { code: ErrorCode::Expired, .. }
-        )
+/// Returns whether `frame` has outcomes that a resume can void.
+fn has_final_outcomes(frame: &BulkFrame) -> bool {
+    matches!(
+        frame.outcomes,
+        BulkOutcomes::Saved(_) | BulkOutcomes::Refused { code: ErrorCode::Expired, .. }
+    )
 }
 
 #[cfg(test)]

@@ -1,17 +1,14 @@
 //! The errors of the client.
 
 use crate::Rollback;
+use crate::policy::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use rampart_types::api::{CursorError, ErrorCode, ErrorReply, Label, ReceiptError};
 use rampart_types::crypto::GenesisKeyError;
-use rampart_types::{Epoch, EventError};
+use rampart_types::{ConfigurationNumber, Epoch, EventError};
 use std::time::Duration;
 
 /// The number of characters of a server's text that an error displays.
 const MAX_DISPLAYED_CHARACTER_COUNT: usize = 1000;
-/// The limit on `Retry-After`, so that a liar cannot suspend the retries on other servers.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// The delay after a transient refusal without a longer `Retry-After`.
-pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Escapes the unprintable characters of `text`, so that it cannot control a terminal.
 pub fn escape_text(text: &str) -> String {
@@ -55,6 +52,9 @@ pub enum ClientError {
     /// The feed has ended, and every further read returns this error.
     #[error(transparent)]
     RolledBack(Box<Rollback>),
+    /// More than `f` members are faulty, or their retired keys are stolen. The client has stopped.
+    #[error("a quorum has certified two different transitions to configuration {0}")]
+    ConflictingChains(ConfigurationNumber),
     /// A request to the server at `url` failed.
     #[error("{url}: {cause}")]
     Server { url: String, cause: ErrorCause },
@@ -101,6 +101,11 @@ pub struct RefusedReply {
 }
 
 impl ClientError {
+    /// Returns whether a repeated call fails with the same error.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::RolledBack(_) | Self::ConflictingChains(_))
+    }
+
     /// Returns the cause if a request to a server failed.
     pub fn get_cause(&self) -> Option<&ErrorCause> {
         match self {

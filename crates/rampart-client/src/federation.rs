@@ -7,10 +7,12 @@ use crate::{ClientError, ErrorCause, Feed, ServerClient, SubmitOutcome};
 use futures::StreamExt;
 use rampart_types::api::{FeedCursor, Labelled, ReceiptVerifier, Status};
 use rampart_types::crypto::AccountSigner;
-use rampart_types::{Checkpoint, Event, EventKind, Federation, Nonce, Position};
+use rampart_types::{
+    Checkpoint, ConfigurationNumber, Event, EventKind, Federation, Nonce, Position,
+};
 use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 /// The limit on the requests that one bulk submission has in flight.
@@ -22,9 +24,9 @@ pub struct RetryConfig {
     /// The time after which a submission returns, whatever its outcome.
     pub submit_timeout: Duration,
     /// The time that one server gets to save an event before `f` more are tried too, at most
-    /// a third of `submit_timeout`. From 8 KiB on, the first server gets twice as long.
+    /// a third of `submit_timeout`. The upload adds up to as much again.
     pub attempt_timeout: Duration,
-    /// The delay after all servers were tried, unless `Retry-After` asks for a longer one.
+    /// The first delay of a backoff, unless `Retry-After` asks for a longer one.
     pub retry_delay: Duration,
     /// The passes over all servers after which an event that none has admitted is refused.
     pub max_refused_pass_count: usize,
@@ -57,6 +59,10 @@ pub struct FederationClient {
     pub(crate) silent_indexes: Arc<Mutex<BTreeSet<usize>>>,
     /// The newest checkpoint that this client has verified.
     pub(crate) known_checkpoint: Arc<Mutex<Option<Checkpoint>>>,
+    /// Whether a poll of all servers has had the reply of a `current` one.
+    pub(crate) has_polled: Arc<AtomicBool>,
+    /// The configuration to which this client has verified two different transitions.
+    pub(crate) conflicting_number: Arc<OnceLock<ConfigurationNumber>>,
 }
 
 impl FederationClient {
@@ -84,6 +90,8 @@ impl FederationClient {
         let client = Self {
             silent_indexes: Arc::default(),
             known_checkpoint: Arc::default(),
+            has_polled: Arc::default(),
+            conflicting_number: Arc::default(),
             request_size: Arc::new(RequestSize::new()),
             servers: servers.into(),
             retry_config,
@@ -174,7 +182,12 @@ impl FederationClient {
 
     /// Returns `f + 1`, the number of servers that includes an honest one.
     pub(crate) fn get_weak_quorum(&self) -> usize {
-        self.get_federation().committee.get_weak_quorum()
+        self.verifier.get_chain().get_latest_configuration().members.len().div_ceil(3)
+    }
+
+    /// Returns the number of servers that a read uses after the hedge delay.
+    pub(crate) fn count_hedged_servers(&self) -> usize {
+        self.get_weak_quorum().max(2).min(self.servers.len())
     }
 
     pub(crate) fn get_preferred_index(&self) -> usize {
@@ -186,7 +199,10 @@ impl FederationClient {
     }
 
     /// Returns the status of a server that claims to belong to this federation.
-    pub(crate) async fn fetch_status(&self, index: usize) -> Result<Labelled<Status>, ClientError> {
+    pub(crate) async fn fetch_server_status(
+        &self,
+        index: usize,
+    ) -> Result<Labelled<Status>, ClientError> {
         let server = &self.servers[index];
         let status = server.get_status().await?;
         let (actual, expected) = (status.body.federation_id, self.get_federation().id);

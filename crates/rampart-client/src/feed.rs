@@ -1,47 +1,43 @@
 //! The verified feed, followed across servers.
 
 use crate::continuity::{DeliveredLog, check_epoch};
-use crate::page_size::PageSize;
+use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES, compute_backoff};
 use crate::{ClientError, ErrorCause, FederationClient, Rollback};
-use rampart_types::api::{FeedCursor, Label, Labelled, MAX_WAIT_MS, PageTree, ServerState};
-use rampart_types::{CommitCertificate, CommitIndex, Entry, Position};
+use rampart_types::api::{
+    FeedCursor, Label, Labelled, MAX_PAGE_ENTRY_COUNT, PageTree, ServerState,
+};
+use rampart_types::{CommitCertificate, Entry, Position};
 use std::time::Duration;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// The time for which a server holds a request at the end of the log.
 const POLL_WAIT: Duration = Duration::from_secs(2);
-/// The interval at which further servers are asked, which bounds the delay from faulty ones.
-const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// The limit on `max_bytes`. It holds 10,000 votes, and is below a server's own limit.
+const MAX_PAGE_BYTES: usize = 2 << 20;
 /// The shortest time from a poll without entries to the next poll.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The feed's state for one server.
-#[derive(Clone)]
+#[derive(Default)]
 struct ServerSlot {
-    request: Option<OpenRequest>,
+    /// The open request, and its `max_bytes`.
+    request: Option<(AbortHandle, usize)>,
+    /// The size that this server's full pages have reached, or 0.
+    page_bytes: usize,
+    /// Whether it has failed since the last valid reply or reported error.
     has_failed: bool,
-    /// The end of the `Retry-After` of its last reply.
+    consecutive_failure_count: usize,
+    /// The end of its backoff.
     retry_time: Option<Instant>,
-    /// Part of a request's timeout, which grows when a single entry has timed out.
-    wait: Duration,
-}
-
-#[derive(Clone, Copy)]
-struct OpenRequest {
-    start_time: Instant,
-    /// Whether another request has delivered new entries in less than half of this one's time.
-    is_overtaken: bool,
-}
-
-fn extend_wait(wait: Duration) -> Duration {
-    (2 * wait).min(Duration::from_millis(MAX_WAIT_MS))
 }
 
 /// A verified page.
 struct Page {
     entries: Vec<Entry>,
-    byte_count: usize,
+    /// Whether it has reached its request's `max_bytes`, or the most entries that a page can have.
+    is_full: bool,
+    body_duration: Duration,
     certificate: Option<CommitCertificate>,
     tree: Option<PageTree>,
 }
@@ -49,7 +45,7 @@ struct Page {
 /// The result of one request.
 struct PageReply {
     server_index: usize,
-    requested_count: u64,
+    max_bytes: usize,
     duration: Duration,
     result: Result<Labelled<Page>, ClientError>,
 }
@@ -57,22 +53,19 @@ struct PageReply {
 /// A reader of the log. Its entries are consecutive and proven by certificates, whichever servers
 /// fail, lag or lie. Each page is proven to extend the log of all earlier ones.
 ///
-/// A server that delivers new entries is asked again at once. Each second, further servers are
-/// asked in turn, up to `f + 1` at a time, so `f` faulty ones delay an entry by a second or two.
-/// They are asked for one entry, and for whole pages only while proven entries are overdue.
-/// While none are, a request that a much faster one has overtaken does not count toward `f + 1`.
+/// A server whose page is mostly new is asked again at once. After each hedge delay without such
+/// a page that is full, further servers are asked in turn, up to `f + 1` at a time.
 pub struct Feed {
     client: FederationClient,
     next_position: Position,
+    last_position: Position,
+    is_caught_up: bool,
     delivered_log: DeliveredLog,
     /// The conflict that ends the feed, unless `epoch_poll` finds a later epoch than its own.
     rollback: Option<Box<Rollback>>,
     /// The poll of all servers that precedes the first delivery and the report of a rollback.
     epoch_poll: JoinSet<()>,
     has_ended: bool,
-    /// The commit index and log size of the newest page.
-    newest_commit: (CommitIndex, Position),
-    page_size: PageSize,
     slots: Vec<ServerSlot>,
     /// The requests in flight. They outlive a cancelled read, and end with the feed.
     requests: JoinSet<PageReply>,
@@ -88,23 +81,33 @@ impl Feed {
         next_position: Position,
         cursor: Option<FeedCursor>,
     ) -> Self {
-        let slot =
-            ServerSlot { request: None, has_failed: false, retry_time: None, wait: POLL_WAIT };
         Self {
             next_position,
             delivered_log: DeliveredLog::new(client.get_federation().id, cursor),
             rollback: None,
             epoch_poll: JoinSet::new(),
             has_ended: false,
-            newest_commit: Default::default(),
-            page_size: PageSize::new(),
-            slots: vec![slot; client.servers.len()],
+            last_position: Position(u64::MAX),
+            is_caught_up: false,
+            slots: client.servers.iter().map(|_| ServerSlot::default()).collect(),
             requests: JoinSet::new(),
             next_server_index: client.get_preferred_index(),
             hedge_time: None,
             label: None,
             client,
         }
+    }
+
+    /// Returns this feed, which then ends after the entry at `last_position`.
+    #[must_use]
+    pub fn with_last_position(self, last_position: Position) -> Self {
+        Self { last_position, ..self }
+    }
+
+    /// Returns whether the last page has reached the end of a `current` server's log, and of every
+    /// certificate that the client had verified by then.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
     }
 
     /// Returns the position of the next entry.
@@ -128,31 +131,56 @@ impl Feed {
         self.label
     }
 
-    /// Waits for the next entries and returns at least one.
+    /// Waits for the next page. It is empty only after the feed's last position.
     ///
     /// Fails when all servers in a row have failed, or have no entry and are not `current`.
     /// Neither an error nor cancelling this future
-    /// moves the cursor, so the call can be repeated. Only [`ClientError::RolledBack`] is final.
+    /// moves the cursor, so the call can be repeated. See [`ClientError::is_final`].
     pub async fn read_entries(&mut self) -> Result<Vec<Entry>, ClientError> {
+        loop {
+            let entries = self.read_page().await?;
+            if !entries.is_empty() || self.next_position > self.last_position {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Like [`Self::read_entries`], but also returns an empty page when the feed catches up by one.
+    pub async fn read_page(&mut self) -> Result<Vec<Entry>, ClientError> {
+        if self.next_position > self.last_position {
+            return Ok(Vec::new());
+        }
         if self.hedge_time.is_none() {
             self.start_due_requests();
             self.start_epoch_poll();
         }
         loop {
             self.epoch_poll.join_next().await;
+            self.client.check_chain()?;
             self.check_rollback().await?;
             // A reply that has waited for a slow caller is not overdue.
-            let mut reply = self.requests.try_join_next();
+            let mut reply = self.requests.try_join_next_with_id();
             if reply.is_none() {
                 let hedge_time = self.start_due_requests();
                 if self.requests.is_empty() {
                     sleep_until(hedge_time).await;
                 }
-                reply = timeout_at(hedge_time, self.requests.join_next()).await.unwrap_or(None);
+                reply =
+                    timeout_at(hedge_time, self.requests.join_next_with_id()).await.unwrap_or(None);
             }
-            if let Some(reply) = reply {
-                let entries = self.apply_reply(reply.expect("a page request does not panic"))?;
-                if !entries.is_empty() {
+            let (task_id, reply) = match reply {
+                Some(Ok(reply)) => reply,
+                Some(Err(error)) if error.is_panic() => {
+                    std::panic::resume_unwind(error.into_panic())
+                }
+                _ => continue,
+            };
+            // A request may have ended just before it was cancelled.
+            if self.slots[reply.server_index].request.take_if(|it| it.0.id() == task_id).is_some() {
+                let was_caught_up = self.is_caught_up;
+                let result = self.apply_reply(reply);
+                let entries = self.client.check_chain().and(result)?;
+                if !entries.is_empty() || self.is_caught_up && !was_caught_up {
                     return Ok(entries);
                 }
             }
@@ -177,7 +205,7 @@ impl Feed {
             return Ok(());
         }
         self.has_ended = true;
-        self.cancel_requests();
+        self.cancel_requests(usize::MAX);
         Err(ClientError::RolledBack(rollback))
     }
 
@@ -203,8 +231,8 @@ impl Feed {
     fn take_new_entries(&mut self, page: Page) -> Vec<Entry> {
         let Page { mut entries, certificate, tree, .. } = page;
         let Some(CommitCertificate { checkpoint, .. }) = certificate else { return Vec::new() };
-        self.newest_commit = self.newest_commit.max((checkpoint.commit_index, checkpoint.log_size));
         entries.drain(..entries.partition_point(|entry| entry.position < self.next_position));
+        entries.truncate(entries.partition_point(|entry| entry.position <= self.last_position));
         if let Some((last_entry, tree)) = entries.last().zip(tree) {
             self.delivered_log.record_page(&checkpoint, tree, last_entry.position);
             self.next_position = last_entry.position + 1;
@@ -216,162 +244,156 @@ impl Feed {
 
     /// Asks further servers if `hedge_time` has passed, and returns the next `hedge_time`.
     fn start_due_requests(&mut self) -> Instant {
-        let max_request_count = match self.hedge_time {
-            Some(time) if Instant::now() < time => return time,
-            Some(_) => self.compute_request_limit(),
+        let now = Instant::now();
+        let max_open_count = match self.hedge_time {
+            Some(time) if now < time => return time,
+            Some(_) => self.client.count_hedged_servers(),
             None => 1,
         };
-        if self.has_backlog() {
-            self.page_size.start_race();
-        }
-        while self.requests.len() < max_request_count {
+        let mut open_count = self.count_open_requests();
+        for _ in 0..self.slots.len() {
+            if open_count >= max_open_count {
+                break;
+            }
             let server_index = self.next_server_index;
             self.next_server_index = (server_index + 1) % self.slots.len();
-            if self.slots[server_index].request.is_none() {
-                let is_probe = !self.requests.is_empty() && !self.has_backlog();
-                let entry_count = if is_probe { 1 } else { self.page_size.get_entry_count() };
-                self.start_request(server_index, entry_count);
+            let slot = &self.slots[server_index];
+            if slot.request.is_none() && slot.retry_time.is_none_or(|time| time <= now) {
+                let max_bytes = match (open_count, self.has_backlog()) {
+                    (0, _) => slot.page_bytes.max(INITIAL_TRANSFER_BYTES),
+                    (_, true) => slot.page_bytes.max(INITIAL_TRANSFER_BYTES / max_open_count),
+                    // The certificate of one entry shows whether the other servers withhold more.
+                    (_, false) => 1,
+                };
+                self.start_request(server_index, max_bytes);
+                open_count += 1;
             }
         }
-        *self.hedge_time.insert(Instant::now() + HEDGE_INTERVAL)
+        *self.hedge_time.insert(now + HEDGE_DELAY)
     }
 
-    /// Returns the limit on open requests. Up to `f` overtaken ones each allow a further probe.
-    fn compute_request_limit(&self) -> usize {
-        let base_limit = self.client.get_weak_quorum().max(2);
-        let requests = self.slots.iter().filter_map(|slot| slot.request);
-        let overtaken_count = requests.filter(|request| request.is_overtaken).count();
-        let max_extra_count = if self.has_backlog() { 0 } else { base_limit - 1 };
-        (base_limit + overtaken_count.min(max_extra_count)).min(self.slots.len())
-    }
-
-    /// Marks the requests that a page of `duration` has overtaken. They stay open, because their
-    /// certificates may prove that the faster server withholds entries.
-    fn mark_overtaken_requests(&mut self, duration: Duration) {
-        let min_age = (2 * duration).max(HEDGE_INTERVAL);
-        for request in self.slots.iter_mut().filter_map(|slot| slot.request.as_mut()) {
-            request.is_overtaken |= request.start_time.elapsed() > min_age;
-        }
+    fn count_open_requests(&self) -> usize {
+        self.slots.iter().filter(|slot| slot.request.is_some()).count()
     }
 
     fn has_backlog(&self) -> bool {
-        self.next_position <= self.newest_commit.1
+        self.next_position <= self.client.get_known_position()
     }
 
-    fn start_request(&mut self, server_index: usize, requested_count: u64) {
+    fn start_request(&mut self, server_index: usize, max_bytes: usize) {
         let (client, first_position) = (self.client.clone(), self.next_position);
-        self.slots[server_index].request =
-            Some(OpenRequest { start_time: Instant::now(), is_overtaken: false });
-        let ServerSlot { wait, retry_time, .. } = self.slots[server_index];
-        self.requests.spawn(async move {
-            if let Some(time) = retry_time {
-                sleep_until(time).await;
-            }
-            let (server, start_time) = (&client.servers[server_index], Instant::now());
-            // Each request needs a total timeout, or a trickling server would keep its slot for ever.
-            let page = server.get_page(first_position, requested_count, wait).await;
-            let result = page.and_then(|Labelled { label, body }| {
-                let verification = client.get_verifier().verify_page_with_tree(&body);
-                let (entries, tree) = server.attribute_error(verification)?;
-                let (byte_count, certificate) = (body.encoded_entries.len(), body.certificate);
-                Ok(Labelled { label, body: Page { entries, byte_count, certificate, tree } })
-            });
-            let duration = start_time.elapsed();
-            PageReply { server_index, requested_count, duration, result }
+        let Some(further_count) = self.last_position.0.checked_sub(first_position.0) else {
+            return self.cancel_requests(usize::MAX);
+        };
+        let limit = MAX_PAGE_ENTRY_COUNT.min(further_count + 1);
+        // The first reply tells at once whether the feed starts at the end of the log.
+        let wait = self.hedge_time.map_or(Duration::ZERO, |_| POLL_WAIT);
+        let fetch_page = async move {
+            let (server, limits) =
+                (&client.servers[server_index], format!("limit={limit}&max_bytes={max_bytes}"));
+            let (Labelled { label, body }, body_duration) =
+                server.get_timed_page(first_position, &limits, wait).await?;
+            let verify = || client.get_verifier().verify_page_with_tree(&body);
+            let (entries, tree) = client.verify_reply(server, verify).await?;
+            let is_full = body.encoded_entries.len() >= max_bytes
+                || entries.len() as u64 >= MAX_PAGE_ENTRY_COUNT;
+            let page =
+                Page { entries, is_full, body_duration, certificate: body.certificate, tree };
+            Ok(Labelled { label, body: page })
+        };
+        let task = self.requests.spawn(async move {
+            let (start_time, result) = (Instant::now(), fetch_page.await);
+            PageReply { server_index, max_bytes, duration: start_time.elapsed(), result }
         });
+        self.slots[server_index].request = Some((task, max_bytes));
     }
 
     /// Returns the entries of `reply` that are new, and moves the cursor past them.
     fn apply_reply(&mut self, reply: PageReply) -> Result<Vec<Entry>, ClientError> {
-        self.adapt_request(&reply);
-        let result = reply.result.and_then(|page| {
-            let result = self.check_page(&page.body).map(|()| page);
-            self.client.servers[reply.server_index].attribute_error(result)
-        });
-        let result = result.and_then(|Labelled { label, body }| {
-            self.label = Some(label);
-            let (entry_count, byte_count) = (body.entries.len() as u64, body.byte_count);
-            let entries = self.take_new_entries(body);
-            // Such a server's empty page does not mean that the log is idle.
-            if entry_count == 0 && label.state != ServerState::Current {
-                let server = &self.client.servers[reply.server_index];
-                return server.attribute_error(Err(ErrorCause::from_outdated_label(label)));
-            }
-            Ok((entry_count, byte_count, entries))
-        });
-        let slot = &mut self.slots[reply.server_index];
-        (slot.request, slot.has_failed) = (None, result.is_err() && self.rollback.is_none());
-        let retry_delay = result.as_ref().err().and_then(ClientError::get_retry_delay);
-        slot.retry_time = retry_delay.map(|delay| Instant::now() + delay);
-        let (entry_count, byte_count, entries) = match result {
-            Err(_) if !self.slots.iter().all(|slot| slot.has_failed) => (0, 0, Vec::new()),
-            result => {
-                self.clear_failures();
-                result?
-            }
-        };
-        let is_expired_poll = entry_count == 0 && reply.duration >= HEDGE_INTERVAL;
-        let now = Instant::now();
-        if !entries.is_empty() {
-            // With an extended `wait`, the link may be too slow for another request.
-            if self.slots[reply.server_index].wait == POLL_WAIT {
-                self.mark_overtaken_requests(reply.duration);
-            }
-            if self.page_size.is_full(reply.requested_count, entry_count, byte_count) {
-                let delay = self.page_size.record_full_page(entry_count, reply.duration);
-                if self.has_backlog() {
-                    self.cancel_requests();
-                    self.hedge_time = Some(now + delay);
-                }
-            } else if !self.has_backlog() {
-                self.page_size.cancel_race();
-            }
-            self.start_request(reply.server_index, self.page_size.get_entry_count());
-        } else if is_expired_poll || self.requests.is_empty() {
-            let delay = MIN_POLL_INTERVAL.saturating_sub(reply.duration);
+        let PageReply { server_index, max_bytes, duration, result } = reply;
+        let (now, previous_hedge_time) = (Instant::now(), self.hedge_time);
+        if self.count_open_requests() == 0 {
+            let delay = MIN_POLL_INTERVAL.saturating_sub(duration);
             self.hedge_time = self.hedge_time.min(Some(now + delay));
+        }
+        let result = result.and_then(|page| {
+            let result = self.check_page(&page.body).map(|()| page);
+            self.client.servers[server_index].attribute_error(result)
+        });
+        let Labelled { label, body: page } = match result {
+            Ok(page) => page,
+            Err(error) => return self.record_failure(server_index, error),
+        };
+        let (entry_count, Page { is_full, body_duration, .. }) = (page.entries.len(), &page);
+        let (is_full, is_slow) = (*is_full, *body_duration >= 2 * HEDGE_DELAY);
+        let entries = self.take_new_entries(page);
+        let is_current = label.state == ServerState::Current;
+        self.label = Some(label);
+        if !entries.is_empty() || !self.is_caught_up {
+            self.is_caught_up = is_current && !self.has_backlog();
+        }
+        // Such a server's empty page does not mean that the log is idle.
+        if entry_count == 0 && !is_current {
+            let url = self.client.servers[server_index].get_url().to_owned();
+            let cause = ErrorCause::from_outdated_label(label);
+            return self.record_failure(server_index, ClientError::Server { url, cause });
+        }
+        self.clear_failures();
+        self.slots[server_index].consecutive_failure_count = 0;
+        // Of two servers with overlapping pages, at most one continues.
+        let is_mostly_new = 2 * entries.len() > entry_count;
+        if is_full && is_slow && is_mostly_new {
+            // No hedged request has overtaken this page, so they only share a slow link.
+            self.cancel_requests(max_bytes);
+        }
+        let page_bytes = &mut self.slots[server_index].page_bytes;
+        if is_full {
+            *page_bytes = if is_slow {
+                max_bytes / 2
+            } else {
+                (2 * max_bytes).clamp(*page_bytes, MAX_PAGE_BYTES)
+            };
+        }
+        if is_mostly_new {
+            let next_bytes = INITIAL_TRANSFER_BYTES.max(*page_bytes);
+            self.hedge_time = if is_full { Some(now + HEDGE_DELAY) } else { previous_hedge_time };
+            self.start_request(server_index, next_bytes);
         }
         Ok(entries)
     }
 
-    /// Fits the next request to the link. A timeout shrinks the page, and at one entry it extends
-    /// the server's `wait`.
-    fn adapt_request(&mut self, reply: &PageReply) {
-        let wait = &mut self.slots[reply.server_index].wait;
-        match &reply.result {
-            Ok(page) if page.body.entries.is_empty() || reply.duration < POLL_WAIT => {
-                *wait = POLL_WAIT;
-            }
-            Err(error) if matches!(error.get_cause(), Some(ErrorCause::Timeout)) => {
-                match reply.requested_count {
-                    1 => *wait = extend_wait(*wait),
-                    entry_count => self.page_size.record_timeout(entry_count),
-                }
-            }
-            _ => {}
+    /// Starts a server's backoff. Returns `error` if all servers have failed, and else no entries.
+    fn record_failure(
+        &mut self,
+        server_index: usize,
+        error: ClientError,
+    ) -> Result<Vec<Entry>, ClientError> {
+        let slot = &mut self.slots[server_index];
+        slot.has_failed = self.rollback.is_none();
+        slot.page_bytes = 0;
+        slot.consecutive_failure_count += 1;
+        let backoff =
+            compute_backoff(self.client.retry_config.retry_delay, slot.consecutive_failure_count);
+        slot.retry_time =
+            Some(Instant::now() + backoff.max(error.get_retry_delay().unwrap_or_default()));
+        if !self.slots.iter().all(|slot| slot.has_failed) {
+            return Ok(Vec::new());
         }
+        self.clear_failures();
+        Err(error)
     }
 
-    fn cancel_requests(&mut self) {
-        self.requests = JoinSet::new();
-        self.slots.iter_mut().for_each(|slot| slot.request = None);
+    /// Cancels the requests of up to `max_bytes`, and resets the page sizes of their servers.
+    fn cancel_requests(&mut self, max_bytes: usize) {
+        for slot in &mut self.slots {
+            if let Some((task, _)) = slot.request.take_if(|request| request.1 <= max_bytes) {
+                task.abort();
+                slot.page_bytes = 0;
+            }
+        }
     }
 
     fn clear_failures(&mut self) {
         self.slots.iter_mut().for_each(|slot| slot.has_failed = false);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Tests the mechanism. An entry of 16 KiB takes 131 s at 1 kbit/s.
-    #[test]
-    #[should_panic(expected = "known issue clients/06")]
-    fn the_timeout_of_one_entry_grows_to_fit_any_link() {
-        let wait = (0..20).fold(POLL_WAIT, |wait, _| extend_wait(wait));
-        let timeout = wait + crate::TransportConfig::default().reply_timeout;
-        assert!(timeout > Duration::from_secs(131), "known issue clients/06: {timeout:?}");
     }
 }

@@ -9,13 +9,15 @@
 //! ```
 
 mod attempt;
+mod chain;
 mod continuity;
 mod credentials;
 mod error;
 mod federation;
 mod feed;
+mod lookup;
 mod membership;
-mod page_size;
+mod policy;
 mod position;
 mod request_size;
 mod server;
@@ -28,8 +30,8 @@ pub use credentials::redact_credentials;
 pub use error::{ClientError, ErrorCause, RefusedReply, escape_text};
 pub use federation::{FederationClient, RetryConfig};
 pub use feed::Feed;
+pub use policy::race_requests;
 pub use rampart_types::api::FeedCursor;
-pub use request_size::LARGE_REQUEST_BYTES;
 pub use server::{EventStatus, ServerClient};
 pub use stream::{BulkReply, MessageStream, StreamMessage};
 pub use submission::{Refusal, SavedEvent, SubmitOutcome};

@@ -1,22 +1,14 @@
 //! The end of the log, found without trusting any one server.
 
 use crate::continuity::check_epoch;
+use crate::policy::{HEDGE_DELAY, INACTIVITY_TIMEOUT, MIN_RETRY_DELAY, POLL_TIMEOUT};
 use crate::{ClientError, ErrorCause, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::{ErrorCode, FeedCursor, Label, ServerState};
 use rampart_types::{Checkpoint, Epoch, Position, merkle::MerkleFrontier};
-use std::sync::MutexGuard;
+use std::sync::{MutexGuard, atomic::Ordering};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-
-/// The time that the preferred server gets after `f + 1` replies of `current` servers.
-const PREFERRED_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time that the other servers get after the first reply of a `current` server.
-const OTHER_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
-/// The longest time for which a server without a reply is asked, but not waited for.
-const SILENCE_MEMORY: Duration = Duration::from_secs(30);
-/// The interval between the requests that detect the return of such a server.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The states of the servers that have sent a valid checkpoint.
 struct CheckpointPoll {
@@ -118,7 +110,7 @@ impl FederationClient {
         let mut awaited_indexes: BTreeSet<_> =
             self.list_server_indexes().filter(|index| !silent_indexes.contains(index)).collect();
         let mut failed_indexes = BTreeSet::new();
-        let reply_timeout = OTHER_REPLY_TIMEOUT.min(self.retry_config.submit_timeout / 3);
+        let reply_timeout = self.get_poll_timeout();
         let mut deadline: Option<Instant> = None;
         while deadline.is_none() || !awaited_indexes.is_empty() {
             let reply = match deadline {
@@ -152,7 +144,7 @@ impl FederationClient {
             }
             if current_indexes.len() >= self.get_weak_quorum() {
                 awaited_indexes.retain(|index| *index == preferred_index);
-                deadline = deadline.min(Some(Instant::now() + PREFERRED_REPLY_TIMEOUT));
+                deadline = deadline.min(Some(Instant::now() + HEDGE_DELAY));
             }
         }
         if (1..self.get_weak_quorum()).contains(&current_indexes.len()) {
@@ -160,15 +152,29 @@ impl FederationClient {
         }
         if let Some(index) = self.list_server_indexes().find(|i| current_indexes.contains(i)) {
             self.prefer_server(index);
+            self.has_polled.store(true, Ordering::Relaxed);
         }
-        result
+        self.check_chain().and(result)
+    }
+
+    fn get_poll_timeout(&self) -> Duration {
+        POLL_TIMEOUT.min(self.retry_config.submit_timeout / 3)
+    }
+
+    /// Precedes the use of a receipt or statement whose reply has `label`. It polls all servers if
+    /// this client never has, or if that server may have missed a resume.
+    pub(crate) async fn confirm_epoch(&self, label: Label) {
+        let may_be_outdated = matches!(label.state, ServerState::NoQuorum | ServerState::Halted);
+        if may_be_outdated || !self.has_polled.load(Ordering::Relaxed) {
+            self.refresh_known_epoch().await;
+        }
     }
 
     /// Asks all servers for their checkpoints, so that no single one can conceal a later epoch.
     pub(crate) async fn refresh_known_epoch(&self) {
         if self.servers.len() > 1 {
             // The caller's own requests report the servers' failures.
-            let _ = self.poll_checkpoints().await;
+            let _ = timeout(2 * self.get_poll_timeout(), self.poll_checkpoints()).await;
         }
     }
 
@@ -184,7 +190,7 @@ impl FederationClient {
         self.lock_known_checkpoint().map_or(Epoch(0), |known| known.commit_index.get_epoch())
     }
 
-    fn get_known_position(&self) -> Position {
+    pub(crate) fn get_known_position(&self) -> Position {
         self.lock_known_checkpoint().map_or(Position(0), |known| known.log_size)
     }
 
@@ -192,7 +198,7 @@ impl FederationClient {
         self.known_checkpoint.lock().expect("no holder of the lock panics")
     }
 
-    /// Exempts a server from the waits until it replies again, for at most `SILENCE_MEMORY`.
+    /// Exempts a server from the waits until it replies again, for at most two inactivity timeouts.
     fn mark_silent(&self, index: usize) {
         if !self.lock_silent_indexes().insert(index) {
             return;
@@ -201,10 +207,10 @@ impl FederationClient {
         tokio::spawn(async move {
             let wait_for_reply = async {
                 while client.fetch_checkpoint(index).await.is_err() {
-                    sleep(PROBE_INTERVAL).await;
+                    sleep(MIN_RETRY_DELAY).await;
                 }
             };
-            let _ = timeout(SILENCE_MEMORY, wait_for_reply).await;
+            let _ = timeout(2 * INACTIVITY_TIMEOUT, wait_for_reply).await;
             client.lock_silent_indexes().remove(&index);
         });
     }
@@ -219,16 +225,17 @@ impl FederationClient {
         let reply = match server.get_checkpoint().await {
             Err(error) => match error.get_refused_reply() {
                 Some(reply) if reply.error.code == ErrorCode::NotFound => {
-                    return self.fetch_status(index).await.map(|_| reply.label);
+                    return self.fetch_server_status(index).await.map(|_| reply.label);
                 }
                 _ => return Err(error),
             },
             Ok(reply) => reply,
         };
-        if let Err(error) = self.get_verifier().verify_certificate(&reply.body) {
+        let verify = || self.get_verifier().verify_certificate(&reply.body);
+        if let Err(error) = self.verify_reply(server, verify).await {
             // The usual cause is a server of another federation, which its status reveals.
-            self.fetch_status(index).await?;
-            return server.attribute_error(Err(error));
+            self.fetch_server_status(index).await?;
+            return Err(error);
         }
         server.attribute_error(self.record_checkpoint(&reply.body.checkpoint))?;
         Ok(reply.label)

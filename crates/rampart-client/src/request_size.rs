@@ -1,19 +1,16 @@
 //! Fits bulk requests to the client's uplink.
 
+use crate::policy::INITIAL_TRANSFER_BYTES;
 use rampart_types::api::MAX_BULK_REQUEST_BYTES;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// The limit before any upload is measured. A request that times out wastes the uplink, and causes
-/// copies to `f` more servers.
-const INITIAL_REQUEST_BYTES: usize = 64 << 10;
-/// Up to this submit timeout, a second request may not fit, so `INITIAL_REQUEST_BYTES` is no limit.
+/// Up to this submit timeout, a second request may not fit, so `INITIAL_TRANSFER_BYTES` is no limit.
 const SHORT_SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_REQUEST_BYTES: usize = 1 << 10;
 const SHRINK_FACTOR: usize = 8;
 /// The size from which the client's uplink is a plausible cause of a late reply.
-pub const LARGE_REQUEST_BYTES: usize = SHRINK_FACTOR * MIN_REQUEST_BYTES;
+const LARGE_REQUEST_BYTES: usize = INITIAL_TRANSFER_BYTES / SHRINK_FACTOR;
 
 /// The size limit of a request, which all submissions of a client share. One event always fits.
 pub(crate) struct RequestSize {
@@ -23,14 +20,15 @@ pub(crate) struct RequestSize {
 
 impl RequestSize {
     pub fn new() -> Self {
-        Self { max_bytes: INITIAL_REQUEST_BYTES.into(), is_measured: false.into() }
+        Self { max_bytes: INITIAL_TRANSFER_BYTES.into(), is_measured: false.into() }
     }
 
-    pub fn get_max_bytes(&self, submit_timeout: Duration) -> usize {
+    /// Returns the limit of each of `request_count` requests that share the uplink.
+    pub fn get_max_bytes(&self, submit_timeout: Duration, request_count: usize) -> usize {
         if submit_timeout <= SHORT_SUBMIT_TIMEOUT && !self.is_measured.load(Relaxed) {
             return MAX_BULK_REQUEST_BYTES;
         }
-        self.max_bytes.load(Relaxed)
+        self.max_bytes.load(Relaxed) / request_count
     }
 
     /// Starts to time a request of `byte_count` bytes, which should take under `target_duration`.

@@ -7,6 +7,7 @@ use crate::transport::{
 use crate::{
     BulkReply, ClientError, ErrorCause, MessageStream, TransportConfig, redact_credentials,
 };
+use bytes::Bytes;
 use rampart_types::api::{
     Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, CheckpointReply,
     ConsistencyReply, DayReply, Diagnostics, EntriesReply, EntryPage, ErrorCode, InclusionReply,
@@ -38,10 +39,8 @@ pub struct ServerClient {
     pub(crate) request_url: Arc<str>,
     url: Arc<str>,
     http: reqwest::Client,
-    /// The longest silence of a stream.
+    /// The inactivity timeout.
     pub(crate) reply_timeout: Duration,
-    /// The time that a request may take beyond its `wait`, with the handshakes of its connection.
-    request_timeout: Duration,
 }
 
 impl std::fmt::Debug for ServerClient {
@@ -69,9 +68,7 @@ impl ServerClient {
         // The parser takes a password with an unescaped `/` for a port and a path.
         let url = redact_credentials(&url, &url).into();
         let reply_timeout = config.reply_timeout.min(MAX_TIMEOUT);
-        let request_timeout =
-            reply_timeout + config.compute_handshake_timeout(&base_url).unwrap_or_default();
-        Ok(Self { request_url, url, http, reply_timeout, request_timeout })
+        Ok(Self { request_url, url, http, reply_timeout })
     }
 
     /// Returns a client of the same server, with its credentials, whose connections follow `config`.
@@ -160,8 +157,8 @@ impl ServerClient {
 
     /// Returns an event's status, or `None` if it is neither saved nor pending on this server.
     pub async fn get_event(&self, id: &EventId) -> Reply<Option<EventStatus>> {
-        let request = self.build_get(&format!("/v1/events/{id}")).timeout(self.request_timeout);
-        convert_not_found(self.attribute_error(fetch_event_status(request).await))
+        let request = self.build_get(&format!("/v1/events/{id}"));
+        convert_not_found(self.fetch_event_status(request, Duration::ZERO).await)
     }
 
     /// Returns at most `limit` entries from position `from`, in JSON.
@@ -173,27 +170,35 @@ impl ServerClient {
     /// Returns at most `limit` entries from position `from`, in binary and with their proof.
     /// If the log ends before `from`, the server waits up to `wait` for it to grow.
     pub async fn get_page(&self, from: Position, limit: u64, wait: Duration) -> Reply<EntryPage> {
-        let path = format!("/v1/entries?from={from}&limit={limit}&wait_ms={}", wait.as_millis());
+        Ok(self.get_timed_page(from, &format!("limit={limit}"), wait).await?.0)
+    }
+
+    /// Returns a page within the query parameters `limits`, and the duration of its body.
+    pub(crate) async fn get_timed_page(
+        &self,
+        from: Position,
+        limits: &str,
+        wait: Duration,
+    ) -> Result<(Labelled<EntryPage>, Duration), ClientError> {
+        let path = format!("/v1/entries?from={from}&{limits}&wait_ms={}", wait.as_millis());
         let request = self.build_get(&path).header(ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
-        let fetch_page = async {
-            let (label, response) =
-                send(request.timeout(wait.saturating_add(self.request_timeout))).await?;
-            let page: EntryPage = borsh::from_slice(&read_body(response, MAX_PAGE_BYTES).await?)
-                .map_err(ErrorCause::from_invalid_reply)?;
-            if page.first_position != from {
-                let reason = format!("page starts at {}; expected {from}", page.first_position);
-                return Err(ErrorCause::InvalidReply(reason));
-            }
-            Ok(Labelled { label, body: page })
-        };
-        self.attribute_error(fetch_page.await)
+        let (label, response) = self.send_request(request, wait).await?;
+        let start_time = Instant::now();
+        let bytes = self.read_body(response, MAX_PAGE_BYTES).await?;
+        let page = borsh::from_slice(&bytes).map_err(ErrorCause::from_invalid_reply);
+        let page: EntryPage = self.attribute_error(page)?;
+        if page.first_position != from {
+            let reason = format!("page starts at {}; expected {from}", page.first_position);
+            return self.attribute_error(Err(ErrorCause::InvalidReply(reason)));
+        }
+        Ok((Labelled { label, body: page }, start_time.elapsed()))
     }
 
     /// Submits one event in JSON, and waits up to `wait` for its receipt.
     pub async fn submit(&self, event: &Event, wait: Duration) -> Reply<EventStatus> {
         let body = serde_json::to_vec(&JsonEvent::from(event)).expect("an event has a JSON form");
         let request = self.build_submission("application/json", body, wait);
-        self.attribute_error(fetch_event_status(request).await)
+        self.fetch_event_status(request, wait).await
     }
 
     /// Submits events in binary. The reply gives their outcomes as they become known, within `wait`.
@@ -206,7 +211,7 @@ impl ServerClient {
     ) -> Result<BulkReply, ClientError> {
         let encodings: Vec<&[u8]> = events.iter().map(|event| &event.as_bytes()[..]).collect();
         let request = self.build_submission(BULK_EVENTS_MEDIA_TYPE, encodings.concat(), wait);
-        let (label, response) = self.attribute_error(send(request).await)?;
+        let (label, response) = self.send_request(request, wait).await?;
         Ok(BulkReply::new(self.clone(), label, response, events.len()))
     }
 
@@ -235,19 +240,38 @@ impl ServerClient {
             .map_err(|cause| ClientError::Server { url: self.url.to_string(), cause: cause.into() })
     }
 
-    /// Runs one step of a stream until `deadline`.
-    async fn limit_duration<T>(
+    /// Returns a successful reply whose headers arrive within `wait` and the inactivity timeout.
+    async fn send_request(
         &self,
-        deadline: Instant,
-        step: impl Future<Output = Result<T, ErrorCause>>,
-    ) -> Result<T, ClientError> {
-        let result = tokio::time::timeout_at(deadline, step).await;
+        request: RequestBuilder,
+        wait: Duration,
+    ) -> Result<(Label, Response), ClientError> {
+        let send = async { check_response(request.send().await?).await };
+        let result = tokio::time::timeout(wait.saturating_add(self.reply_timeout), send).await;
         self.attribute_error(result.unwrap_or(Err(ErrorCause::Timeout)))
     }
 
+    async fn read_body(&self, response: Response, max_bytes: usize) -> Result<Bytes, ClientError> {
+        self.attribute_error(read_body(response, max_bytes, self.reply_timeout).await)
+    }
+
+    async fn fetch_event_status(
+        &self,
+        request: RequestBuilder,
+        wait: Duration,
+    ) -> Reply<EventStatus> {
+        let (label, response) = self.send_request(request, wait).await?;
+        let is_pending = response.status() == StatusCode::ACCEPTED;
+        let bytes = self.read_body(response, MAX_SMALL_REPLY_BYTES).await?;
+        if is_pending {
+            return Ok(Labelled { label, body: EventStatus::Pending });
+        }
+        let reply: ReceiptReply = self.attribute_error(parse_json(&bytes))?;
+        Ok(Labelled { label, body: EventStatus::Saved(Box::new(reply.receipt)) })
+    }
+
     async fn open_stream<T>(&self, path: &str) -> Result<MessageStream<T>, ClientError> {
-        let deadline = Instant::now() + self.request_timeout;
-        let (_, response) = self.limit_duration(deadline, send(self.build_get(path))).await?;
+        let (_, response) = self.send_request(self.build_get(path), Duration::ZERO).await?;
         Ok(MessageStream::new(self.clone(), response))
     }
 
@@ -258,12 +282,9 @@ impl ServerClient {
     ) -> Reply<rampart_types::api::EvidenceReply> {
         let body = serde_json::to_vec(certificate).expect("a certificate has a JSON form");
         let request = self.http.post(format!("{}/v1/evidence", self.request_url)).body(body);
-        let fetch_reply = async {
-            let (label, response) = send(request.timeout(self.request_timeout)).await?;
-            let body = parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES).await?)?;
-            Ok::<_, ErrorCause>(Labelled { label, body })
-        };
-        self.attribute_error(fetch_reply.await)
+        let (label, response) = self.send_request(request, Duration::ZERO).await?;
+        let bytes = self.read_body(response, MAX_SMALL_REPLY_BYTES).await?;
+        Ok(Labelled { label, body: self.attribute_error(parse_json(&bytes))? })
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Reply<T> {
@@ -280,16 +301,10 @@ impl ServerClient {
     }
 
     async fn get_text(&self, path: &str, max_bytes: usize) -> Reply<String> {
-        let fetch_text = async {
-            let (label, response) =
-                send(self.build_get(path).timeout(self.request_timeout)).await?;
-            let text = String::from_utf8(read_body(response, max_bytes).await?.into());
-            Ok::<_, ErrorCause>(Labelled {
-                label,
-                body: text.map_err(ErrorCause::from_invalid_reply)?,
-            })
-        };
-        self.attribute_error(fetch_text.await)
+        let (label, response) = self.send_request(self.build_get(path), Duration::ZERO).await?;
+        let text = String::from_utf8(self.read_body(response, max_bytes).await?.into());
+        let body = self.attribute_error(text.map_err(ErrorCause::from_invalid_reply))?;
+        Ok(Labelled { label, body })
     }
 
     fn build_get(&self, path: &str) -> RequestBuilder {
@@ -300,24 +315,9 @@ impl ServerClient {
         self.http
             .post(format!("{}/v1/events?wait_ms={}", self.request_url, wait.as_millis()))
             .header(CONTENT_TYPE, media_type)
-            .timeout(wait.saturating_add(self.request_timeout))
+            .timeout(wait.saturating_add(self.reply_timeout))
             .body(body)
     }
-}
-
-async fn send(request: RequestBuilder) -> Result<(Label, Response), ErrorCause> {
-    check_response(request.send().await?).await
-}
-
-async fn fetch_event_status(request: RequestBuilder) -> Result<Labelled<EventStatus>, ErrorCause> {
-    let (label, response) = send(request).await?;
-    let is_pending = response.status() == StatusCode::ACCEPTED;
-    let bytes = read_body(response, MAX_SMALL_REPLY_BYTES).await?;
-    let body = match is_pending {
-        true => EventStatus::Pending,
-        false => EventStatus::Saved(Box::new(parse_json::<ReceiptReply>(&bytes)?.receipt)),
-    };
-    Ok(Labelled { label, body })
 }
 
 fn convert_not_found<T>(reply: Reply<T>) -> Reply<Option<T>> {

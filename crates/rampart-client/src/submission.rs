@@ -1,15 +1,14 @@
 //! The failover and retries of one request's events.
 
 use crate::attempt::Attempt;
-use crate::error::MIN_RETRY_DELAY;
-use crate::request_size::LARGE_REQUEST_BYTES;
+use crate::policy::{MIN_RETRY_DELAY, compute_backoff, compute_transfer_time};
 use crate::{ClientError, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::{
     BulkFrame, BulkOutcomes, ErrorCode, IncludedGroup, MAX_BULK_EVENT_COUNT,
     MAX_BULK_REQUEST_BYTES, MAX_WAIT_MS, Receipt,
 };
-use rampart_types::{CommitCertificate, Entry, Epoch, Event, ServerIndex};
+use rampart_types::{CommitCertificate, ConfigurationNumber, Entry, Epoch, Event, ServerIndex};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
@@ -102,8 +101,8 @@ struct EventProgress {
     unanswered_attempt_count: usize,
     /// The indexes in the client's list of the servers whose refusal will not change.
     refusing_servers: BTreeSet<usize>,
-    /// The epochs and committee indexes of the servers that have signed the event's expiry.
-    expiry_witnesses: BTreeSet<(Epoch, ServerIndex)>,
+    /// The epochs, configurations and indexes of the members that have signed the event's expiry.
+    expiry_witnesses: BTreeSet<((Epoch, ConfigurationNumber), ServerIndex)>,
 }
 
 impl EventProgress {
@@ -120,15 +119,15 @@ impl EventProgress {
 ///
 /// It starts with one server, and replaces a server that fails at once. After each `hedge_delay`
 /// it adds `f` concurrent attempts and keeps the earlier ones open, so `f` faulty servers cost one
-/// such delay in all. A large request may still be on a slow uplink, where `f` copies would starve
-/// it, so its first delay is twice as long.
+/// such delay in all. Copies would starve a request that is still on a slow uplink, so the first
+/// delay includes the upload at the minimum rate, up to another `hedge_delay`.
 pub(crate) struct Submission<'a> {
     client: &'a FederationClient,
     events: &'a [Event],
     progress: Vec<EventProgress>,
     retry_delay: Duration,
     hedge_delay: Duration,
-    is_large: bool,
+    upload_time: Duration,
     max_attempt_count: usize,
     /// The servers with an attempt in flight.
     active_servers: BTreeSet<usize>,
@@ -156,7 +155,7 @@ impl<'a> Submission<'a> {
             progress: vec![progress; events.len()],
             retry_delay: Duration::ZERO,
             hedge_delay: config.attempt_timeout.min(config.submit_timeout / 3),
-            is_large: byte_count >= LARGE_REQUEST_BYTES,
+            upload_time: compute_transfer_time(byte_count),
             max_attempt_count: 1,
             active_servers: BTreeSet::new(),
             queued_servers: VecDeque::new(),
@@ -177,7 +176,7 @@ impl<'a> Submission<'a> {
 
     async fn retry_until(&mut self, deadline: Instant) {
         let mut attempts = FuturesUnordered::new();
-        let first_delay = if self.is_large { 2 * self.hedge_delay } else { self.hedge_delay };
+        let first_delay = self.hedge_delay + self.upload_time.min(self.hedge_delay);
         let mut hedge_time = Instant::now() + first_delay;
         if self.client.is_stalled.load(Ordering::Relaxed) {
             self.raise_concurrency();
@@ -185,6 +184,10 @@ impl<'a> Submission<'a> {
         self.start_pass();
         let mut has_attempt_ended = false;
         loop {
+            if let Err(error) = self.client.check_chain() {
+                let refusal = Refusal { code: None, message: error.to_string().into() };
+                return self.progress.iter_mut().for_each(|it| it.last_refusal = refusal.clone());
+            }
             while let Some(attempt) = self.start_attempt(deadline) {
                 attempts.push(attempt.read_next_frame(self.client));
             }
@@ -261,7 +264,7 @@ impl<'a> Submission<'a> {
 
     fn start_pass(&mut self) {
         self.pass_count += 1;
-        self.retry_delay = self.client.retry_config.retry_delay;
+        self.retry_delay = compute_backoff(self.client.retry_config.retry_delay, self.pass_count);
         self.queued_servers = self.client.list_server_indexes().collect();
     }
 
@@ -311,8 +314,11 @@ impl<'a> Submission<'a> {
         // Concurrent attempts then send different events first.
         indexes.sort_by_key(|index| self.progress[*index].unanswered_attempt_count);
         let events = indexes.iter().map(|index| &self.events[*index]);
-        let max_bytes =
-            self.client.request_size.get_max_bytes(self.client.retry_config.submit_timeout);
+        let request_count = self.max_attempt_count.min(self.client.servers.len());
+        let max_bytes = self
+            .client
+            .request_size
+            .get_max_bytes(self.client.retry_config.submit_timeout, request_count);
         let event_count = count_fitting_events(events.clone(), max_bytes);
         let events = events.take(event_count).cloned().collect();
         let deferred_indexes = indexes.split_off(event_count);
@@ -407,22 +413,23 @@ impl<'a> Submission<'a> {
             return;
         }
         let (weak_quorum, epoch) = (self.client.get_weak_quorum(), self.client.get_known_epoch());
+        let scope = (epoch, self.client.get_configuration_number());
         for index in indexes {
             let (progress, event) = (&mut self.progress[*index], &self.events[*index]);
             if progress.outcome.is_some() {
                 continue;
             }
-            if progress.expiry_witnesses.first().is_some_and(|witness| witness.0 < epoch) {
+            if progress.expiry_witnesses.first().is_some_and(|witness| witness.0 != scope) {
                 progress.expiry_witnesses.clear();
                 progress.refusing_servers.clear();
             }
             if code == ErrorCode::Expired {
                 // Witnesses exist only at the end of a reply. Without one, the next pass asks again.
                 let Some(witness) = attempt.expiry_witnesses.get(&event.get_id()) else { continue };
-                if attempt.witness_epoch < epoch {
+                if (attempt.witness_epoch, attempt.witness_configuration) != scope {
                     continue;
                 }
-                progress.expiry_witnesses.insert((epoch, *witness));
+                progress.expiry_witnesses.insert((scope, *witness));
             }
             progress.refusing_servers.insert(attempt.server_index);
             let refusal_count = progress.refusing_servers.len();
@@ -453,7 +460,10 @@ impl Drop for Submission<'_> {
             // If `f + 1` attempts at once have failed, the cause is not a faulty server.
             let has_used_few_servers =
                 self.max_attempt_count < self.client.get_weak_quorum().max(2);
-            self.client.is_stalled.store(has_used_few_servers || !self.is_large, Ordering::Relaxed);
+            self.client.is_stalled.store(
+                has_used_few_servers || self.upload_time < self.hedge_delay,
+                Ordering::Relaxed,
+            );
             if let Some(untried_index) = self.queued_servers.front() {
                 self.client.prefer_server(*untried_index);
             }

@@ -1,5 +1,6 @@
 //! HTTP connections, and the parts of a reply that all endpoints share.
 
+use crate::policy::{INACTIVITY_TIMEOUT, compute_transfer_time};
 use crate::{ErrorCause, RefusedReply};
 use bytes::{Bytes, BytesMut};
 use rampart_types::api::{DAY_HEADER, ErrorReply, Label, POSITION_HEADER, STATE_HEADER};
@@ -11,6 +12,7 @@ use std::{
     str::FromStr,
     time::{Duration, SystemTime},
 };
+use tokio::time::{Instant, timeout_at};
 
 /// The size limit of a reply or stream message. It admits the largest page in JSON.
 pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
@@ -20,8 +22,6 @@ pub(crate) const MAX_PAGE_BYTES: usize = 8 << 20;
 pub(crate) const MAX_SMALL_REPLY_BYTES: usize = 128 << 10;
 /// Longer timeouts are clamped to this one, so that no `Instant` overflows.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 86_400);
-/// The round trips before an `https` request: DNS, TCP, a proxy's tunnel, and two for TLS 1.2.
-const HTTPS_ROUND_TRIP_COUNT: u32 = 5;
 /// Shorter than the server's idle timeout, so that a request never races with its close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
@@ -50,11 +50,10 @@ pub enum HttpVersion {
 #[derive(Clone, Copy, Debug)]
 pub struct TransportConfig {
     pub http_version: HttpVersion,
-    /// The time to connect to an `http` URL. An `https` URL gets five times as long, in addition
-    /// to `reply_timeout`, because its handshakes take up to five round trips.
+    /// The time for DNS, TCP and TLS. Only below `reply_timeout` does it prove that a request
+    /// was never sent.
     pub connect_timeout: Duration,
-    /// The time that a reply may take beyond its request's `wait`, and the longest silence of a
-    /// stream.
+    /// The inactivity timeout: the longest silence of a server, beyond its request's `wait`.
     pub reply_timeout: Duration,
 }
 
@@ -62,17 +61,9 @@ impl Default for TransportConfig {
     fn default() -> Self {
         Self {
             http_version: HttpVersion::default(),
-            connect_timeout: Duration::from_secs(2),
-            reply_timeout: Duration::from_secs(5),
+            connect_timeout: INACTIVITY_TIMEOUT * 2 / 3,
+            reply_timeout: INACTIVITY_TIMEOUT,
         }
-    }
-}
-
-impl TransportConfig {
-    /// Returns the time for the handshakes of `url`, or `None` if it has no TLS.
-    pub(crate) fn compute_handshake_timeout(&self, url: &Url) -> Option<Duration> {
-        (url.scheme() == "https")
-            .then(|| self.connect_timeout.min(MAX_TIMEOUT) * HTTPS_ROUND_TRIP_COUNT)
     }
 }
 
@@ -108,7 +99,7 @@ pub(crate) fn build_http_client(
         .user_agent(concat!("rampart-client/", env!("CARGO_PKG_VERSION")))
         // A lying server must not send the client to another host.
         .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(config.compute_handshake_timeout(url).unwrap_or(config.connect_timeout))
+        .connect_timeout(config.connect_timeout.min(MAX_TIMEOUT))
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .http2_keep_alive_interval(PING_INTERVAL)
         .http2_keep_alive_timeout(config.reply_timeout.min(MAX_TIMEOUT))
@@ -147,19 +138,27 @@ pub(crate) async fn check_response(response: Response) -> Result<(Label, Respons
     if status.is_success() {
         return Ok((label, response));
     }
-    let error: ErrorReply = parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES).await?)?;
+    let error: ErrorReply =
+        parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES, INACTIVITY_TIMEOUT).await?)?;
     let reply = RefusedReply { http_status: status.as_u16(), label, error, retry_after };
     Err(ErrorCause::Refused(Box::new(reply)))
 }
 
-/// Reads a whole body of at most `max_bytes`.
+/// Reads a whole body of at most `max_bytes`. It times out after a silence of `reply_timeout`, or
+/// when it is that far behind the minimum rate.
 pub(crate) async fn read_body(
     mut response: Response,
     max_bytes: usize,
+    reply_timeout: Duration,
 ) -> Result<Bytes, ErrorCause> {
-    let mut body = BytesMut::new();
-    while read_chunk(&mut response, &mut body, max_bytes).await? {}
-    Ok(body.freeze())
+    let (mut body, start_time) = (BytesMut::new(), Instant::now());
+    loop {
+        let due_time = Instant::now().min(start_time + compute_transfer_time(body.len()));
+        let read = read_chunk(&mut response, &mut body, max_bytes);
+        if !timeout_at(due_time + reply_timeout, read).await.unwrap_or(Err(ErrorCause::Timeout))? {
+            return Ok(body.freeze());
+        }
+    }
 }
 
 /// Appends the next chunk of the body to `buffer`. Returns `false` at the end of the body.

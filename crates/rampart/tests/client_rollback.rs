@@ -18,6 +18,8 @@ use std::sync::{Arc, Mutex};
 use std::{process::Command, time::Duration};
 
 const EPOCH_1: u64 = 1_000_000_000_000;
+/// A mock with this commit index labels its outcomes `current`.
+const LIAR_COMMIT_INDEX: u64 = 89;
 
 /// Returns a log of votes whose bodies are `branch` from position 4.
 fn build_log(branch: &str, entry_count: usize, commit_index: u64) -> TestLog {
@@ -69,7 +71,8 @@ fn build_body(log: &TestLog, server_index: usize, request_line: &str) -> Vec<u8>
         let signer = ServerSigner::new(&log.federation, &log.secrets[server_index]).unwrap();
         json!(AbsenceStatement::sign(&signer, log_size, &[id.parse().unwrap()])).to_string().into()
     } else if request_line.starts_with("POST") {
-        let state = ServerState::NoQuorum;
+        let is_liar = log.commit_index == CommitIndex(LIAR_COMMIT_INDEX);
+        let state = if is_liar { ServerState::Current } else { ServerState::NoQuorum };
         let label = Label { committed_position: log_size, day: Day(0), state };
         BulkFrame { label, outcomes: build_outcomes(log) }.encode().into()
     } else if request_line.contains("genesis") {
@@ -207,6 +210,41 @@ async fn receipts_and_expiry_witnesses_of_an_earlier_epoch_decide_no_outcome() {
         servers.replace_log(0, build_log("new", 3, EPOCH_1 + 1));
         let outcome = servers.client.submit(&event).await;
         assert!(matches!(outcome, SubmitOutcome::Unknown(_)), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_liar_cannot_give_a_new_client_a_void_receipt() {
+    let logs = [build_log("old", 8, LIAR_COMMIT_INDEX), build_log("new", 3, EPOCH_1 + 1)];
+    let outcome = MockServers::start(logs).client.submit(&get_void_event()).await;
+    assert!(matches!(outcome, SubmitOutcome::Unknown(_)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_client_follows_the_chain_of_configurations_and_stops_at_a_conflict() {
+    let vectors: Value = include_str!("../../../docs/vectors/configurations.json").parse().unwrap();
+    let federation = Arc::new(Federation::from_json(&vectors["genesis"].to_string()).unwrap());
+    let chain: ConfigurationsReply = serde_json::from_value(vectors.clone()).unwrap();
+    let (transitions, certificate) =
+        (chain.configurations.clone(), chain.configurations[2].certificate.clone());
+    let expected = certificate.checkpoint.log_size;
+    // Each reply has one transition.
+    let url = start_mock_server(move |line| {
+        let index = line.split(['=', ' ']).nth(2)?.parse().unwrap_or(0);
+        let body = json!({ "configuration_number": 3, "configurations": [transitions[index]], "certificate": certificate });
+        Some(build_reply(200, "current", body.to_string().as_bytes()))
+    });
+    let client = FederationClient::new(federation.clone(), [&url]).unwrap();
+    assert_eq!(client.fetch_current_position().await.unwrap(), expected);
+    assert_eq!(client.export_chain(), chain);
+
+    let client = FederationClient::new(federation, [&url]).unwrap();
+    let conflicting = serde_json::from_value(vectors["conflicting_second_transition"].clone());
+    client.import_chain(vec![chain.configurations[0].clone(), conflicting.unwrap()]).unwrap();
+    let mut feed = client.follow_feed(Position(1));
+    assert!(client.import_chain(chain.configurations).is_err());
+    for error in [client.fetch_current_position().await.err(), feed.read_entries().await.err()] {
+        assert!(matches!(error, Some(ClientError::ConflictingChains(ConfigurationNumber(2)))));
     }
 }
 

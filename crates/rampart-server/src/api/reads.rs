@@ -39,6 +39,7 @@ const LABEL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct PageParameters {
     from: Option<u64>,
     limit: Option<u64>,
+    max_bytes: Option<u64>,
     wait_ms: Option<u64>,
 }
 
@@ -60,6 +61,8 @@ pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult 
     let from = request::check_position("from", parameters.from.unwrap_or(1))?;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_ENTRY_COUNT).min(MAX_PAGE_ENTRY_COUNT);
     let limit = request::check_range("limit", limit, 1..=MAX_PAGE_ENTRY_COUNT)?;
+    let max_bytes = parameters.max_bytes.unwrap_or(u64::MAX).min(MAX_PAGE_BYTES as u64);
+    let max_bytes = request::check_range("max_bytes", max_bytes, 1..=MAX_PAGE_BYTES as u64)?;
     let wait = request::check_wait(parameters.wait_ms.unwrap_or(0))?;
     let snapshot = Snapshot::capture_at(&api.handle, from, wait).await;
     let positions = from..=snapshot.position.min(from + (limit - 1));
@@ -72,7 +75,12 @@ pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult 
     lease.start_page();
     let job_lease = lease.clone();
     let read_page = move |log: &LogReader| {
-        encode_page(log, &snapshot, positions, compute_page_bytes(&job_lease))
+        encode_page(
+            log,
+            &snapshot,
+            positions,
+            compute_page_bytes(&job_lease).min(max_bytes as usize),
+        )
     };
     let (label, bytes) = api.read_entries(lease.class, lease, entry_count, read_page).await?;
     Ok(reply::build_reply(label, media_type, bytes))

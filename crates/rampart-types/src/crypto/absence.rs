@@ -27,8 +27,18 @@ impl AbsenceStatement {
 
     /// Returns whether server `server_index` of `federation` has signed this statement for `ids`.
     pub fn is_valid(&self, federation: &Federation, ids: &[EventId]) -> bool {
-        let message = build_message(&federation.id, self.log_size, ids);
-        federation.configuration.members.get(self.server_index.as_usize()).is_some_and(|member| {
+        self.is_signed_by_member(&federation.id, &federation.configuration.members, ids)
+    }
+
+    /// Like [`Self::is_valid`], for the `members` of any configuration.
+    pub fn is_signed_by_member(
+        &self,
+        federation_id: &FederationId,
+        members: &[crate::Member],
+        ids: &[EventId],
+    ) -> bool {
+        let message = build_message(federation_id, self.log_size, ids);
+        members.get(self.server_index.as_usize()).is_some_and(|member| {
             SignedMessage::new(member.identity_key.0, self.signature, message).is_valid(ABSENCE_TAG)
         })
     }

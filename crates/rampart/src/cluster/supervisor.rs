@@ -4,7 +4,7 @@ use super::{Cluster, ServerProcess, ServerRecord, probe_port, stop_servers};
 use crate::output::{create_progress_bar, print_diagnostic};
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream};
-use rampart_client::{ClientError, ServerClient};
+use rampart_client::{ClientError, ServerClient, TransportConfig};
 use rampart_server::Home;
 use rampart_types::{
     ServerIndex,
@@ -196,5 +196,6 @@ pub async fn wait_until_current(servers: &[ServerRecord], timeout: Duration) -> 
 
 /// Uses a new client, because idle connections would take one descriptor for each server.
 async fn fetch_status(api_url: &str) -> Result<Labelled<Status>, ClientError> {
-    ServerClient::new(api_url)?.get_status().await
+    let config = TransportConfig { reply_timeout: Duration::from_secs(5), ..Default::default() };
+    ServerClient::with_config(api_url, &config)?.get_status().await
 }

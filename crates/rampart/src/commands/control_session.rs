@@ -71,7 +71,7 @@ impl ControlSession {
         let server = ServerClient::new(&url)?;
         let client = FederationClient::new(Arc::new(home.read_federation()?), [url])?;
         client.fetch_current_position().await?;
-        let configuration = fetch_configuration(&client, &server).await?;
+        let configuration = client.fetch_configuration().await?;
         let key = signer.get_account_key();
         let (own_index, _) = (configuration.iter_members())
             .find(|(_, member)| member.identity_key.0 == key.0)
@@ -99,22 +99,6 @@ impl ControlSession {
             SubmitOutcome::Unknown(refusal) => {
                 bail!("the record may still be saved, so check `list` before a retry: {refusal}")
             }
-        }
-    }
-}
-
-async fn fetch_configuration(
-    client: &FederationClient,
-    server: &ServerClient,
-) -> Result<Configuration> {
-    let verifier = client.get_verifier();
-    let get_latest = || verifier.get_chain().get_latest_configuration().clone();
-    loop {
-        let known_number = get_latest().number;
-        verifier
-            .extend_chain(server.get_configurations(known_number).await?.body.configurations)?;
-        if get_latest().number == known_number {
-            return Ok(get_latest());
         }
     }
 }

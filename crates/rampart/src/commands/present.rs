@@ -55,8 +55,8 @@ pub async fn run_present(arguments: PresentArguments, output: Output) -> Result<
     let mut results = Vec::new();
     for (path, certificate) in certificates {
         let (file, checkpoint) = (path.display().to_string(), certificate.checkpoint);
-        let reply = retry_first_requests(async |config| {
-            Ok(arguments.server.clone_with_config(config)?.present_evidence(&certificate).await?)
+        let reply = retry_first_requests(async || {
+            Ok(arguments.server.present_evidence(&certificate).await?)
         })
         .await;
         let outcome = reply.with_context(|| format!("cannot present {file}"))?.body.outcome;

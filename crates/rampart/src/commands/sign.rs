@@ -32,8 +32,8 @@ pub struct SignArguments {
 pub async fn run_sign(arguments: SignArguments) -> Result<()> {
     let account = read_key_file(&arguments.key_path)?;
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
-    let event = retry_first_requests(async |config| {
-        let client = arguments.connection.connect(config, RetryConfig::default()).await?;
+    let event = retry_first_requests(async || {
+        let client = arguments.connection.connect(RetryConfig::default()).await?;
         Ok(client.sign_event(&account, arguments.kind, &body).await?)
     })
     .await?;

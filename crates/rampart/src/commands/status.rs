@@ -23,10 +23,10 @@ pub struct StatusArguments {
 
 /// Prints a server's status.
 pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<()> {
-    let status = retry_first_requests(async |config| {
-        let server = arguments.server.clone_with_config(config)?;
+    let status = retry_first_requests(async || {
+        let server = &arguments.server;
         match arguments.is_watching {
-            true => watch_catch_up(&server).await,
+            true => watch_catch_up(server).await,
             false => Ok(server.get_status().await?),
         }
     })

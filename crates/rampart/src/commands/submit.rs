@@ -1,6 +1,6 @@
 //! `rampart submit`.
 
-use super::connection::{ConnectionArguments, retry_while_overloaded, retry_with_longer_timeouts};
+use super::connection::{ConnectionArguments, retry_transient_failures};
 use super::{keygen::read_key_file, sign::build_kind_parser};
 use crate::{
     output::{Output, describe_entry, print_diagnostic, print_line},
@@ -9,10 +9,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
-use rampart_client::{
-    ClientError, FederationClient, LARGE_REQUEST_BYTES, Refusal, RetryConfig, SubmitOutcome,
-    TransportConfig,
-};
+use rampart_client::{ClientError, FederationClient, Refusal, RetryConfig, SubmitOutcome};
 use rampart_types::{
     Event, EventError, EventKind,
     api::{ErrorCode, FieldError, JsonEvent},
@@ -24,10 +21,6 @@ use tokio::time::{Instant, error::Elapsed, timeout, timeout_at};
 
 const REFUSED_EXIT_CODE: u8 = 3;
 const UNKNOWN_EXIT_CODE: u8 = 4;
-/// The reply timeout then exceeds the largest `--timeout-seconds`, which ends the retries first.
-const MAX_EXTENSION_COUNT: u32 = 8;
-const MAX_INITIAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
-const MAX_INITIAL_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The arguments of `rampart submit`.
 #[derive(Args)]
@@ -127,24 +120,14 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
     let deadline = Instant::now() + total_timeout;
     let create_retry_config =
         || RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
-    // With `--event` and `--genesis`, no request precedes the submission to show a long round trip.
-    let min_connect_timeout = (total_timeout / 8).min(MAX_INITIAL_CONNECT_TIMEOUT);
-    let min_reply_timeout = if signed_event.is_some() && arguments.connection.has_genesis_file() {
-        (total_timeout / 3).min(MAX_INITIAL_REPLY_TIMEOUT)
-    } else {
-        Duration::ZERO
-    };
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
-    let prepare = async |config: &TransportConfig| {
-        let connect_timeout = config.connect_timeout.max(min_connect_timeout);
-        let reply_timeout = config.reply_timeout.max(min_reply_timeout);
-        let config = TransportConfig { connect_timeout, reply_timeout, ..*config };
-        let client = arguments.connection.connect(&config, create_retry_config()).await?;
+    let prepare = async || {
+        let client = arguments.connection.connect(create_retry_config()).await?;
         let event = match (&signed_event, &account, arguments.kind) {
             (Some(event), ..) => {
                 let event = event.to_event(&client.get_federation().id)?;
-                // A large event goes late to further servers. As in signing, the poll replaces a frozen one.
-                if event.as_bytes().len() >= LARGE_REQUEST_BYTES {
+                // The first receipt needs this poll anyway, and it replaces a frozen server.
+                if arguments.connection.has_several_servers() {
                     let poll_timeout = (deadline - Instant::now()) / 2;
                     let _ = timeout(poll_timeout, client.fetch_certified_position()).await;
                 }
@@ -155,9 +138,7 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
         };
         Ok((client.with_retry_config(create_retry_config()), event))
     };
-    let preparation = retry_while_overloaded(total_timeout, async || {
-        retry_with_longer_timeouts(MAX_EXTENSION_COUNT, &prepare).await
-    });
+    let preparation = retry_transient_failures(total_timeout, prepare);
     timeout_at(deadline, preparation)
         .await
         .context("no reply of a current server within --timeout-seconds")?

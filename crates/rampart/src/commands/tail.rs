@@ -4,7 +4,7 @@ use super::connection::{ConnectionArguments, retry_first_requests};
 use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, Feed, FeedCursor, RetryConfig, TransportConfig};
+use rampart_client::{ClientError, Feed, FeedCursor, RetryConfig};
 use rampart_types::api::{ErrorCode, JsonEntry};
 use rampart_types::{Entry, MAX_JSON_INTEGER, Position};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -47,8 +47,8 @@ struct JsonLine {
     cursor: Option<FeedCursor>,
 }
 
-async fn open_feed(arguments: &TailArguments, config: &TransportConfig) -> Result<Feed> {
-    let client = arguments.connection.connect(config, RetryConfig::default()).await?;
+async fn open_feed(arguments: &TailArguments) -> Result<Feed> {
+    let client = arguments.connection.connect(RetryConfig::default()).await?;
     let feed = match (arguments.cursor, arguments.first_position) {
         (Some(cursor), _) => client.resume_feed(cursor)?,
         (None, Some(position)) => client.follow_feed(Position(position)),
@@ -85,12 +85,12 @@ async fn wait_for_closed_pipe() -> io::Result<()> {
 }
 
 async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCode> {
-    let start = async |config: &TransportConfig| open_feed(arguments, config).await;
-    let mut feed = retry_first_requests(start).await?;
+    let mut feed = retry_first_requests(async || open_feed(arguments).await).await?;
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let mut entries = match retry_request(async || feed.read_entries().await).await {
             Ok(entries) => entries,
+            Err(error @ ClientError::ConflictingChains(_)) => return Err(error.into()),
             Err(rollback) => {
                 print_diagnostic(format_args!("error: {rollback}"));
                 output.print_failure("log_rolled_back", &rollback.to_string());
@@ -108,14 +108,15 @@ async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCod
     Ok(ExitCode::SUCCESS)
 }
 
-/// Repeats `request` after every error but a rollback.
+/// Repeats `request` after every error that is not final.
 async fn retry_request<T>(
     mut request: impl AsyncFnMut() -> Result<T, ClientError>,
 ) -> Result<T, ClientError> {
     let mut reported_codes = HashSet::new();
     loop {
         match request().await {
-            result @ (Ok(_) | Err(ClientError::RolledBack(_))) => return result,
+            Ok(value) => return Ok(value),
+            Err(error) if error.is_final() => return Err(error),
             Err(error) if reported_codes.insert(error.get_code()) => warn_of_retry(&error),
             Err(_) => {}
         }

@@ -161,3 +161,59 @@ async fn the_error_page_of_a_proxy_is_a_transport_failure_with_an_unknown_outcom
         assert!(error.is_outcome_unknown(), "{error}");
     }
 }
+
+#[tokio::test]
+async fn lookups_pass_a_frozen_server_and_a_false_absence() {
+    let cluster = TestCluster::start(4, 1);
+    let events = cluster.sign_votes(0..2);
+    cluster.save_events(&events[..1]).await;
+    cluster.wait_for_position(0, Position(1)).await;
+    let liar = start_mock_server(|_| {
+        Some(build_reply(404, "current", br#"{"code":"not_found","message":""}"#))
+    });
+    let urls = [liar, start_mock_server(|_| None), cluster.get_url(0)];
+    let client = cluster.connect_federation(&urls);
+    let receipt = client.fetch_event(&events[0].get_id()).await.unwrap().unwrap();
+    assert_eq!(receipt.entry.position, Position(1));
+    assert_eq!(client.fetch_event(&events[1].get_id()).await.unwrap(), None);
+    assert_eq!(client.fetch_day(rampart_types::Day(9)).await.unwrap(), None);
+    let key = events[0].get_header().account;
+    assert_eq!(
+        cluster.connect_federation(&urls).fetch_account(&key).await.unwrap().unwrap().key,
+        key
+    );
+    assert_eq!(client.fetch_status().await.unwrap().body.federation_id, cluster.federation.id);
+
+    let other_receipt = serde_json::json!({ "receipt": receipt }).to_string();
+    let client = cluster.connect_federation(&[start_lying_server(other_receipt.into())]);
+    assert!(
+        client
+            .fetch_event(&events[1].get_id())
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("another entry")
+    );
+    let client = cluster.connect_federation(&urls[2..]);
+    let outcomes = client.present_evidence(&receipt.certificate).await;
+    assert!(matches!(outcomes[..], [(_, Ok(rampart_types::api::EvidenceOutcome::Consistent))]));
+}
+
+#[tokio::test]
+async fn a_feed_limits_its_pages_in_bytes_ends_at_its_bound_and_reports_having_caught_up() {
+    let cluster = TestCluster::start(1, 1);
+    let events: Vec<_> = (0..20).map(|nonce| cluster.sign_event(nonce, 99, &[0; 16_384])).collect();
+    cluster.save_events(&events).await;
+    let client = cluster.connect_federation(&cluster.get_urls());
+    let mut feed = client.follow_feed(Position(1));
+    for expected in [(4, false), (8, false), (8, true)] {
+        assert_eq!((feed.read_page().await.unwrap().len(), feed.is_caught_up()), expected);
+    }
+    let mut feed = client.resume_feed(client.fetch_current_cursor().await.unwrap()).unwrap();
+    assert!(feed.read_page().await.unwrap().is_empty() && feed.is_caught_up());
+    let mut feed = client.follow_feed(Position(3)).with_last_position(Position(8));
+    for expected in [4, 2, 0] {
+        assert_eq!(feed.read_entries().await.unwrap().len(), expected);
+    }
+    assert_eq!(feed.get_cursor().unwrap().get_position(), Position(8));
+}

@@ -99,7 +99,13 @@ fn build_expiry_handler<F: Fn(&ServerSigner, &[EventId]) -> Option<AbsenceStatem
     let secrets = Home::new(cluster.get_home(signer_index)).read_secrets().unwrap();
     let signer = ServerSigner::new(&cluster.federation, &secrets).unwrap();
     let label = Label { committed_position: Position(9), day: Day(0), state: ServerState::Current };
+    let address = cluster.get_url(0).replace("http://", "");
     move |request| {
+        if request.starts_with("GET /v1/checkpoint") {
+            let (mut stream, mut reply) = (TcpStream::connect(&address).ok()?, Vec::new());
+            write!(stream, "{request}\r\nHost: mock\r\nConnection: close\r\n\r\n").ok()?;
+            return stream.read_to_end(&mut reply).ok().and(Some(reply));
+        }
         let Some(query) = request.strip_prefix("GET /v1/proofs/absence?ids=") else {
             return Some(build_expired_reply(event_count));
         };
@@ -154,8 +160,8 @@ async fn f_faulty_servers_block_neither_submissions_nor_the_feed_in_any_order() 
     // After one cancelled call, the next needs no attempt timeout, and the healthy server is preferred.
     let request_count = Arc::new(AtomicUsize::new(0));
     let counter = Arc::clone(&request_count);
-    let counting_url = start_mock_server(move |_| {
-        counter.fetch_add(1, Ordering::SeqCst);
+    let counting_url = start_mock_server(move |request| {
+        counter.fetch_add(request.starts_with("POST").into(), Ordering::SeqCst);
         None
     });
     let urls = [start_frozen_server(), counting_url, cluster.get_url(0)];
@@ -168,7 +174,7 @@ async fn f_faulty_servers_block_neither_submissions_nor_the_feed_in_any_order() 
 }
 
 #[tokio::test]
-async fn feed_passes_a_trickling_server_and_shrinks_pages_that_time_out() {
+async fn feed_passes_a_trickling_server() {
     let (cluster, _) = start_cluster_with_event(1).await;
     cluster.save_events(&cluster.sign_votes(0..39)).await;
     let (server, mut pages) = (connect_server(&cluster.get_url(0), TIMEOUT), Vec::new());
@@ -176,7 +182,6 @@ async fn feed_passes_a_trickling_server_and_shrinks_pages_that_time_out() {
         let page = server.get_page(Position(position), 1, Duration::ZERO).await.unwrap().body;
         pages.push(build_reply(200, "current", &encode(&page)));
     }
-    let first_page = pages[0].clone();
     let trickling_url = start_mock_server(move |request| {
         thread::sleep(Duration::from_millis(700));
         let position: usize = request.split(['=', '&']).nth(1)?.parse().ok()?;
@@ -189,21 +194,6 @@ async fn feed_passes_a_trickling_server_and_shrinks_pages_that_time_out() {
         read_count += 1;
     }
     assert!(read_count < 40, "every entry came from the trickling server");
-
-    let slow_url =
-        start_mock_server(move |request| request.contains("&limit=8&").then(|| first_page.clone()));
-    let servers = vec![connect_server(&slow_url, SHORT_TIMEOUT)];
-    let client = FederationClient::with_config(
-        Arc::new(cluster.create_verifier()),
-        servers,
-        RetryConfig::default(),
-    );
-    let mut feed = client.unwrap().follow_feed(Position(1));
-    assert!(matches!(
-        feed.read_entries().await.unwrap_err().get_cause(),
-        Some(ErrorCause::Timeout)
-    ));
-    assert_eq!(feed.read_entries().await.unwrap().len(), 1);
 }
 
 #[tokio::test]
@@ -459,11 +449,11 @@ async fn a_bulk_submission_completes_on_an_uplink_too_slow_for_one_request() {
 }
 
 #[test]
-fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
+fn a_command_completes_at_the_minimum_rate() {
     let cluster = TestCluster::start(1, 1);
     let run = |arguments: &str| run_rampart(cluster.get_directory(), arguments);
     run("keygen --output a.key").expect_success();
-    let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), 100);
+    let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), 1000);
     let result =
         run(&format!("submit --server {url} --key a.key --kind vote --timeout-seconds 600"));
     assert!(result.stderr.contains("Saved"), "{}", result.stderr);
@@ -516,18 +506,17 @@ async fn sign_beside_liar(liar_delay: Duration, liar_http_status: u16) -> String
 }
 
 #[tokio::test]
-async fn a_late_error_of_a_liar_does_not_prevent_longer_timeouts() {
+async fn a_late_error_of_a_liar_does_not_hide_a_slow_server() {
     assert_eq!(sign_beside_liar(Duration::from_secs(3), 500).await, "");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue client-04")]
-async fn a_fast_reply_of_a_liar_does_not_prevent_longer_timeouts() {
-    assert_eq!(sign_beside_liar(Duration::ZERO, 200).await, "", "known issue client-04");
+async fn a_fast_reply_of_a_liar_does_not_hide_a_slow_server() {
+    assert_eq!(sign_beside_liar(Duration::ZERO, 200).await, "");
 }
 
 #[tokio::test]
-async fn sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seconds() {
+async fn sign_status_and_tail_succeed_with_a_round_trip_of_six_seconds() {
     let (cluster, _) = start_cluster_with_event(1).await;
     run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
     let reply = fetch_status_with_certificate(&cluster).await.to_string().into_bytes();
@@ -549,28 +538,40 @@ async fn sign_status_and_tail_extend_their_timeouts_for_a_round_trip_of_six_seco
 }
 
 #[tokio::test]
-async fn a_command_that_extends_its_timeouts_reads_the_genesis_once() {
+async fn a_command_that_repeats_its_first_requests_reads_the_genesis_once() {
     let (cluster, _) = start_cluster_with_event(1).await;
     run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
     let reply = fetch_status_with_certificate(&cluster).await.to_string().into_bytes();
     let genesis_path = cluster.get_directory().join("copy.json");
     std::fs::copy(cluster.get_genesis_path(), &genesis_path).unwrap();
+    let request_count = AtomicUsize::new(0);
     let url = start_mock_server(move |_| {
         // Like a pipe, the file cannot be read again after the first request.
-        if std::fs::remove_file(&genesis_path).is_err() {
-            return Some(build_reply(200, "current", &reply));
-        }
-        thread::sleep(TransportConfig::default().connect_timeout);
-        Some(build_reply(500, "current", b""))
+        let _ = std::fs::remove_file(&genesis_path);
+        // The library's own retries end after three requests.
+        Some(match request_count.fetch_add(1, Ordering::SeqCst) {
+            ..3 => b"HTTP/1.1 429 Mock\r\nRetry-After: 2\r\nConnection: close\r\n\r\n".to_vec(),
+            _ => build_reply(200, "current", &reply),
+        })
     });
-    let arguments = format!("sign --server {url} --genesis copy.json --key a.key --kind vote");
-    run_rampart(cluster.get_directory(), &arguments).expect_success();
+    let arguments =
+        format!("submit --server {url} --genesis copy.json --key a.key --kind vote --json");
+    assert_eq!(
+        run_rampart(cluster.get_directory(), &arguments).expect_json(4)["outcome"],
+        "unknown"
+    );
 }
 
 #[tokio::test]
-async fn a_trickled_body_times_out_at_every_page_size_of_a_feed() {
+async fn a_body_below_the_minimum_rate_times_out_although_it_is_never_silent() {
     let reply = build_reply(200, "current", &vec![0; 4 << 20]);
-    assert_feed_times_out(&start_trickling_server(reply)).await;
+    let url = start_streaming_server(move |_, mut stream| {
+        reply.chunks(25).try_for_each(|chunk| {
+            thread::sleep(Duration::from_millis(50));
+            stream.write_all(chunk)
+        })
+    });
+    assert_feed_times_out(&url).await;
 }
 
 /// Starts a server that sends `reply` at no more than 2,000 bytes per second.
@@ -584,24 +585,18 @@ fn start_trickling_server(reply: Vec<u8>) -> String {
 }
 
 #[tokio::test]
-async fn a_slow_entry_arrives_in_a_feed_once_the_timeout_has_grown() {
+async fn a_slow_entry_arrives_in_a_feed_without_a_timeout() {
     let cluster = TestCluster::start(1, 1);
     cluster.save_events(&[cluster.sign_event(0, 1, &[0; 9000])]).await;
     let server = connect_server(&cluster.get_url(0), TIMEOUT);
     let page = server.get_page(Position(1), 1, Duration::ZERO).await.unwrap().body;
-    // Each reply takes over 4.5 s, so the initial `wait` of 2 s must double twice.
+    // Each reply takes over 4.5 s, against an inactivity timeout of 1 s.
     let url = start_trickling_server(build_reply(200, "current", &encode(&page)));
-    let (verifier, server) = (cluster.create_verifier(), connect_server(&url, SHORT_TIMEOUT));
+    let (verifier, server) = (cluster.create_verifier(), connect_server(&url, 5 * SHORT_TIMEOUT));
     drop(cluster);
     let client = FederationClient::with_config(verifier.into(), vec![server], Default::default());
     let mut feed = client.unwrap().follow_feed(Position(1));
-    for _ in 0..8 {
-        match timeout(TIMEOUT, feed.read_entries()).await.unwrap() {
-            Ok(entries) => return assert_eq!(entries.len(), 1),
-            Err(error) => assert!(matches!(error.get_cause(), Some(ErrorCause::Timeout))),
-        }
-    }
-    panic!("8 requests for the entry timed out");
+    assert_eq!(timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap().len(), 1);
 }
 
 #[tokio::test]
@@ -627,26 +622,26 @@ async fn an_overtaken_request_does_not_keep_a_feed_from_probing_other_servers() 
 
 /// Tests the mechanism: `wait_ms` is the time for which the liar can hold one of `f + 1` requests.
 #[tokio::test]
-#[should_panic(expected = "known issue fixtest20-03")]
 async fn a_liar_cannot_extend_its_feed_timeout_beside_a_responsive_server() {
     let cluster = TestCluster::start(4, 1);
     let (sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
-    let liar = start_mock_server(move |request| sender.send(request.to_owned()).ok().and(None));
+    let liar = start_mock_server(move |request| {
+        request.contains("entries").then(|| sender.send(request.to_owned())).and(None)
+    });
     let servers =
         vec![connect_server(&cluster.get_url(0), TIMEOUT), connect_server(&liar, SHORT_TIMEOUT)];
     let verifier = Arc::new(cluster.create_verifier());
     let client = FederationClient::with_config(verifier, servers, RetryConfig::default());
     let mut feed = client.unwrap().follow_feed(Position(1));
     tokio::spawn(async move { feed.read_entries().await });
-    // At most two timeouts shrink the page, and the third extends `wait_ms`.
     for _ in 0..4 {
         let request = timeout(TIMEOUT, requests.recv()).await.unwrap().unwrap();
-        assert!(request.contains("wait_ms=2000"), "known issue fixtest20-03: {request}");
+        assert!(request.contains("wait_ms=2000"), "{request}");
     }
 }
 
 #[test]
-fn a_long_submit_timeout_does_not_delay_the_first_extension() {
+fn a_long_submit_timeout_does_not_delay_the_first_retry() {
     let cluster = TestCluster::start(1, 1);
     run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
     let (sender, requests) = std::sync::mpsc::channel();
@@ -656,11 +651,10 @@ fn a_long_submit_timeout_does_not_delay_the_first_extension() {
     let [first_time, second_time] = [(); 2].map(|()| requests.recv_timeout(TIMEOUT).unwrap());
     // A third of `--timeout-seconds` would be 20 s.
     let interval = second_time - first_time;
-    assert!(interval < Duration::from_secs(19), "the first extension came after {interval:?}");
+    assert!(interval < Duration::from_secs(19), "the first retry came after {interval:?}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue client7-01")]
 async fn a_long_submit_timeout_admits_a_distant_server_beside_a_near_one_without_quorum() {
     let (cluster, _) = start_cluster_with_event(4).await;
     run_rampart(cluster.get_directory(), "keygen --output a.key").expect_success();
@@ -684,7 +678,7 @@ async fn a_long_submit_timeout_admits_a_distant_server_beside_a_near_one_without
     let arguments = format!("submit {options} {}", servers.join(" "));
     let _command = RunningCommand::start(cluster.get_directory(), &arguments);
     let result = submissions.recv_timeout(Duration::from_secs(20));
-    result.expect("known issue client7-01: the command submitted no event");
+    result.expect("the command submitted no event");
 }
 
 /// Submits `expired_count` expired events before 600 unexpired ones, which takes several requests.
@@ -701,15 +695,19 @@ async fn count_events_sent_to_second_server(expired_count: u64) -> usize {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let urls = [cluster.get_url(0), format!("http://{}", listener.local_addr().unwrap())];
     let (sender, content_length) = tokio::sync::oneshot::channel();
-    thread::spawn(move || sender.send(read_content_length(&listener.accept().unwrap().0)));
+    thread::spawn(move || {
+        sender.send(listener.incoming().find_map(|stream| read_content_length(&stream.unwrap())))
+    });
     let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
     tokio::spawn(async move { client.submit_bulk(&events).await });
     timeout(TIMEOUT, content_length).await.unwrap().unwrap().unwrap() / event_bytes
 }
 
 fn read_content_length(stream: &TcpStream) -> Option<usize> {
-    let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
-    lines.find_map(|line| line.strip_prefix("content-length: ")?.parse().ok())
+    let lines = BufReader::new(stream).lines().map_while(Result::ok);
+    lines
+        .take_while(|line| !line.is_empty())
+        .find_map(|line| line.strip_prefix("content-length: ")?.parse().ok())
 }
 
 #[tokio::test]
@@ -724,7 +722,7 @@ async fn a_majority_of_expired_events_causes_no_copies_of_unexpired_ones() {
 }
 
 #[tokio::test]
-async fn a_stalled_body_times_out_at_every_page_size_of_a_feed() {
+async fn a_stalled_body_times_out_in_every_read_of_a_feed() {
     let mut reply = build_reply(200, "current", b"{}");
     reply.pop();
     assert_feed_times_out(&start_mock_server(move |_| Some(reply.clone()))).await;
@@ -735,15 +733,17 @@ async fn assert_feed_times_out(url: &str) {
     let server = connect_server(url, SHORT_TIMEOUT);
     let client = FederationClient::with_config(verifier, vec![server], RetryConfig::default());
     let mut feed = client.unwrap().follow_feed(Position(1));
-    for entry_count in [64, 8, 1] {
+    for _ in 0..3 {
         let error = timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap_err();
-        assert!(matches!(error.get_cause(), Some(ErrorCause::Timeout)), "{entry_count}: {error}");
+        assert!(matches!(error.get_cause(), Some(ErrorCause::Timeout)), "{error}");
     }
 }
 
 #[tokio::test]
 async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position() {
-    let cluster = TestCluster::start(4, 1);
+    let (cluster, _) = start_cluster_with_event(4).await;
+    cluster.save_events(&cluster.sign_votes(0..200)).await;
+    cluster.wait_for_position(0, Position(201)).await;
     // Each event has its own frame, and one statement covers 64 events.
     for (event_count, log_size, expected_statement_count) in [(5, 2, 1), (5, 1, 1), (130, 2, 3)] {
         let events: Vec<_> = (0..event_count)
@@ -792,7 +792,7 @@ async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position()
 
 #[tokio::test]
 async fn witnesses_of_many_expired_events_are_asked_concurrently() {
-    let cluster = TestCluster::start(4, 1);
+    let (cluster, _) = start_cluster_with_event(4).await;
     let events: Vec<_> = (0..65).map(|nonce| cluster.sign_event(nonce, 1, b"")).collect();
     let barrier = Arc::new(std::sync::Barrier::new(2));
     let urls = [0, 1].map(|signer_index| {
@@ -809,7 +809,7 @@ async fn witnesses_of_many_expired_events_are_asked_concurrently() {
 
 #[tokio::test]
 async fn expiry_is_proven_after_one_failed_request_for_a_statement() {
-    let cluster = TestCluster::start(4, 1);
+    let (cluster, _) = start_cluster_with_event(4).await;
     let event = cluster.sign_event(1, 1, b"");
     for failure_count in [0, 1] {
         let request_count = AtomicUsize::new(0);
@@ -822,6 +822,19 @@ async fn expiry_is_proven_after_one_failed_request_for_a_statement() {
         let outcome = timeout(TIMEOUT, client.submit(&event)).await.unwrap();
         assert!(matches!(outcome, SubmitOutcome::Expired), "{failure_count}: {outcome:?}");
     }
+}
+
+#[tokio::test]
+async fn statements_prove_no_expiry_that_no_certificate_reaches() {
+    let (cluster, _) = start_cluster_with_event(4).await;
+    let urls = [0, 1].map(|index| {
+        start_expiry_signer(&cluster, index, 1, |signer, ids| {
+            Some(AbsenceStatement::sign(signer, Position(9), ids))
+        })
+    });
+    let client = connect_without_timeouts(&cluster, &urls, TIMEOUT);
+    let outcome = client.submit(&cluster.sign_event(1, 9, b"")).await;
+    assert!(matches!(outcome, SubmitOutcome::Refused(_)), "{outcome:?}");
 }
 
 #[tokio::test]
@@ -1051,16 +1064,12 @@ async fn a_trickled_stream_message_fails_in_bounded_time() {
 }
 
 #[tokio::test]
-async fn tls_handshake_gets_the_connect_timeout_for_each_round_trip() {
+async fn a_silent_tls_handshake_fails_as_unsent_after_the_connect_timeout() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let config = TransportConfig {
-        connect_timeout: SHORT_TIMEOUT,
-        reply_timeout: SHORT_TIMEOUT,
-        ..Default::default()
-    };
+    let config = TransportConfig { connect_timeout: 5 * SHORT_TIMEOUT, ..Default::default() };
     let url = format!("https://{}", listener.local_addr().unwrap());
     let (server, start_time) = (ServerClient::with_config(&url, &config).unwrap(), Instant::now());
-    server.get_status().await.unwrap_err();
+    assert!(!server.get_status().await.unwrap_err().is_outcome_unknown());
     assert!(start_time.elapsed() >= 5 * SHORT_TIMEOUT);
 }
 

@@ -79,10 +79,7 @@ impl Session {
                 options.is_opaque,
             )?,
             options,
-            router: Router::new(
-                build_clients(TransportConfig::default().connect_timeout)?,
-                usable_servers,
-            )?,
+            router: Router::new(build_clients(Duration::from_secs(2))?, usable_servers)?,
             nonce_prefix: rand::random(),
             refusal_times_us: Mutex::new(Histogram::new(2)?),
             read_clients: build_clients(REPLY_TIMEOUT)?,

@@ -1,0 +1,163 @@
+//! Point reads with failover, and the presentation of evidence.
+
+use crate::policy::{POLL_TIMEOUT, race_requests};
+use crate::{ClientError, ErrorCause, EventStatus, FederationClient};
+use futures::future::{Either, join_all, select};
+use futures::{StreamExt, channel::mpsc};
+use rampart_types::api::{
+    Account, ErrorCode, EvidenceOutcome, Label, Labelled, Receipt, ServerState, Status,
+};
+use rampart_types::{AccountKey, CommitCertificate, Day, Entry, EntryContent, EventId};
+use std::pin::pin;
+use tokio::time::{sleep, timeout};
+
+impl FederationClient {
+    /// Returns the verified receipt of an event. `None` has no proof, and includes a pending event,
+    /// so it never makes it safe to sign the event anew.
+    pub async fn fetch_event(&self, id: &EventId) -> Result<Option<Receipt>, ClientError> {
+        self.find_receipt(|index| async move {
+            let Labelled { label, body } = self.servers[index].get_event(id).await?;
+            let Some(EventStatus::Saved(receipt)) = body else { return Ok(Err(label)) };
+            self.check_receipt(index, label, *receipt, |entry| entry.get_id() == *id).await.map(Ok)
+        })
+        .await
+    }
+
+    /// Returns the verified receipt of the `day_end` entry of `day`, or `None` until it has ended.
+    pub async fn fetch_day(&self, day: Day) -> Result<Option<Receipt>, ClientError> {
+        self.find_receipt(|index| async move {
+            let server = &self.servers[index];
+            let position = match server.get_day(day).await {
+                Ok(reply) => reply.body.entry.position,
+                Err(error) => {
+                    let reply = error.get_refused_reply();
+                    let reply = reply.filter(|reply| reply.error.code == ErrorCode::NotFound);
+                    return reply.map(|reply| Err(reply.label)).ok_or(error);
+                }
+            };
+            let Labelled { label, body } = server.get_inclusion_proof(position, None).await?;
+            let error = ErrorCause::from_invalid_reply("the proof has no certificate");
+            let certificate = server.attribute_error(body.certificate.ok_or(error))?;
+            let receipt = Receipt { entry: body.entry, proof: body.proof, certificate };
+            let is_expected = |entry: &Entry| {
+                entry.day == day && matches!(entry.content, EntryContent::DayEnd(_))
+            };
+            self.check_receipt(index, label, receipt, is_expected).await.map(Ok)
+        })
+        .await
+    }
+
+    /// Returns a registered account as one server reports it. The API has no proof for it.
+    pub async fn fetch_account(&self, key: &AccountKey) -> Result<Option<Account>, ClientError> {
+        self.find_value(|index| async move {
+            let Labelled { label, body } = self.servers[index].get_account(key).await?;
+            Ok(body.filter(|_| label.state == ServerState::Current).ok_or(label))
+        })
+        .await
+    }
+
+    /// Returns the unverified status of the first server of this federation that answers.
+    pub async fn fetch_status(&self) -> Result<Labelled<Status>, ClientError> {
+        self.race_servers(|index| self.fetch_server_status(index)).await
+    }
+
+    /// Asks every server to compare `certificate` with its log, and returns each URL and outcome.
+    pub async fn present_evidence(
+        &self,
+        certificate: &CommitCertificate,
+    ) -> Vec<(&str, Result<EvidenceOutcome, ClientError>)> {
+        join_all(self.servers.iter().map(|server| async move {
+            let reply = server.present_evidence(certificate).await;
+            (server.get_url(), reply.map(|reply| reply.body.outcome))
+        }))
+        .await
+    }
+
+    /// Returns the first success of `request`, which gets a server's index. That server becomes the
+    /// preferred one. An overloaded server is asked once more, after its `Retry-After`.
+    pub(crate) async fn race_servers<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        request: impl Fn(usize) -> F,
+    ) -> Result<T, ClientError> {
+        let request = &request;
+        let requests = self.list_server_indexes().map(|index| async move {
+            let mut result = request(index).await;
+            if let Some(delay) = result.as_ref().err().and_then(ClientError::get_overload_delay) {
+                sleep(delay).await;
+                result = request(index).await;
+            }
+            result.inspect(|_| self.prefer_server(index))
+        });
+        let result = race_requests(requests, self.count_hedged_servers()).await;
+        self.check_chain().and(result)
+    }
+
+    /// Races `request`, which returns a value or the label of a server that has none. The result is
+    /// `None` on the word of `f + 1` `current` servers, or of fewer after the poll timeout.
+    async fn find_value<T, F: Future<Output = Result<Result<T, Label>, ClientError>>>(
+        &self,
+        request: impl Fn(usize) -> F,
+    ) -> Result<Option<T>, ClientError> {
+        let (sender, mut absences) = mpsc::unbounded();
+        let (request, sender) = (&request, &sender);
+        let race = self.race_servers(|index| async move {
+            let result = request(index).await?.map_err(|label| {
+                if label.state == ServerState::Current {
+                    sender.unbounded_send(()).expect("the receiver outlives the race");
+                }
+                ErrorCause::from_outdated_label(label)
+            });
+            self.servers[index].attribute_error(result)
+        });
+        let mut is_absent = false;
+        let wait_for_absences = async {
+            is_absent = absences.next().await.is_some();
+            let other_absences = absences.by_ref().take(self.get_weak_quorum() - 1);
+            let _ = timeout(POLL_TIMEOUT, other_absences.count()).await;
+        };
+        let error = match select(pin!(race), pin!(wait_for_absences)).await {
+            Either::Left((Ok(value), _)) => return Ok(Some(value)),
+            Either::Left((Err(error), _)) => Some(error),
+            Either::Right(_) => None,
+        };
+        self.check_chain()?;
+        absences.close();
+        is_absent |= absences.next().await.is_some();
+        error.filter(|_| !is_absent).map_or(Ok(None), Err)
+    }
+
+    /// Like [`Self::find_value`]. The poll for a later epoch follows the race, in which a false
+    /// absence would outlast it.
+    async fn find_receipt<
+        F: Future<Output = Result<Result<Labelled<Receipt>, Label>, ClientError>>,
+    >(
+        &self,
+        request: impl Fn(usize) -> F,
+    ) -> Result<Option<Receipt>, ClientError> {
+        while let Some(Labelled { label, body: receipt }) = self.find_value(&request).await? {
+            self.confirm_epoch(label).await;
+            if self.record_checkpoint(&receipt.certificate.checkpoint).is_ok() {
+                return Ok(Some(receipt));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `receipt` if it is valid, of the latest epoch and for the requested entry.
+    async fn check_receipt(
+        &self,
+        server_index: usize,
+        label: Label,
+        receipt: Receipt,
+        is_expected: impl Fn(&Entry) -> bool,
+    ) -> Result<Labelled<Receipt>, ClientError> {
+        let server = &self.servers[server_index];
+        let verify = || self.get_verifier().verify_receipt(&receipt);
+        if !is_expected(&self.verify_reply(server, verify).await?) {
+            let error = ErrorCause::from_invalid_reply("the receipt is for another entry");
+            return server.attribute_error(Err(error));
+        }
+        server.attribute_error(self.record_checkpoint(&receipt.certificate.checkpoint))?;
+        Ok(Labelled { label, body: receipt })
+    }
+}

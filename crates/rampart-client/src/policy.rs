@@ -1,0 +1,70 @@
+//! The failover policy of `docs/clients.md`. The TypeScript client's `policy.ts` has the same values.
+
+use crate::ClientError;
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+/// The default for the longest silence of a server, beyond its request's `wait`. Hedged requests
+/// hide a silent server, so this value only has to fit the slowest link.
+pub(crate) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(15);
+/// A reply fails when it is one inactivity timeout behind this rate, which is 8 kbit/s.
+pub(crate) const MIN_BYTES_PER_SECOND: u32 = 1000;
+/// The time after which a read goes to `f + 1` servers.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The time for which a poll of all servers waits for `f + 1` replies, after the first.
+pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The delay after a transient refusal without a longer `Retry-After`.
+pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission.
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The size of the first page and of the first bulk request. It takes 8 s at 64 kbit/s, and a
+/// server allows 10 s for a request's body.
+pub(crate) const INITIAL_TRANSFER_BYTES: usize = 64 << 10;
+
+/// Returns the time that `byte_count` bytes take at the minimum rate.
+pub(crate) fn compute_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_secs(byte_count as u64) / MIN_BYTES_PER_SECOND
+}
+
+/// Returns the delay after `failure_count` consecutive failures, which doubles from `first_delay`.
+pub(crate) fn compute_backoff(first_delay: Duration, failure_count: usize) -> Duration {
+    let factor = 2_u32.saturating_pow(failure_count.saturating_sub(1) as u32);
+    first_delay.saturating_mul(factor).min(MAX_RETRY_DELAY).max(first_delay)
+}
+
+/// Returns the first success of `requests`, or else the last error. The next request replaces a
+/// failed one, and `max_open_count` run concurrently after the hedge delay.
+pub async fn race_requests<T>(
+    requests: impl IntoIterator<Item = impl Future<Output = Result<T, ClientError>>>,
+    max_open_count: usize,
+) -> Result<T, ClientError> {
+    let (mut requests, mut replies) = (requests.into_iter(), FuturesUnordered::new());
+    let (hedge_time, mut last_error) = (Instant::now() + HEDGE_DELAY, ClientError::NoServers);
+    loop {
+        let is_hedging = Instant::now() >= hedge_time;
+        let open_count = if is_hedging { max_open_count.max(1) } else { 1 };
+        replies.extend(requests.by_ref().take(open_count - replies.len()));
+        let reply = match is_hedging {
+            true => Ok(replies.next().await),
+            false => timeout_at(hedge_time, replies.next()).await,
+        };
+        match reply {
+            Ok(Some(Ok(value))) => return Ok(value),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_backoff_doubles_up_to_its_limit() {
+        let delays = [1, 2, 3, 4, 99].map(|count| compute_backoff(MAX_RETRY_DELAY / 8, count));
+        assert_eq!(delays.map(|delay| delay.as_millis()), [250, 500, 1000, 2000, 2000]);
+    }
+}
