@@ -1,12 +1,16 @@
-import { DeliveredLog } from "./continuity.js";
-import { describeValue } from "./errors.js";
+import { defineHex, parseObject, U32, U64 } from "./codec.js";
+import { DeliveredLog, getEpoch } from "./continuity.js";
+import { ApiError, describeValue, requireCondition } from "./errors.js";
 import { type Account, type EventContent, verifyEvent } from "./event.js";
 import type { Federation } from "./federation.js";
 import { FeedReader } from "./feed.js";
-import type { Entry, SignedEvent } from "./formats.js";
+import { CERTIFICATE, EVIDENCE_OUTCOME } from "./formats.js";
+import type { Certificate, DayEndEntry, Entry, EventEntry, EvidenceOutcome, Receipt, SignedEvent } from "./formats.js";
+import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
 import { PositionTracker } from "./position.js";
+import { type AccountStatus, findValue, type ServerStatus } from "./reads.js";
 import { ServerList } from "./servers.js";
-import { timeSlicer } from "./steps.js";
+import { runSteps, timeSlicer } from "./steps.js";
 import { Submission, type SubmitOutcome } from "./submission.js";
 import { sleepFor } from "./timers.js";
 
@@ -15,6 +19,8 @@ export type { SubmitOutcome };
 export interface FeedOptions {
   /** Ends the feed. */
   signal?: AbortSignal;
+  /** The feed ends after the entry at this position. */
+  lastPosition?: number;
   /** Receives each failure, after which the feed continues on the next server. The default warns on the console once all servers have failed. */
   onError?: (error: Error, url: string) => void;
 }
@@ -25,10 +31,28 @@ export interface Feed extends AsyncGenerator<Entry, void> {
   getCursor(): string | undefined;
 }
 
+/** Verified, consecutive entries for one transaction of the consumer. */
+export interface FeedPage {
+  /** Empty only if the page reports that the feed has caught up. */
+  entries: Entry[];
+  /** The cursor after `entries`. A feed that has started at a position may have none before its first entry. */
+  cursor: string | undefined;
+  /** Whether the page reaches the end of a `current` server's log, and of every certificate that the client has verified. */
+  isCaughtUp: boolean;
+}
+
+export type EvidenceResult = { url: string; outcome: EvidenceOutcome } | { url: string; outcome: "failed"; error: Error };
+
+function checkTimeout(timeoutMs: number): void {
+  if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) throw new RangeError(`timeoutMs is ${describeValue(timeoutMs)}; expected a positive number`);
+}
+
 /** A client that trusts none of its servers. It prefers the first until that one fails or is slow. */
 export class Client {
   private readonly servers: ServerList;
   private readonly positionTracker: PositionTracker;
+  /** For each `timeoutMs`, the unsent submission that concurrent calls of `submitEvent` share. */
+  private readonly openBatches = new Map<number, { submission: Submission; send: () => void }>();
 
   constructor(
     readonly federation: Federation,
@@ -52,24 +76,133 @@ export class Client {
    * Throws a `VerificationError` if it finds within that time that the event itself is invalid.
    */
   async submitEvent(event: SignedEvent, { timeoutMs = 30_000 } = {}): Promise<SubmitOutcome> {
-    if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) throw new RangeError(`timeoutMs is ${describeValue(timeoutMs)}; expected a positive number`);
-    const deadline = performance.now() + timeoutMs;
-    const controller = new AbortController();
-    const { signal } = controller;
-    const preparation = this.prepareEvent({ ...event }, signal);
-    const verifiedEvent = await Promise.race([preparation, sleepFor(timeoutMs, signal)]).finally(() => controller.abort());
-    if (!verifiedEvent || performance.now() >= deadline) {
-      return { outcome: "unknown", error: new Error(`the event was still queued in the client after ${timeoutMs} ms`) };
-    }
-    return new Submission(this.federation, this.servers, this.positionTracker, verifiedEvent, deadline).waitForOutcome(timeoutMs);
+    checkTimeout(timeoutMs);
+    const [deadline, eventCopy, controller] = [performance.now() + timeoutMs, { ...event }, new AbortController()];
+    const queueEvent = () => ({ outcome: this.addToBatch(verifyEvent(this.federation, eventCopy), timeoutMs, deadline) });
+    // Without a reason, each abort would construct an exception.
+    const queued = await Promise.race([timeSlicer.runStep(queueEvent, controller.signal), sleepFor(timeoutMs, controller.signal)]).finally(() => controller.abort(null));
+    return queued?.outcome ?? { outcome: "unknown", error: new Error(`the event was still queued in the client after ${timeoutMs} ms`) };
   }
 
-  /** Resolves to the verified event when it may be sent. */
-  private async prepareEvent(event: SignedEvent, signal: AbortSignal): Promise<SignedEvent> {
-    const verifiedEvent = await timeSlicer.runStep(() => verifyEvent(this.federation, event), signal);
-    // Events that are sent together share certificates, so a longer queue needs fewer pairing checks for each receipt.
-    await timeSlicer.waitForGroup();
-    return verifiedEvent;
+  /** A batch is sent when it is full, or when the computations that were queued before its first event have ended. */
+  private addToBatch(event: SignedEvent, timeoutMs: number, deadline: number): Promise<SubmitOutcome> {
+    const batch = this.openBatches.get(timeoutMs);
+    if (batch?.submission.canAddEvent(event)) return batch.submission.addEvent(event);
+    batch?.send();
+    const submission = new Submission(this.federation, this.servers, this.positionTracker, timeoutMs);
+    const send = () => {
+      if (this.openBatches.get(timeoutMs)?.submission !== submission) return;
+      this.openBatches.delete(timeoutMs);
+      void submission.start(deadline);
+    };
+    this.openBatches.set(timeoutMs, { submission, send });
+    void timeSlicer.runStep(send);
+    return submission.addEvent(event);
+  }
+
+  /**
+   * Submits any number of events, with one upload at a time, and returns their outcomes in the same order. Their positions may have
+   * another order. It first checks all events, and sends none if one is invalid. `timeoutMs` starts after that check.
+   */
+  async submitEvents(events: readonly SignedEvent[], { timeoutMs = 30_000 } = {}): Promise<SubmitOutcome[]> {
+    checkTimeout(timeoutMs);
+    const verifiedEvents: SignedEvent[] = [];
+    for (const event of [...events]) verifiedEvents.push(await timeSlicer.runStep(() => verifyEvent(this.federation, event)));
+    const deadline = performance.now() + timeoutMs;
+    const outcomes: Promise<SubmitOutcome>[] = [];
+    while (outcomes.length < verifiedEvents.length) {
+      const submission = new Submission(this.federation, this.servers, this.positionTracker, timeoutMs);
+      for (let event; (event = verifiedEvents[outcomes.length]) && submission.canAddEvent(event); ) outcomes.push(submission.addEvent(event));
+      await submission.start(deadline);
+    }
+    return Promise.all(outcomes);
+  }
+
+  /** Returns the last position of the newest certificate. Throws if all servers fail or are behind. */
+  fetchPosition(): Promise<number> {
+    return this.positionTracker.fetchPosition();
+  }
+
+  /** Returns the cursor at `fetchPosition`, after which a feed has only new entries. */
+  async fetchCurrentCursor(): Promise<string> {
+    await this.fetchPosition();
+    return this.positionTracker.getKnownCursor();
+  }
+
+  /** Returns the verified receipt of an event. Undefined has no proof, and includes a pending event, so it never makes it safe to sign the event anew. */
+  async fetchEvent(id: string): Promise<Receipt<EventEntry> | undefined> {
+    const expectedId = defineHex(32).parse(id, "id");
+    return this.findReceipt((entry): entry is EventEntry => entry.id === expectedId && "event" in entry, async (url, signal) => {
+      const reply = await this.servers.sendRequest(url, `/v1/events/${expectedId}`, { signal });
+      if (reply.status === 202) throw new ApiError(202, "not_found", "the event is pending", 0, reply.state);
+      return { state: reply.state, json: parseReply(reply.body).receipt };
+    });
+  }
+
+  /** Returns the verified receipt of the `day_end` entry of `day`, or undefined until it has ended. */
+  async fetchDay(day: number): Promise<Receipt<DayEndEntry> | undefined> {
+    const path = `/v1/days/${U32.parse(day, "day")}`;
+    return this.findReceipt((entry): entry is DayEndEntry => entry.kind === "day_end" && entry.day === day, async (url, signal) => {
+      const { body } = await this.servers.sendRequest(url, path, { signal, maxBytes: MAX_LARGE_JSON_BYTES });
+      const position = U64.parse(parseObject(parseReply(body).entry, "entry").position, "entry.position");
+      const reply = await this.servers.sendRequest(url, `/v1/proofs/inclusion?position=${position}`, { signal });
+      const { entry, proof, certificate } = parseReply(reply.body);
+      return { state: reply.state, json: { entry, proof, certificate } };
+    });
+  }
+
+  /** Returns a registered account as one `current` server reports it. The API has no proof for it. */
+  async fetchAccount(key: string): Promise<AccountStatus | undefined> {
+    const path = `/v1/accounts/${defineHex(32).parse(key, "key")}`;
+    return this.findValue(async (url, signal) => {
+      const { body, isCurrent } = await this.servers.sendRequest(url, path, { signal });
+      if (!isCurrent) throw new ApiError(503, "unavailable", `${url} is not in state current`);
+      const account = parseObject(parseReply(body).account, "account") as unknown as AccountStatus;
+      const { vote, post, moderation } = parseObject(account.unlock_days, "account.unlock_days");
+      const isValid = account.key === key.toLowerCase() && [account.registration_day, account.age, vote, post, moderation].every(Number.isSafeInteger);
+      requireCondition(isValid, "malformed", "the account has another key, or a day that is not an integer");
+      return account;
+    });
+  }
+
+  /** Returns the unverified status of the first server of this federation that answers. */
+  async fetchStatus(): Promise<ServerStatus> {
+    const status = await this.findValue((url, signal) => this.positionTracker.fetchStatus(url, signal));
+    if (!status) throw new ApiError(404, "not_found", "the servers have no /v1/status; check the paths of their URLs");
+    return status as ServerStatus;
+  }
+
+  /** Asks every server to compare `certificate`, such as that of a receipt, with its log. */
+  async presentEvidence(certificate: Certificate): Promise<EvidenceResult[]> {
+    const request = { method: "POST", body: JSON.stringify(CERTIFICATE.parse(certificate, "certificate")) };
+    const askServer = async (url: string) => {
+      const { body } = await this.servers.sendRequest(url, "/v1/evidence", { ...request, signal: new AbortController().signal });
+      return { url, outcome: EVIDENCE_OUTCOME.parse(parseReply(body).outcome, "outcome") };
+    };
+    return Promise.all(this.servers.urls.map((url) => askServer(url).catch((error: unknown) => ({ url, outcome: "failed" as const, error: error as Error }))));
+  }
+
+  private findValue<T>(request: (url: string, signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
+    return findValue(this.servers, this.federation.maxFaultyCount, request);
+  }
+
+  /** Returns the first receipt from `request` that is valid, of the latest epoch and for the expected entry. */
+  private async findReceipt<E extends Entry>(
+    isExpected: (entry: Entry) => entry is E,
+    request: (url: string, signal: AbortSignal) => Promise<{ state: string | undefined; json: unknown }>,
+  ): Promise<Receipt<E> | undefined> {
+    const { positionTracker } = this;
+    const result = await this.findValue(async (url, signal) => {
+      const { state, json } = await request(url, signal);
+      const { entry, proof, certificate } = await positionTracker.verifyReceipt(url, json, signal);
+      requireCondition(isExpected(entry), "id", "the receipt is for another entry");
+      runSteps(positionTracker.recordCertificate(certificate));
+      return { state, receipt: { entry, proof, certificate } };
+    });
+    if (!result) return undefined;
+    // This poll follows the race, in which a false absence would outlast it.
+    await positionTracker.confirmEpoch(result.state);
+    return getEpoch(result.receipt.certificate.checkpoint) < positionTracker.getKnownEpoch() ? this.findReceipt(isExpected, request) : result.receipt;
   }
 
   /**
@@ -83,21 +216,35 @@ export class Client {
     return Object.assign(this.generateEntries(getLog, options), { getCursor: () => getLog().getCursor() });
   }
 
-  private async *generateEntries(getLog: () => DeliveredLog, { signal, onError }: FeedOptions): AsyncGenerator<Entry, void> {
+  /** Like `followFeed`, but yields whole pages, and reports when the feed has caught up. */
+  async *followPages(start: number | string = 1, options: FeedOptions = {}): AsyncGenerator<FeedPage, void> {
+    const log = new DeliveredLog(this.federation, start);
+    for await (const page of this.generatePages(log, options)) {
+      log.yieldedPosition += page.entries.length;
+      yield { ...page, cursor: log.getCursor() };
+    }
+  }
+
+  private async *generateEntries(getLog: () => DeliveredLog, options: FeedOptions): AsyncGenerator<Entry, void> {
     const log = getLog();
-    const reader = new FeedReader(this.federation, this.servers.cloneList(), this.positionTracker, log, onError);
+    for await (const { entries } of this.generatePages(log, options)) {
+      for (const entry of entries) {
+        // The consumer's work counts toward the time slice, because it runs in microtasks.
+        if (timeSlicer.isSliceOver()) await timeSlicer.waitForNextSlice();
+        if (options.signal?.aborted) return;
+        log.yieldedPosition = entry.position;
+        yield entry;
+      }
+    }
+  }
+
+  private async *generatePages(log: DeliveredLog, { signal, onError, lastPosition = Number.MAX_SAFE_INTEGER }: FeedOptions) {
+    if (!Number.isSafeInteger(lastPosition) || lastPosition < 0) throw new RangeError(`lastPosition is ${describeValue(lastPosition)}; expected an integer from 0`);
+    const reader = new FeedReader(this.federation, this.servers, this.positionTracker, log, lastPosition, onError);
     const closeReader = () => reader.closeRequests();
     signal?.addEventListener("abort", closeReader);
     try {
-      while (!signal?.aborted) {
-        for (const entry of await reader.readEntries()) {
-          // The consumer's work counts toward the time slice, because it runs in microtasks.
-          if (timeSlicer.isSliceOver()) await timeSlicer.waitForNextSlice();
-          if (signal?.aborted) return;
-          log.yieldedPosition = entry.position;
-          yield entry;
-        }
-      }
+      for (let entries; !signal?.aborted && (entries = await reader.readPage()); ) yield { entries, isCaughtUp: reader.isCaughtUp };
     } finally {
       signal?.removeEventListener("abort", closeReader);
       closeReader();

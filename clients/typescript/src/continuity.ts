@@ -25,7 +25,7 @@ export function requireEpoch(checkpoint: Checkpoint, knownEpoch: number): void {
   if (epoch < knownEpoch) throw new Error(`the server's certificate is of epoch ${epoch}, but the log has reached epoch ${knownEpoch}`);
 }
 
-function formatCursor(federation: Federation, { position, epoch, logRoot }: Cursor): string {
+export function formatCursor(federation: Federation, { position, epoch, logRoot }: Cursor): string {
   const digest = computeHash((writer) => {
     writer.writeAscii("rampart/cursor/v1").writeHex(federation.id);
     U64.encode(U64.encode(writer, position), epoch).writeHex(logRoot);

@@ -16,7 +16,11 @@ export type VerificationReason =
   | "bitmap_size"
   | "unknown_signer"
   | "too_few_signers"
-  | "certificate_signature";
+  | "certificate_signature"
+  | "configuration_number"
+  | "resume_digest"
+  | "change"
+  | "conflict";
 
 /** A genesis, event, receipt or page that is malformed or false. */
 export class VerificationError extends Error {
@@ -40,6 +44,8 @@ export class ApiError extends Error {
     readonly code: string | undefined,
     message: string,
     readonly retryAfterMs = 0,
+    /** The state in the server's label. */
+    readonly state?: string,
   ) {
     super(message);
   }
@@ -69,3 +75,5 @@ export function describeValue(value: unknown): string {
 export function requireCondition(condition: unknown, reason: VerificationReason, message: string): asserts condition {
   if (!condition) throw new VerificationError(reason, message);
 }
+
+export const hasReason = (error: unknown, reason: VerificationReason) => error instanceof VerificationError && error.reason === reason;

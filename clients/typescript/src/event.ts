@@ -1,12 +1,18 @@
 // Account keys, and the signing and verification of events.
 
+import type { KeyObject } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { bytesToHex, ByteWriter, computeHash, hashBytes } from "./bytes.js";
+import { bytesToHex, ByteWriter, computeHash, hashBytes, nodeProcess } from "./bytes.js";
 import { U16 } from "./codec.js";
 import { requireCondition } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { EVENT, EVENT_HEADER, type EventKind, MAX_BODY_BYTES, type SignedEvent } from "./formats.js";
+
+/** Its Ed25519 is over ten times as fast as the portable one. */
+const nodeCrypto = nodeProcess?.getBuiltinModule?.("node:crypto");
+const encodeBase64Url = (hex: string) => Buffer.from(hex, "hex").toString("base64url");
+const buildJsonWebKey = (publicKey: string) => ({ kty: "OKP", crv: "Ed25519", x: encodeBase64Url(publicKey) });
 
 export interface EventContent {
   kind: EventKind;
@@ -26,6 +32,7 @@ export class Account {
   /** The public key, in hex. */
   readonly key: string;
   readonly #secretSeed: Uint8Array;
+  #nativeKey?: KeyObject;
 
   /** Takes the `secret_seed` of a key file, in hex. The default is a new random account. */
   constructor(secretSeed: string = bytesToHex(randomBytes(32))) {
@@ -48,7 +55,8 @@ export class Account {
     const fields = { version: 1, account: this.key, kind, expiry_position: expiryPosition, nonce };
     const unsigned = { ...EVENT_HEADER.parse(fields, "event"), body: bytesToHex(body), body_hash: hashBytes(body) };
     const message = writeSignedBytes(new ByteWriter(), federation, unsigned).getBytes();
-    const signature = ed25519.sign(message, this.#secretSeed);
+    this.#nativeKey ??= nodeCrypto?.createPrivateKey({ format: "jwk", key: { ...buildJsonWebKey(this.key), d: encodeBase64Url(this.exportSecretSeed()) } });
+    const signature = nodeCrypto?.sign(null, message, this.#nativeKey!) ?? ed25519.sign(message, this.#secretSeed);
     return { ...unsigned, signature: bytesToHex(signature) };
   }
 }
@@ -76,7 +84,10 @@ export function checkEventContent({ version, body, body_hash: bodyHash }: Signed
 export function verifyEventSignature(federation: Federation, event: SignedEvent): void {
   const key = hexToBytes(event.account);
   const message = writeSignedBytes(new ByteWriter(), federation, event).getBytes();
-  const isValid = ed25519.verify(hexToBytes(event.signature), message, key, { zip215: true });
+  const signature = hexToBytes(event.signature);
+  // The native check accepts a subset of ZIP 215, so only its rejections need the portable one.
+  const isNativelyValid = nodeCrypto?.verify(null, message, { format: "jwk", key: buildJsonWebKey(event.account) }, signature) ?? false;
+  const isValid = isNativelyValid || ed25519.verify(signature, message, key, { zip215: true });
   requireCondition(isValid, "event_signature", "the event's signature is invalid");
   const registersWeakKey = event.kind === "registration" && ed25519.Point.fromBytes(key, true).isSmallOrder();
   requireCondition(!registersWeakKey, "event_signature", "a small-order key cannot register");

@@ -1,9 +1,10 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ByteWriter, computeHash } from "./bytes.js";
-import { parseObject, rejectFailureReport, TEXT, U8, U64 } from "./codec.js";
-import { requireCondition } from "./errors.js";
-import { type Certificate, CHECKPOINT, type Quorum, SERVERS } from "./formats.js";
+import { defineList, parseObject, rejectFailureReport, TEXT, U8, U64 } from "./codec.js";
+import { applyChange, computeNextDigest, type Configuration, TRANSITION, type Transition } from "./configuration.js";
+import { requireCondition, VerificationError } from "./errors.js";
+import { type Certificate, CHECKPOINT, type Checkpoint, type Quorum, SERVERS } from "./formats.js";
 import { type Genesis, selectGenesisCodec } from "./genesis.js";
 import { runSteps, type Steps } from "./steps.js";
 
@@ -14,15 +15,24 @@ const EPOCH = 0;
 const MAX_CACHED_SIGNATURE_COUNT = 256;
 const LABEL_FIELD_NAMES = ["committed_position", "day", "state"];
 
+const countMaxFaulty = ({ members }: Configuration) => Math.floor((members.length - 1) / 3);
+/** A resume can certify a transition's commit again under another index. */
+const isSameCommit = (left: Checkpoint, right: Checkpoint) =>
+  left.log_size === right.log_size && left.log_root === right.log_root && left.resume_digest === right.resume_digest;
+
 /** A federation's keys and parameters: all that verification trusts. */
 export class Federation {
   readonly genesis: Genesis;
   readonly id: string;
+  /** That of the genesis. */
   readonly committeeDigest: string;
-  /** `f`, the number of faulty servers that the federation tolerates. */
-  readonly maxFaultyCount: number;
+  private readonly configurations: Configuration[];
+  /** Element `i` leads from configuration `i` to `i + 1`. */
+  private readonly transitions: Transition[] = [];
+  /** Once it is set, no certificate verifies. */
+  private conflict?: VerificationError;
   /** Filled on first use, because decoding a key takes milliseconds. */
-  private readonly certificateKeys: PublicKey[] = [];
+  private readonly certificateKeys: Record<string, PublicKey> = {};
   /** The hashes of the latest valid quorum signatures with their signers and messages, oldest first. */
   private readonly validSignatures = new Set<string>();
 
@@ -37,13 +47,67 @@ export class Federation {
     requireCondition(servers.length > 0, "malformed", "genesis lists no servers");
     this.id = computeHash((writer) => codec.encode(writer.writeAscii("rampart/federation/v1"), this.genesis));
     this.committeeDigest = computeHash((writer) => SERVERS.encode(writer.writeAscii("rampart/committee/v1"), servers));
-    this.maxFaultyCount = Math.floor((servers.length - 1) / 3);
+    const members = servers.map(({ name, identity_key: key, certificate_key, proof_of_possession }) => {
+      return { id: key, name, operator_key: key, identity_key: key, certificate_key, proof_of_possession };
+    });
+    this.configurations = [{ digest: this.id, committeeDigest: this.committeeDigest, members, parameters: this.genesis.parameters }];
   }
 
-  /** Throws unless `certificate` names this federation's servers. */
-  checkCommittee({ checkpoint }: Certificate): void {
-    const message = `the certificate is of another federation than the genesis: committee_digest is ${checkpoint.committee_digest}; expected ${this.committeeDigest}`;
-    requireCondition(checkpoint.committee_digest === this.committeeDigest, "committee_digest", message);
+  /** `f`, the number of faulty servers that the newest known configuration tolerates. */
+  get maxFaultyCount(): number {
+    return countMaxFaulty(this.findConfiguration());
+  }
+
+  /** The number of the newest known configuration. */
+  get configurationNumber(): number {
+    return this.transitions.length;
+  }
+
+  /** Returns the known configuration that has ordered the entry at `position`, or by default the newest. */
+  findConfiguration(position = Infinity): Configuration {
+    return this.configurations[this.transitions.findLastIndex(({ certificate }) => certificate.checkpoint.log_size < position) + 1]!;
+  }
+
+  /** Returns the verified chain. Store its JSON, and pass that to `importChain` after a restart, so that retired keys stay untrusted. */
+  exportChain(): { configuration_number: number; configurations: Transition[] } {
+    return { configuration_number: this.configurationNumber, configurations: structuredClone(this.transitions) };
+  }
+
+  /** Verifies the JSON of `exportChain` or of `GET /v1/configurations`, and adds its new transitions. Those before an error stay. */
+  importChain(chain: unknown): void {
+    for (const transition of parseTransitions(chain)) runSteps(this.addTransitionInSteps(transition));
+  }
+
+  /** Verifies `transition`, and appends it unless the chain has it. */
+  *addTransitionInSteps(transition: Transition): Steps<void> {
+    const { change, digests, certificate } = transition;
+    const [{ number }, { checkpoint }, previous] = [change, certificate, this.configurations[change.number - 1]];
+    requireCondition(previous, "configuration_number", `configuration ${number} cannot follow configuration ${this.configurationNumber}`);
+    const previousSize = this.transitions[number - 2]?.certificate.checkpoint.log_size ?? 0;
+    requireCondition(checkpoint.log_size > previousSize, "position", `configuration ${number} does not start at a later position than the previous one`);
+    const inputs = computeNextDigest(previous, change) + digests.control_state + digests.sealed_segment;
+    const resumeDigest = computeHash((writer) => writer.writeAscii("rampart/transition/v1").writeHex(inputs));
+    requireCondition(checkpoint.resume_digest === resumeDigest, "resume_digest", `configuration ${number} does not match the resume_digest of its certificate`);
+    yield* this.verifyCertificateInSteps(certificate, previous);
+    const knownCheckpoint = this.transitions[number - 1]?.certificate.checkpoint;
+    if (knownCheckpoint && isSameCommit(knownCheckpoint, checkpoint)) return;
+    if (knownCheckpoint) throw (this.conflict = new VerificationError("conflict", `a quorum has certified two different transitions to configuration ${number}`));
+    this.configurations.push(applyChange(previous, change));
+    this.transitions.push(transition);
+  }
+
+  /** At a transition's position, the old members sign only its own commit. */
+  private selectSigners({ checkpoint }: Certificate): Configuration {
+    const isTransition = this.transitions.some(({ certificate }) => isSameCommit(certificate.checkpoint, checkpoint));
+    return this.findConfiguration(checkpoint.log_size + (isTransition ? 0 : 1));
+  }
+
+  /** Throws unless `certificate` names the members that must sign it. */
+  checkCommittee(certificate: Certificate, { committeeDigest: expected } = this.selectSigners(certificate)): void {
+    if (this.conflict) throw this.conflict;
+    const stated = certificate.checkpoint.committee_digest;
+    const message = `the certificate is of another federation than the genesis, or needs the chain of a later configuration: committee_digest is ${stated}; expected ${expected}`;
+    requireCondition(stated === expected, "committee_digest", message);
   }
 
   /** Throws unless a quorum signed the checkpoint of `certificate`. */
@@ -52,29 +116,29 @@ export class Federation {
   }
 
   /** The steps of `verifyCertificate`. The longest one is the pairing check. */
-  *verifyCertificateInSteps(certificate: Certificate): Steps<void> {
-    this.checkCommittee(certificate);
+  *verifyCertificateInSteps(certificate: Certificate, configuration = this.selectSigners(certificate)): Steps<void> {
+    this.checkCommittee(certificate, configuration);
     const content = CHECKPOINT.encode(new ByteWriter(), certificate.checkpoint).getBytes();
-    yield* this.verifyQuorumInSteps("rampart/checkpoint/v1", content, certificate.quorum);
+    yield* this.verifyQuorumInSteps("rampart/checkpoint/v1", content, certificate.quorum, configuration);
   }
 
   /** Throws unless `quorum` signed `content` under the domain tag `tag`. */
-  *verifyQuorumInSteps(tag: string, content: Uint8Array, quorum: Quorum): Steps<void> {
-    const signerIndexes = this.decodeSigners(hexToBytes(quorum.signers));
+  *verifyQuorumInSteps(tag: string, content: Uint8Array, quorum: Quorum, configuration: Configuration): Steps<void> {
+    const signerIndexes = this.decodeSigners(hexToBytes(quorum.signers), configuration);
     const prefix = U8.encode(new ByteWriter(), tag.length).writeAscii(tag).writeHex(this.id);
     const message = U64.encode(prefix, EPOCH).writeBytes(content).getBytes();
-    const cacheKey = computeHash((writer) => TEXT.encode(writer, `${quorum.signers}/${quorum.signature}`).writeBytes(message));
+    const cacheKey = computeHash((writer) => TEXT.encode(writer, `${configuration.committeeDigest}/${quorum.signers}/${quorum.signature}`).writeBytes(message));
     if (this.validSignatures.has(cacheKey)) return;
-    const isValid = yield* this.checkSignature(hexToBytes(quorum.signature), message, signerIndexes);
+    const isValid = yield* this.checkSignature(hexToBytes(quorum.signature), message, signerIndexes.map((index) => configuration.members[index]!.certificate_key));
     requireCondition(isValid, "certificate_signature", "the aggregate signature is invalid");
     const [oldestKey] = this.validSignatures.add(cacheKey);
     if (this.validSignatures.size > MAX_CACHED_SIGNATURE_COUNT) this.validSignatures.delete(oldestKey!);
   }
 
-  private decodeSigners(bitmap: Uint8Array): number[] {
-    const serverCount = this.genesis.servers.length;
+  private decodeSigners(bitmap: Uint8Array, configuration: Configuration): number[] {
+    const serverCount = configuration.members.length;
     const expectedSize = Math.ceil(serverCount / 8);
-    const quorumSize = serverCount - this.maxFaultyCount;
+    const quorumSize = serverCount - countMaxFaulty(configuration);
     requireCondition(bitmap.length === expectedSize, "bitmap_size", `signers must have ${expectedSize} bytes`);
     const allIndexes = Array.from({ length: 8 * expectedSize }, (_, index) => index);
     const indexes = allIndexes.filter((index) => (bitmap[index >> 3]! >> (index & 7)) & 1);
@@ -85,13 +149,12 @@ export class Federation {
     return indexes;
   }
 
-  private *checkSignature(signatureBytes: Uint8Array, message: Uint8Array, signerIndexes: number[]): Steps<boolean> {
+  private *checkSignature(signatureBytes: Uint8Array, message: Uint8Array, encodedKeys: string[]): Steps<boolean> {
     const scheme = bls12_381.shortSignatures;
     try {
       let keySum = bls12_381.G2.Point.ZERO;
-      for (const index of signerIndexes) {
-        const encodedKey = this.genesis.servers[index]!.certificate_key;
-        const key = (this.certificateKeys[index] ??= bls12_381.G2.Point.fromHex(encodedKey));
+      for (const encodedKey of encodedKeys) {
+        const key = (this.certificateKeys[encodedKey] ??= bls12_381.G2.Point.fromHex(encodedKey));
         if (key.is0()) return false;
         keySum = keySum.add(key);
         yield;
@@ -107,4 +170,11 @@ export class Federation {
       return false;
     }
   }
+}
+
+/** Returns the unverified transitions in the JSON of a chain. */
+export function parseTransitions(chain: unknown): Transition[] {
+  const fields = parseObject(chain, "chain");
+  rejectFailureReport(fields, "chain");
+  return defineList(TRANSITION).parse(fields.configurations, "configurations");
 }

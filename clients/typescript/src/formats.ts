@@ -76,6 +76,11 @@ export const PAGE_HEADER = defineStruct({
   entries_length: U32,
 });
 
+export const SERVER_STATE = defineEnum(["current", "no_quorum", "catching_up", "halted"]);
+export const EVIDENCE_OUTCOME = defineEnum(["consistent", "outdated", "pending", "conflicting"]);
+
+export type ServerState = ValueOf<typeof SERVER_STATE>;
+export type EvidenceOutcome = ValueOf<typeof EVIDENCE_OUTCOME>;
 export type EventKind = (typeof EVENT_KINDS)[number];
 export type Verdict = (typeof VERDICTS)[number];
 /** A signed event: the body of `POST /v1/events`. `body` is hex. */

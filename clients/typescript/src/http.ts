@@ -3,17 +3,17 @@
 import { ByteWriter } from "./bytes.js";
 import { parseObject } from "./codec.js";
 import { ApiError } from "./errors.js";
+import { INACTIVITY_TIMEOUT_MS, MIN_BYTES_PER_MS } from "./policy.js";
 import { type HttpRequest, type HttpResponse, openResponse, TimeoutError } from "./transport.js";
 
-/** The time that a server may send nothing, beyond its request's `wait_ms`. */
-export const REPLY_TIMEOUT_MS = 5000;
 /** The size limit of JSON replies, which are parsed in one step. The largest receipt has about 40 KB. */
 export const MAX_JSON_BYTES = 64 << 10;
+/** The size limit of a day's proof, and of a part of the chain of configurations. */
+export const MAX_LARGE_JSON_BYTES = 8 << 20;
 /** The API's codes for the refusals of a proxy, whose replies have no label. */
 const PROXY_CODES: Record<number, string> = { 413: "too_large", 429: "overloaded" };
 
 export interface RequestOptions extends HttpRequest {
-  /** Limits the total duration: the request itself only times out when no byte arrives. */
   signal: AbortSignal;
   /** The `wait_ms` of the URL. */
   waitMs?: number;
@@ -22,8 +22,8 @@ export interface RequestOptions extends HttpRequest {
   /** The size limit of a successful reply. */
   maxBytes?: number;
   onHeaders?: () => void;
-  /** Reports the body so far, and the unverified `Content-Length`. */
-  onBodyProgress?: (bytes: Uint8Array, contentLength?: number) => void;
+  /** Reports the body so far. */
+  onBodyProgress?: (bytes: Uint8Array) => void;
 }
 
 export interface Reply {
@@ -32,17 +32,18 @@ export interface Reply {
   state: string | undefined;
   isCurrent: boolean;
   body: Uint8Array;
+  bodyDurationMs: number;
 }
 
 /** Returns a successful reply. Throws an `ApiError` for any other, and the errors of the connection. */
 export async function sendRequest(url: string, options: RequestOptions): Promise<Reply> {
-  const { signal, waitMs = 0, replyTimeoutMs = REPLY_TIMEOUT_MS, maxBytes = MAX_JSON_BYTES, onHeaders, onBodyProgress, ...request } = options;
+  const { signal, waitMs = 0, replyTimeoutMs = INACTIVITY_TIMEOUT_MS, maxBytes = MAX_JSON_BYTES, onHeaders, onBodyProgress, ...request } = options;
   signal.throwIfAborted();
   const controller = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
-  const restartTimer = (timeoutMs: number) => {
+  const restartTimer = (timeoutMs: number, elapsedMs = 0) => {
     clearTimeout(timer);
-    timer = setTimeout(() => controller.abort(new TimeoutError(`no reply within ${timeoutMs} ms`)), timeoutMs);
+    timer = setTimeout(() => controller.abort(new TimeoutError(`no reply within ${timeoutMs} ms`)), Math.max(0, timeoutMs - elapsedMs));
   };
   // The resolver has its own timeout, and may need 5 s to pass a silent name server.
   const onLookup = (lookup: Promise<unknown>) => {
@@ -56,14 +57,15 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
     const response = await openResponse(url, { ...request, onLookup }, controller.signal);
     onHeaders?.();
     const isSuccess = response.status >= 200 && response.status < 300;
-    const contentLength = Number(response.getHeader("Content-Length")) || undefined;
+    const headersTime = performance.now();
     const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, (bytes) => {
-      restartTimer(replyTimeoutMs);
-      onBodyProgress?.(bytes, contentLength);
+      const lagMs = performance.now() - headersTime - bytes.length / MIN_BYTES_PER_MS;
+      restartTimer(replyTimeoutMs, Math.max(0, lagMs));
+      onBodyProgress?.(bytes);
     });
     if (!isSuccess) throw buildApiError(response, body);
     const state = response.getHeader("Rampart-State");
-    return { status: response.status, state, isCurrent: state === "current", body };
+    return { status: response.status, state, isCurrent: state === "current", body, bodyDurationMs: performance.now() - headersTime };
   } catch (error) {
     controller.abort(error);
     throw controller.signal.reason;
@@ -99,5 +101,5 @@ function buildApiError(response: HttpResponse, body: Uint8Array): ApiError {
     return new ApiError(status, code, code ? `${code}: a proxy has refused the request with HTTP status ${status}` : `HTTP status ${status} without a label`, retryAfterMs);
   }
   const { code, message } = parseReply(body);
-  return new ApiError(status, String(code), String(message), retryAfterMs);
+  return new ApiError(status, String(code), String(message), retryAfterMs, response.getHeader("Rampart-State"));
 }

@@ -55,6 +55,23 @@ export function verifyAuditPath(tree: Tree, index: number, leafHash: string, has
   proof.checkRoot(tree, hashSubtree(0, tree.log_size));
 }
 
+/** Checks the multiproof of `leaves`, which must be distinct and in the tree, and returns the audit path of each. */
+export function verifyLeaves(tree: Tree, leaves: { index: number; hash: string }[], hashes: string[]): string[][] {
+  const proof = new ProofReader(hashes);
+  const allLeaves = leaves.map((leaf) => ({ ...leaf, path: [] as string[] }));
+  const hashSubtree = (start: number, end: number, ownLeaves: typeof allLeaves): string => {
+    if (ownLeaves.length === 0) return proof.takeHash();
+    if (end - start === 1) return ownLeaves[0]!.hash;
+    const split = findSplit(start, end);
+    const left = hashSubtree(start, split, ownLeaves.filter(({ index }) => index < split));
+    const right = hashSubtree(split, end, ownLeaves.filter(({ index }) => index >= split));
+    for (const { index, path } of ownLeaves) path.push(index < split ? right : left);
+    return hashChildren(left, right);
+  };
+  proof.checkRoot(tree, hashSubtree(0, tree.log_size, allLeaves));
+  return allLeaves.map(({ path }) => path);
+}
+
 /** Returns the root of the first `logSize` entries, or undefined unless that is a position of the page or the one before it. */
 export type ComputeRoot = (logSize: number) => string | undefined;
 

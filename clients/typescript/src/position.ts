@@ -1,28 +1,26 @@
 // The end of the log, found without trusting any one server.
 
-import { getEpoch, requireEpoch } from "./continuity.js";
-import { ApiError } from "./errors.js";
-import type { Federation } from "./federation.js";
-import { CERTIFICATE, type Certificate } from "./formats.js";
-import { parseReply, REPLY_TIMEOUT_MS } from "./http.js";
+import { hashBytes } from "./bytes.js";
+import { formatCursor, getEpoch, requireEpoch } from "./continuity.js";
+import { ApiError, hasReason, requireCondition } from "./errors.js";
+import { type Federation, parseTransitions } from "./federation.js";
+import { CERTIFICATE, type Certificate, type Receipt } from "./formats.js";
+import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
+import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEOUT_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
-import { computeRetryDelay, createSharedController, RETRY_DELAY_MS, sleepFor } from "./timers.js";
+import { createSharedController, sleepFor } from "./timers.js";
+import { parseReceipt, verifyReceiptInSteps } from "./verify.js";
 
-/** The limit on a query in which no server replies as `current`, and some server keeps sending bytes. */
-const QUERY_TIMEOUT_MS = 30_000;
-/** After the first `current` reply, the time for a server that is unresponsive or not needed for `f + 1` replies. */
-const OPTIONAL_REPLY_TIMEOUT_MS = 1000;
-/** The time for which a server counts as unresponsive after it has missed the full `REPLY_TIMEOUT_MS`. */
-const UNRESPONSIVE_DURATION_MS = 30_000;
-/** The longest wait of `refreshEpoch` for silent servers. */
-const EPOCH_POLL_TIMEOUT_MS = 3000;
 /** The limit on the retries of one server's failed requests in one query. */
 const MAX_RETRY_COUNT = 4;
 
 /** Knows the newest checkpoint that a certificate has proved. No server can forge it, or replace it by an older one. */
 export class PositionTracker {
-  private checkpoint = { commit_index: 0, log_size: 0 };
+  private checkpoint = { commit_index: 0, log_size: 0, log_root: hashBytes(new Uint8Array()) };
+  /** Whether a poll of all servers has had the reply of a `current` one. */
+  private hasPolled = false;
+  private sharedEpochPoll?: Promise<void>;
   private query?: Promise<number>;
   private readonly unresponsiveDeadlines = new Map<string, number>();
   /** The servers that have failed all retries, and every request since. They get no retry, so they add no delay. */
@@ -73,6 +71,54 @@ export class PositionTracker {
     return getEpoch(this.checkpoint);
   }
 
+  getKnownCursor(): string {
+    return formatCursor(this.federation, { position: this.checkpoint.log_size, epoch: this.getKnownEpoch(), logRoot: this.checkpoint.log_root });
+  }
+
+  getKnownPosition(): number {
+    return this.checkpoint.log_size;
+  }
+
+  /** Throws unless the signers of `certificate` are known, or are in the chain of configurations of its server. */
+  async checkCommittee(url: string, certificate: Certificate, signal: AbortSignal): Promise<void> {
+    // Only the whole chain reveals a conflict with a known transition.
+    for (const number of new Set([this.federation.configurationNumber, 0])) {
+      try {
+        return this.federation.checkCommittee(certificate);
+      } catch (error) {
+        // The last check names the usual cause, which is a wrong genesis.
+        if (hasReason(error, "committee_digest")) await this.downloadChain(url, number, signal).catch(() => undefined);
+      }
+    }
+    this.federation.checkCommittee(certificate);
+  }
+
+  /** Verifies the JSON of a receipt, if necessary with the chain of its server. */
+  async verifyReceipt(url: string, json: unknown, signal: AbortSignal, isUrgent = false): Promise<Receipt> {
+    const verify = () => timeSlicer.runSteps(verifyReceiptInSteps(this.federation, json), signal, { isUrgent });
+    return verify().catch((error: unknown) => {
+      if (!hasReason(error, "committee_digest")) throw error;
+      return this.checkCommittee(url, parseReceipt(json).certificate, signal).then(verify);
+    });
+  }
+
+  /** Imports the transitions of one server that follow configuration `number`. */
+  private async downloadChain(url: string, number: number, signal: AbortSignal): Promise<void> {
+    const reply = parseReply((await this.servers.sendRequest(url, `/v1/configurations?after=${number}`, { signal, maxBytes: MAX_LARGE_JSON_BYTES })).body);
+    const transitions = parseTransitions(reply);
+    for (const transition of transitions) {
+      requireCondition(transition.change.number === ++number, "configuration_number", `expected the transition to configuration ${number}`);
+      await timeSlicer.runSteps(this.federation.addTransitionInSteps(transition), signal);
+    }
+    if (transitions.length > 0 && number < Number(reply.configuration_number)) await this.downloadChain(url, number, signal);
+  }
+
+  /** Precedes the use of a receipt or statement whose label has `state`. It polls all servers if this client never has, or if that server may have missed a resume. */
+  async confirmEpoch(state: string | undefined): Promise<void> {
+    if (this.hasPolled && state !== "no_quorum" && state !== "halted") return;
+    await (this.sharedEpochPoll ??= this.refreshEpoch(createSharedController().signal).finally(() => (this.sharedEpochPoll = undefined)));
+  }
+
   /** Asks all servers for their checkpoints, so that no single one can conceal a later epoch. It ignores their failures. */
   async refreshEpoch(callerSignal: AbortSignal): Promise<void> {
     const { urls } = this.servers;
@@ -82,11 +128,12 @@ export class PositionTracker {
     let currentCount = 0;
     const askServer = async (url: string) => {
       const { certificate, isCurrent } = await fetchCheckpoint(this.servers, url, signal);
-      this.federation.checkCommittee(certificate);
-      await this.recordEpoch(certificate, callerSignal);
+      await this.checkCommittee(url, certificate, signal);
+      await timeSlicer.runSteps(this.recordCertificate(certificate), callerSignal, { isUrgent: true });
+      this.hasPolled ||= isCurrent;
       if (isCurrent && ++currentCount > this.federation.maxFaultyCount) controller.abort();
     };
-    void sleepFor(EPOCH_POLL_TIMEOUT_MS, AbortSignal.any([signal, callerSignal])).then(() => controller.abort());
+    void sleepFor(POLL_TIMEOUT_MS, AbortSignal.any([signal, callerSignal])).then(() => controller.abort());
     // One transient error of an honest server must not leave only the reply of a liar.
     await Promise.allSettled(urls.map((url) => askServer(url).catch(() => sleepFor(RETRY_DELAY_MS, signal).then(() => askServer(url)))));
     controller.abort();
@@ -96,7 +143,7 @@ export class PositionTracker {
     const { urls } = this.servers;
     const controller = createSharedController();
     const { signal } = controller;
-    const retryDeadline = performance.now() + REPLY_TIMEOUT_MS;
+    const retryDeadline = performance.now() + POLL_TIMEOUT_MS;
     const [pendingUrls, currentUrls] = [new Set(urls), new Set<string>()];
     const errors = new Map<string, unknown>();
     let [isOptionalTimeoutOver, hasPreferredFailed] = [false, false];
@@ -109,10 +156,10 @@ export class PositionTracker {
       if (isComplete) controller.abort();
     };
     const limitFurtherReplies = async () => {
-      await sleepFor(OPTIONAL_REPLY_TIMEOUT_MS, signal);
+      await sleepFor(HEDGE_DELAY_MS, signal);
       isOptionalTimeoutOver = true;
       checkCompletion();
-      await sleepFor(REPLY_TIMEOUT_MS - OPTIONAL_REPLY_TIMEOUT_MS, signal);
+      await sleepFor(POLL_TIMEOUT_MS - HEDGE_DELAY_MS, signal);
       controller.abort();
     };
     const pollServer = async (url: string) => {
@@ -121,7 +168,7 @@ export class PositionTracker {
         errors.set(url, new ApiError(503, "unavailable", `${url} is not in state current`));
         if (currentUrls.size > 0) return false;
         // A server that was paused needs time to learn that it is behind.
-        fallbackTime ??= performance.now() + REPLY_TIMEOUT_MS;
+        fallbackTime ??= performance.now() + ATTEMPT_TIMEOUT_MS;
         if (performance.now() >= fallbackTime) return this.readLivePosition(url, signal);
         await sleepFor(RETRY_DELAY_MS, signal);
       }
@@ -152,20 +199,21 @@ export class PositionTracker {
       } catch (error) {
         errors.set(url, error);
         const hasTimedOut = performance.now() >= retryDeadline - RETRY_DELAY_MS;
-        if (hasTimedOut) this.unresponsiveDeadlines.set(url, performance.now() + UNRESPONSIVE_DURATION_MS);
+        if (hasTimedOut) this.unresponsiveDeadlines.set(url, performance.now() + 2 * INACTIVITY_TIMEOUT_MS);
       } finally {
         pendingUrls.delete(url);
         checkCompletion();
       }
     };
-    void sleepFor(QUERY_TIMEOUT_MS, signal).then(() => controller.abort(new Error(`no reply within ${QUERY_TIMEOUT_MS} ms`)));
     await Promise.all(urls.map(askServer));
     controller.abort();
+    for (const error of errors.values()) if (hasReason(error, "conflict")) throw error;
     if (currentUrls.size === 0) {
       const [firstError] = errors.values();
       throw new AggregateError(errors.values(), `no current server gave a certificate of this federation: ${String(firstError)}`);
     }
     urls.filter((url) => !currentUrls.has(url)).forEach((url) => this.servers.demoteServer(url));
+    this.hasPolled = true;
     return this.checkpoint.log_size;
   }
 
@@ -181,7 +229,7 @@ export class PositionTracker {
   private async readPosition(url: string, signal: AbortSignal): Promise<boolean> {
     try {
       const { certificate, isCurrent } = await fetchCheckpoint(this.servers, url, signal);
-      this.federation.checkCommittee(certificate);
+      await this.checkCommittee(url, certificate, signal);
       await timeSlicer.runSteps(this.recordCertificate(certificate));
       return isCurrent;
     } catch (error) {
@@ -193,7 +241,7 @@ export class PositionTracker {
   }
 
   /** Returns a server's unverified status. Throws if it names another federation. */
-  private async fetchStatus(url: string, signal: AbortSignal) {
+  async fetchStatus(url: string, signal: AbortSignal) {
     const status = parseReply((await this.servers.sendRequest(url, "/v1/status", { signal })).body);
     if (status.federation_id !== this.federation.id) throw new Error(`${url} belongs to another federation`);
     return status;

@@ -32,11 +32,6 @@ export class ServerList {
     return new ServerList([...new Set(urls)], authorizations);
   }
 
-  /** Returns a list of the same servers with its own order. */
-  cloneList(): ServerList {
-    return new ServerList(this.urls, this.#authorizations);
-  }
-
   /** Requests `path` from the server at `url`, with its credentials. */
   sendRequest(url: string, path: string, options: RequestOptions): Promise<Reply> {
     const authorization = this.#authorizations.get(url);

@@ -7,8 +7,6 @@ type Computation = () => Promise<void> | void;
 
 /** The time after which a computation lets other tasks run. */
 const TIME_SLICE_MS = 5;
-/** The limit on the callers that `waitForGroup` resumes at once. */
-const MAX_GROUP_SIZE = 64;
 
 export function runSteps<T>(steps: Steps<T>): T {
   for (;;) {
@@ -24,7 +22,6 @@ class TimeSlicer {
   private readonly urgentComputations = new Set<Computation>();
   private readonly otherComputations = new Set<Computation>();
   private isRunning = false;
-  private readonly groupCallbacks: (() => void)[] = [];
 
   /**
    * Runs `steps` after all earlier computations, whose cached results it can use. `signal` cancels it.
@@ -69,16 +66,6 @@ class TimeSlicer {
       })(),
       signal,
     );
-  }
-
-  /** Resumes its callers together: when the group is full, or the computations queued before its first caller have ended. */
-  waitForGroup(): Promise<void> {
-    const resumeGroup = () => this.groupCallbacks.splice(0).forEach((resolve) => resolve());
-    return new Promise((resolve) => {
-      const groupSize = this.groupCallbacks.push(resolve);
-      if (groupSize === 1) this.queueComputation(resumeGroup, false);
-      if (groupSize === MAX_GROUP_SIZE) resumeGroup();
-    });
   }
 
   isSliceOver(): boolean {

@@ -1,24 +1,25 @@
-// One call of `submitEvent`: concurrent requests to a growing number of servers, of which the first receipt wins.
+// The submission of events that fit one request: concurrent requests to a growing number of servers, of which the first receipt wins.
 
+import { countEventBytes, encodeEvents, type Frame, FrameDecoder, type IdentifiedEvent, verifyGroupInSteps } from "./bulk.js";
 import { getEpoch } from "./continuity.js";
-import { ApiError, requireCondition } from "./errors.js";
+import { ApiError, hasReason, requireCondition } from "./errors.js";
 import { computeEventId } from "./event.js";
 import type { Federation } from "./federation.js";
 import type { EventEntry, Receipt, SignedEvent } from "./formats.js";
-import { parseReply, type Reply } from "./http.js";
+import { MAX_JSON_BYTES, parseReply, type RequestOptions } from "./http.js";
+import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, INITIAL_TRANSFER_BYTES, MIN_BYTES_PER_MS, RETRY_DELAY_MS } from "./policy.js";
 import { fetchCheckpoint, type PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { runSteps, timeSlicer } from "./steps.js";
-import { computeRetryDelay, createSharedController, MAX_RETRY_DELAY_MS, RETRY_DELAY_MS, sleepFor } from "./timers.js";
-import { verifyAbsenceStatement, verifyReceiptInSteps } from "./verify.js";
+import { createSharedController, sleepFor } from "./timers.js";
+import { verifyAbsenceStatement } from "./verify.js";
 
-const SUBMIT_WAIT_MS = 5000;
-/** The time after which further servers get the event. A healthy federation saves it sooner, and so gets no duplicate. */
-const HEDGE_DELAY_MS = 5000;
+/** The server's limit on the event IDs of one statement of absence. */
+const MAX_ABSENCE_ID_COUNT = 64;
+/** The bytes that one event can add to a bulk reply: a frame with a certificate and an audit path. */
+const MAX_OUTCOME_BYTES = 4 << 10;
 /** The limit on each hedge after `f + 1` servers have the event, because each server may propose a duplicate. */
 const MAX_LATE_HEDGE_SIZE = 8;
-/** The length of a body in hex from which the client's uplink is a plausible cause of a late reply. */
-const LARGE_BODY_LENGTH = 8192;
 
 export type SubmitOutcome =
   /** The event has a position, and the receipt is verified. The entry's verdict may be a rejection. */
@@ -36,57 +37,84 @@ export function computeHedgeSize(delayCount: number, maxFaultyCount: number): nu
   return Math.max(1, delayCount === 1 ? maxFaultyCount : Math.min(MAX_LATE_HEDGE_SIZE, maxFaultyCount));
 }
 
-/** Returns whether a reply is from a server that may have missed a resume. */
-const mayBeOutdated = ({ state }: Reply) => state === "no_quorum" || state === "halted";
+/** A browser does not tell a refused connection from one that broke after the request, so only a reply is a refusal. */
+const isRefusal = (error: unknown): error is ApiError => error instanceof ApiError && (error.code !== undefined || [401, 403].includes(error.status));
+
+/** What the requests so far have shown about one event. */
+interface EventProgress extends IdentifiedEvent {
+  callbacks: ((outcome: SubmitOutcome) => void)[];
+  /** The requests that may have admitted the event. */
+  unansweredRequestCount: number;
+  /** The servers whose answer will not change. */
+  finalUrls: Set<string>;
+  /** The epoch and configuration in which each member index has signed the event's expiry. */
+  witnessScopes: Map<number, string>;
+  error?: Error;
+}
 
 export class Submission {
   private readonly controller = createSharedController();
   private readonly signal = this.controller.signal;
-  private readonly unusedUrls: string[];
+  /** The events without an outcome, by ID. */
+  private readonly openEvents = new Map<string, EventProgress>();
+  private byteCount = 0;
+  private deadline = 0;
+  private unusedUrls: string[] = [];
   /** The servers that may still give a receipt. */
   private readonly activeUrls = new Set<string>();
-  /** The servers with an open submission. */
-  private readonly pendingUrls = new Set<string>();
-  /** The epoch of each server that has signed the event's expiry, by committee index. */
-  private readonly witnessEpochs = new Map<number, number>();
-  /** The servers that have sent a receipt. */
-  private readonly receiptUrls = new Set<string>();
-  private mayBeAdmitted = false;
-  private receipt?: Receipt<EventEntry>;
-  private error?: Error;
+  /** The servers that have failed a request. */
+  private readonly failedUrls = new Set<string>();
   /** Resolves when the check of the latest unverified receipt has ended. */
   private receiptCheck?: Promise<unknown>;
+  private onUpload?: () => void;
 
   constructor(
     private readonly federation: Federation,
     private readonly servers: ServerList,
     private readonly positionTracker: PositionTracker,
-    private readonly event: SignedEvent,
-    private readonly deadline: number,
-  ) {
-    this.unusedUrls = [...servers.urls];
+    private readonly timeoutMs: number,
+  ) {}
+
+  /** Returns whether `event` fits the request. */
+  canAddEvent(event: SignedEvent): boolean {
+    return this.byteCount + countEventBytes(event) <= INITIAL_TRANSFER_BYTES;
   }
 
-  /** `timeoutMs` is the duration that ends at `deadline`. */
-  async waitForOutcome(timeoutMs: number): Promise<SubmitOutcome> {
-    void this.hedgeRequests(Math.min(HEDGE_DELAY_MS, timeoutMs / 4));
+  /** Adds a verified event before `start`, and returns its outcome. */
+  addEvent(event: SignedEvent): Promise<SubmitOutcome> {
+    const id = computeEventId(this.federation, event);
+    const progress: EventProgress = this.openEvents.get(id) ?? { id, event, callbacks: [], unansweredRequestCount: 0, finalUrls: new Set(), witnessScopes: new Map() };
+    this.openEvents.set(id, progress);
+    this.byteCount += countEventBytes(event);
+    return new Promise((resolve) => progress.callbacks.push(resolve));
+  }
+
+  /** Submits until `deadline`. Resolves once the uplink is free: a server has received a bulk request, or all events have an outcome. */
+  start(deadline: number): Promise<void> {
+    [this.deadline, this.unusedUrls] = [deadline, [...this.servers.urls]];
+    return new Promise((resolve) => void this.submitUntilDeadline().then((this.onUpload = resolve)));
+  }
+
+  private async submitUntilDeadline(): Promise<void> {
+    const isSent = performance.now() < this.deadline;
+    if (isSent) void this.hedgeRequests(Math.min(ATTEMPT_TIMEOUT_MS, this.timeoutMs / 4));
     await sleepFor(this.deadline - performance.now(), this.signal);
     this.controller.abort();
-    if (this.receipt) return { outcome: "saved", receipt: this.receipt };
-    this.pendingUrls.forEach((url) => this.servers.demoteServer(url));
-    if (this.hasExpiryQuorum()) return { outcome: "expired" };
-    const error = this.error ?? new Error(`no receipt within ${timeoutMs} ms`);
-    return { outcome: this.mayBeAdmitted || this.pendingUrls.size > 0 ? "unknown" : "refused", error };
+    if (this.openEvents.size > 0) this.activeUrls.forEach((url) => this.servers.demoteServer(url));
+    const timeoutError = new Error(`${isSent ? "no receipt within" : "the event was still queued in the client after"} ${this.timeoutMs} ms`);
+    for (const progress of this.openEvents.values()) {
+      this.finishEvent(progress, { outcome: isSent && progress.unansweredRequestCount === 0 ? "refused" : "unknown", error: progress.error ?? timeoutError });
+    }
   }
 
-  private hasExpiryQuorum(): boolean {
-    const knownEpoch = this.positionTracker.getKnownEpoch();
-    return [...this.witnessEpochs.values()].filter((epoch) => epoch === knownEpoch).length > this.federation.maxFaultyCount;
+  private finishEvent({ id, callbacks }: EventProgress, outcome: SubmitOutcome): void {
+    if (this.openEvents.delete(id)) callbacks.forEach((resolve) => resolve(outcome));
+    if (this.openEvents.size === 0) this.controller.abort();
   }
 
   private async hedgeRequests(delayMs: number): Promise<void> {
-    // A large event may still be on a slow uplink, where `f` copies would starve it, so its first delay is twice as long.
-    const firstDelayMs = this.event.body.length >= LARGE_BODY_LENGTH ? 2 * delayMs : delayMs;
+    // Copies would starve a request that is still on a slow uplink.
+    const firstDelayMs = delayMs + Math.min(delayMs, this.byteCount / MIN_BYTES_PER_MS);
     for (let delayCount = 0; !this.signal.aborted && this.unusedUrls.length > 0; delayCount++) {
       this.addServers(computeHedgeSize(delayCount, this.federation.maxFaultyCount));
       await sleepFor(delayCount === 0 ? firstDelayMs : delayMs, this.signal);
@@ -99,84 +127,138 @@ export class Submission {
     for (const url of this.unusedUrls.splice(0, serverCount)) void this.submitToServer(url);
   }
 
-  /** Repeats the request until the server's answer is final. Its first failure adds another server. */
+  /** Repeats the request until the server's answers are final. Its first failure adds another server. */
   private async submitToServer(url: string): Promise<void> {
+    const listEvents = () => [...this.openEvents.values()].filter(({ finalUrls }) => !finalUrls.has(url));
     this.activeUrls.add(url);
-    for (let failureCount = 0; !this.signal.aborted; ) {
-      let retryDelayMs: number | undefined = RETRY_DELAY_MS;
-      try {
-        await this.postEvent(url);
-      } catch (error) {
-        if (this.signal.aborted) return;
+    for (let failureCount = 0; !this.signal.aborted && listEvents().length > 0; ) {
+      const errors = await this.postEvents(url, listEvents());
+      if (this.signal.aborted) return;
+      const [error] = errors.values();
+      if (error) {
+        this.failedUrls.add(url);
         this.servers.demoteServer(url);
         if (failureCount++ === 0) this.addServers(1);
-        retryDelayMs = await this.recordFailure(url, error as Error);
+        await this.recordFailures(url, errors).catch(() => undefined);
       }
+      const retryDelayMs = error ? computeRetryDelay(error, failureCount) : RETRY_DELAY_MS;
       // A request that the deadline interrupts would turn `refused` into `unknown`.
-      if (retryDelayMs === undefined || performance.now() + retryDelayMs + RETRY_DELAY_MS >= this.deadline) break;
+      if (listEvents().length === 0 || performance.now() + retryDelayMs + RETRY_DELAY_MS >= this.deadline) break;
       await sleepFor(retryDelayMs, this.signal);
     }
     this.activeUrls.delete(url);
-    if (this.activeUrls.size === 0) this.addServers(1);
+    if (this.activeUrls.size === 0 && !this.signal.aborted) this.addServers(1);
     if (this.activeUrls.size === 0) this.controller.abort();
   }
 
-  private async postEvent(url: string): Promise<void> {
-    const { federation, event, signal } = this;
-    const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(event) };
-    this.pendingUrls.add(url);
+  /** Sends one request, records its receipts, and returns the error of each event that has failed. */
+  private async postEvents(url: string, events: EventProgress[]): Promise<Map<EventProgress, Error>> {
+    const errors = new Map<EventProgress, Error>();
+    events.forEach((progress) => progress.unansweredRequestCount++);
     try {
-      const reply = await this.servers.sendRequest(url, `/v1/events?wait_ms=${SUBMIT_WAIT_MS}`, { ...request, waitMs: SUBMIT_WAIT_MS, signal });
-      this.mayBeAdmitted = true;
-      if (reply.status === 202) return;
-      // Behind the checks of unsent events, the receipt of a saved one would time out. A liar's repeated receipts must not starve those checks.
-      const isUrgent = !this.receiptUrls.has(url);
-      this.receiptUrls.add(url);
-      const verification = timeSlicer.runSteps(verifyReceiptInSteps(federation, parseReply(reply.body).receipt), signal, { isUrgent });
-      this.receiptCheck = verification.catch(() => undefined);
-      const receipt = await verification;
-      requireCondition(receipt.entry.id === computeEventId(federation, event), "id", "the receipt is for another entry");
-      if (mayBeOutdated(reply)) await this.positionTracker.refreshEpoch(signal);
-      signal.throwIfAborted();
-      runSteps(this.positionTracker.recordCertificate(receipt.certificate));
-      this.receipt = receipt as Receipt<EventEntry>;
-      this.servers.promoteServer(url);
-      this.controller.abort();
-    } finally {
-      if (!signal.aborted) this.pendingUrls.delete(url);
+      await (events.length === 1 ? this.postJson(url, events[0]!) : this.postBulk(url, events, errors));
+    } catch (error) {
+      for (const progress of events) if (!errors.has(progress)) errors.set(progress, error as Error);
+    }
+    return errors;
+  }
+
+  private sendPost(url: string, mediaType: string, options: Partial<RequestOptions>) {
+    const request = { method: "POST", headers: { "Content-Type": mediaType }, waitMs: ATTEMPT_TIMEOUT_MS, signal: this.signal };
+    return this.servers.sendRequest(url, `/v1/events?wait_ms=${ATTEMPT_TIMEOUT_MS}`, { ...request, ...options });
+  }
+
+  private async postJson(url: string, { id, event }: EventProgress): Promise<void> {
+    const { status, state, body } = await this.sendPost(url, "application/json", { body: JSON.stringify(event) });
+    if (status === 202) return;
+    await this.recordReceipts(url, state, async (isUrgent) => {
+      const receipt = await this.positionTracker.verifyReceipt(url, parseReply(body).receipt, this.signal, isUrgent);
+      requireCondition(receipt.entry.id === id, "id", "the receipt is for another entry");
+      return [receipt as Receipt<EventEntry>];
+    });
+  }
+
+  private async postBulk(url: string, events: EventProgress[], errors: Map<EventProgress, Error>): Promise<void> {
+    const [{ federation, signal }, decoder] = [this, new FrameDecoder(events.length)];
+    const recordFrame = async ({ state, eventIndexes, group, error }: Frame) => {
+      if (error) eventIndexes.forEach((index) => errors.set(events[index]!, error));
+      if (!group) return;
+      await this.recordReceipts(url, state, async (isUrgent) => {
+        await this.positionTracker.checkCommittee(url, group.certificate, signal);
+        return timeSlicer.runSteps(verifyGroupInSteps(federation, group, events), signal, { isUrgent });
+      });
+    };
+    let frameChecks = Promise.resolve();
+    const onBodyProgress = (body: Uint8Array) => {
+      for (let frame; (frame = decoder.decodeNext(body)); ) frameChecks = frameChecks.then(recordFrame.bind(undefined, frame));
+      // The end of the request reports a failed check.
+      frameChecks.catch(() => undefined);
+    };
+    const onHeaders = () => {
+      if (!this.failedUrls.has(url)) this.servers.promoteServer(url);
+      this.onUpload?.();
+    };
+    const [body, maxBytes] = [encodeEvents(events.map(({ event }) => event)), MAX_JSON_BYTES + MAX_OUTCOME_BYTES * events.length];
+    await this.sendPost(url, "application/vnd.rampart.events.v1", { body, maxBytes, onHeaders, onBodyProgress }).finally(() => frameChecks);
+    requireCondition(decoder.openIndexes.size === 0, "malformed", `${decoder.openIndexes.size} events have no outcome`);
+  }
+
+  /** Ends the events whose receipts, which share one certificate, `verify` returns. */
+  private async recordReceipts(url: string, state: string | undefined, verify: (isUrgent: boolean) => Promise<Receipt<EventEntry>[]>): Promise<void> {
+    // Behind the checks of unsent events, the receipt of a saved one would time out. A liar's repeated receipts must not starve those checks.
+    const verification = verify(!this.failedUrls.has(url));
+    // A download of the chain is the server's delay, and not that of the client's queue.
+    this.receiptCheck = Promise.race([verification.catch(() => undefined), timeSlicer.runStep(() => undefined)]);
+    const receipts = await verification;
+    await this.confirmEpoch(state);
+    runSteps(this.positionTracker.recordCertificate(receipts[0]!.certificate));
+    this.servers.promoteServer(url);
+    for (const receipt of receipts) {
+      const progress = this.openEvents.get(receipt.entry.id);
+      if (progress) this.finishEvent(progress, { outcome: "saved", receipt });
     }
   }
 
-  /** Returns the delay before the next request to `url`, or undefined if there is none. */
-  private async recordFailure(url: string, error: Error): Promise<number | undefined> {
-    this.error = error;
-    if (!(error instanceof ApiError) || (error.code === undefined && error.status !== 401 && error.status !== 403)) {
-      // A browser does not tell a refused connection from one that broke after the request.
-      this.mayBeAdmitted = true;
-      return computeRetryDelay(error);
-    }
-    if (error.status === 410) return this.recordExpiry(url).then(() => undefined, () => MAX_RETRY_DELAY_MS);
-    if ([400, 401, 403, 413].includes(error.status)) return undefined;
-    return computeRetryDelay(error);
+  private async confirmEpoch(state: string | undefined): Promise<void> {
+    await Promise.race([this.positionTracker.confirmEpoch(state), sleepFor(this.timeoutMs / 3, this.signal)]);
+    this.signal.throwIfAborted();
   }
 
-  /** Counts the signer of the server's statement as a witness, if it covers the expiry position. Throws if the request fails. */
-  private async recordExpiry(url: string): Promise<void> {
-    const { federation, event, signal } = this;
-    const id = computeEventId(federation, event);
+  /** Records the errors of one request. Throws if a request for the proof of an expiry fails. */
+  private async recordFailures(url: string, errors: Map<EventProgress, Error>): Promise<void> {
+    const expiredEvents = [];
+    for (const [progress, error] of errors) {
+      progress.error = error;
+      if (hasReason(error, "conflict")) this.controller.abort();
+      if (!isRefusal(error)) continue;
+      progress.unansweredRequestCount--;
+      if (error.status === 410) expiredEvents.push(progress);
+      if ([400, 401, 403, 413].includes(error.status)) progress.finalUrls.add(url);
+    }
+    if (expiredEvents.length === 0) return;
     // A statement names no epoch, so the server's earlier checkpoint gives a lower bound.
-    const epoch = await this.fetchEpoch(url).catch(() => 0);
-    const reply = await this.servers.sendRequest(url, `/v1/proofs/absence?ids=${id}`, { signal });
-    if (mayBeOutdated(reply)) await this.positionTracker.refreshEpoch(signal);
-    // An invalid statement is the server's final answer.
-    const statement = await timeSlicer.runStep(() => verifyAbsenceStatement(federation, parseReply(reply.body), id), signal).catch(() => undefined);
-    if (statement && statement.logSize >= event.expiry_position) this.witnessEpochs.set(statement.serverIndex, epoch);
-    if (this.hasExpiryQuorum()) this.controller.abort();
+    const { certificate } = await fetchCheckpoint(this.servers, url, this.signal);
+    await this.positionTracker.checkCommittee(url, certificate, this.signal);
+    await timeSlicer.runSteps(this.positionTracker.recordCertificate(certificate), this.signal);
+    while (expiredEvents.length > 0) await this.recordExpiry(url, getEpoch(certificate.checkpoint), expiredEvents.splice(0, MAX_ABSENCE_ID_COUNT));
   }
 
-  private async fetchEpoch(url: string): Promise<number> {
-    const { certificate } = await fetchCheckpoint(this.servers, url, this.signal);
-    await this.positionTracker.recordEpoch(certificate, this.signal);
-    return getEpoch(certificate.checkpoint);
+  /** Counts the signer of the server's statement as a witness of those `events` whose expiry position it covers. */
+  private async recordExpiry(url: string, epoch: number, events: EventProgress[]): Promise<void> {
+    const [{ federation, positionTracker, signal }, ids] = [this, events.map(({ id }) => id)];
+    const formatScope = (scopeEpoch: number) => `${scopeEpoch}/${federation.configurationNumber}`;
+    const reply = await this.servers.sendRequest(url, `/v1/proofs/absence?ids=${ids.join()}`, { signal });
+    await this.confirmEpoch(reply.state);
+    const scope = formatScope(epoch);
+    // An invalid statement is the server's final answer.
+    const statement = await timeSlicer.runStep(() => verifyAbsenceStatement(federation, parseReply(reply.body), ids), signal).catch(() => undefined);
+    const knownScope = formatScope(positionTracker.getKnownEpoch());
+    for (const progress of events) {
+      progress.finalUrls.add(url);
+      // Retired members can sign statements, so a certificate must reach the expiry too.
+      if (!statement || Math.min(statement.logSize, positionTracker.getKnownPosition()) < progress.event.expiry_position) continue;
+      const witnessCount = [...progress.witnessScopes.set(statement.serverIndex, scope).values()].filter((other) => other === knownScope).length;
+      if (witnessCount > federation.maxFaultyCount) this.finishEvent(progress, { outcome: "expired" });
+    }
   }
 }

@@ -1,19 +1,9 @@
 // Timers that an `AbortSignal` ends.
 
 import { nodeProcess } from "./bytes.js";
-import { ApiError } from "./errors.js";
 
-/** The delay between two requests to a server that fails at once. */
-export const RETRY_DELAY_MS = 250;
-/** The limit on `Retry-After`. */
-export const MAX_RETRY_DELAY_MS = 2000;
 /** `setTimeout` treats a longer duration as 1 ms. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
-
-/** Returns the delay before the next request to a server that has failed with `error`. */
-export function computeRetryDelay(error: unknown): number {
-  return Math.max(RETRY_DELAY_MS, Math.min(error instanceof ApiError ? error.retryAfterMs : 0, MAX_RETRY_DELAY_MS));
-}
 
 /** Resolves after `durationMs`, or as soon as `signal` is aborted. */
 export function sleepFor(durationMs: number, signal: AbortSignal): Promise<void> {

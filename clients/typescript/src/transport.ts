@@ -12,7 +12,7 @@ export class TimeoutError extends Error {}
 export interface HttpRequest {
   method?: string;
   headers?: Record<string, string>;
-  body?: string;
+  body?: string | Uint8Array<ArrayBuffer>;
   /** On Node.js, receives the DNS lookup of a new connection. */
   onLookup?: (lookup: Promise<unknown>) => void;
 }

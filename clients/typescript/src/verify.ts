@@ -77,14 +77,14 @@ export function* verifyPageInSteps(federation: Federation, page: Uint8Array, fir
   return { entries, certificate, computeRoot };
 }
 
-/** Checks a statement that the log lacks the event `id`, and returns its signer and log size. Throws if it is invalid. */
-export function verifyAbsenceStatement(federation: Federation, reply: Record<string, unknown>, id: string) {
+/** Checks a statement that the log lacks the events `ids`, and returns its signer and log size. Throws if it is invalid. */
+export function verifyAbsenceStatement(federation: Federation, reply: Record<string, unknown>, ids: string[]) {
   const serverIndex = U16.parse(reply.server_index, "server_index");
   const logSize = U64.parse(reply.log_size, "log_size");
   const signature = hexToBytes(formats.SIGNATURE.parse(reply.signature, "signature"));
   const prefix = U64.encode(new ByteWriter().writeAscii("\x12rampart/absence/v1").writeHex(federation.id), 0);
-  const message = U32.encode(U64.encode(prefix, logSize), 1).writeHex(id).getBytes();
-  const key = federation.genesis.servers[serverIndex]?.identity_key;
+  const message = U32.encode(U64.encode(prefix, logSize), ids.length).writeHex(ids.join("")).getBytes();
+  const key = federation.findConfiguration().members[serverIndex]?.identity_key;
   requireCondition(key, "unknown_signer", `server_index ${serverIndex} is not in the federation`);
   if (!ed25519.verify(signature, message, hexToBytes(key), { zip215: true })) throw new Error("the signature of the statement is invalid");
   return { serverIndex, logSize };
@@ -100,7 +100,7 @@ export function computeLeafHash(entry: Entry): string {
   });
 }
 
-function parseReceipt(json: unknown): Receipt {
+export function parseReceipt(json: unknown): Receipt {
   const reply = parseObject(json, "receipt");
   const isPending = "id" in reply && "state" in reply && !("code" in reply);
   requireCondition(!isPending, "malformed", "the reply is about a pending event; submit the same event again for its receipt");
@@ -152,14 +152,14 @@ function* verifyContent(federation: Federation, entry: Entry): Steps<void> {
   const { day, proof_digest: proofDigest, quorum } = entry.day_end.certificate;
   try {
     const content = U32.encode(new ByteWriter(), day).writeHex(proofDigest).getBytes();
-    yield* federation.verifyQuorumInSteps("rampart/day/v1", content, quorum);
+    yield* federation.verifyQuorumInSteps("rampart/day/v1", content, quorum, federation.findConfiguration(entry.position));
   } catch (error) {
     throw new VerificationError("day_certificate", `the day certificate is invalid: ${(error as Error).message}`);
   }
 }
 
 /** Checks that the entry's position, verdict and day are possible under the checkpoint. */
-function checkPlacement(entry: Entry, { checkpoint }: Certificate): void {
+export function checkPlacement(entry: Entry, { checkpoint }: Certificate): void {
   const { position, day } = entry;
   const isInLog = position >= 1 && position <= checkpoint.log_size;
   requireCondition(isInLog, "position", `position ${position} is outside the log of size ${checkpoint.log_size}`);

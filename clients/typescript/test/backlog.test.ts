@@ -6,7 +6,7 @@ import http, { type RequestListener, type ServerResponse } from "node:http";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, type EventEntry, Federation, type Receipt } from "../src/index.js";
+import { Account, Client, type EventEntry, Federation, type Receipt } from "../src/index.js";
 import { timeSlicer } from "../src/steps.js";
 import { REPOSITORY_DIRECTORY, startHttpServer, TEST_OPTIONS } from "./support.js";
 
@@ -45,19 +45,14 @@ test("a submission times out behind queued computations, and sends no request", 
   assert.equal(request.mock.callCount(), 0);
 });
 
-test("queued submissions are sent in groups of up to 64", TEST_OPTIONS, async (context) => {
-  const client = new Client(federation, [await startHttpServer(context, serveReceipt)]);
-  const request = context.mock.method(http, "request");
-  const requestCounts = new Set<number>();
-  const submitAndSample = () => {
-    void timeSlicer.runStep(() => requestCounts.add(request.mock.callCount()));
-    return client.submitEvent(event, LONG_TIMEOUT);
-  };
-  // Each step gets its own turn of the event loop.
-  context.mock.method(timeSlicer, "isSliceOver", () => true);
-  const results = await Promise.all(Array.from({ length: 70 }, submitAndSample));
-  assert.ok(results.every(({ outcome }) => outcome === "saved"));
-  assert.deepEqual([...requestCounts], [0, 64]);
+test("queued submissions share requests of up to 64 KiB", TEST_OPTIONS, async (context) => {
+  const sizes: number[] = [];
+  const url = await startHttpServer(context, ({ headers }, response) => sizes.push(Number(headers["content-length"])) && response.writeHead(403).end());
+  const [client, account] = [new Client(federation, [url]), new Account()];
+  const events = Array.from({ length: 70 }, () => account.signEvent(federation, { kind: "vote", body: new Uint8Array(908), expiryPosition: 1 }));
+  const results = await Promise.all(events.map((vote) => client.submitEvent(vote, LONG_TIMEOUT)));
+  assert.ok(results.every(({ outcome }) => outcome === "refused"));
+  assert.deepEqual(new Set(sizes), new Set([64 << 10, 6 << 10]));
 });
 
 test("a submission asks no further server until its queued receipt proves invalid", TEST_OPTIONS, async (context) => {

@@ -82,6 +82,59 @@ test("outcomes distinguish expired, refused and unknown", TEST_OPTIONS, async (c
   assert.equal(await submitVote([cluster.urls[0]], 100, { timeoutMs: 300 }), "unknown");
 });
 
+test("a bulk submission gives each event its outcome beside a frozen server and a liar", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const federation = new Federation(JSON.parse(cluster.genesisText));
+  // The liar relays the request, and alters the last hash of the reply.
+  const liarUrl = await startHttpServer(context, (request, response) => {
+    const relayRequest = async () => {
+      const options = { method: "POST", headers: { "Content-Type": request.headers["content-type"]! }, body: Buffer.concat((await request.toArray()) as Buffer[]) };
+      const reply = new Uint8Array(await (await fetch(cluster.urls[0] + request.url!, options)).arrayBuffer());
+      response.end(reply.with(-1, reply.at(-1)! ^ 1));
+    };
+    relayRequest().catch(() => response.destroy());
+  });
+  const client = new Client(federation, [await startHttpServer(context, () => undefined), liarUrl, ...cluster.urls]);
+  const account = new Account();
+  const events = Array.from({ length: 1500 }, (_, index) => account.signEvent(federation, { kind: "vote", expiryPosition: [9000, 0, 2 ** 52][index % 3]! }));
+  events.push(events[0]!);
+  await assert.rejects(client.submitEvents([{ ...events[0]!, nonce: "00".repeat(8) }]), { reason: "event_signature" });
+  const results = await client.submitEvents(events, SUBMIT_OPTIONS);
+  assert.deepEqual(results.map(({ outcome }) => outcome), events.map((_, index) => ["saved", "expired", "refused"][index % 3]));
+  results.forEach((result, index) => result.outcome === "saved" && assert.deepEqual(verifyReceipt(federation, result.receipt).entry, { ...result.receipt.entry, event: events[index] }));
+});
+
+test("lookups pass a false absence and a frozen server, and pages have bounds and cursors", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 0.5);
+  const [federation, account] = [new Federation(JSON.parse(cluster.genesisText)), new Account()];
+  const client = new Client(federation, [cluster.urls[0]]);
+  const { entry, certificate } = await saveEvent(client, account, { kind: "registration" });
+  const pages = [];
+  for await (const page of client.followPages(1, { lastPosition: entry.position + 2 })) pages.push(page);
+  assert.equal(pages.flatMap(({ entries }) => entries).length, entry.position + 2);
+  assert.ok(pages.at(-1)!.cursor!.startsWith(`v1.${entry.position + 2}.`));
+  for await (const { entries, isCaughtUp } of client.followPages(await client.fetchCurrentCursor())) {
+    assert.ok(entries.every(({ position }) => position > entry.position + 2));
+    if (isCaughtUp) break;
+  }
+
+  const liarUrl = await startHttpServer(context, (_, response) => response.writeHead(404, { "Rampart-State": "current" }).end('{"code":"not_found"}'));
+  const urls = [liarUrl, await startHttpServer(context, () => undefined), cluster.urls[0]];
+  const createClient = () => new Client(federation, urls);
+  const [receipt, day, accountStatus, status, ...absences] = await Promise.all([
+    createClient().fetchEvent(entry.id),
+    createClient().fetchDay(0),
+    createClient().fetchAccount(account.key),
+    createClient().fetchStatus(),
+    createClient().fetchEvent("00".repeat(32)),
+    client.fetchDay(1e6),
+    client.fetchAccount(new Account().key),
+  ]);
+  assert.deepEqual([receipt?.entry, day?.entry.day, accountStatus?.registration_day, status.server_index], [entry, 0, entry.day, 0]);
+  assert.deepEqual(absences, [undefined, undefined, undefined]);
+  assert.deepEqual(await client.presentEvidence(certificate), [{ url: cluster.urls[0], outcome: "consistent" }]);
+});
+
 test("false receipts and pages are skipped", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context, 3600);
   const federation = new Federation(JSON.parse(cluster.genesisText));

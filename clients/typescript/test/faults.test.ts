@@ -11,7 +11,7 @@ import { runInNewContext } from "node:vm";
 import { gzipSync } from "node:zlib";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sendRequest } from "../src/http.js";
-import { Account, Client, type EventEntry, Federation, type Genesis, type Receipt } from "../src/index.js";
+import { Account, Client, type EventEntry, Federation, type Receipt } from "../src/index.js";
 import { timeSlicer } from "../src/steps.js";
 import { computeHedgeSize } from "../src/submission.js";
 import { installTickClock, log, readFeedUntil, readQueryNumber, repeatUntilClose, sendJson, serveLog, startServers } from "./mock-servers.js";
@@ -37,18 +37,14 @@ function createExpiryLiar(serverIndex: number): RequestListener {
   };
 }
 
-/** In this federation, each byte of the secret identity key of server `i` is `i`. */
-const signerFederation = new Federation({
-  ...federation.genesis,
-  servers: federation.genesis.servers.slice(0, 4).map((server, index) => {
-    return { ...server, identity_key: Buffer.from(ed25519.getPublicKey(Buffer.alloc(32, index))).toString("hex") };
-  }),
-} satisfies Genesis);
+const signerLog = new SyntheticLog(4, 5);
+const signerFederation = signerLog.federation;
 
 /** Returns a server that answers every submission with 410, and signs the absence from a log of `logSize`. `fields` override its statement. */
 function createExpirySigner(signerIndex: number, logSize: number, fields: object = {}, otherId?: string): RequestListener {
   return (request, response) => {
     if (request.method === "POST") return sendJson(response, 410, { code: "expired" });
+    if (request.url === "/v1/checkpoint") return sendJson(response, 200, signerLog.buildCheckpointReply());
     const id = otherId ?? request.url!.split("?ids=")[1]!;
     const content = [Buffer.alloc(8), Buffer.from(BigUint64Array.of(BigInt(logSize)).buffer), Buffer.from(`01000000${id}`, "hex")];
     const message = Buffer.concat([Buffer.from("\x12rampart/absence/v1"), Buffer.from(signerFederation.id, "hex"), ...content]);
@@ -57,8 +53,8 @@ function createExpirySigner(signerIndex: number, logSize: number, fields: object
   };
 }
 
-async function submitToSigners(context: TestContext, listeners: RequestListener[]): Promise<string> {
-  const vote = new Account().signEvent(signerFederation, { kind: "vote", expiryPosition: 5 });
+async function submitToSigners(context: TestContext, listeners: RequestListener[], expiryPosition = 5): Promise<string> {
+  const vote = new Account().signEvent(signerFederation, { kind: "vote", expiryPosition });
   return (await new Client(signerFederation, await startServers(context, listeners)).submitEvent(vote, LONG_TIMEOUT)).outcome;
 }
 
@@ -69,7 +65,7 @@ test("a stalled body times out and can be aborted after a garbage collection", T
   const url = await startHttpServer(context, (_, response) => response.write("{"));
   const feed = new Client(federation, [url]).followFeed(1, { signal: AbortSignal.timeout(1000) });
   const [, { done }] = await Promise.all([
-    assert.rejects(sendRequest(url, { signal: new AbortController().signal }), /no reply within 5000 ms/),
+    assert.rejects(sendRequest(url, { signal: new AbortController().signal }), /no reply within 15000 ms/),
     feed.next(),
   ]);
   assert.equal(done, true);
@@ -104,38 +100,20 @@ test("interim responses and framing bytes have limits", TEST_OPTIONS, async (con
   await assert.rejects(fetchRawReply(headers + "1\r\nx\r\n".repeat(1 << 18)), /framing/);
 });
 
-test("a probe restarts only one slow page request of a server whose checkpoints are fast", TEST_OPTIONS, async (context) => {
-  const controller = new AbortController();
-  let pageRequestCount = 0;
-  // The first request times out, a probe restarts the second, and the third must complete.
-  const url = await startHttpServer(context, (request, response) => {
-    if (request.url === "/v1/checkpoint") return serveLog(request, response);
-    if (++pageRequestCount === 3) setTimeout(() => log.servePage(request, response), 13_000);
-    if (pageRequestCount > 3) controller.abort();
-  });
-  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: controller.signal });
+test("a feed does not restart a page request that takes 13 s", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (request, response) => setTimeout(() => log.servePage(request, response), 13_000).unref());
+  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: AbortSignal.timeout(25_000), onError: assert.ifError });
 });
 
-test("a feed repeats a restarted page request that is lost too, before its raised timeout", TEST_OPTIONS, async (context) => {
-  const controller = new AbortController();
-  let [pageRequestCount, probeCount] = [0, 0];
-  // The first request times out, a probe restarts the second, and the third is lost too.
-  const url = await startHttpServer(context, (request, response) => {
-    if (request.url === "/v1/checkpoint" && ++probeCount === 20) controller.abort();
-    if (request.url === "/v1/checkpoint" || ++pageRequestCount > 3) serveLog(request, response);
-  });
-  // The clock and the default page timeout run 20 times faster. Raised timeouts never fire.
-  const [startTimer, readClock] = [setTimeout, performance.now.bind(performance)];
-  const startTime = readClock();
-  context.mock.method(performance, "now", () => startTime + 20 * (readClock() - startTime));
-  // A slice would leave later tests a deadline from that clock.
-  context.mock.method(timeSlicer, "isSliceOver", () => false);
+test("each lost page request costs the same timeout", TEST_OPTIONS, async (context) => {
+  let pageRequestCount = 0;
+  const url = await startHttpServer(context, (request, response) => ++pageRequestCount > 3 && serveLog(request, response));
+  // The inactivity timeout runs 20 times faster, and a longer one never fires.
+  const startTimer = setTimeout;
   context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) =>
-    startTimer(delayMs > 7000 ? () => undefined : callback, delayMs === 7000 ? delayMs / 20 : delayMs),
+    startTimer(delayMs > 17_000 ? () => undefined : callback, delayMs >= 15_000 ? delayMs / 20 : delayMs),
   );
-  const { done } = await new Client(log.federation, [url]).followFeed(1, { signal: controller.signal }).next();
-  controller.abort();
-  assert.throws(() => assert.ok(!done, "known issue lead-06: the third request waits for its timeout"), /known issue lead-06/);
+  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: context.signal, onError: () => undefined });
 });
 
 test("servers that stall their bodies at the end of the log do not raise the feed's timeouts", TEST_OPTIONS, async (context) => {
@@ -147,7 +125,7 @@ test("servers that stall their bodies at the end of the log do not raise the fee
   context.after(() => clearInterval(timer));
   const createServer = (isLiar: boolean): RequestListener => (request, response) => {
     if (request.url === "/v1/checkpoint") return sendJson(response, 200, currentLog.buildCheckpointReply());
-    if (!isLiar) return newLog.servePage(request, response);
+    if (!isLiar) return currentLog.servePage(request, response);
     response.flushHeaders();
     limits.push(Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("limit")));
     if (limits.length === 4) currentLog = newLog;
@@ -156,113 +134,40 @@ test("servers that stall their bodies at the end of the log do not raise the fee
   await feed.next();
   await feed.return(undefined);
   assert.ok(tickCount < 90, `the entry was ${tickCount} ticks of 100 ms late`);
-  assert.ok(limits[3]! >= 250, `the limit fell to ${limits[3]}`);
 });
 
-test("one stalled body leaves the feed a quarter of its page size", TEST_OPTIONS, async (context) => {
-  const limits: number[] = [];
-  const stallBody: RequestListener = (request, response) => request.url !== "/v1/checkpoint" && response.flushHeaders();
-  const recordLimit: RequestListener = (request, response) =>
-    request.url === "/v1/checkpoint" ? serveLog(request, response) : limits.push(log.servePage(request, response));
-  await readFeedUntil(new Client(log.federation, await startServers(context, [stallBody, recordLimit])), 1);
-  assert.ok(limits[0]! >= 250, `the limit fell to ${limits[0]}`);
-});
-
-/** Returns the limits requested from an honest server that completes its first page 2 s after a liar has become preferred. */
-async function readSlowPageBesideLiar(context: TestContext, answerPageRequest: RequestListener): Promise<number[]> {
-  installTickClock(context);
-  const limits: number[] = [];
-  let completionTime = Infinity;
-  const serveSlowPage: RequestListener = (request, response) => {
-    if (request.url === "/v1/checkpoint") return serveLog(request, response);
-    if (limits.length > 0) return limits.push(log.servePage(request, response));
-    limits.push(readQueryNumber(request, "limit"));
-    const page = log.buildPage(1, 1000);
-    let offset = page.length - 1000;
-    response.writeHead(200, { "Rampart-State": "current", "Content-Length": page.length }).write(page.subarray(0, offset));
-    repeatUntilClose(response, () => {
-      if (performance.now() >= completionTime) response.end(page.subarray(offset));
-      else response.write(page.subarray(offset, ++offset));
-    });
+test("a server that withholds or stalls its page does not cancel a slow honest transfer", TEST_OPTIONS, async (context) => {
+  const readBesideLiar = async (answerPageRequest: RequestListener) => {
+    const positions: number[] = [];
+    const serveSlowPage: RequestListener = (request, response) => {
+      if (request.url === "/v1/checkpoint" || positions.push(readQueryNumber(request, "from")) > 1) return serveLog(request, response);
+      const page = log.buildRequestedPage(request);
+      response.write(page.subarray(0, -1));
+      setTimeout(() => response.end(page.subarray(-1)), 5000);
+    };
+    const offerEntries: RequestListener = (request, response) => (request.url === "/v1/checkpoint" ? serveLog : answerPageRequest)(request, response);
+    await readFeedUntil(new Client(log.federation, await startServers(context, [serveSlowPage, offerEntries])), 1001);
+    assert.deepEqual(positions.slice(0, 3), [1, 409, 817]);
   };
-  const offerEntries: RequestListener = (request, response) => {
-    if (request.url === "/v1/checkpoint") return serveLog(request, response);
-    completionTime = Math.min(completionTime, performance.now() + 2000);
-    answerPageRequest(request, response);
-  };
-  await readFeedUntil(new Client(log.federation, await startServers(context, [serveSlowPage, offerEntries])), 1001);
-  return limits;
-}
-
-test("a server that withholds its page neither cancels the only transfer nor shrinks the next page", TEST_OPTIONS, async (context) => {
-  assert.deepEqual(await readSlowPageBesideLiar(context, () => undefined), [1000, 1000]);
+  await Promise.all([readBesideLiar(() => undefined), readBesideLiar((_, response) => response.write("x"))]);
 });
 
-test("a server that sends one byte of its page does not cancel an honest transfer", TEST_OPTIONS, async (context) => {
-  const limits = await readSlowPageBesideLiar(context, (_, response) => response.write("x"));
-  assert.equal(limits[1], 1000);
-});
-
-test("a feed shrinks an oversized page without changing to a server that has no offer", TEST_OPTIONS, async (context) => {
-  installTickClock(context);
-  const limits: number[] = [];
-  let frozenPageRequestCount = 0;
-  const trickleFirstPage: RequestListener = (request, response) => {
-    if (request.url === "/v1/checkpoint") serveLog(request, response);
-    else if (limits.push(readQueryNumber(request, "limit")) > 1) log.servePage(request, response);
-    else repeatUntilClose(response, () => response.write("x"));
-  };
-  const countPageRequest: RequestListener = (request) => (frozenPageRequestCount += Number(request.url !== "/v1/checkpoint"));
-  await readFeedUntil(new Client(log.federation, await startServers(context, [trickleFirstPage, countPageRequest])), 1);
-  assert.equal(frozenPageRequestCount, 0);
-  assert.deepEqual(limits, [1000, 250]);
-});
-
-test("a forged log size does not let a stalled body shrink pages at the end of the log", TEST_OPTIONS, async (context) => {
-  installTickClock(context);
-  const controller = new AbortController();
-  const limits: number[] = [];
-  let probeCount = 0;
-  const createServer = (checkpointReply: string): RequestListener => (request, response) => {
-    if (request.url === "/v1/checkpoint") {
-      // The first probe interval has two probes and the second at most two, so the sixth is sent after 4.5 s or more.
-      if (++probeCount === 6) controller.abort();
-      return sendJson(response, 200, checkpointReply);
-    }
-    limits.push(readQueryNumber(request, "limit"));
-    repeatUntilClose(response, () => response.write("x"));
-  };
-  const reply = log.buildCheckpointReply();
-  const forgedReply = reply.replace('"log_size":3000', '"log_size":9000');
-  assert.notEqual(forgedReply, reply);
-  const urls = await startServers(context, [reply, forgedReply, reply].map(createServer));
-  await new Client(log.federation, urls).followFeed(3001, { signal: controller.signal }).next();
-  assert.deepEqual(limits, [1000]);
-});
-
-test("the preferred server's own forged offer does not let it shrink pages at the end of the log", TEST_OPTIONS, async (context) => {
-  installTickClock(context);
-  const controller = new AbortController();
-  context.after(() => controller.abort());
-  const limits: number[] = [];
-  const failPageRequest: RequestListener = (request, response) =>
-    request.url === "/v1/checkpoint" ? serveLog(request, response) : response.destroy();
-  const forgeOffer: RequestListener = (request, response) => {
-    if (request.url === "/v1/checkpoint") return sendJson(response, 200, log.buildCheckpointReply().replace('"log_size":3000', '"log_size":9000'));
-    if (limits.push(readQueryNumber(request, "limit")) > 1) controller.abort();
-    const abortTime = performance.now() + 5000;
-    repeatUntilClose(response, () => (performance.now() < abortTime ? response.write("x") : controller.abort()));
-  };
-  const urls = await startServers(context, [failPageRequest, forgeOffer, serveLog]);
-  await new Client(log.federation, urls).followFeed(3001, { signal: controller.signal }).next();
-  assert.deepEqual(limits, [1000]);
+test("a forged log size neither enlarges hedged requests nor hides the end of the log", TEST_OPTIONS, async (context) => {
+  const sizes: number[] = [];
+  const forgeLogSize: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? sendJson(response, 200, log.buildCheckpointReply().replace('"log_size":3000', '"log_size":9000')) : response.write("x");
+  const recordSize: RequestListener = (request, response) => (request.url === "/v1/checkpoint" ? serveLog(request, response) : sizes.push(log.servePage(request, response)));
+  const pages = new Client(log.federation, await startServers(context, [forgeLogSize, recordSize])).followPages(3001);
+  const { value } = await pages.next();
+  await pages.return();
+  assert.deepEqual([value?.isCaughtUp, sizes], [true, [1]]);
 });
 
 test("a server that stalls an almost complete page is left before its transfer is overdue", TEST_OPTIONS, async (context) => {
   installTickClock(context);
   const stallLastBytes: RequestListener = (request, response) => {
     if (request.url === "/v1/checkpoint") return serveLog(request, response);
-    response.writeHead(200, { "Content-Length": 100_000 }).write("x".repeat(99_000));
+    response.writeHead(200, { "Content-Length": 60_000 }).write("x".repeat(59_000));
     repeatUntilClose(response, () => response.write("x"));
   };
   const client = new Client(log.federation, await startServers(context, [stallLastBytes, stallLastBytes, serveLog]));
@@ -272,11 +177,11 @@ test("a server that stalls an almost complete page is left before its transfer i
   assert.ok(delayMs < 9000, `two liars delayed the page by ${delayMs} ms`);
 });
 
-test("a feed skips frozen servers after the first, without asking them for a page", TEST_OPTIONS, async (context) => {
+test("a feed asks each frozen server for one page at most", TEST_OPTIONS, async (context) => {
   let pageRequestCount = 0;
   const countPageRequest: RequestListener = (request) => (pageRequestCount += Number(request.url!.startsWith("/v1/entries")));
   await readFeedUntil(new Client(log.federation, await startServers(context, [countPageRequest, countPageRequest, serveLog])), 3000);
-  assert.equal(pageRequestCount, 1);
+  assert.equal(pageRequestCount, 2);
 });
 
 test("a feed leaves a server that trickles true entries or claims to have none", TEST_OPTIONS, async (context) => {
@@ -296,24 +201,25 @@ test("a feed leaves a server that trickles true entries or claims to have none",
 
 test("f servers that prove an entry and withhold it delay it once in all", TEST_OPTIONS, async (context) => {
   const largeLog = new SyntheticLog(61, 5);
+  installTickClock(context);
   const readPastLiars = async (answerPageRequest: RequestListener) => {
-    let probeCount = 0;
+    const startTime = performance.now();
     const createServer = (listener: RequestListener): RequestListener => (request, response) => {
       if (request.url !== "/v1/checkpoint") return listener(request, response);
-      probeCount += Number(listener !== answerPageRequest);
       sendJson(response, 200, largeLog.buildCheckpointReply());
     };
     const liars = Array<RequestListener>(largeLog.federation.maxFaultyCount).fill(answerPageRequest);
     const serveDistantPage: RequestListener = (request, response) => setTimeout(() => largeLog.servePage(request, response), 300);
     await readFeedUntil(new Client(largeLog.federation, await startServers(context, [...liars, serveDistantPage].map(createServer))), 5);
-    assert.ok(probeCount <= 5, `the feed took ${probeCount} probe intervals`);
+    const delayMs = performance.now() - startTime;
+    assert.ok(delayMs <= 6000, `the feed took ${delayMs} ms`);
   };
   await Promise.all([
     readPastLiars(() => undefined),
     readPastLiars((_, response) => response.write("x")),
     readPastLiars((_, response) => setTimeout(() => response.destroy(), 1000)),
     // A short page must not cancel the request to the honest server.
-    readPastLiars(({ url }, response) => url!.includes("from=1&limit=5&") && response.end(largeLog.buildPage(1, 1))),
+    readPastLiars(({ url }, response) => url!.includes("from=1&") && response.end(largeLog.buildPage(1, 1))),
   ]);
 });
 
@@ -333,55 +239,31 @@ test("the successor of a withholding server gets no probe interval of its own", 
   assert.doesNotMatch(earlierKinds, /withheld.*withheld.*probe.*probe/);
 });
 
-/** Reads 3,000 entries beside two liars, and returns the limits requested from the honest server. `onPageRequest` precedes each of its replies. */
-async function readBacklogBesideLiars(context: TestContext, answerPageRequest: RequestListener, onPageRequest: () => unknown): Promise<number[]> {
-  const limits: number[] = [];
-  const offerEntries: RequestListener = (request, response) => (request.url === "/v1/checkpoint" ? serveLog : answerPageRequest)(request, response);
-  const recordLimit: RequestListener = (request, response) => {
-    // Without a checkpoint from this server, the second liar is the successor.
-    if (request.url === "/v1/checkpoint") return response.destroy();
-    limits.push(readQueryNumber(request, "limit"));
-    void Promise.resolve(onPageRequest()).then(() => log.servePage(request, response));
-  };
-  await readFeedUntil(new Client(log.federation, await startServers(context, [offerEntries, offerEntries, recordLimit])), 3000);
-  return limits;
-}
-
-test("servers that withhold a backlog delay it once in all", TEST_OPTIONS, async (context) => {
-  // The clock stops at the first hedged request, so the backlog arrives only if it needs no further change of server.
-  const limits = await readBacklogBesideLiars(context, () => undefined, installTickClock(context));
-  assert.deepEqual(limits.slice(0, 2), [125, 250]);
-});
-
-test("servers that trickle single bytes of a backlog delay it once in all", TEST_OPTIONS, async (context) => {
-  const trickleBytes: RequestListener = (_, response) => repeatUntilClose(response, () => response.write("x"));
-  const limits = await readBacklogBesideLiars(context, trickleBytes, installTickClock(context));
-  assert.deepEqual(limits, [32, 64, 128, 256, 512, 1024, 2048]);
-});
-
-test("servers that send parts of their pages delay a backlog once in all", TEST_OPTIONS, async (context) => {
-  installTickClock(context);
-  let partCount = 0;
-  const sendParts: RequestListener = (_, response) => repeatUntilClose(response, () => (partCount++, response.write("x".repeat(2000))));
-  let isFirstRequest = true;
-  const waitForParts = async () => {
-    for (const lastCount = partCount + 6; isFirstRequest && partCount < lastCount; ) await sleep(50);
-    isFirstRequest = false;
-  };
-  const limits = await readBacklogBesideLiars(context, sendParts, waitForParts);
-  const checkLimit = () => assert.equal(limits[1], 2 * limits[0]!, "known issue clients/07: the rest of the backlog waits for each liar");
-  assert.throws(checkLimit, /known issue clients\/07/);
+test("servers that withhold, trickle or partly send a backlog delay it once in all", TEST_OPTIONS, async (context) => {
+  for (const chunk of ["", "x", "x".repeat(2000)]) {
+    // The clock stops at the first hedged request, so the backlog arrives only if it needs no further hedge.
+    const stopClock = installTickClock(context);
+    const sendChunks: RequestListener = (request, response) =>
+      request.url === "/v1/checkpoint" ? serveLog(request, response) : chunk && repeatUntilClose(response, () => response.write(chunk));
+    const serveBacklog: RequestListener = (request, response) => {
+      if (request.url !== "/v1/checkpoint") stopClock();
+      setTimeout(() => serveLog(request, response), 300);
+    };
+    await readFeedUntil(new Client(log.federation, await startServers(context, [sendChunks, sendChunks, serveBacklog])), 3000);
+    context.mock.reset();
+  }
 });
 
 test("a feed downloads each entry once from honest servers", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
   const servePage = context.mock.method(log, "servePage");
-  await readFeedUntil(new Client(log.federation, await startServers(context, [serveLog, serveLog, serveLog])), 3000);
-  assert.deepEqual(servePage.mock.calls.map(({ result }) => result), [1000, 2000]);
+  await readFeedUntil(new Client(log.federation, await startServers(context, [serveLog, serveLog, serveLog])), 3000, { lastPosition: 3000 });
+  assert.deepEqual(servePage.mock.calls.map((call) => readQueryNumber(call.arguments[0], "from")), [1, 409, 1224, 2853]);
 });
 
 test("a submission passes frozen servers, and the next one starts at the server that saved it", TEST_OPTIONS, async (context) => {
   let frozenRequestCount = 0;
-  const client = new Client(federation, await startServers(context, [() => frozenRequestCount++, serveReceipt]));
+  const client = new Client(federation, await startServers(context, [({ method }) => (frozenRequestCount += Number(method === "POST")), serveReceipt]));
   for (let index = 0; index < 2; index++) assert.equal((await client.submitEvent(event, LONG_TIMEOUT)).outcome, "saved");
   assert.equal(frozenRequestCount, 1);
 });
@@ -417,11 +299,15 @@ test("one liar with two URLs cannot prove an expiry", TEST_OPTIONS, async (conte
   assert.equal((await new Client(federation, urls).submitEvent(event, LONG_TIMEOUT)).outcome, "saved");
 });
 
+test("statements prove no expiry that no certificate reaches", TEST_OPTIONS, async (context) => {
+  assert.equal(await submitToSigners(context, [createExpirySigner(0, 9), createExpirySigner(1, 9)], 9), "refused");
+});
+
 test("an expiry is proven beside a frozen server in any order, and after a failed request for a statement", TEST_OPTIONS, async (context) => {
   const submitBesideFrozenServer = (frozenIndex: number) => {
     let statementCount = 0;
     const failFirstStatement: RequestListener = (request, response) =>
-      request.method === "GET" && statementCount++ === 0 ? response.destroy() : createExpirySigner(1, 5)(request, response);
+      request.url!.includes("absence") && statementCount++ === 0 ? response.destroy() : createExpirySigner(1, 5)(request, response);
     const listeners = [createExpirySigner(0, 5), failFirstStatement];
     listeners.splice(frozenIndex, 0, () => undefined);
     return submitToSigners(context, listeners);

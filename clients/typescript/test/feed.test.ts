@@ -27,7 +27,7 @@ test("a busy feed grows its pages, and lets other tasks run while it verifies an
     if (position === 1) assert.ok(timeMs > 0.125 * 267, "each signer's key is decoded in a step of its own");
     if (position === ENTRY_COUNT) break;
   }
-  assert.deepEqual(limits, [1000, 2000, 4000, 8000, 10_000, 10_000]);
+  assert.deepEqual(limits.slice(0, 7), [64, 128, 256, 512, 1024, 2048, 2048].map((kibibytes) => kibibytes << 10));
   assert.ok(maxDelayMs <= 10, `a task waited for ${maxDelayMs / 0.125} steps`);
 });
 

@@ -104,14 +104,16 @@ test("an abandoned or reversed resume causes no rollback error", TEST_OPTIONS, a
 
 test("a forged certificate of a later epoch neither ends a feed nor outdates the true log", TEST_OPTIONS, async (context) => {
   const forgedReply = forkLog(3, 1).buildCheckpointReply().replace('"commit_index":1,', `"commit_index":${EPOCH_1 + 1},`);
+  const forgedPage = forkLog(3, 1).buildPage(9, 0);
+  forgedPage.writeBigUInt64LE(BigInt(EPOCH_1 + 1), 9);
   let forgeryCount = 0;
   const urls = await startServers(context, [
     (request, response) => (request.url === "/v1/checkpoint" ? sendJson(response, 200, oldLog.buildCheckpointReply()) : oldLog.servePage(request, response)),
-    (_, response) => ++forgeryCount && sendJson(response, 200, forgedReply),
+    ({ url }, response) => ++forgeryCount && (url === "/v1/checkpoint" ? sendJson(response, 200, forgedReply) : response.end(forgedPage)),
   ]);
-  const feed = new Client(oldLog.federation, urls).followFeed(1, { signal: AbortSignal.timeout(6000), onError: assert.ifError });
+  const feed = new Client(oldLog.federation, urls).followFeed(1, { signal: AbortSignal.timeout(6000), onError: (_, url) => assert.equal(url, urls[1]) });
   assert.equal((await readCursors(feed, 9)).length, 8);
-  // The first poll repeats its request once, and one probe follows.
+  // The first poll repeats its request once, and one page request follows.
   assert.equal(forgeryCount, 3);
 });
 

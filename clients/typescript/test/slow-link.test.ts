@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import type { RequestListener, ServerResponse } from "node:http";
 import { test, type TestContext } from "node:test";
 import { Client } from "../src/index.js";
-import { installTickClock, log, readFeedUntil, readQueryNumber, repeatUntilClose, serveLog, startServers } from "./mock-servers.js";
+import { installTickClock, log, readFeedUntil, repeatUntilClose, startServers } from "./mock-servers.js";
 import { startHttpServer, TEST_OPTIONS } from "./support.js";
 import { SyntheticLog } from "./synthetic-log.js";
 
@@ -12,13 +12,13 @@ const largeEntryLog = new SyntheticLog(25, 250, 16 << 10);
 
 test("a page arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
   installTickClock(context);
-  // At this constant rate, 1,000 entries take 8 s, against 7 s for the long poll and the request timeout together.
-  const chunkBytes = Math.ceil(log.buildPage(1, 1000).length / 80);
+  // At this constant rate, the first page takes 20 s, against 17 s for the long poll and the request timeout together.
+  const chunkBytes = Math.ceil(log.buildPage(1, 408).length / 200);
   const readAtConstantRate = async (hasContentLength: boolean) => {
     let requestCount = 0;
     const url = await startHttpServer(context, (request, response) => {
       requestCount++;
-      const page = log.buildPage(readQueryNumber(request, "from"), readQueryNumber(request, "limit"));
+      const page = log.buildRequestedPage(request);
       if (hasContentLength) response.setHeader("Content-Length", page.length);
       let offset = 0;
       repeatUntilClose(response, () => {
@@ -26,7 +26,7 @@ test("a page arrives over a link that needs longer than the request timeout", TE
         if (offset >= page.length) response.end();
       });
     });
-    await readFeedUntil(new Client(log.federation, [url]), 1000, { onError: assert.ifError });
+    await readFeedUntil(new Client(log.federation, [url]), 408, { lastPosition: 408, onError: assert.ifError });
     assert.equal(requestCount, 1);
   };
   await Promise.all([true, false].map(readAtConstantRate));
@@ -34,8 +34,8 @@ test("a page arrives over a link that needs longer than the request timeout", TE
 
 test("a single entry arrives over a link that needs longer than the request timeout", TEST_OPTIONS, async (context) => {
   const url = await startHttpServer(context, (request, response) => {
-    const page = log.buildPage(1, Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("limit")));
-    // Every page takes 24 s, against 7 s for the long poll and the request timeout together, and 20 s for several entries.
+    const page = largeEntryLog.buildPage(1, 1);
+    // Every page takes 24 s, against 17 s for the long poll and the request timeout together.
     const chunkCount = 240;
     const getOffset = (index: number) => Math.ceil((index * page.length) / chunkCount);
     let chunkIndex = 0;
@@ -45,7 +45,7 @@ test("a single entry arrives over a link that needs longer than the request time
     }, 100);
     response.on("close", () => clearInterval(timer));
   });
-  await readFeedUntil(new Client(log.federation, [url]), 1, { onError: assert.ifError });
+  await readFeedUntil(new Client(largeEntryLog.federation, [url]), 1, { onError: assert.ifError });
 });
 
 /** Returns how many of the largest entries, up to 10, arrive in the first `maxKibibytes` of a link that sends 1 KiB every `intervalMs`. */
@@ -66,9 +66,7 @@ async function readOverSharedLink(context: TestContext, serverCount: number, int
   }, intervalMs);
   context.after(() => clearInterval(timer));
   const queueReply: RequestListener = (request, response) => {
-    const { pathname, searchParams } = new URL(request.url!, "http://127.0.0.1");
-    const [firstPosition, limit] = [Number(searchParams.get("from")), Number(searchParams.get("limit"))];
-    const reply = pathname === "/v1/checkpoint" ? largeEntryLog.buildCheckpointReply() : largeEntryLog.buildPage(firstPosition, limit);
+    const reply = request.url === "/v1/checkpoint" ? largeEntryLog.buildCheckpointReply() : largeEntryLog.buildRequestedPage(request);
     transfers.push({ response: response.setHeader("Rampart-State", "current"), remainder: Buffer.from(reply) });
   };
   const urls = await startServers(context, Array<RequestListener>(serverCount).fill(queueReply));
@@ -84,12 +82,13 @@ test("a feed of the largest entries fits its pages to a link that all servers sh
   assert.deepEqual(entryCounts, [10, 10, 10]);
 });
 
-test("a feed of the largest entries from 9 servers makes progress at 32 kbit/s", TEST_OPTIONS, async (context) => {
-  const entryCount = await readOverSharedLink(context, 9, 250, 64);
-  assert.throws(() => assert.ok(entryCount > 0, "known issue client3-08: probes and hedged requests fill the link"), /known issue client3-08/);
+test("a feed of the largest entries from 9 servers gets a ninth of a link at the minimum rate", TEST_OPTIONS, async (context) => {
+  // The budget holds 9 checkpoints, and 9 copies of 4 entries with their proofs.
+  const entryCount = await readOverSharedLink(context, 9, 110, 9 + 9 * 4 * 17);
+  assert.ok(entryCount >= 4, `${entryCount} entries have arrived`);
 });
 
-test("a feed raises its timeout for a link on which the headers need 8 s", TEST_OPTIONS, async (context) => {
+test("a feed works on a link on which the headers need 8 s", TEST_OPTIONS, async (context) => {
   const url = await startHttpServer(context, (request, response) => setTimeout(() => log.servePage(request, response), 8000));
   const controller = new AbortController();
   let errorCount = 0;
@@ -97,15 +96,4 @@ test("a feed raises its timeout for a link on which the headers need 8 s", TEST_
   const { done } = await new Client(log.federation, [url]).followFeed(1, { signal: controller.signal, onError }).next();
   controller.abort();
   assert.equal(done, false);
-});
-
-test("a raised timeout does not delay a feed after an outage", TEST_OPTIONS, async (context) => {
-  let [pageRequestCount, errorCount] = [0, 0];
-  // The outage loses the first two requests. The second has a raised timeout.
-  const url = await startHttpServer(context, (request, response) => (request.url === "/v1/checkpoint" || ++pageRequestCount > 2) && serveLog(request, response));
-  // The second timeout never fires, so only a probe can end that request.
-  const startTimer = setTimeout;
-  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) => startTimer(delayMs === 12_000 ? () => undefined : callback, delayMs));
-  await readFeedUntil(new Client(log.federation, [url]), 1, { signal: context.signal, onError: () => errorCount++ });
-  assert.equal(errorCount, 1);
 });

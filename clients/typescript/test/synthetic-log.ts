@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { join } from "node:path";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { ByteReader } from "../src/codec.js";
 import { CERTIFICATE } from "../src/formats.js";
 import { Federation, type Genesis } from "../src/index.js";
@@ -19,7 +20,7 @@ const encodeU32 = (value: number) => new Uint8Array(Uint32Array.of(value).buffer
 const encodeU64 = (value: number) => new Uint8Array(BigUint64Array.of(BigInt(value)).buffer);
 const findSplit = (start: number, end: number) => start + 2 ** Math.ceil(Math.log2(end - start) - 1);
 
-/** A log of accepted votes. Server `i` has the secret key `i + 1`, and the first quorum of servers signs. */
+/** A log of accepted votes. Server `i` has the secret certificate key `i + 1`, and each byte of its secret identity key is `i`. The first quorum of servers signs. */
 export class SyntheticLog {
   readonly federation: Federation;
   private readonly entries: Buffer[] = [];
@@ -30,19 +31,24 @@ export class SyntheticLog {
   constructor(serverCount: number, entryCount: number, bodyByteCount = 40, { commitIndex = 1, forkPosition = Infinity } = {}) {
     const genesis = JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, "docs/vectors/genesis.json"), "utf8")) as Genesis;
     const servers = Array.from({ length: serverCount }, (_, index) => {
-      return { ...genesis.servers[0], certificate_key: bls12_381.G2.Point.BASE.multiplyUnsafe(BigInt(index + 1)).toHex() };
+      const identityKey = Buffer.from(ed25519.getPublicKey(Buffer.alloc(32, index))).toString("hex");
+      return { ...genesis.servers[0], identity_key: identityKey, certificate_key: bls12_381.G2.Point.BASE.multiplyUnsafe(BigInt(index + 1)).toHex() };
     });
     this.federation = new Federation({ ...genesis, servers });
     for (let position = 1; position <= entryCount; position++) this.appendVote(position, bodyByteCount + Number(position >= forkPosition));
     this.certificate = this.signCheckpoint(serverCount, commitIndex);
   }
 
-  /** Answers `GET /v1/entries`, and returns the request's `limit`. */
+  /** Answers `GET /v1/entries`, and returns the request's `max_bytes`. */
   servePage(request: IncomingMessage, response: ServerResponse): number {
-    const query = new URL(request.url!, "http://127.0.0.1").searchParams;
-    const limit = Number(query.get("limit"));
-    response.setHeader("Rampart-State", "current").end(this.buildPage(Number(query.get("from")), limit));
-    return limit;
+    response.setHeader("Rampart-State", "current").end(this.buildRequestedPage(request));
+    return Number(new URL(request.url!, "http://127.0.0.1").searchParams.get("max_bytes"));
+  }
+
+  /** Returns the page for `request`, which ends with the entry that reaches its `max_bytes`. */
+  buildRequestedPage(request: IncomingMessage): Buffer {
+    const readNumber = (name: string) => Number(new URL(request.url!, "http://127.0.0.1").searchParams.get(name));
+    return this.buildPage(readNumber("from"), Math.min(readNumber("limit"), Math.ceil(readNumber("max_bytes") / this.entries[0]!.length)));
   }
 
   /** Returns the reply of `GET /v1/checkpoint`. */

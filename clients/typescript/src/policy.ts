@@ -1,0 +1,25 @@
+// The failover policy of docs/clients.md. The Rust client's `policy.rs` has the same values.
+
+import { ApiError } from "./errors.js";
+
+/** The longest silence of a server, beyond its request's `wait_ms`. Hedged requests hide a silent server, so this only has to fit the slowest link. */
+export const INACTIVITY_TIMEOUT_MS = 15_000;
+/** A reply fails when it is one inactivity timeout behind this rate, which is 8 kbit/s. */
+export const MIN_BYTES_PER_MS = 1;
+/** The time after which a read goes to `f + 1` servers. */
+export const HEDGE_DELAY_MS = 1000;
+/** The time in which a healthy federation saves an event, and a paused server learns that it is behind. */
+export const ATTEMPT_TIMEOUT_MS = 5000;
+/** The time for which a poll of all servers waits for `f + 1` replies. */
+export const POLL_TIMEOUT_MS = 3000;
+/** The first delay of a backoff. */
+export const RETRY_DELAY_MS = 250;
+/** The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission. */
+export const MAX_RETRY_DELAY_MS = 2000;
+/** The size of the first page and of a bulk request. It takes 8 s at 64 kbit/s, and a server allows 10 s for a request's body. */
+export const INITIAL_TRANSFER_BYTES = 64 << 10;
+
+/** Returns the delay before the next request to a server whose last `failureCount` requests have failed, the last with `error`. */
+export function computeRetryDelay(error: unknown, failureCount = 1): number {
+  return Math.min(MAX_RETRY_DELAY_MS, Math.max(RETRY_DELAY_MS * 2 ** (failureCount - 1), error instanceof ApiError ? error.retryAfterMs : 0));
+}
