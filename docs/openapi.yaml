@@ -62,6 +62,7 @@ paths:
       parameters:
         - { name: from, in: query, schema: { type: integer, minimum: 1, maximum: 9007199254740991, default: 1 } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 100 } }
+        - { name: max_bytes, in: query, description: The page ends with the entry that reaches this size in binary, schema: { type: integer, minimum: 1 } }
         - { name: wait_ms, in: query, schema: { type: integer, minimum: 0, maximum: 60000, default: 0 } }
       responses:
         "200":

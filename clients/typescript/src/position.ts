@@ -205,6 +205,8 @@ export class PositionTracker {
         checkCompletion();
       }
     };
+    // A DNS lookup has no inactivity timeout.
+    void sleepFor(2 * INACTIVITY_TIMEOUT_MS, signal).then(() => controller.abort(new Error(`no reply within ${2 * INACTIVITY_TIMEOUT_MS} ms`)));
     await Promise.all(urls.map(askServer));
     controller.abort();
     for (const error of errors.values()) if (hasReason(error, "conflict")) throw error;

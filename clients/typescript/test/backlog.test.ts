@@ -18,7 +18,7 @@ const { receipt } = (readVectors("receipts.json") as { valid: { receipt: Receipt
 const { event } = receipt.entry;
 const LONG_TIMEOUT = { timeoutMs: TEST_OPTIONS.timeout / 2 };
 const waitForTurn = () => new Promise((resolve) => setImmediate(resolve));
-const serveReceipt: RequestListener = (_, response) => response.end(JSON.stringify({ receipt }));
+const serveReceipt: RequestListener = (_, response) => response.end(JSON.stringify({ receipt, certificate: receipt.certificate }));
 
 /** Queues a computation that runs until the returned function is called, or the test ends. */
 function blockQueue(context: TestContext): () => void {

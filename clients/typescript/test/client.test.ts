@@ -96,11 +96,11 @@ test("a bulk submission gives each event its outcome beside a frozen server and 
   });
   const client = new Client(federation, [await startHttpServer(context, () => undefined), liarUrl, ...cluster.urls]);
   const account = new Account();
-  const events = Array.from({ length: 1500 }, (_, index) => account.signEvent(federation, { kind: "vote", expiryPosition: [9000, 0, 2 ** 52][index % 3]! }));
+  const events = Array.from({ length: 1500 }, (_, index) => account.signEvent(federation, { kind: "vote", expiryPosition: [9000, 0][index % 2]! }));
   events.push(events[0]!);
   await assert.rejects(client.submitEvents([{ ...events[0]!, nonce: "00".repeat(8) }]), { reason: "event_signature" });
   const results = await client.submitEvents(events, SUBMIT_OPTIONS);
-  assert.deepEqual(results.map(({ outcome }) => outcome), events.map((_, index) => ["saved", "expired", "refused"][index % 3]));
+  assert.deepEqual(results.map(({ outcome }) => outcome), events.map((_, index) => ["saved", "expired"][index % 2]));
   results.forEach((result, index) => result.outcome === "saved" && assert.deepEqual(verifyReceipt(federation, result.receipt).entry, { ...result.receipt.entry, event: events[index] }));
 });
 

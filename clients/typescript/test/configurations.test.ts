@@ -40,7 +40,7 @@ test("chains and their receipts give the published results", () => {
 });
 
 test("a client fetches the chain for unknown signers, and stops at a conflict with its stored chain", TEST_OPTIONS, async (context) => {
-  const { certificate } = vectors.configurations[2]!;
+  let { certificate } = vectors.configurations[2]!;
   const url = await startHttpServer(context, (request, response) => {
     sendJson(response, 200, { certificate, configuration_number: 3, configurations: [vectors.configurations[readQueryNumber(request, "after")]] });
   });
@@ -48,6 +48,8 @@ test("a client fetches the chain for unknown signers, and stops at a conflict wi
   assert.equal(await client.fetchPosition(), certificate.checkpoint.log_size);
   assert.deepEqual(client.federation.exportChain().configurations, vectors.configurations);
 
+  // Both branches have the same members, so only unknown signers cause a download.
+  certificate = { ...certificate, checkpoint: { ...certificate.checkpoint, committee_digest: "00".repeat(32) } };
   const forkedClient = new Client(createFederation([vectors.configurations[0], vectors.conflicting_second_transition]), [url]);
   await assert.rejects(forkedClient.fetchPosition(), { reason: "conflict" });
   assert.throws(() => verifyReceipt(forkedClient.federation, vectors.valid[0]!.receipt), { reason: "conflict" });

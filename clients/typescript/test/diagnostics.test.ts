@@ -45,7 +45,7 @@ test("signing, submissions and feeds wait for the Retry-After of a proxy's 429, 
   const client = new Client(log.federation, [url]);
   const event = await client.signEvent(new Account(), { kind: "vote" });
   assertDelay();
-  await readFeedUntil(client, 1, { onError: () => undefined });
+  await readFeedUntil(client, 1, { lastPosition: 1, onError: () => undefined });
   assertDelay();
   assert.match(inspect(await client.submitEvent(event, { timeoutMs: 3900 })), /outcome: 'refused'.*overloaded/s);
   assertDelay();
