@@ -1,5 +1,7 @@
 # client-04: Rust never connects over a slow TLS handshake
 
+**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
+
 Found by an independent test of the clients, by a model. With a round trip of 1.1 s, every `https`
 connection timed out.
 

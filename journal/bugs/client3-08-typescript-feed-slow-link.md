@@ -1,5 +1,7 @@
 # client3-08: the TypeScript feed delivered nothing on a slow link (partly open)
 
+**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
+
 **Found by** an independent test of the clients, by a model. With 2 listed servers behind 256 kbit/s, no entry arrived in 70 s.
 
 **Cause.** The first request asks for 1,000 entries, up to 4 MiB, and no open request was cancelled for its size. Each change of server added another to the same link.

@@ -1,4 +1,6 @@
-# client7-01: a near server keeps commands from using distant ones (open)
+# client7-01: a near server keeps commands from using distant ones
+
+**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
 
 - **Found by:** an independent test of the clients, by a model.
 - **How it showed:** beside a near server in `no_quorum`, `submit --timeout-seconds 60` failed with two `current` servers whose round trip was 6 or 11 s. After a near server crashed, `tail` never connected to names whose lookups took 3 s.

@@ -1,5 +1,7 @@
 # clients/06: the Rust feed never advances on a slow link (partly open)
 
+**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
+
 Found by an independent test of the clients, by a model. At 2 Mbit/s, `tail` downloaded the start of
 the same page for ever.
 

@@ -1,5 +1,7 @@
 # clients/07: one server held the TypeScript feed back by 30 s (partly open)
 
+**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
+
 **Found by** an independent test of the clients, by a model. The server trickled true entries.
 
 **Cause.** Any entry counted as progress.

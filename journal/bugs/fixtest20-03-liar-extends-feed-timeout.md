@@ -1,5 +1,7 @@
 # fixtest20-03: a trickling liar holds a feed request for 65 s (partly open)
 
+**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
+
 **Found by** an independent test of the clients, by a model. `tail` had run for 2 minutes with a trickling liar, a server with a round trip of 4.4 s and two near servers.
 After a near server restarted, entries were up to 9 s late for about 60 s, in 3 of 14 clients. It is the remainder of [fixtest15-01](fixtest15-01-trickle-holds-feed-slots.md).
 

@@ -1,5 +1,7 @@
 # lead-06: the TypeScript feed is late after its only server loses page requests
 
+**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
+
 **Found by** an independent test of the clients, by a model. A proxy lost page requests for 18 or 42 s, and passed checkpoints. The feed resumed 20 or 38 s after that.
 
 **Cause.** After the one restart that [fixtest15-03](fixtest15-03-probe-restarts-slow-pages.md) allows, a lost request waited for its raised timeout.

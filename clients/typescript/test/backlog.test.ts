@@ -59,7 +59,8 @@ test("a submission asks no further server until its queued receipt proves invali
   let [unblockQueue, requestCount] = [(): void => undefined, 0];
   const forgeReceipt: RequestListener = (_, response) => {
     if (requestCount++ === 0) unblockQueue = blockQueue(context);
-    response.end(JSON.stringify({ receipt: { ...receipt, entry: { ...receipt.entry, position: 0 } } }));
+    // Without the certificate, the poll before the first receipt would wait for a mocked timer.
+    response.end(JSON.stringify({ receipt: { ...receipt, entry: { ...receipt.entry, position: 0 } }, certificate: receipt.certificate }));
   };
   const urls = await Promise.all([forgeReceipt, serveReceipt].map((listener) => startHttpServer(context, listener)));
   const request = context.mock.method(http, "request");

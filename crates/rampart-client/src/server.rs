@@ -241,7 +241,7 @@ impl ServerClient {
     }
 
     /// Returns a successful reply whose headers arrive within `wait` and the inactivity timeout.
-    async fn send_request(
+    pub(crate) async fn send_request(
         &self,
         request: RequestBuilder,
         wait: Duration,
@@ -251,7 +251,11 @@ impl ServerClient {
         self.attribute_error(result.unwrap_or(Err(ErrorCause::Timeout)))
     }
 
-    async fn read_body(&self, response: Response, max_bytes: usize) -> Result<Bytes, ClientError> {
+    pub(crate) async fn read_body(
+        &self,
+        response: Response,
+        max_bytes: usize,
+    ) -> Result<Bytes, ClientError> {
         self.attribute_error(read_body(response, max_bytes, self.reply_timeout).await)
     }
 
@@ -281,7 +285,7 @@ impl ServerClient {
         certificate: &CommitCertificate,
     ) -> Reply<rampart_types::api::EvidenceReply> {
         let body = serde_json::to_vec(certificate).expect("a certificate has a JSON form");
-        let request = self.http.post(format!("{}/v1/evidence", self.request_url)).body(body);
+        let request = self.build_post("/v1/evidence").body(body);
         let (label, response) = self.send_request(request, Duration::ZERO).await?;
         let bytes = self.read_body(response, MAX_SMALL_REPLY_BYTES).await?;
         Ok(Labelled { label, body: self.attribute_error(parse_json(&bytes))? })
@@ -311,9 +315,12 @@ impl ServerClient {
         self.http.get(format!("{}{path}", self.request_url))
     }
 
+    pub(crate) fn build_post(&self, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}{path}", self.request_url))
+    }
+
     fn build_submission(&self, media_type: &str, body: Vec<u8>, wait: Duration) -> RequestBuilder {
-        self.http
-            .post(format!("{}/v1/events?wait_ms={}", self.request_url, wait.as_millis()))
+        self.build_post(&format!("/v1/events?wait_ms={}", wait.as_millis()))
             .header(CONTENT_TYPE, media_type)
             .timeout(wait.saturating_add(self.reply_timeout))
             .body(body)
