@@ -233,7 +233,10 @@ impl Drivers {
                     }
                     LedgerOutput::Job(job) => self.spawn_ledger_job(job),
                     LedgerOutput::Served(block) => self.handle.publish_block(block),
-                    LedgerOutput::Control(state) => self.handle.publish_control_state(state),
+                    LedgerOutput::Control(state) => {
+                        self.update_addresses(&state);
+                        self.handle.publish_control_state(state)
+                    }
                     LedgerOutput::Status(status) => *shared.ledger_status.lock() = status.into(),
                     LedgerOutput::Halted(reason) => self.handle_ledger_halt(reason),
                 }
@@ -243,6 +246,21 @@ impl Drivers {
             deadline = machine.get_deadline();
             *self.ledger_busy_time.lock() += meter.complete_step(due_at).0;
         }
+    }
+
+    /// Gives the announced addresses in `state` to the diallers.
+    fn update_addresses(&self, state: &rampart_core::ledger::control::ControlState) {
+        let (federation, mut directory) =
+            (self.handle.get_federation(), (*self.handle.0.peers.get_directory()).clone());
+        let mut peers = directory.get_entries().to_vec();
+        for peer in &mut peers {
+            peer.address =
+                state.get_announcement(&peer.identity_keys[0]).and_then(|it| it.address.clone());
+        }
+        directory.replace_peers(peers, federation.committee.get_size());
+        let config = self.handle.get_config().build_consensus_config(federation.committee);
+        self.network
+            .set_peers(directory.into(), crate::network::LinkSettings::new(federation, &config));
     }
 
     fn spawn_ledger_job(&self, job: LedgerJob) {

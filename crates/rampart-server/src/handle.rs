@@ -10,6 +10,7 @@ use prometheus_client::registry::Registry;
 use rampart_core::consensus::{Admission, ConsensusInput, ConsensusStatus};
 use rampart_core::ledger::control::{ControlState, DayParameters};
 use rampart_core::ledger::{CertifiedBlock, LedgerStatus, ServedBlock};
+use rampart_core::link::PeerDirectory;
 use rampart_core::protocol::{Commit, Equivocation};
 use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
@@ -94,7 +95,9 @@ impl ServerHandle {
         Ok(Self(Arc::new_cyclic(|shared| {
             let mut registry = Registry::with_prefix("rampart");
             SharedState {
-                peers: Arc::new(PeerTable::new(context.federation.committee)),
+                peers: Arc::new(PeerTable::new(
+                    PeerDirectory::new(&context.federation.configuration).into(),
+                )),
                 metrics: Metrics::register(&mut registry, shared.clone()),
                 inboxes: Inboxes::default(),
                 workers,
@@ -264,13 +267,8 @@ impl ServerHandle {
         self.0.control_state.lock().clone()
     }
 
-    /// Makes `state` visible to the API, and its addresses to the diallers.
+    /// Makes `state` visible to the API.
     pub(crate) fn publish_control_state(&self, state: Arc<ControlState>) {
-        for (index, member) in self.get_federation().configuration.iter_members() {
-            let announcement = state.get_announcement(&member.identity_key);
-            let address = announcement.and_then(|it| it.address.as_ref()?.parse().ok());
-            self.0.peers.set_announced_address(index, address);
-        }
         *self.0.parameters.lock() = state.build_parameters();
         *self.0.control_state.lock() = Some(state);
     }

@@ -230,8 +230,8 @@ fn start_threads(
     let config = handle.get_config().build_consensus_config(context.federation.committee);
     let setup = NetworkSetup {
         federation: context.federation.clone(),
-        own_index: context.own_index,
-        identity_seed: *secrets.get_identity_seed(),
+        own_id: context.federation.get_member(context.own_index).id,
+        identity_seeds: vec![*secrets.get_identity_seed()],
         addresses: handle.get_config().peers.clone(),
         settings: LinkSettings::new(&context.federation, &config),
         peers: handle.0.peers.clone(),

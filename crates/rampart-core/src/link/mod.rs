@@ -2,6 +2,7 @@
 
 mod backoff;
 mod downlink_meter;
+mod peer_directory;
 mod peer_table;
 mod read_limiter;
 mod request_tracker;
@@ -10,6 +11,7 @@ mod uplink;
 
 pub use backoff::*;
 pub use downlink_meter::*;
+pub use peer_directory::{PeerDirectory, PeerEntry, PeerMap};
 pub use peer_table::*;
 pub use read_limiter::*;
 pub use request_tracker::*;

@@ -100,6 +100,16 @@ impl ReadLimiter {
         }
     }
 
+    /// Starts again with `rates`, for the peer indexes below `peer_count`. Keeps the reply credits.
+    pub fn reconfigure(&mut self, rates: ReadRates, peer_count: usize) {
+        let reply_credits = std::mem::take(&mut self.reply_credits);
+        *self = Self { reply_credits, ..Self::new(rates) };
+        self.reply_credits.resize(peer_count, 0);
+        for limit in [&mut self.operations, &mut self.bytes] {
+            limit.guarantees.resize(peer_count, limit.guarantees[0]);
+        }
+    }
+
     /// Returns whether another frame or read of `peer` may be processed.
     pub fn allows_operation(&self, peer: ServerIndex, now: Timestamp) -> bool {
         self.operations.has_capacity(peer, now)

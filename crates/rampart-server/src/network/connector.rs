@@ -1,14 +1,14 @@
 //! Accepts and dials connections. Either end of a pair dials while the pair has no live link.
 
 use super::dial::{DialTarget, dial_peer};
-use super::handshake::{Connection, HandshakeError, Identity};
+use super::handshake::{Connection, HandshakeError};
 use super::resolver::Resolver;
 use super::unauthenticated::{Source, UnauthenticatedConnections};
 use super::{Command, LinkSettings, Network, NetworkCounters, NetworkSetup, PeerTable};
 use crate::{PeerAddress, read_clock};
 use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
-use rampart_types::ServerIndex;
+use rampart_types::{MAX_SERVER_COUNT, MemberId, ServerIndex};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
@@ -30,7 +30,9 @@ const LINKS_PER_SECOND: f64 = 2.0;
 const MAX_LISTED_SOURCE_COUNT: usize = 2;
 
 struct Connector {
-    identity: Identity,
+    own_id: MemberId,
+    /// The configured addresses of the founders.
+    addresses: Vec<(MemberId, PeerAddress)>,
     settings: LinkSettings,
     peers: Arc<PeerTable>,
     counters: NetworkCounters,
@@ -46,7 +48,6 @@ struct Connector {
 struct Dialler {
     connector: Arc<Connector>,
     peer: ServerIndex,
-    address: PeerAddress,
     attempt_count: AtomicUsize,
     /// For the configured and the announced address: the socket addresses at which attempts have
     /// started without yielding a link, the oldest first.
@@ -56,42 +57,52 @@ struct Dialler {
 /// Spawns one task that accepts, and one that dials each peer.
 pub(super) fn spawn_tasks(
     setup: &NetworkSetup,
-    identity: Identity,
     listener: TcpListener,
     network: Network,
 ) -> io::Result<JoinSet<()>> {
-    let server_count = setup.addresses.len();
+    let founder_ids = setup.federation.genesis.servers.iter().map(|it| MemberId(it.identity_key.0));
     let link_budget = TokenBucket::new(LINKS_PER_SECOND);
     let connector = Arc::new(Connector {
-        identity,
+        own_id: setup.own_id,
+        addresses: founder_ids.zip(setup.addresses.clone()).collect(),
         settings: setup.settings,
         peers: setup.peers.clone(),
         counters: setup.counters.clone(),
         network,
         dial_slots: Semaphore::new(DIAL_SLOT_COUNT),
-        link_budgets: Mutex::new(vec![link_budget; server_count]),
+        link_budgets: Mutex::new(vec![link_budget; MAX_SERVER_COUNT]),
         resolver: Resolver::new()?,
-        listed_sources: Mutex::new(vec![Default::default(); server_count]),
+        listed_sources: Mutex::new(vec![Default::default(); MAX_SERVER_COUNT]),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(connector.clone().accept_connections(listener));
-    // Dials start in this order. When all servers start together, each therefore dials the half
-    // of the ring after it while the other half dials it, and few pairs connect twice.
-    for offset in 1..server_count {
-        let index = (setup.own_index.as_usize() + offset) % server_count;
-        let dialler = Dialler {
-            connector: connector.clone(),
-            peer: ServerIndex(index as u16),
-            address: setup.addresses[index].clone(),
-            attempt_count: AtomicUsize::new(0),
-            tried_addresses: Mutex::default(),
-        };
-        tasks.spawn(dialler.maintain_link());
-    }
+    tasks.spawn(connector.dial_peers(setup.get_own_index()));
     Ok(tasks)
 }
 
 impl Connector {
+    /// Runs one dialler for each peer index, also for those that later directories add.
+    async fn dial_peers(self: Arc<Self>, own_index: ServerIndex) {
+        let (mut directory, mut diallers) = (self.peers.watch_directory(), JoinSet::new());
+        loop {
+            let mut peers: Vec<_> = (diallers.len()
+                ..directory.borrow_and_update().get_entries().len())
+                .map(|index| ServerIndex(index as u16))
+                .collect();
+            // Dials start in this order. When all servers start together, each therefore dials the half
+            // of the ring after it while the other half dials it, and few pairs connect twice.
+            peers.sort_by_key(|peer| (*peer <= own_index, *peer));
+            for peer in peers {
+                let (attempt_count, tried_addresses) = Default::default();
+                diallers.spawn(
+                    Dialler { connector: self.clone(), peer, attempt_count, tried_addresses }
+                        .maintain_link(),
+                );
+            }
+            directory.changed().await.expect("the connector holds the table of peers");
+        }
+    }
+
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
         let mut handshakes = JoinSet::new();
         let mut unauthenticated = UnauthenticatedConnections::default();
@@ -126,7 +137,7 @@ impl Connector {
         socket: TcpStream,
         dialled_peer: Option<ServerIndex>,
     ) -> Result<oneshot::Receiver<()>, HandshakeError> {
-        match self.identity.authenticate(socket, dialled_peer).await {
+        match self.network.identity.authenticate(socket, dialled_peer).await {
             Ok(connection) => self.add_link(connection),
             Err(error) => {
                 self.counters.failed_handshakes.inc();
@@ -157,7 +168,8 @@ impl Dialler {
         loop {
             if self.wait_for_dial_slot().await {
                 let result = Box::pin(self.dial()).await;
-                let (_, address) = self.select_address(self.attempt_count.load(Relaxed));
+                let address = self.select_address(self.attempt_count.load(Relaxed));
+                let address = address.map(|it| it.1.to_string()).unwrap_or_default();
                 let mismatch = result.as_ref().err().and_then(HandshakeError::get_mismatch);
                 peers.set_mismatch(peer, mismatch);
                 match result {
@@ -190,10 +202,20 @@ impl Dialler {
 
     /// Returns the configured address (index 0) or the announced one (index 1). Attempts alternate,
     /// because either can be outdated, and the configured one can be a private route.
-    fn select_address(&self, attempt_number: usize) -> (usize, PeerAddress) {
-        match self.connector.peers.get_announced_address(self.peer) {
-            Some(address) if attempt_number % 2 == 1 && address != self.address => (1, address),
-            _ => (0, self.address.clone()),
+    fn select_address(&self, attempt_number: usize) -> Option<(usize, PeerAddress)> {
+        let Connector { peers, addresses, own_id, .. } = &*self.connector;
+        let directory = peers.get_directory();
+        let entry = Some(&directory.get_entries()[self.peer.as_usize()])
+            .filter(|it| it.is_dialled && it.id != *own_id)?;
+        let configured =
+            addresses.get(self.peer.as_usize()).filter(|it| it.0 == entry.id).map(|it| &it.1);
+        match peers.get_announced_address(self.peer) {
+            Some(address)
+                if configured.is_none_or(|it| attempt_number % 2 == 1 && *it != address) =>
+            {
+                Some((1, address))
+            }
+            _ => Some((0, configured?.clone())),
         }
     }
 
@@ -221,8 +243,9 @@ impl DialTarget for Dialler {
     type Link = oneshot::Receiver<()>;
 
     async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        let (address_index, address) =
-            self.select_address(self.attempt_count.fetch_add(1, Relaxed) + 1);
+        let (address_index, address) = self
+            .select_address(self.attempt_count.fetch_add(1, Relaxed) + 1)
+            .ok_or_else(|| io::Error::other("the peer has no address"))?;
         let addresses = self.connector.resolver.resolve_address(&address).await?;
         let sources = addresses.iter().map(|address| address.ip().into());
         self.connector.listed_sources.lock()[self.peer.as_usize()][address_index] =
@@ -246,7 +269,9 @@ impl DialTarget for Dialler {
 
     fn needs_link(&self) -> bool {
         let peers = &self.connector.peers;
-        !peers.is_banned(self.peer) && !peers.has_live_link(self.peer)
+        !peers.is_banned(self.peer)
+            && !peers.has_live_link(self.peer)
+            && self.select_address(0).is_some()
     }
 
     /// A silent link that is still open takes the peer's second descriptor.

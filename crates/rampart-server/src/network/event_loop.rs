@@ -4,16 +4,16 @@ use super::frame::write_segment;
 use super::handshake::Connection;
 use super::inbound::Inbound;
 use super::link::{Link, LinkContext, LinkError, READ_BUFFER_BYTES, ReadOutcome};
-use super::{Command, Network, NetworkSetup};
+use super::{Command, LinkSettings, Network, NetworkSetup};
 use crate::read_clock;
 use mio::{Events, Interest, Poll, Token};
-use rampart_core::link::{ReadLimiter, Turn, UplinkScheduler};
+use rampart_core::link::{PeerDirectory, ReadLimiter, Turn, UplinkScheduler};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
 use rand::SeedableRng;
-use std::{collections::VecDeque, io, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
-/// Every other token is a server index.
+/// Every other token is a peer index.
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
 /// The shortest pause before throttled peers are read again.
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(2);
@@ -41,16 +41,18 @@ pub(super) struct EventLoop {
 impl EventLoop {
     pub fn new(setup: NetworkSetup, poll: Poll, network: Network, seed: [u8; 32]) -> Self {
         let (committee, now) = (setup.federation.committee, read_clock());
-        Self {
+        let (own_index, settings, directory) =
+            (setup.get_own_index(), setup.settings, setup.peers.get_directory());
+        let mut event_loop = Self {
             poll,
             network,
-            links: committee.iter().map(|_| None).collect(),
+            links: Vec::new(),
             context: LinkContext {
-                inbound: Inbound::new(setup.inboxes, committee),
+                inbound: Inbound::new(setup.inboxes),
                 limiter: ReadLimiter::new(setup.settings.read_rates),
                 uplink: UplinkScheduler::new(
                     committee,
-                    setup.own_index,
+                    own_index,
                     setup.settings.upload_bytes_per_second,
                     setup.settings.round_interval,
                 ),
@@ -67,6 +69,32 @@ impl EventLoop {
             peers_to_write: ServerSet::EMPTY,
             malformed_peers: ServerSet::EMPTY,
             timers_checked_at: now,
+        };
+        event_loop.set_peers(directory, settings);
+        event_loop
+    }
+
+    fn set_peers(&mut self, directory: Arc<PeerDirectory>, settings: LinkSettings) {
+        let (committee, entries) =
+            (directory.get_members().get_committee(), directory.get_entries());
+        let context = &mut self.context;
+        // A peer in an earlier or later configuration may send that one's largest batch.
+        let max_message_bytes = settings.max_message_bytes.max(context.settings.max_message_bytes);
+        if entries.len() != self.links.len() || committee != context.peers.get_committee() {
+            context.settings = LinkSettings { max_message_bytes, ..settings };
+            context.limiter.reconfigure(settings.read_rates, entries.len());
+            context.uplink.reconfigure(committee, entries.len(), settings.upload_bytes_per_second);
+        }
+        self.links.resize_with(entries.len(), || None);
+        context.peers.set_directory(directory.clone());
+        for (peer, entry) in (0..).map(ServerIndex).zip(entries) {
+            self.update_link(peer, |link, _| {
+                entry
+                    .identity_keys
+                    .contains(&link.identity_key)
+                    .then_some(())
+                    .ok_or(LinkError::RetiredKey)
+            });
         }
     }
 
@@ -154,6 +182,8 @@ impl EventLoop {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Send { recipients, messages, reply_bytes } => {
+                // A machine can learn of a new peer first.
+                let recipients = recipients & ServerSet::from_prefix(self.links.len());
                 self.context.limiter.expect_replies(recipients, reply_bytes);
                 let LinkContext { uplink, counters, now, .. } = &mut self.context;
                 let link_count =
@@ -170,6 +200,7 @@ impl EventLoop {
                 // An error means that nobody waits.
                 let _ = is_handled.send(());
             }
+            Command::SetPeers(directory, settings) => self.set_peers(directory, *settings),
             Command::SetBanned(peers) => {
                 self.context.peers.set_banned(peers);
                 for peer in peers.iter() {
@@ -182,7 +213,11 @@ impl EventLoop {
     fn add_link(&mut self, connection: Connection) {
         let peer = connection.peer;
         let slot = &mut self.links[peer.as_usize()];
-        if self.context.peers.is_banned(peer)
+        // The key may have been retired during the handshake.
+        let is_retired =
+            self.context.peers.find_peer(&connection.identity_key).is_none_or(|it| it.0 != peer);
+        if is_retired
+            || self.context.peers.is_banned(peer)
             || slot.as_ref().is_some_and(|open| !connection.rank.replaces(open.rank))
         {
             return;

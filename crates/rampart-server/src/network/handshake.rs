@@ -5,7 +5,7 @@ use super::{NetworkSetup, PeerMismatch, PeerTable, tls};
 use crate::PEER_PROTOCOL_VERSION;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::link::ReadRates;
-use rampart_types::{Epoch, Federation, FederationId, ServerIndex, encode};
+use rampart_types::{Epoch, Federation, FederationId, IdentityKey, MemberId, ServerIndex, encode};
 use rustls::pki_types::ServerName;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
@@ -35,7 +35,7 @@ struct Hello {
 pub(super) enum HandshakeError {
     #[error(transparent)]
     Io(io::Error),
-    #[error("the peer's key is not in genesis.json")]
+    #[error("the peer's key is in no configuration that this server knows")]
     UnknownKey,
     #[error("the peer has the key of server {0}")]
     UnexpectedPeer(ServerIndex),
@@ -73,7 +73,7 @@ impl From<io::Error> for HandshakeError {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ConnectionRank {
     peer_incarnation: u64,
-    /// From the hello of the end with the lower server index.
+    /// From the hello of the end with the lower member ID.
     sequence_number: u64,
 }
 
@@ -89,6 +89,7 @@ impl ConnectionRank {
 /// An authenticated connection to a member.
 pub(super) struct Connection {
     pub peer: ServerIndex,
+    pub identity_key: IdentityKey,
     pub rank: ConnectionRank,
     /// The peer expects a write at least this often.
     pub keepalive_interval: Duration,
@@ -99,9 +100,11 @@ pub(super) struct Connection {
 /// What this process presents to its peers.
 pub(super) struct Identity {
     federation: Arc<Federation>,
-    own_index: ServerIndex,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    own_id: MemberId,
+    /// One pair for each own identity key. Handshakes draw one at random, because during a rotation
+    /// some peers accept only the old key and others only the new one.
+    endpoints: parking_lot::Mutex<Vec<(TlsConnector, TlsAcceptor)>>,
+
     incarnation: u64,
     hello_count: AtomicU64,
     read_rates: ReadRates,
@@ -113,19 +116,34 @@ pub(super) struct Identity {
 
 impl Identity {
     pub fn new(setup: &NetworkSetup) -> anyhow::Result<Self> {
-        let (client, server) = tls::build_tls_configs(&setup.federation, &setup.identity_seed)?;
-        Ok(Self {
+        let identity = Self {
             federation: setup.federation.clone(),
-            own_index: setup.own_index,
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
+            own_id: setup.own_id,
+            endpoints: Default::default(),
             incarnation: getrandom::u64()?,
             hello_count: AtomicU64::new(0),
             read_rates: setup.settings.read_rates,
             keepalive_interval: setup.settings.keepalive_interval,
             peers: setup.peers.clone(),
             duplicate_report_duration: setup.settings.max_dial_backoff * 5,
-        })
+        };
+        identity.set_seeds(&setup.identity_seeds)?;
+        Ok(identity)
+    }
+
+    /// Replaces the identity keys of later handshakes. There must be at least one.
+    pub fn set_seeds(&self, identity_seeds: &[[u8; 32]]) -> Result<(), rustls::Error> {
+        let configs = identity_seeds.iter().map(|seed| {
+            let (client, server) = tls::build_tls_configs(&self.peers, seed)?;
+            Ok((Arc::new(client).into(), Arc::new(server).into()))
+        });
+        *self.endpoints.lock() = configs.collect::<Result<_, rustls::Error>>()?;
+        Ok(())
+    }
+
+    fn select_endpoints(&self) -> (TlsConnector, TlsAcceptor) {
+        let endpoints = self.endpoints.lock();
+        endpoints[getrandom::u32().unwrap_or(0) as usize % endpoints.len()].clone()
     }
 
     /// Authenticates `socket`. `dialled_peer` is `None` if the other end has dialled.
@@ -135,16 +153,19 @@ impl Identity {
         dialled_peer: Option<ServerIndex>,
     ) -> Result<Connection, HandshakeError> {
         configure_socket((&socket).into(), self.read_rates)?;
+        let (connector, acceptor) = self.select_endpoints();
         let mut stream: TlsStream<_> = if dialled_peer.is_some() {
             let name = ServerName::from(socket.peer_addr()?.ip());
-            self.connector.connect(name, socket).await?.into()
+            connector.connect(name, socket).await?.into()
         } else {
-            self.acceptor.accept(socket).await?.into()
+            acceptor.accept(socket).await?.into()
         };
-        let peer = (stream.get_ref().1.peer_certificates())
-            .and_then(|raw_keys| tls::find_member(&self.federation, raw_keys.first()?).ok())
+        let identity_key = (stream.get_ref().1.peer_certificates())
+            .and_then(|raw_keys| tls::decode_identity_key(raw_keys.first()?))
             .ok_or(HandshakeError::UnknownKey)?;
-        if peer == self.own_index || dialled_peer.is_some_and(|expected| expected != peer) {
+        let (peer, peer_id) =
+            self.peers.find_peer(&identity_key).ok_or(HandshakeError::UnknownKey)?;
+        if peer_id == self.own_id || dialled_peer.is_some_and(|expected| expected != peer) {
             return Err(HandshakeError::UnexpectedPeer(peer));
         }
         let (own_hello, hello) = self.exchange_hellos(&mut stream, peer).await?;
@@ -158,9 +179,10 @@ impl Identity {
                 (socket, tls.into())
             }
         };
-        let lower_hello = if self.own_index < peer { &own_hello } else { &hello };
+        let lower_hello = if self.own_id < peer_id { &own_hello } else { &hello };
         Ok(Connection {
             peer,
+            identity_key,
             rank: ConnectionRank {
                 peer_incarnation: hello.incarnation,
                 sequence_number: lower_hello.sequence_number,

@@ -8,7 +8,7 @@ use rampart_core::LinkEvent;
 use rampart_core::consensus::ConsensusInput;
 use rampart_core::ledger::LedgerInput;
 use rampart_core::protocol::Message;
-use rampart_types::{Committee, ServerIndex};
+use rampart_types::{MAX_SERVER_COUNT, ServerIndex};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -77,8 +77,8 @@ pub(super) struct Inbound {
 }
 
 impl Inbound {
-    pub fn new(inboxes: Inboxes, committee: Committee) -> Self {
-        let by_peer = committee.iter().map(|_| AtomicUsize::new(0)).collect();
+    pub fn new(inboxes: Inboxes) -> Self {
+        let by_peer = (0..MAX_SERVER_COUNT).map(|_| AtomicUsize::new(0)).collect();
         Self {
             inboxes,
             consensus_inputs: Vec::new(),

@@ -41,6 +41,8 @@ pub(super) enum LinkError {
     Timeout(Duration),
     #[error("the peer is banned")]
     Banned,
+    #[error("the peer's key is retired")]
+    RetiredKey,
 }
 
 /// How a turn of reading ended.
@@ -113,6 +115,8 @@ impl Write for SocketWriter<'_> {
 /// One peer's connection.
 pub(super) struct Link {
     pub rank: ConnectionRank,
+    /// The key with which the peer has authenticated.
+    pub identity_key: rampart_types::IdentityKey,
     pub socket: mio::net::TcpStream,
     /// Whether the socket may hold unread data.
     pub is_readable: bool,
@@ -142,10 +146,12 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(connection: Connection, settings: &LinkSettings) -> Self {
-        let Connection { peer, rank, keepalive_interval, socket, mut tls } = connection;
+        let Connection { peer, rank, identity_key, keepalive_interval, socket, mut tls } =
+            connection;
         tls.set_buffer_limit(None);
         Self {
             rank,
+            identity_key,
             socket: mio::net::TcpStream::from_std(socket),
             is_readable: true,
             is_read_closed: false,

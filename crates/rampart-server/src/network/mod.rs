@@ -32,22 +32,30 @@ use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use event_loop::EventLoop;
 use handshake::{Connection, Identity};
-use rampart_core::link::OutgoingMessage;
+use rampart_core::link::{OutgoingMessage, PeerDirectory};
 use rampart_core::protocol::{Envelope, Message, TrafficClass};
-use rampart_types::{Federation, ServerIndex, ServerSet, encode};
+use rampart_types::{Federation, MemberId, ServerIndex, ServerSet, encode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
 /// Everything that the links need from the rest of the server.
 pub(crate) struct NetworkSetup {
     pub federation: Arc<Federation>,
-    pub own_index: ServerIndex,
-    pub identity_seed: [u8; 32],
+    pub own_id: MemberId,
+    pub identity_seeds: Vec<[u8; 32]>,
+    /// The configured addresses of the founders. A server that has joined later may have none.
     pub addresses: Vec<PeerAddress>,
     pub settings: LinkSettings,
     pub peers: Arc<PeerTable>,
     pub counters: NetworkCounters,
     pub inboxes: Inboxes,
+}
+
+impl NetworkSetup {
+    /// Returns this server's peer index, or 0 if it has none yet. It only spreads dials and writes.
+    fn get_own_index(&self) -> ServerIndex {
+        self.peers.get_directory().find_by_id(&self.own_id).unwrap_or_default()
+    }
 }
 
 enum Command {
@@ -63,6 +71,7 @@ enum Command {
         is_handled: tokio::sync::oneshot::Sender<()>,
     },
     SetBanned(ServerSet),
+    SetPeers(Arc<PeerDirectory>, Box<LinkSettings>),
 }
 
 /// Sends messages from any thread.
@@ -70,6 +79,7 @@ enum Command {
 pub(crate) struct Network {
     commands: Arc<Mailbox<Command>>,
     waker: Arc<mio::Waker>,
+    identity: Arc<Identity>,
     /// The current round interval of consensus.
     round_interval_us: Arc<AtomicU64>,
     connector_tasks: Arc<parking_lot::Mutex<tokio::task::JoinSet<()>>>,
@@ -82,16 +92,17 @@ impl Network {
         setup: NetworkSetup,
         listener: tokio::net::TcpListener,
     ) -> Result<(Self, impl FnOnce() -> std::io::Result<()> + Send + 'static)> {
-        let identity = Identity::new(&setup).context("cannot set up TLS")?;
+        let identity = Arc::new(Identity::new(&setup).context("cannot set up TLS")?);
         let poll = mio::Poll::new().context("cannot create the event queue of peer links")?;
         let network = Self {
             commands: Arc::default(),
+            identity,
             waker: Arc::new(mio::Waker::new(poll.registry(), event_loop::WAKER_TOKEN)?),
             round_interval_us: Arc::default(),
             connector_tasks: Arc::default(),
         };
         *network.connector_tasks.lock() =
-            connector::spawn_tasks(&setup, identity, listener, network.clone())?;
+            connector::spawn_tasks(&setup, listener, network.clone())?;
         let event_loop = EventLoop::new(setup, poll, network.clone(), generate_seed()?);
         Ok((network, move || event_loop.run()))
     }
@@ -127,6 +138,17 @@ impl Network {
     /// Closes the links of `peers`, and neither dials nor accepts them until the next call.
     pub fn set_banned(&self, peers: ServerSet) {
         self.push_commands(vec![Command::SetBanned(peers)]);
+    }
+
+    /// Links to the peers of `directory`, and closes each link whose key it lacks.
+    pub fn set_peers(&self, directory: Arc<PeerDirectory>, settings: LinkSettings) {
+        self.push_commands(vec![Command::SetPeers(directory, Box::new(settings))]);
+    }
+
+    /// Replaces the identity keys of later handshakes. There must be at least one.
+    #[cfg(test)]
+    pub fn set_identity_seeds(&self, identity_seeds: &[[u8; 32]]) {
+        self.identity.set_seeds(identity_seeds).expect("every seed is an Ed25519 key");
     }
 
     /// Scales the delays of reads, and of vertices that wait for their batch, to `interval`.

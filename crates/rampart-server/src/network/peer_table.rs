@@ -2,14 +2,17 @@
 
 use crate::{PeerAddress, read_clock};
 use rampart_core::Timestamp;
-use rampart_types::{Committee, ServerIndex, ServerSet};
+use rampart_core::link::PeerDirectory;
+use rampart_types::{Committee, IdentityKey, MAX_SERVER_COUNT, MemberId, ServerIndex, ServerSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 /// The link to one peer, for display.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerStatus {
+    /// Its index among the members of the newest known configuration.
     pub index: ServerIndex,
     /// Whether an authenticated connection exists and has recently delivered data.
     pub is_connected: bool,
@@ -46,46 +49,91 @@ struct PeerState {
     incarnations: parking_lot::Mutex<[u64; 2]>,
     /// Until when its report of a second process with this server's key counts.
     duplicate_report_deadline: parking_lot::Mutex<Timestamp>,
-    /// The address of the peer's latest announcement in the log.
-    announced_address: parking_lot::Mutex<Option<PeerAddress>>,
+    /// Whether it is a member of the newest known configuration.
+    is_member: AtomicBool,
     link_lost: Notify,
 }
 
-/// Written by the network thread and the connector, except for the announced addresses.
+/// Written by the network thread and the connector.
 pub(crate) struct PeerTable {
-    committee: Committee,
+    directory: watch::Sender<Arc<PeerDirectory>>,
+    /// By peer index.
     peers: Vec<PeerState>,
     responsive_count: AtomicUsize,
 }
 
+impl std::fmt::Debug for PeerTable {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("PeerTable")
+    }
+}
+
 impl PeerTable {
-    pub fn new(committee: Committee) -> Self {
-        let peers = committee.iter().map(|_| PeerState::default()).collect();
-        Self { committee, peers, responsive_count: AtomicUsize::new(0) }
+    pub fn new(directory: Arc<PeerDirectory>) -> Self {
+        let peers = (0..MAX_SERVER_COUNT).map(|_| PeerState::default()).collect();
+        let table = Self {
+            directory: watch::Sender::new(directory.clone()),
+            peers,
+            responsive_count: AtomicUsize::new(0),
+        };
+        table.set_directory(directory);
+        table
     }
 
-    /// Returns the status of every server, in index order.
+    /// Returns the servers that may have links.
+    pub fn get_directory(&self) -> Arc<PeerDirectory> {
+        self.directory.borrow().clone()
+    }
+
+    pub(super) fn watch_directory(&self) -> watch::Receiver<Arc<PeerDirectory>> {
+        self.directory.subscribe()
+    }
+
+    /// Only the network thread calls this, so no change of `is_responsive` overlaps it.
+    pub(super) fn set_directory(&self, directory: Arc<PeerDirectory>) {
+        let members = directory.get_members().collect_peers();
+        for (index, peer) in (0..).map(ServerIndex).zip(&self.peers) {
+            peer.is_member.store(members.contains(index), Relaxed);
+        }
+        let responsive =
+            members.iter().filter(|it| self.peers[it.as_usize()].is_responsive.load(Relaxed));
+        self.responsive_count.store(responsive.count(), Relaxed);
+        self.directory.send_replace(directory);
+    }
+
+    /// Returns the peer index and the member ID that `key` authenticates.
+    pub(super) fn find_peer(&self, key: &IdentityKey) -> Option<(ServerIndex, MemberId)> {
+        let directory = self.directory.borrow();
+        directory.find_by_key(key).map(|peer| (peer, directory.get_entries()[peer.as_usize()].id))
+    }
+
     pub(super) fn get_announced_address(&self, peer: ServerIndex) -> Option<PeerAddress> {
-        self.peers[peer.as_usize()].announced_address.lock().clone()
+        self.directory.borrow().get_entries()[peer.as_usize()].address.as_ref()?.parse().ok()
     }
 
-    pub fn set_announced_address(&self, peer: ServerIndex, address: Option<PeerAddress>) {
-        *self.peers[peer.as_usize()].announced_address.lock() = address;
+    /// Returns the committee of the newest known configuration.
+    pub fn get_committee(&self) -> Committee {
+        self.directory.borrow().get_members().get_committee()
     }
 
+    /// Returns the status of every member, in the order of their member indexes.
     pub fn list_statuses(&self) -> impl Iterator<Item = PeerStatus> {
-        self.committee.iter().zip(&self.peers).map(|(index, peer)| PeerStatus {
-            index,
-            is_connected: peer.is_responsive.load(Relaxed),
-            round_trip: match peer.round_trip_us.load(Relaxed) {
-                0 => None,
-                microseconds => Some(Duration::from_micros(microseconds.into())),
-            },
-            mismatch: *peer.mismatch.lock(),
+        let directory = self.get_directory();
+        directory.get_members().get_committee().iter().map(move |index| {
+            let peer = &self.peers[directory.get_members().get_peer(index).as_usize()];
+            PeerStatus {
+                index,
+                is_connected: peer.is_responsive.load(Relaxed),
+                round_trip: match peer.round_trip_us.load(Relaxed) {
+                    0 => None,
+                    microseconds => Some(Duration::from_micros(microseconds.into())),
+                },
+                mismatch: *peer.mismatch.lock(),
+            }
         })
     }
 
-    /// Returns the number of peers whose links have recently delivered data.
+    /// Returns the number of members whose links have recently delivered data.
     pub fn get_responsive_count(&self) -> usize {
         self.responsive_count.load(Relaxed)
     }
@@ -93,8 +141,11 @@ impl PeerTable {
     /// Returns whether an honest peer has recently linked to another process with this server's key.
     pub fn has_duplicate_process(&self) -> bool {
         let now = read_clock();
-        let reporters = self.peers.iter().filter(|it| now < *it.duplicate_report_deadline.lock());
-        reporters.count() >= self.committee.get_weak_quorum()
+        let reporters = self
+            .peers
+            .iter()
+            .filter(|it| it.is_member.load(Relaxed) && now < *it.duplicate_report_deadline.lock());
+        reporters.count() >= self.get_committee().get_weak_quorum()
     }
 
     pub(super) fn record_duplicate_report(&self, peer: ServerIndex, duration: Duration) {
@@ -125,7 +176,7 @@ impl PeerTable {
     }
 
     pub(super) fn set_banned(&self, banned_peers: ServerSet) {
-        for (index, peer) in self.committee.iter().zip(&self.peers) {
+        for (index, peer) in (0..).map(ServerIndex).zip(&self.peers) {
             peer.is_banned.store(banned_peers.contains(index), Relaxed);
         }
     }
@@ -175,8 +226,11 @@ impl PeerTable {
     }
 
     pub(super) fn set_responsive(&self, peer: ServerIndex, is_responsive: bool) {
-        self.peers[peer.as_usize()].has_live_link.fetch_or(is_responsive, Relaxed);
-        if self.peers[peer.as_usize()].is_responsive.swap(is_responsive, Relaxed) != is_responsive {
+        let state = &self.peers[peer.as_usize()];
+        state.has_live_link.fetch_or(is_responsive, Relaxed);
+        if state.is_responsive.swap(is_responsive, Relaxed) != is_responsive
+            && state.is_member.load(Relaxed)
+        {
             match is_responsive {
                 true => self.responsive_count.fetch_add(1, Relaxed),
                 false => self.responsive_count.fetch_sub(1, Relaxed),
@@ -193,10 +247,18 @@ impl PeerTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rampart_types::{Configuration, crypto::deal_federation};
+    use rand::SeedableRng;
+
+    fn create_table(server_count: usize) -> PeerTable {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (genesis, _) = deal_federation(server_count, Default::default(), None, rng);
+        PeerTable::new(PeerDirectory::new(&Configuration::from_genesis(&genesis).unwrap()).into())
+    }
 
     #[test]
     fn a_duplicate_process_needs_recent_reports_of_more_than_f_peers() {
-        let peers = PeerTable::new(Committee::new(4).unwrap());
+        let peers = create_table(4);
         for (peer, seconds, expected) in [(1, 3600, false), (2, 0, false), (2, 3600, true)] {
             peers.record_duplicate_report(ServerIndex(peer), Duration::from_secs(seconds));
             assert_eq!(peers.has_duplicate_process(), expected);
@@ -205,7 +267,7 @@ mod tests {
 
     #[test]
     fn a_peer_with_a_live_link_has_no_mismatch() {
-        let peers = PeerTable::new(Committee::new(2).unwrap());
+        let peers = create_table(2);
         peers.set_linked(ServerIndex(1), true);
         (0..2).for_each(|index| peers.set_mismatch(ServerIndex(index), Some(PeerMismatch::Key)));
         for _ in 0..2 {

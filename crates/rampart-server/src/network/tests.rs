@@ -58,14 +58,16 @@ impl Fixture {
         let addresses = (0..committee.get_size()).map(|peer| self.get_address(peer).into());
         NetworkSetup {
             federation: self.federation.clone(),
-            own_index: ServerIndex(index as u16),
-            identity_seed: *self.secrets[index].get_identity_seed(),
+            own_id: self.federation.configuration.members[index].id,
+            identity_seeds: vec![*self.secrets[index].get_identity_seed()],
             addresses: addresses.collect(),
             settings: LinkSettings::new(
                 &self.federation,
                 &ConsensusConfig::for_committee(committee),
             ),
-            peers: Arc::new(PeerTable::new(committee)),
+            peers: Arc::new(PeerTable::new(
+                PeerDirectory::new(&self.federation.configuration).into(),
+            )),
             counters: NetworkCounters::new(|_, _| Default::default()),
             inboxes: Inboxes::default(),
         }
@@ -464,7 +466,7 @@ async fn a_server_does_not_dial_again_while_its_event_loop_is_busy() {
 async fn a_key_outside_the_genesis_file_is_refused() {
     let fixture = Fixture::new(2);
     let server = fixture.start_server(0);
-    let non_member = NetworkSetup { identity_seed: [9; 32], ..fixture.build_setup(1) };
+    let non_member = NetworkSetup { identity_seeds: vec![[9; 32]], ..fixture.build_setup(1) };
     assert!(fixture.dial(&non_member).await.is_err());
     wait_until(|| server.counters.failed_handshakes.get() > 0).await;
     assert_eq!(server.counters.connections.get(), 0);
@@ -479,7 +481,7 @@ async fn a_dialled_address_with_another_key_is_refused() {
     assert!(matches!(error, HandshakeError::UnexpectedPeer(ServerIndex(2))), "{error}");
     drop(other_member);
 
-    let non_member = NetworkSetup { identity_seed: [9; 32], ..fixture.build_setup(0) };
+    let non_member = NetworkSetup { identity_seeds: vec![[9; 32]], ..fixture.build_setup(0) };
     let _non_member = TestServer::start(non_member, listener());
     let error = fixture.dial(&fixture.build_setup(1)).await.err().unwrap();
     assert!(matches!(error, HandshakeError::UnknownKey), "{error}");
@@ -504,7 +506,7 @@ async fn a_peer_with_another_protocol_is_reported_until_it_is_upgraded() {
     use tokio::io::AsyncWriteExt;
     let fixture = Fixture::new(2);
     let seed = fixture.secrets[1].get_identity_seed();
-    let (_, config) = tls::build_tls_configs(&fixture.federation, seed).unwrap();
+    let (_, config) = tls::build_tls_configs(&fixture.build_setup(1).peers, seed).unwrap();
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
     let listener = fixture.listeners[1].try_clone().unwrap();
     listener.set_nonblocking(true).unwrap();
@@ -660,7 +662,7 @@ async fn idle_unauthenticated_connections_are_evicted() {
 
 #[test]
 fn decoded_vertices_of_one_peer_stay_within_twice_its_queue_limit() {
-    use rampart_types::{Committee, EdgeGroup, Round, Vertex, VertexBody};
+    use rampart_types::{EdgeGroup, Round, Vertex, VertexBody};
     let (peer, parents) = (ServerIndex(1), ServerSet::from_iter([ServerIndex(0)]));
     let build_group = |depth| EdgeGroup {
         depth,
@@ -687,7 +689,7 @@ fn decoded_vertices_of_one_peer_stay_within_twice_its_queue_limit() {
     ] {
         for encoded in [Message::Consensus, Message::Refusal].map(|it| encode(&it(message.clone())))
         {
-            let mut inbound = inbound::Inbound::new(Inboxes::default(), Committee::new(4).unwrap());
+            let mut inbound = inbound::Inbound::new(Inboxes::default());
             let mut decoded_bytes = 0;
             while inbound.has_capacity(peer) {
                 inbound.push_message(peer, borsh::from_slice(&encoded).unwrap(), encoded.len());
@@ -781,4 +783,48 @@ async fn a_rise_of_the_round_trip_is_reported_within_gc_depth_rounds() {
     let max_delay = settings.round_interval * Parameters::default().gc_depth as u32;
     assert!(report_delay < Duration::from_secs(8), "regression of core7-01: {report_delay:?}");
     assert!(report_delay <= max_delay, "known issue core7-01: {report_delay:?} > {max_delay:?}");
+}
+
+#[tokio::test]
+async fn links_follow_the_directory_although_the_ends_have_different_peer_indexes() {
+    use rampart_core::link::PeerEntry;
+    // Server 2 of `others` joins, and founder 1 rotates to the key of server 0 of `others`.
+    let (fixture, mut others) = (Fixture::new(2), Fixture::new(5));
+    others.secrets.drain(..2);
+    let (mut first, second) = fixture.start_pair().await;
+    let keys: Vec<_> =
+        others.secrets.iter().map(|it| it.derive_member(String::new()).identity_key).collect();
+    let joiner_entry = PeerEntry {
+        address: Some(others.get_address(2).to_string()),
+        ..PeerEntry::new(MemberId(keys[2].0), keys[2])
+    };
+    let setup = NetworkSetup {
+        own_id: joiner_entry.id,
+        identity_seeds: vec![*others.secrets[2].get_identity_seed()],
+        addresses: Vec::new(),
+        ..fixture.build_setup(0)
+    };
+    let (settings, mut directory) =
+        (setup.settings, PeerDirectory::clone(&setup.peers.get_directory()));
+    let mut joiner = TestServer::start(setup, others.listeners[2].try_clone().unwrap());
+
+    directory.reserve_index(MemberId([7; 32]));
+    let mut entries = [&directory.get_entries()[..2], &[joiner_entry]].concat();
+    directory.replace_peers(entries.clone(), 2);
+    first.network.set_peers(directory.clone().into(), settings);
+    first.deliver_marker(0, &mut joiner, 3, 1).await;
+    joiner.deliver_marker(3, &mut first, 0, 2).await;
+    assert_eq!(first.peers.get_responsive_count(), 1, "the joiner is no member yet");
+    assert!(!first.has_event(1, LinkEvent::Disconnected));
+
+    entries[1].identity_keys = vec![keys[0]];
+    directory.replace_peers(entries, 3);
+    first.network.set_peers(directory.into(), settings);
+    first.receive_until(|it| it.has_event(1, LinkEvent::Disconnected)).await;
+    assert!(fixture.dial(&fixture.build_setup(1)).await.is_err());
+    second.network.set_identity_seeds(
+        &[&fixture.secrets[1], &others.secrets[0]].map(|it| *it.get_identity_seed()),
+    );
+    second.deliver_marker(1, &mut first, 0, 3).await;
+    assert_eq!(first.peers.get_responsive_count(), 2);
 }

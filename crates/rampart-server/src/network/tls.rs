@@ -1,6 +1,7 @@
-//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that are pinned to the genesis file.
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that are pinned to the directory of peers.
 
-use rampart_types::{Federation, IdentityKey, ServerIndex};
+use super::PeerTable;
+use rampart_types::IdentityKey;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -20,10 +21,10 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Returns configurations that present the key of `identity_seed` and accept any member's key.
-/// The caller checks which member it has reached.
+/// Returns configurations that present the key of `identity_seed` and accept any peer's key.
+/// The caller checks which peer it has reached.
 pub(super) fn build_tls_configs(
-    federation: &Arc<Federation>,
+    peers: &Arc<PeerTable>,
     identity_seed: &[u8; 32],
 ) -> Result<(ClientConfig, ServerConfig), Error> {
     let provider = Arc::new(CryptoProvider {
@@ -35,8 +36,7 @@ pub(super) fn build_tls_configs(
     let signing_key = aws_lc_rs::sign::any_eddsa_type(&private_key)?;
     let public_key = signing_key.public_key().expect("Ed25519 keys have a public key").to_vec();
     let own_key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-    let verifier =
-        Arc::new(MemberVerifier { federation: federation.clone(), provider: provider.clone() });
+    let verifier = Arc::new(MemberVerifier { peers: peers.clone(), provider: provider.clone() });
 
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])?
@@ -57,20 +57,22 @@ pub(super) fn build_tls_configs(
     Ok((client, server))
 }
 
-/// Returns the member whose identity key is the `SubjectPublicKeyInfo` in `raw_key`.
-pub(super) fn find_member(federation: &Federation, raw_key: &[u8]) -> Result<ServerIndex, Error> {
-    let find = || {
-        let key = IdentityKey(raw_key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?);
-        let mut members = federation.configuration.iter_members();
-        members.find(|(_, member)| member.identity_key == key).map(|(index, _)| index)
-    };
-    find().ok_or(CertificateError::UnknownIssuer.into())
+/// Returns the identity key of the `SubjectPublicKeyInfo` in `raw_key`.
+pub(super) fn decode_identity_key(raw_key: &[u8]) -> Option<IdentityKey> {
+    raw_key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok().map(IdentityKey)
 }
 
 #[derive(Debug)]
 struct MemberVerifier {
-    federation: Arc<Federation>,
+    peers: Arc<PeerTable>,
     provider: Arc<CryptoProvider>,
+}
+
+impl MemberVerifier {
+    fn check_key(&self, raw_key: &[u8]) -> Result<(), Error> {
+        let peer = decode_identity_key(raw_key).and_then(|key| self.peers.find_peer(&key));
+        peer.map(|_| ()).ok_or(CertificateError::UnknownIssuer.into())
+    }
 }
 
 /// The methods that rustls's two verifier traits have in common.
@@ -114,7 +116,7 @@ impl ServerCertVerifier for MemberVerifier {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        find_member(&self.federation, raw_key).map(|_| ServerCertVerified::assertion())
+        self.check_key(raw_key).map(|()| ServerCertVerified::assertion())
     }
 
     implement_signature_checks!();
@@ -127,7 +129,7 @@ impl ClientCertVerifier for MemberVerifier {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        find_member(&self.federation, raw_key).map(|_| ClientCertVerified::assertion())
+        self.check_key(raw_key).map(|()| ClientCertVerified::assertion())
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {

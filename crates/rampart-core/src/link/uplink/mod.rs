@@ -190,6 +190,22 @@ impl<P: Clone> UplinkScheduler<P> {
         }
     }
 
+    /// Adopts the shares of another `committee`, and adds the peer indexes below `peer_count`. Queued
+    /// messages and requests stay.
+    pub fn reconfigure(
+        &mut self,
+        committee: Committee,
+        peer_count: usize,
+        upload_bytes_per_second: u64,
+    ) {
+        let next =
+            Self::new(committee, self.own_index, upload_bytes_per_second, self.round_interval);
+        (self.batch_weight, self.lane_bytes) = (next.batch_weight, next.lane_bytes);
+        self.reply_limiter.adopt_shares(&next.reply_limiter);
+        let vertex_credit = next.peers[0].vertex_credit;
+        self.peers.resize_with(peer_count.max(self.peers.len()), || Peer::new(0, vertex_credit));
+    }
+
     /// Records a change in the link to `peer`. A new link starts with empty queues, but not with a
     /// new share.
     pub fn handle_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {

@@ -50,6 +50,11 @@ impl ReplyLimiter {
         }
     }
 
+    /// Takes the values of `other` that depend on the committee.
+    pub fn adopt_shares(&mut self, other: &Self) {
+        (self.max_faulty, self.credit_bytes) = (other.max_faulty, other.credit_bytes);
+    }
+
     /// Advances the virtual time at the guaranteed rate.
     pub fn advance_time(&mut self, now: Timestamp) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
