@@ -31,7 +31,7 @@ On 400 wide-area servers at `ff90539`, Ed25519 took a third of a server's CPU ti
 library's cost is flat from 500 signatures on. Its profile showed why: point additions and square roots were under 40% of it. The rest moved points
 between layouts, or summed eight copies of each bucket. Below 192 signatures it builds tables of 10 KB for each one, so vertices paid for cache misses.
 
-`crypto/ed25519/avx512` puts eight *windows* of one scalar into the lanes, instead of eight points. One vector addition then adds a point to eight
+`crypto/ed25519/vector` puts eight *windows* of one scalar into the lanes, instead of eight points. One vector addition then adds a point to eight
 buckets, no bucket has copies, and the same code serves 6 and 2,048 signatures. A signature takes six additions at the widest window.
 
 `round_cost --rounds 45 --poll-interval-us 8000 --eviction-kib 8192`, both builds at the same time on one Zen 5 core, in ms a round at 400 servers:
@@ -54,8 +54,8 @@ The price is 800 lines of field arithmetic that no other project tests. What lim
 - A rejected batch is split down to the library's single checks, so a false rejection costs only time.
 - An arithmetic error gives a random point, not the neutral one. The exception would be `(0, 0, 0, 0)`, which absorbs every sum, so the final test requires `Z != 0`.
 - Tests compare exact sums, small-order components included, with `curve25519-dalek` for every window width, and the verdicts with both libraries. They cover the
-  largest limbs, every non-canonical encoding and every flipped bit. They need a CPU with AVX-512 IFMA, and check only the libraries on any other.
-- The only `unsafe` is the call that enables the instructions.
+  largest limbs, every non-canonical encoding and every flipped bit. A backend's tests need a CPU with its instructions.
+- Only the field backends have `unsafe` code.
 
 Coefficients have 126 bits instead of 128, so that their signed digits fit two passes.
 
@@ -63,7 +63,35 @@ Coefficients have 126 bits instead of 128, so that their signed digits fit two p
 |---|---|
 | One term for a repeated key | A batch of the peak workload repeats under 1% of its keys, by calculation |
 | Tables for the servers' keys | The commitments still need half of the doublings. It would save about 0.6 ms a round at 400 servers |
-| The same method for AVX2 | It needs another field representation. By count, it would halve the 21 µs of those CPUs |
+
+## The same equation for AVX2
+
+Without IFMA, verification took half of the CPU time of 100 servers. Neither library gets under 18 µs there, so `crypto/ed25519/vector` is now generic over
+a field backend. The one for AVX2 has four lanes of ten limbs. Empty `asm!` barriers keep its columns in registers: a product compiles to about 300
+instructions, 109 of them multiplications, where that of `curve25519-dalek` has about 410. The barriers were not timed by themselves.
+
+`measure_costs` on a quiet Zen 3 VM, in µs a signature, with the range of three alternating runs:
+
+| Batch | `commonware-cryptography` | `ed25519-zebra`, the old fallback | Own AVX2 |
+|---|---|---|---|
+| 4 | 50 to 75 | 28.6 to 30.4 | 47.3 to 71.0 |
+| 8 | 44 to 70 | 25.4 to 26.9 | 29.8 to 44.6 |
+| 32 | 39 | 22.8 to 24.2 | 15.0 to 20.8 |
+| 128 | 30 | 21.3 to 22.2 | 10.6 to 15.3 |
+| 1,024 | 25 | 18.5 to 19.0 | 7.4 to 7.5 |
+| 2,048 with one invalid | 59 to 60 | 45 to 47 | 20 |
+
+The fixed cost is about 150 µs, so the backend leaves batches of up to 8 to `ed25519-zebra`. That combination was not timed again.
+
+**Roofline, by count.** A signature among 1,024 takes about 127 vector squarings of 165 operations, 118 products of 247, and 4,000 operations for buckets:
+54,000 in all. At four a cycle and an assumed 3.2 GHz that is 4.2 µs, and about 4.9 µs with the hash and the scalars. The code takes 1.5 times that.
+
+**IFMA** takes as long as before. On a busy Zen 5, the best of three runs of the old code gave 9.7, 3.09 and 2.10 µs among 8, 128 and 1,024 (the others were 60% slower
+from the load), and the generic code 9.6 to 10.2, 3.09 to 3.18 and 2.09 to 2.15.
+
+**A wrong guess.** The 250 doublings that end a batch depend on each other, so a one-lane backend on 64-bit integers was expected to halve the fixed cost.
+Among 8 on Zen 5 it gave at best 31.8 µs against 31.7 with AVX2, and 11.9 to 14.2 against 9.6 to 10.2 with IFMA. The commit "Run the last doublings of a batch on
+64-bit integers" has it, and a later one removes it. One doubling spread over four lanes was not tried.
 
 ## Combining the coin
 

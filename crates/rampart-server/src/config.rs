@@ -3,6 +3,7 @@
 use rampart_core::consensus::ConsensusConfig;
 use rampart_storage::StorageConfig;
 use rampart_types::Committee;
+use rampart_types::crypto::{BackendName, SignatureBackend, UnsupportedBackend};
 use serde::{Deserialize, Serialize};
 use std::{fmt, net::SocketAddr, ops::RangeInclusive, path::PathBuf, str::FromStr, time::Duration};
 
@@ -82,6 +83,9 @@ pub struct Config {
     pub worker_thread_count: Option<u64>,
     /// See [`ConsensusConfig::verification_load_percent`].
     pub verification_load_percent: Option<u64>,
+    /// The code that verifies Ed25519 batches. The default is the fastest that the CPU supports; set it
+    /// to test or time another. See `journal/signature-verification.md`.
+    pub signature_backend: Option<BackendName>,
     /// The limit on admitted events that are not saved yet.
     pub api_max_pending_event_count: Option<u64>,
     /// The limit on client connections.
@@ -127,6 +131,8 @@ pub enum ConfigError {
     InvalidPeerAddress(String),
     #[error("api_socket_path is {0:?}; expected an absolute path")]
     RelativeSocketPath(PathBuf),
+    #[error("signature_backend is invalid: {0}")]
+    SignatureBackend(UnsupportedBackend),
     #[error("peers lists {actual} addresses; expected {expected}, one for each genesis server")]
     PeerCount { expected: usize, actual: usize },
 }
@@ -164,6 +170,7 @@ impl Config {
             federation_link_bytes_per_second: None,
             worker_thread_count: None,
             verification_load_percent: None,
+            signature_backend: None,
             api_max_pending_event_count: None,
             api_max_connection_count: None,
             api_max_subscriber_count: None,
@@ -213,6 +220,7 @@ impl Config {
         if let Some(path) = config.api_socket_path.clone().filter(|path| path.is_relative()) {
             return Err(ConfigError::RelativeSocketPath(path));
         }
+        config.select_signature_backend()?;
         Ok(config)
     }
 
@@ -274,6 +282,12 @@ impl Config {
         config
     }
 
+    /// Returns the backend that `signature_backend` names, or the fastest on this CPU.
+    pub fn select_signature_backend(&self) -> Result<SignatureBackend, ConfigError> {
+        let backend = self.signature_backend.map(SignatureBackend::new).transpose();
+        Ok(backend.map_err(ConfigError::SignatureBackend)?.unwrap_or_default())
+    }
+
     /// Returns the storage settings.
     pub fn build_storage_config(&self) -> StorageConfig {
         StorageConfig::default()
@@ -299,7 +313,7 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 22] = [
+const KEY_DESCRIPTIONS: [(&str, &str, &str); 23] = [
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     (
@@ -344,6 +358,11 @@ const KEY_DESCRIPTIONS: [(&str, &str, &str); 22] = [
         "verification_load_percent",
         "50",
         "Above this load, in percent of a thread, some batches are left to other verifiers.",
+    ),
+    (
+        "signature_backend",
+        "\"portable\"",
+        "\"avx512_ifma\", \"avx2\" or \"portable\". Default: the fastest that the CPU supports.",
     ),
     (
         "api_max_pending_event_count",

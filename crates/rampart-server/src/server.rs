@@ -16,7 +16,7 @@ use rampart_core::Context;
 use rampart_core::consensus::{ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusSetup};
 use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
 use rampart_storage::Storage;
-use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner};
+use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner, SignatureBackend};
 use rampart_types::{Digest, Federation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -150,7 +150,7 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
         .with_context(|| format!("{} is invalid", home.get_config_path().display()))?;
     let api_descriptor_count = raise_descriptor_limit(config)?;
     let secrets = home.read_secrets()?;
-    let context = build_context(federation.clone(), &secrets)?;
+    let context = build_context(federation.clone(), &secrets, config.select_signature_backend()?)?;
     let storage = home.open_server_storage(&federation, &secrets, config)?;
     let detector = RollbackDetector::open(home);
     if let Some(doubt) = detector.get_doubt() {
@@ -168,10 +168,15 @@ pub(crate) fn create_signer(
 }
 
 /// Returns the index, signer and verifier of the member that has `secrets`.
-pub fn build_context(federation: Arc<Federation>, secrets: &ServerSecrets) -> Result<Context> {
+pub fn build_context(
+    federation: Arc<Federation>,
+    secrets: &ServerSecrets,
+    signature_backend: SignatureBackend,
+) -> Result<Context> {
     let signer = create_signer(&federation, secrets)?;
-    let verifier =
-        FederationVerifier::new(federation.clone()).context("genesis.json is invalid")?;
+    let verifier = FederationVerifier::new(federation.clone())
+        .context("genesis.json is invalid")?
+        .with_signature_backend(signature_backend);
     let own_index = signer.get_server_index();
     Ok(Context { federation, own_index, signer: Arc::new(signer), verifier: Arc::new(verifier) })
 }
@@ -254,6 +259,7 @@ fn start_threads(
         head: log_store.get_head(),
         is_disk_copy,
     };
+    let signature_backend = handle.get_config().select_signature_backend()?;
     let (first_context, process_seed) = (context.clone(), generate_seed()?);
     let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
         let ConsensusSetup { federation, config, wal, head, is_disk_copy } = setup;
@@ -261,8 +267,8 @@ fn start_threads(
         let context = if number == 0 {
             Context { federation, ..first_context.clone() }
         } else {
-            let context =
-                build_context(federation, &secrets).expect("a switch keeps all server keys");
+            let context = build_context(federation, &secrets, signature_backend)
+                .expect("a switch keeps all server keys");
             wrap_context.iter_mut().fold(context, |context, wrap| wrap(context))
         };
         let seed = Digest::compute_sha256(&[&process_seed, &number.to_le_bytes()]).0;

@@ -72,6 +72,7 @@ fn invalid_configs_name_the_cause() {
         ("round_interval_ms = 0", "round_interval_ms is 0; expected 1 to 60000"),
         ("freshness_bound_ms = \"5s\"", "freshness_bound_ms"),
         ("api_listen_address = \"7101\"", "api_listen_address"),
+        ("signature_backend = \"sse\"", "expected one of `avx512_ifma`, `avx2`"),
         ("log_format = \"xml\"", "expected `text` or `json`"),
     ] {
         let error =

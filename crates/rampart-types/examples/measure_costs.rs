@@ -59,7 +59,6 @@ fn measure_events(federation: Arc<Federation>) -> Result<(), Box<dyn Error>> {
         |id| (0..2048).map(|index| sign_vote(index, id)).collect::<Result<Vec<_>, _>>();
     let other_id = FederationId::default();
     let (valid_events, invalid_events) = (sign_votes(&federation.id)?, sign_votes(&other_id)?);
-    let verifier = FederationVerifier::new(federation)?;
     print_cost("derive a test account", 1, || AccountSigner::for_test_account(1));
     print_cost("derive a test account and sign", 1, || sign_vote(1, &other_id));
     let bytes: Vec<u8> = valid_events.iter().flat_map(|event| event.as_bytes().to_vec()).collect();
@@ -69,15 +68,18 @@ fn measure_events(federation: Arc<Federation>) -> Result<(), Box<dyn Error>> {
         (0..2048).map(|_| Event::decode_next(&other_id, &mut rest)).collect::<Vec<_>>()
     });
     print_cost("decode an event among 2,048", 2048, || Event::decode_all(&other_id, bytes.clone()));
-    for (size, invalid_count) in
-        [(1, 0), (8, 0), (128, 0), (1024, 0), (2048, 0), (2048, 1), (2048, 2048)]
-    {
-        let batch: Vec<_> = invalid_events[..invalid_count]
-            .iter()
-            .chain(&valid_events[invalid_count..size])
-            .collect();
-        let label = format!("verify an event in a batch of {size} with {invalid_count} invalid");
-        print_cost(&label, size, || verifier.find_invalid_events(&batch));
+    for (name, backend) in BackendName::list_supported() {
+        let verifier = FederationVerifier::new(federation.clone())?.with_signature_backend(backend);
+        let valid_cases = [1, 2, 4, 8, 32, 128, 512, 1024, 2048].map(|size| (size, 0));
+        for (size, invalid_count) in valid_cases.into_iter().chain([(2048, 1), (2048, 2048)]) {
+            let batch: Vec<_> = invalid_events[..invalid_count]
+                .iter()
+                .chain(&valid_events[invalid_count..size])
+                .collect();
+            let label =
+                format!("{name}: verify an event among {size} with {invalid_count} invalid");
+            print_cost(&label, size, || verifier.find_invalid_events(&batch));
+        }
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ mod verifier;
 pub use absence::{AbsenceStatement, MAX_ABSENCE_ID_COUNT};
 pub use account::AccountSigner;
 pub use dealer::deal_federation;
-pub use ed25519::is_strong_key;
+pub use ed25519::{BackendName, SignatureBackend, UnsupportedBackend, is_strong_key};
 pub use genesis_keys::{GenesisKeyError, verify_genesis_keys};
 pub use secrets::{OperatorSecrets, SECRETS_VERSION, ServerSecrets};
 pub use signer::{MembershipError, ServerSigner};

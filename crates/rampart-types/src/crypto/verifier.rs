@@ -2,7 +2,7 @@
 
 use super::{
     GenesisKeyError, InvalidShares, QuorumError, QuorumVerifier, Verifier, bls,
-    ed25519::{SignedMessage, find_invalid_signatures, is_strong_key},
+    ed25519::{SignatureBackend, SignedMessage, find_invalid_signatures, is_strong_key},
     lagrange::interpolate_signature,
     messages::{VERTEX_TAG, build_coin_message, build_digest_message},
 };
@@ -25,6 +25,7 @@ pub struct FederationVerifier {
     coin_public_key: PublicKey,
     /// The certificate keys of every configuration that has been verified against.
     decoded_keys: Mutex<HashMap<BlsPublicKey, PublicKey>>,
+    signature_backend: SignatureBackend,
 }
 
 impl FederationVerifier {
@@ -48,7 +49,13 @@ impl FederationVerifier {
             certificate_key_sum,
             coin_public_key,
             decoded_keys,
+            signature_backend: SignatureBackend::default(),
         })
+    }
+
+    /// Replaces the default backend for Ed25519 batches.
+    pub fn with_signature_backend(self, signature_backend: SignatureBackend) -> Self {
+        Self { signature_backend, ..self }
     }
 
     /// Returns the keys of `signers`, or `None` if one is not a curve point.
@@ -117,7 +124,7 @@ impl Verifier for FederationVerifier {
             );
             SignedMessage::new(author.identity_key.0, *vertex.get_signature(), message)
         });
-        find_invalid_signatures(VERTEX_TAG, &items.collect::<Vec<_>>())
+        find_invalid_signatures(self.signature_backend, VERTEX_TAG, &items.collect::<Vec<_>>())
     }
 
     fn find_invalid_events(&self, events: &[&Event]) -> Vec<usize> {
@@ -131,7 +138,8 @@ impl Verifier for FederationVerifier {
             let message = event.build_message(&self.federation.id);
             items.push(SignedMessage::new(header.account.0, event.get_signature(), message));
         }
-        let mut invalid_indexes = find_invalid_signatures(EVENT_NAMESPACE, &items);
+        let mut invalid_indexes =
+            find_invalid_signatures(self.signature_backend, EVENT_NAMESPACE, &items);
         invalid_indexes.extend(weak_key_indexes);
         invalid_indexes.sort_unstable();
         invalid_indexes.dedup();

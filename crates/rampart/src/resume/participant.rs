@@ -95,7 +95,11 @@ impl Participant {
         let detached_state = storage.log_store.find_last_detached_state()?;
         let participant = Self {
             home: home.clone(),
-            context: rampart_server::build_context(Arc::new(federation), &secrets)?,
+            context: rampart_server::build_context(
+                Arc::new(federation),
+                &secrets,
+                Default::default(),
+            )?,
             epochs,
             head,
             detached_certificate: detached_state.map(|state| state.certificate),

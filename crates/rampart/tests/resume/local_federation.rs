@@ -385,12 +385,12 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
     let (federation, secrets) = (Arc::new(home.read_federation()?), home.read_secrets()?);
     let Storage { wal, wal_contents, log_store, log_reader: log, maintenance, .. } =
         home.open_server_storage(&federation, &secrets, &home.read_config()?)?;
-    let context = build_context(federation.clone(), &secrets)?;
+    let context = build_context(federation.clone(), &secrets, Default::default())?;
     let seed = Digest::compute_blake3(&encode(&(seed, context.own_index))).0;
     let (head, now) = (log_store.get_head(), Timestamp::ZERO);
     let config = ConsensusConfig::for_committee(federation.committee);
     let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
-        let context = build_context(setup.federation, &secrets).unwrap();
+        let context = build_context(setup.federation, &secrets, Default::default()).unwrap();
         Box::new(Consensus::new(context, setup.config, setup.wal, setup.head, seed, now))
     };
     let setup = ConsensusSetup {

@@ -2,17 +2,18 @@
 //!
 //! The signed bytes are always `len(namespace) || namespace || message`.
 
-#[cfg(target_arch = "x86_64")]
-mod avx512;
+mod backend;
 #[cfg(test)]
 mod tests;
+#[cfg(target_arch = "x86_64")]
+mod vector;
+
+pub use backend::{BackendName, SignatureBackend, UnsupportedBackend};
 
 use super::search::{find_invalid_indexes, split_range};
 use crate::Signature;
-use commonware_codec::{DecodeFixed, Encode, EncodeFixed};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_codec::{DecodeFixed, EncodeFixed};
 use commonware_cryptography_curve25519::signing;
-use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -20,75 +21,6 @@ use std::ops::Range;
 
 /// Larger batches gain little. The limit also bounds how often a signature is verified again.
 const MAX_BATCH_SIZE: usize = 2048;
-
-/// The code that verifies batches. All follow ZIP-215, so the choice affects only speed.
-#[derive(Clone, Copy, Debug)]
-enum BatchBackend {
-    #[cfg(target_arch = "x86_64")]
-    Avx512(avx512::Avx512Verifier),
-    /// Has vector code for AVX2.
-    Zebra,
-    /// Has vector code for NEON.
-    Commonware,
-}
-
-impl BatchBackend {
-    /// Returns the fastest backend on this CPU.
-    fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(verifier) = avx512::Avx512Verifier::detect() {
-            return Self::Avx512(verifier);
-        }
-        #[cfg(target_arch = "x86_64")]
-        let has_avx2 = is_x86_feature_detected!("avx2");
-        #[cfg(not(target_arch = "x86_64"))]
-        let has_avx2 = false;
-        if has_avx2 { Self::Zebra } else { Self::Commonware }
-    }
-
-    /// Returns the size below which a group is faster to verify one by one.
-    fn get_min_batch_size(self) -> usize {
-        match self {
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx512(_) => 6,
-            Self::Zebra => 2,
-            Self::Commonware => 8,
-        }
-    }
-
-    /// Returns whether all signatures of `batch` are valid.
-    fn verify_batch<const N: usize>(
-        self,
-        namespace: &[u8],
-        batch: &[SignedMessage<[u8; N]>],
-        coefficient_rng: &mut ChaCha20Rng,
-    ) -> bool {
-        let prefix = [&namespace.len().encode(), namespace].concat();
-        match self {
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx512(verifier) => verifier.verify_batch(&prefix, batch, coefficient_rng),
-            Self::Zebra => {
-                let mut verifier = ed25519_zebra::batch::Verifier::new();
-                for item in batch {
-                    let signed_bytes = [&prefix[..], &item.message].concat();
-                    verifier.queue((item.key.into(), item.signature.0.into(), &signed_bytes));
-                }
-                verifier.verify(coefficient_rng).is_ok()
-            }
-            Self::Commonware => signing::VerifyingKey::verify_batch(
-                coefficient_rng,
-                &batch.iter().map(|item| (item.decode_fields(), &item.message)).collect::<Vec<_>>(),
-                |_, ((public_key, signature), message)| BatchEntry {
-                    namespace,
-                    message: *message,
-                    public_key,
-                    signature,
-                },
-                &Sequential,
-            ),
-        }
-    }
-}
 
 /// An Ed25519 secret key.
 #[derive(Clone)]
@@ -140,14 +72,7 @@ impl<M: AsRef<[u8]>> SignedMessage<M> {
 
 /// Returns the ascending indexes of the `items` whose signature is invalid.
 pub(super) fn find_invalid_signatures<const N: usize>(
-    namespace: &[u8],
-    items: &[SignedMessage<[u8; N]>],
-) -> Vec<usize> {
-    find_invalid_with_backend(BatchBackend::detect(), namespace, items)
-}
-
-fn find_invalid_with_backend<const N: usize>(
-    backend: BatchBackend,
+    backend: SignatureBackend,
     namespace: &[u8],
     items: &[SignedMessage<[u8; N]>],
 ) -> Vec<usize> {

@@ -1,6 +1,7 @@
 //! Compares the batch backends with each other and with single checks.
 
 use super::*;
+use commonware_codec::Encode;
 use commonware_cryptography::{Hasher, Sha512};
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 use rand::RngExt;
@@ -8,8 +9,15 @@ use std::collections::BTreeSet;
 
 const NAMESPACE: &[u8] = b"test";
 
-fn list_backends() -> [BatchBackend; 3] {
-    [BatchBackend::detect(), BatchBackend::Commonware, BatchBackend::Zebra]
+fn list_backends() -> Vec<SignatureBackend> {
+    BackendName::list_supported().map(|(_, backend)| backend).collect()
+}
+
+#[test]
+fn the_error_of_an_unsupported_backend_lists_the_supported_ones() {
+    let message = UnsupportedBackend(BackendName::Avx512Ifma).to_string();
+    assert!(message.starts_with("this CPU does not support \"avx512_ifma\"; expected \""));
+    assert!(message.ends_with("\"portable\""), "{message}");
 }
 
 fn sign_item(index: u8) -> SignedMessage<[u8; 1]> {
@@ -28,8 +36,7 @@ fn build_torsion_item(index: usize, scalar: [u8; 32]) -> SignedMessage<[u8; 1]> 
 fn all_backends_find_the_same_invalid_signatures() {
     let mut items: Vec<_> = (0..64).map(sign_item).collect();
     items.extend((0..8).map(|index| build_torsion_item(index, [0; 32])));
-    let backends = list_backends();
-    for backend in backends {
+    for backend in list_backends() {
         let mut rng = derive_coefficient_rng(NAMESPACE, &items);
         assert!(backend.verify_batch(NAMESPACE, &items, &mut rng), "{backend:?}");
     }
@@ -37,8 +44,8 @@ fn all_backends_find_the_same_invalid_signatures() {
     group_order[0] += 1;
     items[3].message = [0xff];
     items[40] = build_torsion_item(1, group_order);
-    for backend in backends {
-        assert_eq!(find_invalid_with_backend(backend, NAMESPACE, &items), [3, 40]);
+    for backend in list_backends() {
+        assert_eq!(find_invalid_signatures(backend, NAMESPACE, &items), [3, 40]);
     }
 }
 
@@ -76,7 +83,7 @@ fn all_backends_reject_two_errors_that_cancel_in_a_plain_sum() {
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
     }
     for backend in list_backends() {
-        assert_eq!(find_invalid_with_backend(backend, NAMESPACE, &items), [0, 1]);
+        assert_eq!(find_invalid_signatures(backend, NAMESPACE, &items), [0, 1]);
     }
 }
 
@@ -103,13 +110,17 @@ fn all_backends_agree_with_single_checks_on_non_canonical_points() {
         encodings.iter().flat_map(|key| encodings.iter().map(move |other| (*key, *other)))
     {
         let signature = Signature([commitment, [0; 32]].as_flattened().try_into().unwrap());
-        let items = [SignedMessage::new(key, signature, [0]), sign_item(1)];
+        let mut items = vec![SignedMessage::new(key, signature, [0])];
+        items.extend((1..9).map(sign_item));
         let expected = items[0].is_valid(NAMESPACE);
         valid_count += usize::from(expected);
         for backend in list_backends() {
             let mut rng = derive_coefficient_rng(NAMESPACE, &items);
-            let actual = backend.verify_batch(NAMESPACE, &items, &mut rng);
-            assert_eq!(actual, expected, "{backend:?}: {key:x?} {commitment:x?}");
+            // The AVX2 backend has other code for small batches.
+            for batch in [&items[..2], &items] {
+                let actual = backend.verify_batch(NAMESPACE, batch, &mut rng);
+                assert_eq!(actual, expected, "{backend:?}: {key:x?} {commitment:x?}");
+            }
         }
     }
     assert_eq!(valid_count, 14 * 14, "ZIP-215 has 14 encodings of small-order points");

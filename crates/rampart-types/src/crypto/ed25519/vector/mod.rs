@@ -1,4 +1,4 @@
-//! The batch equation of ZIP-215 with AVX-512 IFMA. See `journal/signature-verification.md`.
+//! The batch equation of ZIP-215 over a vector [`Field`]. See `journal/signature-verification.md`.
 //!
 //! With a random coefficient `z` for each signature `(R, s)` of key `A` and challenge `h`, it checks
 //! `8 (sum(z R) + sum(z h A) - sum(z s) B) = 0`. All inputs are public, so no code is constant-time.
@@ -6,6 +6,8 @@
 // Indexed loops of a constant length unroll reliably. A closure in an iterator adapter may not inline.
 #![allow(clippy::needless_range_loop)]
 
+mod avx2;
+mod avx512;
 mod field;
 mod multiscalar;
 mod point;
@@ -13,11 +15,12 @@ mod scalars;
 #[cfg(test)]
 mod tests;
 
+pub use {avx2::Avx2, avx512::Avx512, field::Field};
+
 use super::SignedMessage;
 use commonware_cryptography::{Hasher, Sha512};
 use commonware_parallel::Sequential;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
-use field::LANE_COUNT;
 use multiscalar::{Terms, select_window_bits, sum_terms};
 use point::AffinePoints;
 use rand::RngExt;
@@ -26,31 +29,17 @@ use scalars::{BatchScalars, COEFFICIENT_BITS, SCALAR_BITS};
 
 const COFACTOR_BITS: usize = 3;
 
-/// Shows that the CPU has the instructions of this module.
-#[derive(Clone, Copy, Debug)]
-pub struct Avx512Verifier(());
-
-impl Avx512Verifier {
-    /// Returns `None` if the CPU lacks an instruction.
-    pub fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq"))
-            .then_some(Self(()))
-    }
-
-    /// Returns whether every item of `batch` has a valid signature of `prefix` and its message.
-    #[allow(unsafe_code)]
-    pub(super) fn verify_batch<const N: usize>(
-        self,
-        prefix: &[u8],
-        batch: &[SignedMessage<[u8; N]>],
-        coefficient_rng: &mut ChaCha20Rng,
-    ) -> bool {
-        let Some(scalars) = compute_scalars(prefix, batch, coefficient_rng) else { return false };
-        let commitments = batch.iter().map(|item| split_signature(item)[0]).collect();
-        let keys = batch.iter().map(|item| item.key).chain([ED25519_BASEPOINT_COMPRESSED.0]);
-        // SAFETY: only `detect` creates `self`, after it has found the target features of the callee.
-        unsafe { check_equation([commitments, keys.collect()], scalars) }
-    }
+/// Returns whether every item of `batch` has a valid signature of `prefix` and its message.
+pub(super) fn verify_batch<const N: usize>(
+    field: impl Field,
+    prefix: &[u8],
+    batch: &[SignedMessage<[u8; N]>],
+    coefficient_rng: &mut ChaCha20Rng,
+) -> bool {
+    let Some(scalars) = compute_scalars(prefix, batch, coefficient_rng) else { return false };
+    let commitments = batch.iter().map(|item| split_signature(item)[0]).collect();
+    let keys = batch.iter().map(|item| item.key).chain([ED25519_BASEPOINT_COMPRESSED.0]);
+    check_equation(field, [commitments, keys.collect()], scalars)
 }
 
 /// Returns `R` and `s`.
@@ -80,16 +69,24 @@ fn compute_scalars<const N: usize>(
 }
 
 /// Returns whether all `encodings` are points, and their sum with the weights `scalars` has small order.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn check_equation(encodings: [Vec<[u8; 32]>; 2], scalars: [Vec<[u8; 32]>; 2]) -> bool {
-    let Some(term_lists) = decode_terms(&encodings, scalars) else { return false };
-    sum_terms(&term_lists, select_window_bits(&term_lists)).shift_left(COFACTOR_BITS).is_identity()
+fn check_equation(
+    field: impl Field,
+    encodings: [Vec<[u8; 32]>; 2],
+    scalars: [Vec<[u8; 32]>; 2],
+) -> bool {
+    let Some(term_lists) = decode_terms(field, &encodings, scalars) else { return false };
+    sum_terms(field, &term_lists, select_window_bits(&term_lists))
+        .shift_left(COFACTOR_BITS)
+        .is_identity()
 }
 
 /// Decodes the commitments and the keys. The base point fills the unused lanes.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn decode_terms(encodings: &[Vec<[u8; 32]>; 2], scalars: [Vec<[u8; 32]>; 2]) -> Option<[Terms; 2]> {
-    let group_count = encodings[0].len().max(encodings[1].len()).div_ceil(LANE_COUNT);
+fn decode_terms<F: Field>(
+    field: F,
+    encodings: &[Vec<[u8; 32]>; 2],
+    scalars: [Vec<[u8; 32]>; 2],
+) -> Option<[Terms<F>; 2]> {
+    let group_count = encodings[0].len().max(encodings[1].len()).div_ceil(F::LANE_COUNT);
     let create_terms = |scalars, scalar_bits| Terms {
         points: Vec::with_capacity(group_count),
         scalars,
@@ -100,13 +97,15 @@ fn decode_terms(encodings: &[Vec<[u8; 32]>; 2], scalars: [Vec<[u8; 32]>; 2]) -> 
         create_terms(commitment_scalars, COEFFICIENT_BITS),
         create_terms(key_scalars, SCALAR_BITS),
     ];
-    for start in (0..group_count).map(|group| group * LANE_COUNT) {
+    for start in (0..group_count).map(|group| group * F::LANE_COUNT) {
         let groups = encodings.each_ref().map(|list| {
             std::array::from_fn(|lane| {
                 *list.get(start + lane).unwrap_or(&ED25519_BASEPOINT_COMPRESSED.0)
             })
         });
-        for (terms, points) in term_lists.iter_mut().zip(AffinePoints::decode_groups(&groups)?) {
+        for (terms, points) in
+            term_lists.iter_mut().zip(AffinePoints::decode_groups(field, &groups)?)
+        {
             terms.points.push(points);
         }
     }
