@@ -154,6 +154,20 @@ impl Event {
         Ok(events)
     }
 
+    /// Decodes the first event of each of `buffers` without copying it.
+    pub fn decode_each(
+        federation_id: &FederationId,
+        buffers: Vec<Bytes>,
+    ) -> Result<Vec<Self>, EventError> {
+        let mut events = Vec::with_capacity(buffers.len());
+        for mut bytes in buffers {
+            bytes.truncate(Self::get_encoded_length(&bytes)?);
+            events.push(Self { bytes, id: EventId::default(), body_hash: Digest::default() });
+        }
+        Self::compute_hashes(federation_id, &mut events);
+        Ok(events)
+    }
+
     /// Removes the first event from `buffer`. It is invalid until [`Self::compute_hashes`].
     pub(crate) fn split_next(buffer: &mut Bytes) -> Result<Self, EventError> {
         let bytes = buffer.split_to(Self::get_encoded_length(buffer)?);

@@ -76,26 +76,23 @@ fn decode_bulk_events(
     federation_id: &FederationId,
     bytes: Vec<u8>,
 ) -> Result<Vec<Event>, ErrorReply> {
-    let mut events = Vec::new();
+    let mut buffers = Vec::new();
     let mut remainder = &bytes[..];
     // An empty request fails as a truncated event.
-    while !remainder.is_empty() || events.is_empty() {
-        if events.len() == MAX_BULK_EVENT_COUNT {
+    while !remainder.is_empty() || buffers.is_empty() {
+        if buffers.len() == MAX_BULK_EVENT_COUNT {
             let message = format!("request has more than {MAX_BULK_EVENT_COUNT} events");
             return Err(ErrorReply::new(ErrorCode::TooLarge, message));
         }
-        let event = Event::get_encoded_length(remainder).and_then(|length| {
-            // A slice would let one pending event keep the whole request in memory.
-            Event::decode_next(federation_id, &mut Bytes::copy_from_slice(&remainder[..length]))
-        });
-        let event = event.map_err(|error| {
-            let message = format!("at event index {}: {error}", events.len());
+        let length = Event::get_encoded_length(remainder).map_err(|error| {
+            let message = format!("at event index {}: {error}", buffers.len());
             ErrorReply::new(get_error_code(&error.into()), message)
         })?;
-        remainder = &remainder[event.as_bytes().len()..];
-        events.push(event);
+        // A slice would let one pending event keep the whole request in memory.
+        buffers.push(Bytes::copy_from_slice(&remainder[..length]));
+        remainder = &remainder[length..];
     }
-    Ok(events)
+    Ok(Event::decode_each(federation_id, buffers).expect("each buffer holds a validated event"))
 }
 
 fn get_error_code(error: &FieldError) -> ErrorCode {
