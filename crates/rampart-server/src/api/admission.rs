@@ -147,6 +147,7 @@ pub(super) async fn process_submissions(
 fn list_unchecked_events(api: &Api, submissions: &[Submission]) -> Vec<UncheckedEvent> {
     let (pending, mut events) = (api.pending.lock(), Vec::new());
     for (request_index, submission) in submissions.iter().enumerate() {
+        pending.prefetch_ids(submission.events.iter().map(Event::get_id));
         events.extend(submission.events.iter().map(|event| {
             let copy = pending.get_event(&event.get_id()).filter(|copy| ***copy == *event);
             UncheckedEvent { request_index, event: event.clone(), pending_copy: copy.cloned() }
@@ -240,6 +241,7 @@ fn register_events(
     let (mut pending, mut quotas) = (api.pending.lock(), api.quotas.lock());
     let mut submitted_bytes = api.submitted_bytes.lock();
     for CheckedSubmission { submission, checks } in submissions {
+        pending.prefetch_ids(submission.events.iter().map(Event::get_id));
         for (event_index, check) in (0..).zip(checks.drain(..)) {
             let waiter = Waiter { event_index, sender: submission.outcomes.clone() };
             let (event, age) = match check {
@@ -309,40 +311,24 @@ pub(super) async fn resolve_pending_events(
     let mut cleaned_at = Instant::now();
     loop {
         let recheck_limit = tokio::select! {
-            result = blocks.recv() => match result {
-                Ok(block) => {
-                    resolve_block(api, &block);
-                    let log_size = block.state.certificate.checkpoint.log_size;
-                    api.live_window.lock().add_block(log_size, Instant::now());
-                    log_size
-                }
-                Err(broadcast::error::RecvError::Lagged(_)) => Position(u64::MAX),
-                Err(broadcast::error::RecvError::Closed) => return,
-            },
-            () = tokio::time::sleep(CLEANUP_INTERVAL) => Position(0),
-        };
+                    result = blocks.recv() => match result {
+                        Ok(block) => {
+                            let admission_times = api.pending.lock().resolve_entries(&block.entries);
+        api.metrics.record_latencies(&admission_times, Instant::now());
+                            let log_size = block.state.certificate.checkpoint.log_size;
+                            api.live_window.lock().add_block(log_size, Instant::now());
+                            log_size
+                        }
+                        Err(broadcast::error::RecvError::Lagged(_)) => Position(u64::MAX),
+                        Err(broadcast::error::RecvError::Closed) => return,
+                    },
+                    () = tokio::time::sleep(CLEANUP_INTERVAL) => Position(0),
+                };
         let events = api.pending.lock().list_events_expiring_by(recheck_limit);
         recheck_events(api, &api.handle.0.workers, events).await;
         if cleaned_at.elapsed() >= CLEANUP_INTERVAL {
             cleaned_at = Instant::now();
             api.pending.lock().remove_abandoned(cleaned_at);
-        }
-    }
-}
-
-fn resolve_block(api: &Api, block: &CertifiedBlock) {
-    let mut pending = api.pending.lock();
-    let now = Instant::now();
-    for entry in &block.entries {
-        if pending.get_event_count() == 0 {
-            break;
-        }
-        // Most entries are not pending here, and their bytes are not in the CPU cache.
-        if pending.get_event(&entry.get_id()).is_some()
-            && let Some(saved) = SavedFields::from_entry(entry)
-            && let Some(admitted_at) = pending.resolve_event(&entry.get_id(), Outcome::Saved(saved))
-        {
-            api.metrics.record_latency(now - admitted_at, now);
         }
     }
 }

@@ -72,11 +72,15 @@ impl ApiMetrics {
         self.refused_events.get_or_create(&[("code", code.as_str())]).inc_by(event_count as u64);
     }
 
-    pub fn record_latency(&self, latency: Duration, now: Instant) {
-        self.submit_seconds.observe(latency.as_secs_f64());
+    pub fn record_latencies(&self, admission_times: &[Instant], now: Instant) {
         let mut latencies = self.recent_latencies.lock();
         latencies.advance_window(now);
-        latencies.current.record(latency.as_micros() as u64).expect("the histogram resizes itself");
+        for times in admission_times.chunk_by(Instant::eq) {
+            let (latency, count) = (now - times[0], times.len() as u64);
+            (0..count).for_each(|_| self.submit_seconds.observe(latency.as_secs_f64()));
+            (latencies.current.record_n(latency.as_micros() as u64, count))
+                .expect("the histogram resizes itself");
+        }
     }
 
     pub fn get_latency_quantiles(&self) -> LatencyQuantiles {

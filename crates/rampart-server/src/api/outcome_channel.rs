@@ -28,9 +28,13 @@ pub(super) struct OutcomeChannel(Arc<Mutex<ChannelState>>);
 
 impl OutcomeSender {
     pub fn send_outcome(&self, event_index: u16, outcome: Outcome) {
+        self.send_outcomes(&[(event_index, outcome)]);
+    }
+
+    fn send_outcomes(&self, outcomes: &[(u16, Outcome)]) {
         self.update_state(|state| {
-            state.outcomes.push((event_index, outcome));
-            state.remaining_count -= 1;
+            state.outcomes.extend_from_slice(outcomes);
+            state.remaining_count -= outcomes.len();
             state.outcome_waker.take()
         });
     }
@@ -51,6 +55,29 @@ impl OutcomeSender {
         if let Some(waker) = self.0.upgrade().and_then(|state| update(&mut state.lock())) {
             waker.wake();
         }
+    }
+}
+
+/// Sends consecutive outcomes of one request together, so that they wake it once and share a proof.
+#[derive(Default)]
+pub(super) struct OutcomeBatch {
+    sender: OutcomeSender,
+    outcomes: Vec<(u16, Outcome)>,
+}
+
+impl OutcomeBatch {
+    /// Queues an outcome, and first sends those of any other request.
+    pub fn add_outcome(&mut self, sender: &OutcomeSender, event_index: u16, outcome: Outcome) {
+        if !self.sender.0.ptr_eq(&sender.0) {
+            self.send_outcomes();
+            self.sender = sender.clone();
+        }
+        self.outcomes.push((event_index, outcome));
+    }
+
+    pub fn send_outcomes(&mut self) {
+        self.sender.send_outcomes(&self.outcomes);
+        self.outcomes.clear();
     }
 }
 

@@ -1,12 +1,16 @@
 //! The admitted events that are neither saved nor expired, and the requests that await them.
 
-use super::{outcome_channel::OutcomeSender, quotas::QuotaError};
+mod slot_map;
+
+use super::outcome_channel::{OutcomeBatch, OutcomeSender};
+use super::quotas::QuotaError;
+use rampart_core::ledger::PREFETCHED_EVENT_COUNT;
 use rampart_types::api::ErrorCode;
 use rampart_types::{
     Day, Entry, EntryContent, Event, EventId, Position, Signature, Verdict, VerifiedEvent,
 };
+use slot_map::{HasEventId, SlotMap};
 use smallvec::SmallVec;
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 /// The limit on the bytes of all pending events.
@@ -79,9 +83,15 @@ struct PendingEvent {
     requested_at: Instant,
 }
 
+impl HasEventId for PendingEvent {
+    fn get_id(&self) -> EventId {
+        self.event.get_id()
+    }
+}
+
 /// The pending events by ID. Duplicates share one record.
 pub(super) struct PendingTable {
-    events: HashMap<EventId, Box<PendingEvent>, foldhash::fast::RandomState>,
+    events: SlotMap<PendingEvent>,
     max_event_count: usize,
     byte_count: usize,
     /// No pending event expires before this position.
@@ -91,11 +101,11 @@ pub(super) struct PendingTable {
 impl PendingTable {
     pub fn new(max_event_count: usize) -> Self {
         let min_expiry_position = Position(u64::MAX);
-        Self { events: HashMap::default(), max_event_count, byte_count: 0, min_expiry_position }
+        Self { events: SlotMap::new(), max_event_count, byte_count: 0, min_expiry_position }
     }
 
     pub fn get_event_count(&self) -> usize {
-        self.events.len()
+        self.events.get_length()
     }
 
     /// Returns whether only the reserve of light senders is left.
@@ -105,33 +115,33 @@ impl PendingTable {
 
     pub fn has_room(&self, uses_reserve: bool) -> bool {
         let get_limit = |limit| if uses_reserve { limit } else { limit - limit / RESERVE_DIVISOR };
-        self.events.len() < get_limit(self.max_event_count)
+        self.events.get_length() < get_limit(self.max_event_count)
             && self.byte_count < get_limit(MAX_PENDING_BYTES)
     }
 
     pub fn is_half_full(&self) -> bool {
-        2 * self.events.len() >= self.max_event_count || 2 * self.byte_count >= MAX_PENDING_BYTES
+        2 * self.events.get_length() >= self.max_event_count
+            || 2 * self.byte_count >= MAX_PENDING_BYTES
+    }
+
+    /// Loads into the CPU cache what the other methods read to find `ids`.
+    pub fn prefetch_ids(&self, ids: impl Iterator<Item = EventId>) {
+        self.events.prefetch_buckets(ids);
     }
 
     pub fn get_event(&self, id: &EventId) -> Option<&VerifiedEvent> {
-        self.events.get(id).map(|pending| &pending.event)
+        self.events.get_value(id).map(|pending| &pending.event)
     }
 
     /// Adds `waiter` to the record of `event`, and creates that record if needed.
     pub fn add_waiter(&mut self, event: &VerifiedEvent, waiter: Waiter, now: Instant) {
-        let pending = self.events.entry(event.get_id()).or_insert_with(|| {
+        let pending = self.events.get_or_insert_value(&event.get_id(), || {
             self.byte_count += event.as_bytes().len();
             self.min_expiry_position =
                 self.min_expiry_position.min(event.get_header().expiry_position);
             let waiters = SmallVec::new();
             let event = event.clone();
-            Box::new(PendingEvent {
-                event,
-                waiters,
-                admitted_at: now,
-                submitted_at: now,
-                requested_at: now,
-            })
+            PendingEvent { event, waiters, admitted_at: now, submitted_at: now, requested_at: now }
         });
         pending.requested_at = now;
         pending.waiters.push(waiter);
@@ -141,23 +151,57 @@ impl PendingTable {
     /// its interval.
     pub fn claim_resubmission(&mut self, id: &EventId, now: Instant) -> bool {
         let is_due =
-            |pending: &&mut Box<PendingEvent>| now - pending.submitted_at >= RESUBMISSION_INTERVAL;
-        self.events.get_mut(id).filter(is_due).map(|pending| pending.submitted_at = now).is_some()
+            |pending: &&mut PendingEvent| now - pending.submitted_at >= RESUBMISSION_INTERVAL;
+        self.events
+            .get_value_mut(id)
+            .filter(is_due)
+            .map(|pending| pending.submitted_at = now)
+            .is_some()
     }
 
     /// Returns all pending events, the oldest first.
     pub fn list_events(&self) -> Vec<VerifiedEvent> {
-        let mut events: Vec<_> = self.events.values().collect();
+        let mut events: Vec<_> = self.events.iter_values().collect();
         events.sort_unstable_by_key(|pending| pending.admitted_at);
         events.into_iter().map(|pending| pending.event.clone()).collect()
     }
 
-    /// Removes the event `id` and notifies its waiters. Returns when it was admitted, if it was.
-    pub fn resolve_event(&mut self, id: &EventId, outcome: Outcome) -> Option<Instant> {
-        let pending = self.events.remove(id)?;
+    /// Removes the event `id` and notifies its waiters.
+    pub fn resolve_event(&mut self, id: &EventId, outcome: Outcome) {
+        let waiters = self.remove_event(id).into_iter().flat_map(|pending| pending.waiters);
+        waiters.for_each(|waiter| waiter.notify(outcome));
+    }
+
+    /// Resolves the events of `entries` as saved. Returns when each pending one was admitted.
+    pub fn resolve_entries(&mut self, entries: &[Entry]) -> Vec<Instant> {
+        let (mut admission_times, mut outcomes) = (Vec::new(), OutcomeBatch::default());
+        let mut resolved = Vec::new();
+        for chunk in entries.chunks(PREFETCHED_EVENT_COUNT) {
+            if self.get_event_count() == 0 {
+                break;
+            }
+            self.prefetch_ids(chunk.iter().map(Entry::get_id));
+            resolved
+                .extend(chunk.iter().filter_map(|it| Some((it, self.remove_event(&it.get_id())?))));
+            // Most entries are not pending here, and their bytes are not in the CPU cache.
+            Event::prefetch_headers(resolved.iter().filter_map(|(entry, _)| entry.get_event()));
+            for (entry, pending) in &resolved {
+                let saved = SavedFields::from_entry(entry).expect("only events are pending");
+                admission_times.push(pending.admitted_at);
+                for waiter in &pending.waiters {
+                    outcomes.add_outcome(&waiter.sender, waiter.event_index, Outcome::Saved(saved));
+                }
+            }
+            resolved.clear();
+        }
+        outcomes.send_outcomes();
+        admission_times
+    }
+
+    fn remove_event(&mut self, id: &EventId) -> Option<PendingEvent> {
+        let pending = self.events.remove_value(id)?;
         self.byte_count -= pending.event.as_bytes().len();
-        pending.waiters.into_iter().for_each(|waiter| waiter.notify(outcome));
-        Some(pending.admitted_at)
+        Some(pending)
     }
 
     /// Returns the events whose expiry position is at most `position`. They stay pending.
@@ -165,7 +209,7 @@ impl PendingTable {
         if self.min_expiry_position > position {
             return Vec::new();
         }
-        let events = self.events.values().map(|pending| &*pending.event);
+        let events = self.events.iter_values().map(|pending| &*pending.event);
         let get_expiry = |event: &Event| event.get_header().expiry_position;
         self.min_expiry_position =
             events.clone().map(get_expiry).min().unwrap_or(Position(u64::MAX));
@@ -174,7 +218,7 @@ impl PendingTable {
 
     /// Drops the waiters of ended requests, and the events that are past their retention.
     pub fn remove_abandoned(&mut self, now: Instant) {
-        self.events.retain(|_, pending| {
+        self.events.retain_values(|pending| {
             pending.waiters.retain(|waiter| !waiter.sender.is_closed());
             pending.waiters.shrink_to_fit();
             let is_kept =
@@ -182,7 +226,6 @@ impl PendingTable {
             self.byte_count -= if is_kept { 0 } else { pending.event.as_bytes().len() };
             is_kept
         });
-        self.events.shrink_to(4 * self.events.len());
     }
 }
 
