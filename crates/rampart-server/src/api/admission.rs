@@ -13,7 +13,7 @@ use rampart_core::consensus::Admission;
 use rampart_core::ledger::CertifiedBlock;
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, Label, ServerState};
-use rampart_types::{Event, EventKind, Position, VerifiedEvent};
+use rampart_types::{Event, EventId, EventKind, Position, VerifiedEvent};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -180,10 +180,10 @@ fn check_events(
     };
     let mut checks = Vec::with_capacity(events.len());
     let (mut unverified_events, mut unverified_results) = (Vec::new(), Vec::new());
-    for (index, UncheckedEvent { request_index, event, pending_copy }) in
-        events.into_iter().enumerate()
-    {
-        let logged = find_outcome(handle.get_log_reader(), &event, position);
+    let keys: Vec<_> = events.iter().map(|it| get_lookup_key(&it.event)).collect();
+    let outcomes = find_outcomes(handle.get_log_reader(), &keys, position);
+    for (index, (unchecked, logged)) in events.into_iter().zip(outcomes).enumerate() {
+        let UncheckedEvent { request_index, event, pending_copy } = unchecked;
         checks.push(match (logged, pending_copy) {
             (Some(Outcome::Saved(saved)), _) if saved.signature == event.get_signature() => {
                 Check::Decided(Outcome::Saved(saved))
@@ -213,28 +213,37 @@ fn build_refusal(code: ErrorCode) -> Check {
     Check::Decided(Outcome::Refused(code))
 }
 
-/// Returns what the log up to `position` says about `event`, or `None` if it may still be saved.
-fn find_outcome(reader: &LogReader, event: &Event, position: Position) -> Option<Outcome> {
-    match reader.find_event(event) {
+/// An event's ID and expiry position.
+type LookupKey = (EventId, Position);
+
+fn get_lookup_key(event: &Event) -> LookupKey {
+    (event.get_id(), event.get_header().expiry_position)
+}
+
+/// Returns what the log up to `position` says about each event, or `None` if it may still be saved.
+fn find_outcomes(
+    reader: &LogReader,
+    keys: &[LookupKey],
+    position: Position,
+) -> impl Iterator<Item = Option<Outcome>> {
+    reader.find_events(keys).zip(keys).map(move |(result, (_, expiry_position))| match result {
         Err(error) => Some(Outcome::Refused(convert_store_error(error).code)),
         // The store may be ahead of the label. The broadcast of that block resolves the event.
         Ok(Some(entry)) if entry.position > position => None,
         Ok(Some(entry)) => SavedFields::from_entry(&entry).map(Outcome::Saved),
         // L2: the next position is already after the expiry position.
-        Ok(None) if event.get_header().expiry_position <= position => {
-            Some(Outcome::Refused(ErrorCode::Expired))
-        }
+        Ok(None) if *expiry_position <= position => Some(Outcome::Refused(ErrorCode::Expired)),
         Ok(None) => None,
-    }
+    })
 }
 
 /// Notifies or registers the waiter of each event, and gives new events to consensus.
-/// Returns the events whose waiters it has registered.
+/// Returns the keys of the events whose waiters it has registered.
 fn register_events(
     api: &Api,
     submissions: &mut [CheckedSubmission],
     admission: Admission,
-) -> Vec<Event> {
+) -> Vec<LookupKey> {
     let (now, timestamp) = (Instant::now(), read_clock());
     let (mut registered_events, mut new_events) = (Vec::new(), Vec::new());
     let status = api.handle.get_consensus_status();
@@ -267,7 +276,7 @@ fn register_events(
                 waiter.notify(Outcome::BeyondQuota(error));
             } else {
                 pending.add_waiter(&event, waiter, now);
-                registered_events.push(Event::clone(&event));
+                registered_events.push(get_lookup_key(&event));
                 let is_open = admission == Admission::Open && has_room;
                 if is_new || is_open && pending.claim_resubmission(&event.get_id(), now) {
                     *submitted_bytes += event.as_bytes().len() as u64;
@@ -282,18 +291,18 @@ fn register_events(
     registered_events
 }
 
-/// Looks up pending `events` in the index, and resolves those that are saved or expired.
-async fn recheck_events(api: &Api, pool: &Arc<WorkerPool>, events: Vec<Event>) {
-    if events.is_empty() {
+/// Looks up the pending events of `keys` in the index, and resolves those that are saved or expired.
+async fn recheck_events(api: &Api, pool: &Arc<WorkerPool>, keys: Vec<LookupKey>) {
+    if keys.is_empty() {
         return;
     }
     let position = api.handle.get_label().committed_position;
     let reader = api.handle.get_log_reader().clone();
-    let find_outcomes = move || -> Vec<_> {
-        let find = |event: Event| Some((event.get_id(), find_outcome(&reader, &event, position)?));
-        events.into_iter().filter_map(find).collect()
+    let list_outcomes = move || -> Vec<_> {
+        let outcomes = keys.iter().zip(find_outcomes(&reader, &keys, position));
+        outcomes.filter_map(|((id, _), outcome)| Some((*id, outcome?))).collect()
     };
-    let outcomes = pool.run_job(find_outcomes).await;
+    let outcomes = pool.run_job(list_outcomes).await;
     let mut pending = api.pending.lock();
     for (id, outcome) in outcomes {
         // After a failed lookup the outcome is unknown, which is not a refusal.
@@ -325,7 +334,8 @@ pub(super) async fn resolve_pending_events(
                     () = tokio::time::sleep(CLEANUP_INTERVAL) => Position(0),
                 };
         let events = api.pending.lock().list_events_expiring_by(recheck_limit);
-        recheck_events(api, &api.handle.0.workers, events).await;
+        recheck_events(api, &api.handle.0.workers, events.iter().map(get_lookup_key).collect())
+            .await;
         if cleaned_at.elapsed() >= CLEANUP_INTERVAL {
             cleaned_at = Instant::now();
             api.pending.lock().remove_abandoned(cleaned_at);

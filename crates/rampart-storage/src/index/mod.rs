@@ -106,6 +106,33 @@ impl IdIndex {
         Ok(matches.iter().map(|it| it.position).filter(|it| positions.contains(it)).collect())
     }
 
+    /// Returns `false` for each query for which memory alone shows that [`Self::find_candidates`] finds
+    /// nothing. One table or run is probed at a time, so the CPU overlaps the cache misses.
+    pub fn probe_filters(&self, queries: &[(EventId, RangeInclusive<Position>)]) -> Vec<bool> {
+        let hashes: Vec<_> = queries.iter().map(|(id, _)| self.hasher.hash(&id.0)).collect();
+        let mut results = vec![false; queries.len()];
+        let state = self.state.read();
+        for table in state.frozen_tables.iter().map(Arc::as_ref).chain([&state.active_table]) {
+            for (may_exist, hash) in results.iter_mut().zip(&hashes) {
+                *may_exist |= table.find(*hash, |record| record.hash == *hash).is_some();
+            }
+        }
+        let runs = state.runs.clone();
+        drop(state);
+        let first = queries.iter().map(|(_, positions)| *positions.start()).min();
+        for run in select_overlapping_runs(&runs, &(first.unwrap_or_default()..=Position(u64::MAX)))
+        {
+            hashes.iter().for_each(|hash| run.prefetch_bucket(*hash));
+            for ((may_exist, hash), (_, positions)) in results.iter_mut().zip(&hashes).zip(queries)
+            {
+                *may_exist |= run.descriptor.last_position >= *positions.start()
+                    && run.descriptor.first_position <= *positions.end()
+                    && !run.excludes_hash(*hash);
+            }
+        }
+        results
+    }
+
     /// Verifies a part of each run that overlaps `positions`. Consecutive calls cover whole runs, and
     /// a damaged one is rebuilt.
     pub fn verify_runs(&self, positions: &RangeInclusive<Position>) -> LogResult<()> {

@@ -128,6 +128,12 @@ impl Bucket {
         })
     }
 
+    fn may_contain_hash(&self, hash: u64) -> bool {
+        let words = self.filter.iter().zip(compute_filter_bits(hash));
+        // A branch for each word would be unpredictable.
+        words.fold(0, |missing_bits, (word, bit)| missing_bits | bit & !word) == 0
+    }
+
     fn encode_into(&self, buffer: &mut Vec<u8>, seed: u64) {
         let start = buffer.len();
         self.filter.iter().for_each(|word| buffer.put_u64_le(*word));
@@ -191,6 +197,14 @@ impl Run {
         std::hint::black_box(self.cached_buckets.get(bucket_index).map(|bucket| bucket.0[0]));
     }
 
+    /// Returns whether an intact bucket in memory shows that no record has `hash`.
+    pub fn excludes_hash(&self, hash: u64) -> bool {
+        let bucket_index = select_bucket(hash, self.descriptor.get_bucket_count());
+        let bucket = self.cached_buckets.get(bucket_index).filter(|_| !self.is_damaged());
+        (bucket.and_then(|it| Bucket::decode(&it.0, self.descriptor.get_bucket_seed(bucket_index))))
+            .is_some_and(|bucket| !bucket.may_contain_hash(hash))
+    }
+
     /// Appends the records with `hash` to `matches`.
     pub fn find_records(&self, hash: u64, matches: &mut Vec<Record>) -> LogResult<()> {
         let file = self.file.as_ref().filter(|_| !self.is_damaged());
@@ -203,7 +217,7 @@ impl Run {
                 self.decode_bucket(&bytes, bucket_index)?
             }
         };
-        if bucket.filter.iter().zip(compute_filter_bits(hash)).all(|(word, bit)| word & bit != 0) {
+        if bucket.may_contain_hash(hash) {
             let records = self.read_records(&**file, &[bucket])?;
             matches.extend(records.into_iter().filter(|record| record.hash == hash));
         }

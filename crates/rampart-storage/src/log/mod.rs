@@ -5,6 +5,7 @@
 
 mod day_records;
 mod detached;
+mod event_lookup;
 mod head_file;
 mod maintenance;
 mod manifest;

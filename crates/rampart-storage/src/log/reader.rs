@@ -81,7 +81,7 @@ impl LogReader {
         self.find_entry_among(&event.get_id(), positions)
     }
 
-    fn find_entry_among(
+    pub(super) fn find_entry_among(
         &self,
         id: &EventId,
         positions: RangeInclusive<Position>,

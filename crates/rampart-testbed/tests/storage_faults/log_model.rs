@@ -217,6 +217,10 @@ fn check_lookups(
         reader.read_entry(entry.position).map(check_entry),
         reader.find_entry(&entry.get_id()).map(check_entry),
     ];
+    if let Some(event) = entry.get_event() {
+        let keys = [(event.get_id(), event.get_header().expiry_position)];
+        results.extend(reader.find_events(&keys).map(|result| result.map(check_entry)));
+    }
     results.push(match &entry.content {
         EntryContent::Event { event, .. } => reader.find_event(event).map(check_entry),
         EntryContent::DayEnd(day_end) => (reader.read_day_end(entry.day))
