@@ -63,7 +63,7 @@ enum Check {
     Admissible(VerifiedEvent, AccountAge),
 }
 
-/// A submission with the result for each of its events.
+/// A submission whose events have moved into their results.
 struct CheckedSubmission {
     submission: Submission,
     checks: Vec<Check>,
@@ -94,12 +94,13 @@ pub(super) fn is_overloaded(api: &Api) -> bool {
 /// Otherwise consensus gets them up to its `max_submitted_bytes`, also if it is overloaded by then.
 pub(super) async fn process_submissions(
     api: &Arc<Api>,
-    submissions: Vec<Submission>,
+    mut submissions: Vec<Submission>,
     is_refusing: bool,
     permit: OwnedSemaphorePermit,
 ) {
     let label = api.handle.get_label();
-    let events = list_unchecked_events(api, &submissions);
+    let event_counts: Vec<_> = submissions.iter().map(|it| it.events.len()).collect();
+    let events = take_unchecked_events(api, &mut submissions);
     let build_job = |events| {
         let api = api.clone();
         move || check_events(&api, label, is_refusing, events)
@@ -114,11 +115,12 @@ pub(super) async fn process_submissions(
         .map(|_| pool.run_job(build_job(events.by_ref().take(part_length).collect())))
         .collect();
     let mut checks = join_all(jobs).await.into_iter().flatten();
-    let add_checks = |submission: Submission| {
-        let checks = checks.by_ref().take(submission.events.len()).collect();
+    let add_checks = |(submission, event_count)| {
+        let checks =
+            (0..event_count).map(|_| checks.next().expect("each event has a check")).collect();
         CheckedSubmission { submission, checks }
     };
-    let mut held: Vec<_> = submissions.into_iter().map(add_checks).collect();
+    let mut held: Vec<_> = submissions.into_iter().zip(event_counts).map(add_checks).collect();
     let (started_at, mut permit) = (tokio::time::Instant::now(), Some(permit));
     loop {
         let (admission, now) = (api.handle.get_admission(), tokio::time::Instant::now());
@@ -144,13 +146,14 @@ pub(super) async fn process_submissions(
     }
 }
 
-fn list_unchecked_events(api: &Api, submissions: &[Submission]) -> Vec<UncheckedEvent> {
-    let (pending, mut events) = (api.pending.lock(), Vec::new());
-    for (request_index, submission) in submissions.iter().enumerate() {
+fn take_unchecked_events(api: &Api, submissions: &mut [Submission]) -> Vec<UncheckedEvent> {
+    let mut events = Vec::with_capacity(submissions.iter().map(|it| it.events.len()).sum());
+    let pending = api.pending.lock();
+    for (request_index, submission) in submissions.iter_mut().enumerate() {
         pending.prefetch_ids(submission.events.iter().map(Event::get_id));
-        events.extend(submission.events.iter().map(|event| {
-            let copy = pending.get_event(&event.get_id()).filter(|copy| ***copy == *event);
-            UncheckedEvent { request_index, event: event.clone(), pending_copy: copy.cloned() }
+        events.extend(std::mem::take(&mut submission.events).into_iter().map(|event| {
+            let copy = pending.get_event(&event.get_id()).filter(|copy| ***copy == event);
+            UncheckedEvent { request_index, event, pending_copy: copy.cloned() }
         }));
     }
     events
@@ -250,7 +253,13 @@ fn register_events(
     let (mut pending, mut quotas) = (api.pending.lock(), api.quotas.lock());
     let mut submitted_bytes = api.submitted_bytes.lock();
     for CheckedSubmission { submission, checks } in submissions {
-        pending.prefetch_ids(submission.events.iter().map(Event::get_id));
+        let events = checks.iter().filter_map(|check| match check {
+            Check::Admissible(event, _) => Some(&**event),
+            Check::Decided(_) => None,
+        });
+        pending.prefetch_ids(events.clone().map(Event::get_id));
+        Event::prefetch_headers(events);
+        new_events.reserve(checks.len());
         for (event_index, check) in (0..).zip(checks.drain(..)) {
             let waiter = Waiter { event_index, sender: submission.outcomes.clone() };
             let (event, age) = match check {
