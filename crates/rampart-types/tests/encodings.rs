@@ -202,6 +202,8 @@ proptest! {
         body_length in prop_oneof![0..300_usize, Just(MAX_BODY_BYTES)],
     ) {
         let event = build_event(EventKind::ALL[kind], expiry_position, &vec![7; body_length]);
+        let buffers = vec![event.as_bytes().clone(); 40];
+        prop_assert_eq!(Event::decode_each(&FEDERATION_ID, buffers)?, vec![event.clone(); 40]);
         prop_assert_eq!(Event::decode_all(&FEDERATION_ID, event.as_bytes().clone())?, [event]);
     }
 

@@ -236,3 +236,55 @@ fn encode_rows(first_index: usize, rows: &[Registration]) -> Vec<u8> {
     }
     bytes
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DirectorySecret, FileDisk};
+    use std::time::{Duration, Instant};
+
+    fn build_row(index: u64) -> Registration {
+        let mut account = AccountKey::default();
+        account.0[24..].copy_from_slice(&index.to_le_bytes());
+        Registration { account, day: Day((index >> 14) as u32), position: Position(index + 1) }
+    }
+
+    #[test]
+    #[ignore = "writes 1.9 GB and prints timings"]
+    fn measure_40_million_registrations() {
+        const ROW_COUNT: u64 = 40_000_000;
+        let directory = tempfile::tempdir().unwrap();
+        let (disk, secret) =
+            (Arc::new(FileDisk::open(directory.path()).unwrap()), DirectorySecret::new(&[0; 32]));
+        let segments = SegmentSet::new(disk.clone(), secret, <_>::default(), 16, vec![Position(1)]);
+        let open_table = |prefix: RegistrationPrefix| {
+            Registrations::open(&*disk, &segments, (prefix, Position(prefix.row_count))).unwrap()
+        };
+        let (mut prefix, mut max_duration) = (RegistrationPrefix::default(), Duration::ZERO);
+        let table = open_table(prefix);
+        for first_index in (0..ROW_COUNT).step_by(1000) {
+            let rows: Vec<_> = (first_index..first_index + 1000).map(build_row).collect();
+            table.write_rows(first_index as usize, &rows).unwrap();
+            prefix = rows.iter().fold(prefix, RegistrationPrefix::extend);
+            let started_at = Instant::now();
+            table.insert_rows(&rows);
+            max_duration = max_duration.max(started_at.elapsed());
+        }
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let peak_memory = status.lines().find(|line| line.starts_with("VmHWM"));
+        println!("slowest insertion of 1,000 rows: {max_duration:?}; {peak_memory:?}");
+        drop(table);
+        let rows: Vec<_> =
+            (0..ROW_COUNT).step_by(40).map(|it| build_row(it * 7919 % ROW_COUNT)).collect();
+        for _ in 0..3 {
+            let started_at = Instant::now();
+            let (table, opened_at) = (open_table(prefix), Instant::now());
+            for chunk in rows.chunks(PREFETCHED_EVENT_COUNT) {
+                let actual = table.find_registrations(chunk.iter().map(|row| &row.account));
+                assert!(actual.into_iter().eq(chunk.iter().map(|it| Some((it.day, it.position)))));
+            }
+            let lookup_duration = opened_at.elapsed() / rows.len() as u32;
+            println!("open: {:?}; lookup: {lookup_duration:?}", opened_at - started_at);
+        }
+    }
+}

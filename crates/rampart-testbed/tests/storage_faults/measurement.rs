@@ -56,20 +56,22 @@ fn measure_log_of_30_million_entries() {
 }
 
 #[test]
-#[ignore = "writes 456 MB and prints timings"]
-fn measure_file_of_12_million_accounts() {
+#[ignore = "writes 1.5 GB and prints timings"]
+fn measure_files_of_imported_accounts() {
     let build_key = |index: u32| AccountKey(Digest::compute_sha256(&[&index.to_le_bytes()]).0);
-    let accounts = (0..12_000_000).map(|index| (build_key(index), index)).collect();
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("accounts.bin");
-    let start = Instant::now();
-    let description = write_account_file(&path, accounts).unwrap();
-    println!("write: {:?}", start.elapsed());
-    let start = Instant::now();
-    let file = AccountFile::open(&path, &description).unwrap();
-    println!("open: {:?}", start.elapsed());
-    let keys: Vec<_> = (0..1_000_000).map(build_key).collect();
-    measure_each("get_age", &keys, |key| assert!(file.get_age(key).is_some()));
+    for account_count in [12_000_000, 40_000_000] {
+        let accounts = (0..account_count).map(|index| (build_key(index), index)).collect();
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("accounts.bin");
+        let description = write_account_file(&path, accounts).unwrap();
+        let open_file = || AccountFile::open(&path, &description).unwrap();
+        measure_each(&format!("open {account_count} accounts"), &[(); 3], |()| drop(open_file()));
+        let (file, keys) = (open_file(), Vec::from_iter((0..1_000_000).map(build_key)));
+        measure_each("get_age", &keys, |key| assert!(file.get_age(key).is_some()));
+        measure_each("get_ages of 128", keys.as_chunks::<128>().0, |keys| {
+            assert!(file.get_ages(keys).iter().all(Option::is_some));
+        });
+    }
 }
 
 #[test]
