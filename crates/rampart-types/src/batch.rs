@@ -36,6 +36,29 @@ impl Batch {
         Ok(Self { header: BatchHeader::compute(&bytes), bytes, events })
     }
 
+    /// Returns the batch of the events encoded in `bytes`, followed by `events`. Those must be of
+    /// `federation_id`, because they are not hashed again.
+    pub fn decode_and_append<'a>(
+        federation_id: &FederationId,
+        mut bytes: Vec<u8>,
+        events: impl ExactSizeIterator<Item = &'a Event> + Clone,
+    ) -> Result<Self, EventError> {
+        let mut offset = bytes.len();
+        for event in events.clone() {
+            assert!(!event.is_stub(), "only entries hold stubs");
+            bytes.extend_from_slice(event.as_bytes());
+        }
+        let bytes = Bytes::from(bytes);
+        let mut all_events = Event::decode_all(federation_id, bytes.slice(..offset))?;
+        all_events.reserve_exact(events.len());
+        for event in events {
+            let length = event.as_bytes().len();
+            all_events.push(event.with_bytes(bytes.slice(offset..offset + length)));
+            offset += length;
+        }
+        Ok(Self { header: BatchHeader::compute(&bytes), bytes, events: all_events })
+    }
+
     /// Decodes each of `payloads`, whose headers the caller has computed. Their events are hashed
     /// together, because one batch rarely fills the vector lanes.
     pub fn decode_each(

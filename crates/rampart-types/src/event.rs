@@ -235,6 +235,11 @@ impl Event {
         }
     }
 
+    /// Returns a clone that shares `bytes`, which must equal [`Self::as_bytes`].
+    pub(crate) fn with_bytes(&self, bytes: Bytes) -> Self {
+        Self { bytes, ..*self }
+    }
+
     /// Validates the first event in `buffer` and returns its length, without hashing it.
     pub fn get_encoded_length(buffer: &[u8]) -> Result<usize, EventError> {
         let require_length = |expected| match buffer.len() {

@@ -202,6 +202,12 @@ proptest! {
         body_length in prop_oneof![0..300_usize, Just(MAX_BODY_BYTES)],
     ) {
         let event = build_event(EventKind::ALL[kind], expiry_position, &vec![7; body_length]);
+        for encoded_count in [0, 2] {
+            let bytes = event.as_bytes().repeat(encoded_count);
+            let actual = Batch::decode_and_append(&FEDERATION_ID, bytes, [&event; 3].into_iter())?;
+            let expected = Batch::decode(&FEDERATION_ID, event.as_bytes().repeat(encoded_count + 3).into())?;
+            prop_assert_eq!((actual.header, actual.events), (expected.header, expected.events));
+        }
         let buffers = vec![event.as_bytes().clone(); 40];
         prop_assert_eq!(Event::decode_each(&FEDERATION_ID, buffers)?, vec![event.clone(); 40]);
         prop_assert_eq!(Event::decode_all(&FEDERATION_ID, event.as_bytes().clone())?, [event]);

@@ -368,25 +368,26 @@ impl Mempool {
         let allowed_bytes = self.controller.get_batch_bytes(view);
         let target_bytes = (allowed_bytes.max(bytes.len() + overdue_bytes).min(max_bytes))
             .min(self.controller.get_uplink_bytes(view, view.now));
+        let (mut own_events, mut byte_count) = (Vec::new(), relayed_bytes);
         for queue in self.queues.iter_mut().filter(|_| self.relayed.is_empty()) {
-            if bytes.len() < target_bytes {
-                for queued in
-                    queue.take_events(0, target_bytes - bytes.len(), max_bytes - bytes.len())
-                {
-                    bytes.extend_from_slice(queued.event.as_bytes());
-                }
+            if byte_count < target_bytes {
+                let events =
+                    queue.take_events(0, target_bytes - byte_count, max_bytes - byte_count);
+                byte_count += events.iter().map(QueuedEvent::get_size).sum::<usize>();
+                own_events.extend(events);
             }
             // Smaller events must not spend the balance for which a large one waits.
             if queue.get_byte_count() > 0 {
                 break;
             }
         }
-        if bytes.is_empty() {
+        if byte_count == 0 {
             return None;
         }
-        let drained_bytes = bytes.len().min(allowed_bytes).saturating_sub(relayed_bytes);
+        let drained_bytes = byte_count.min(allowed_bytes).saturating_sub(relayed_bytes);
         self.admission.add_drained(drained_bytes, &self.controller);
-        let batch = Batch::decode(&view.context.federation.id, bytes.into());
+        let own_events = own_events.iter().map(|queued| &queued.event);
+        let batch = Batch::decode_and_append(&view.context.federation.id, bytes, own_events);
         Some(Arc::new(batch.expect("the bytes are a concatenation of events")))
     }
 
