@@ -258,7 +258,7 @@ fn register_events(
             Check::Decided(_) => None,
         });
         pending.prefetch_ids(events.clone().map(Event::get_id));
-        Event::prefetch_headers(events);
+        quotas.prefetch_accounts(events);
         new_events.reserve(checks.len());
         for (event_index, check) in (0..).zip(checks.drain(..)) {
             let waiter = Waiter { event_index, sender: submission.outcomes.clone() };

@@ -26,6 +26,7 @@ mod sender_usage;
 mod service;
 mod shares;
 mod signature_check;
+mod slot_map;
 mod snapshot;
 mod status;
 mod stream;

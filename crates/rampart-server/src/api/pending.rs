@@ -1,15 +1,13 @@
 //! The admitted events that are neither saved nor expired, and the requests that await them.
 
-mod slot_map;
-
 use super::outcome_channel::{OutcomeBatch, OutcomeSender};
 use super::quotas::QuotaError;
+use super::slot_map::{Keyed, SlotMap};
 use rampart_core::ledger::PREFETCHED_EVENT_COUNT;
 use rampart_types::api::ErrorCode;
 use rampart_types::{
     Day, Entry, EntryContent, Event, EventId, Position, Signature, Verdict, VerifiedEvent,
 };
-use slot_map::{HasEventId, SlotMap};
 use smallvec::SmallVec;
 use std::time::{Duration, Instant};
 
@@ -83,8 +81,10 @@ struct PendingEvent {
     requested_at: Instant,
 }
 
-impl HasEventId for PendingEvent {
-    fn get_id(&self) -> EventId {
+impl Keyed for PendingEvent {
+    type Key = EventId;
+
+    fn get_key(&self) -> EventId {
         self.event.get_id()
     }
 }

@@ -8,11 +8,12 @@ mod meter;
 
 pub(super) use meter::measure_log;
 
+use super::slot_map::SlotMap;
 use crate::{Config, ServerHandle};
 use rampart_core::Timestamp;
 use rampart_core::link::TokenBucket;
 use rampart_types::{AccountKey, Day, Event, MAX_EVENT_BYTES};
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
 /// 8,600 registrations a second.
 const DEFAULT_YOUNG_BYTES_PER_SECOND: u64 = 1_000_000;
@@ -90,7 +91,7 @@ pub(super) struct Quotas {
     aged_priority_until: Timestamp,
     light_priority_until: Timestamp,
     /// The accounts that have less room than `unused_account_quota`.
-    accounts: HashMap<AccountKey, AccountQuota, foldhash::fast::RandomState>,
+    accounts: SlotMap<(AccountKey, AccountQuota)>,
     /// The quota of an account that this process has not seen.
     unused_account_quota: AccountQuota,
     max_exempt_body_bytes: Option<u64>,
@@ -182,7 +183,7 @@ impl Quotas {
             earned_bytes: 0,
             aged_priority_until: Timestamp::ZERO,
             light_priority_until: Timestamp::ZERO,
-            accounts: HashMap::default(),
+            accounts: SlotMap::new(),
             unused_account_quota: AccountQuota {
                 quota: Quota::new(account_rate),
                 sustained: TokenBucket::new(account_rate / HEAVY_RATE_DIVISOR),
@@ -207,10 +208,20 @@ impl Quotas {
     fn get_account_quota(&mut self, event: &Event, now: Timestamp) -> &mut AccountQuota {
         if now >= self.cleaned_at + CLEANUP_INTERVAL {
             self.cleaned_at = now;
-            self.accounts.shrink_to(2 * self.accounts.len());
-            self.accounts.retain(|_, quota| !quota.is_unused(&self.unused_account_quota, now));
+            self.accounts.retain_values(|(_, it)| !it.is_unused(&self.unused_account_quota, now));
         }
-        self.accounts.entry(event.get_header().account).or_insert(self.unused_account_quota)
+        self.get_or_insert_quota(event.get_header().account)
+    }
+
+    fn get_or_insert_quota(&mut self, account: AccountKey) -> &mut AccountQuota {
+        &mut self.accounts.get_or_insert_value(&account, || (account, self.unused_account_quota)).1
+    }
+
+    /// Loads into the CPU cache the headers of `events`, and what finding their quotas reads.
+    pub fn prefetch_accounts<'a>(&self, events: impl Iterator<Item = &'a Event> + Clone) {
+        Event::prefetch_headers(events.clone());
+        let events = events.filter(|event| !self.is_exempt(event));
+        self.accounts.prefetch_buckets(events.map(|event| event.get_header().account));
     }
 
     /// Charges a new event, whose signature is verified, to its quotas. `is_congested` states that

@@ -33,7 +33,7 @@ fn read_boot_id() -> String {
 
 impl AccountDebts {
     pub fn from_quotas(quotas: &Quotas, position: Position, now: Timestamp) -> Self {
-        let accounts = (quotas.accounts.iter())
+        let accounts = (quotas.accounts.iter_values())
             .map(|(key, it)| (*key, [it.quota.admitted, it.quota.logged, it.sustained]))
             .map(|(key, buckets)| (key, buckets.map(|bucket| get_debt(&bucket, now))))
             .filter(|(_, debts)| debts.iter().any(|debt| *debt >= MIN_DEBT_BYTES))
@@ -54,7 +54,7 @@ impl AccountDebts {
                 continue;
             }
             let debts = debts.map(|debt| debt.saturating_sub(renewed_bytes));
-            let account = quotas.accounts.entry(*key).or_insert(quotas.unused_account_quota);
+            let account = quotas.get_or_insert_quota(*key);
             let buckets =
                 [&mut account.quota.admitted, &mut account.quota.logged, &mut account.sustained];
             std::iter::zip(buckets, debts).for_each(|(it, debt)| it.spend(debt, captured_at));

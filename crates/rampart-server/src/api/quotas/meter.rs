@@ -309,8 +309,8 @@ fn count_entries(
     count_event: impl Fn(&mut Quotas, &Event, Timestamp),
 ) {
     for chunk in entries.chunks(ENTRIES_PER_LOCK) {
-        Event::prefetch_headers(chunk.iter().filter_map(get_event));
         let (mut quotas, now) = (quotas.lock(), read_clock());
+        quotas.prefetch_accounts(chunk.iter().filter_map(get_event));
         for event in chunk.iter().filter_map(get_event) {
             if !quotas.is_exempt(event) {
                 count_event(&mut quotas, event, now);

@@ -112,7 +112,7 @@ fn one_account_adds_one_rate_through_all_servers_together() {
     assert_eq!(federation.servers[0].admit_event(&event, Aged, false, now), Ok(()));
     federation.run_for(10, |_| {});
     assert!(federation.submit_event(0, &build_event_of_new_key(0), Aged));
-    assert_eq!(federation.servers[0].accounts.len(), 2, "an unused quota was kept");
+    assert_eq!(federation.servers[0].accounts.get_length(), 2, "an unused quota was kept");
 }
 
 #[test]
@@ -275,7 +275,7 @@ fn the_record_of_a_sampled_account_ends_when_all_its_rates_have_refilled() {
     quotas.count_for_account((&event, Aged), 16_000, Timestamp::ZERO, Timestamp::ZERO);
     for (seconds, expected) in [(60, true), (65, false)] {
         quotas.get_account_quota(&build_event_of_new_key(0), Duration::from_secs(seconds));
-        assert_eq!(quotas.accounts.contains_key(&event.get_header().account), expected);
+        assert_eq!(quotas.accounts.get_value(&event.get_header().account).is_some(), expected);
     }
 }
 
@@ -450,7 +450,7 @@ fn a_sampled_expired_event_counts_with_its_own_size() {
         if let Some(sample) = sampler.draw_sample(&event, false) {
             sample.count_against(&mut quotas, (Aged, false), now, now);
         }
-        if quotas.accounts.contains_key(&event.get_header().account) {
+        if quotas.accounts.get_value(&event.get_header().account).is_some() {
             break event.get_header().account;
         }
     };

@@ -1,15 +1,26 @@
-//! A map from event IDs to large values that leave in about the order of their arrival.
+//! A map of large values that leave in about the order of their arrival.
 //!
 //! Slots are reused in the order in which they became free, so consecutive values are adjacent in
 //! memory. Only the index is accessed at random, and at 9 bytes a bucket it fits in the CPU cache.
 
 use foldhash::quality::RandomState;
 use hashbrown::{HashTable, hash_table::Entry};
-use rampart_types::EventId;
-use std::{collections::VecDeque, hash::BuildHasher, hint::black_box};
+use std::hash::{BuildHasher, Hash};
+use std::{collections::VecDeque, hint::black_box};
 
-pub(super) trait HasEventId {
-    fn get_id(&self) -> EventId;
+/// A value that contains its key.
+pub(super) trait Keyed {
+    type Key: Eq + Hash;
+
+    fn get_key(&self) -> Self::Key;
+}
+
+impl<K: Copy + Eq + Hash, V> Keyed for (K, V) {
+    type Key = K;
+
+    fn get_key(&self) -> K {
+        self.0
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -31,13 +42,13 @@ fn widen_hash(hash: u32) -> u64 {
 }
 
 impl Bucket {
-    fn matches_id<T: HasEventId>(&self, slots: &[Option<T>], hash: u32, id: &EventId) -> bool {
+    fn matches_key<T: Keyed>(&self, slots: &[Option<T>], hash: u32, key: &T::Key) -> bool {
         self.hash == hash
-            && slots[self.slot_index as usize].as_ref().is_some_and(|it| it.get_id() == *id)
+            && slots[self.slot_index as usize].as_ref().is_some_and(|it| it.get_key() == *key)
     }
 }
 
-impl<T: HasEventId> SlotMap<T> {
+impl<T: Keyed> SlotMap<T> {
     pub fn new() -> Self {
         let (buckets, hasher) = (HashTable::new(), RandomState::default());
         Self { slots: Vec::new(), free_slot_indexes: VecDeque::new(), buckets, hasher }
@@ -51,32 +62,32 @@ impl<T: HasEventId> SlotMap<T> {
         self.slots.iter().flatten()
     }
 
-    /// Loads the buckets of `ids` into the CPU cache. The loop is short, so their misses overlap.
-    pub fn prefetch_buckets(&self, ids: impl Iterator<Item = EventId>) {
-        let hashes: Vec<_> = ids.map(|id| self.hash_id(&id)).collect();
+    /// Loads the buckets of `keys` into the CPU cache. The loop is short, so their misses overlap.
+    pub fn prefetch_buckets(&self, keys: impl Iterator<Item = T::Key>) {
+        let hashes: Vec<_> = keys.map(|key| self.hash_key(&key)).collect();
         let index_mask = self.buckets.num_buckets() - 1;
         let read_bucket = |hash: &u32| self.buckets.get_bucket(*hash as usize & index_mask);
         black_box(hashes.iter().filter(|hash| read_bucket(hash).is_some()).count());
         black_box(hashes.iter().filter_map(read_bucket).fold(0, |sum, it| sum ^ it.hash));
     }
 
-    pub fn get_value(&self, id: &EventId) -> Option<&T> {
-        self.slots[self.find_slot_index(id)?].as_ref()
+    pub fn get_value(&self, key: &T::Key) -> Option<&T> {
+        self.slots[self.find_slot_index(key)?].as_ref()
     }
 
-    pub fn get_value_mut(&mut self, id: &EventId) -> Option<&mut T> {
-        let slot_index = self.find_slot_index(id)?;
+    pub fn get_value_mut(&mut self, key: &T::Key) -> Option<&mut T> {
+        let slot_index = self.find_slot_index(key)?;
         self.slots[slot_index].as_mut()
     }
 
-    /// Returns the value of `id`. If there is none, `create_value` must return one with that ID.
+    /// Returns the value of `key`. If there is none, `create_value` must return one with that key.
     pub fn get_or_insert_value(
         &mut self,
-        id: &EventId,
+        key: &T::Key,
         create_value: impl FnOnce() -> T,
     ) -> &mut T {
-        let hash = self.hash_id(id);
-        let is_match = |bucket: &Bucket| bucket.matches_id(&self.slots, hash, id);
+        let hash = self.hash_key(key);
+        let is_match = |bucket: &Bucket| bucket.matches_key(&self.slots, hash, key);
         let slot_index =
             match self.buckets.entry(widen_hash(hash), is_match, |it| widen_hash(it.hash)) {
                 Entry::Occupied(entry) => entry.get().slot_index,
@@ -92,33 +103,38 @@ impl<T: HasEventId> SlotMap<T> {
         self.slots[slot_index as usize].get_or_insert_with(create_value)
     }
 
-    pub fn remove_value(&mut self, id: &EventId) -> Option<T> {
-        let hash = self.hash_id(id);
-        let is_match = |bucket: &Bucket| bucket.matches_id(&self.slots, hash, id);
+    pub fn remove_value(&mut self, key: &T::Key) -> Option<T> {
+        let hash = self.hash_key(key);
+        let is_match = |bucket: &Bucket| bucket.matches_key(&self.slots, hash, key);
         let (bucket, _) = self.buckets.find_entry(widen_hash(hash), is_match).ok()?.remove();
         self.free_slot_indexes.push_back(bucket.slot_index);
         self.slots[bucket.slot_index as usize].take()
     }
 
-    /// Removes the values for which `is_kept` is false, and releases the slots if most are free.
+    /// Removes the values for which `is_kept` is false, and makes the others adjacent. Keeps memory for
+    /// twice as many values as the map had.
     pub fn retain_values(&mut self, mut is_kept: impl FnMut(&mut T) -> bool) {
-        let values = self.slots.iter_mut().flatten();
-        let ids: Vec<_> = values.filter_map(|it| (!is_kept(it)).then(|| it.get_id())).collect();
-        ids.iter().for_each(|id| drop(self.remove_value(id)));
-        if 8 * self.get_length() < self.slots.len() {
-            for value in std::mem::replace(self, Self::new()).slots.into_iter().flatten() {
-                self.get_or_insert_value(&value.get_id(), || value);
-            }
+        let capacity = 2 * self.get_length();
+        self.slots.retain_mut(|slot| slot.as_mut().is_some_and(&mut is_kept));
+        self.slots.shrink_to(capacity);
+        self.free_slot_indexes = VecDeque::new();
+        self.buckets.clear();
+        self.buckets.shrink_to(capacity, |it| widen_hash(it.hash));
+        for (value, slot_index) in self.slots.iter().flatten().zip(0..) {
+            let hash = self.hash_key(&value.get_key());
+            let bucket = Bucket { hash, slot_index };
+            self.buckets.insert_unique(widen_hash(hash), bucket, |it| widen_hash(it.hash));
         }
     }
 
-    fn hash_id(&self, id: &EventId) -> u32 {
-        self.hasher.hash_one(id) as u32
+    fn hash_key(&self, key: &T::Key) -> u32 {
+        self.hasher.hash_one(key) as u32
     }
 
-    fn find_slot_index(&self, id: &EventId) -> Option<usize> {
-        let hash = self.hash_id(id);
-        let bucket = self.buckets.find(widen_hash(hash), |it| it.matches_id(&self.slots, hash, id));
+    fn find_slot_index(&self, key: &T::Key) -> Option<usize> {
+        let hash = self.hash_key(key);
+        let bucket =
+            self.buckets.find(widen_hash(hash), |it| it.matches_key(&self.slots, hash, key));
         Some(bucket?.slot_index as usize)
     }
 }
@@ -129,14 +145,6 @@ mod tests {
     use rand::{RngExt, SeedableRng};
     use std::collections::BTreeMap;
 
-    impl HasEventId for (u16, u32) {
-        fn get_id(&self) -> EventId {
-            let mut id = EventId::default();
-            id.0[30..].copy_from_slice(&self.0.to_le_bytes());
-            id
-        }
-    }
-
     #[test]
     fn random_operations_match_a_model_and_free_slots_are_released() {
         const KEY_COUNT: u16 = 3000;
@@ -144,18 +152,19 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for step in 0..200_000 {
             let value = (rng.random_range(0..KEY_COUNT), step);
-            let id = value.get_id();
-            assert_eq!(map.get_value(&id), model.get(&value.0));
+            let key = value.get_key();
+            assert_eq!(map.get_value(&key), model.get(&value.0));
             match rng.random_range(0..10_000) {
                 0 => {
+                    let old_length = model.len();
                     map.retain_values(|it| it.0 < value.0 / 4);
                     model.retain(|key, _| *key < value.0 / 4);
-                    assert!(map.slots.len() <= 8 * model.len());
+                    assert!(map.slots.capacity() <= 2 * old_length);
                     assert_eq!(map.iter_values().count(), model.len());
                 }
-                1..4000 => assert_eq!(map.remove_value(&id), model.remove(&value.0)),
+                1..4000 => assert_eq!(map.remove_value(&key), model.remove(&value.0)),
                 _ => assert_eq!(
-                    map.get_or_insert_value(&id, || value),
+                    map.get_or_insert_value(&key, || value),
                     model.entry(value.0).or_insert(value)
                 ),
             }
