@@ -329,22 +329,22 @@ pub(super) async fn resolve_pending_events(
     let mut cleaned_at = Instant::now();
     loop {
         let recheck_limit = tokio::select! {
-                    result = blocks.recv() => match result {
-                        Ok(block) => {
-                            let admission_times = api.pending.lock().resolve_entries(&block.entries);
-        api.metrics.record_latencies(&admission_times, Instant::now());
-                            let log_size = block.state.certificate.checkpoint.log_size;
-                            api.live_window.lock().add_block(log_size, Instant::now());
-                            log_size
-                        }
-                        Err(broadcast::error::RecvError::Lagged(_)) => Position(u64::MAX),
-                        Err(broadcast::error::RecvError::Closed) => return,
-                    },
-                    () = tokio::time::sleep(CLEANUP_INTERVAL) => Position(0),
-                };
+            result = blocks.recv() => match result {
+                Ok(block) => {
+                    let admission_times = api.pending.lock().resolve_entries(&block.entries);
+                    api.metrics.record_latencies(&admission_times, Instant::now());
+                    let log_size = block.state.certificate.checkpoint.log_size;
+                    api.live_window.lock().add_block(log_size, Instant::now());
+                    log_size
+                }
+                Err(broadcast::error::RecvError::Lagged(_)) => Position(u64::MAX),
+                Err(broadcast::error::RecvError::Closed) => return,
+            },
+            () = tokio::time::sleep(CLEANUP_INTERVAL) => Position(0),
+        };
         let events = api.pending.lock().list_events_expiring_by(recheck_limit);
-        recheck_events(api, &api.handle.0.workers, events.iter().map(get_lookup_key).collect())
-            .await;
+        let keys = events.iter().map(get_lookup_key).collect();
+        recheck_events(api, &api.handle.0.workers, keys).await;
         if cleaned_at.elapsed() >= CLEANUP_INTERVAL {
             cleaned_at = Instant::now();
             api.pending.lock().remove_abandoned(cleaned_at);
