@@ -2,6 +2,7 @@
 
 use crate::{MAX_WAIT, TestCluster};
 use rampart_types::api::{ErrorCode, Receipt};
+use rampart_types::crypto::BackendName;
 use rampart_types::{AccountKey, Event, EventHeader, EventKind, Nonce, Position, Signature};
 
 const IDENTITY: &str = "0100000000000000000000000000000000000000000000000000000000000000";
@@ -110,5 +111,36 @@ async fn each_event_keeps_its_outcome_when_several_workers_check_one_request() {
             false => Ok(events[index].get_id()),
         };
         assert_eq!(outcome.unwrap().map(|entry| entry.get_id()), expected, "index {index}");
+    }
+}
+
+#[tokio::test]
+async fn servers_with_different_signature_backends_give_equal_verdicts() {
+    let mut cluster = TestCluster::start(4, 1);
+    let backend_names: Vec<_> = BackendName::list_supported().map(|(name, _)| name).collect();
+    for (index, name) in (0..4).zip(backend_names.iter().cycle()) {
+        let path = cluster.get_home(index).join("config.toml");
+        let config = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("signature_backend = \"{name}\"\n{config}")).unwrap();
+        cluster.restart(index);
+    }
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    let (cases, mut saved_count) = (EDGE_CASES.repeat(20), 0);
+    for (index, first_nonce) in (0..4).zip((0..).step_by(1000)) {
+        let mut events: Vec<_> = (first_nonce..)
+            .zip(&cases)
+            .map(|(nonce, case)| build_event(&cluster, nonce, *case))
+            .collect();
+        events.extend(cluster.sign_votes(first_nonce..first_nonce + 200));
+        let outcomes = cluster.submit_bulk(index, &events, MAX_WAIT).await;
+        for (event_index, outcome) in outcomes.into_iter().enumerate() {
+            let is_valid = cases.get(event_index).is_none_or(|case| case.4);
+            let expected = (!is_valid).then_some(ErrorCode::InvalidSignature);
+            assert_eq!(outcome.unwrap().err(), expected, "server {index}, event {event_index}");
+            saved_count += u64::from(is_valid);
+        }
+    }
+    for index in 0..4 {
+        cluster.wait_for_position(index, Position(saved_count)).await;
     }
 }
