@@ -29,8 +29,19 @@ average of 50 to 70, so the difference includes noise. The start's duration and 
 | Read calls | 2.01 | 0.01 |
 | Refused as overloaded | 7.1% | 0.3% |
 
-## What remains
+## The submission path
 
-- The main thread takes 1.5 µs, mostly for cache misses in the table of pending events.
-- The API threads take 1.2 µs, about half for scalar SHA-256. The proposer then hashes each event again.
-- Turning quotas off hides a cost. In one run of a later build with quotas on, their table took 14% of the samples, or about 1.3 µs.
+The same load with quotas on, for 5 s, on six vCPUs of a quiet Zen 3 VM. Each row adds one change to the row above. The figures are
+one thread's µs an event, in three alternating runs.
+
+| Change | Thread | Before | After |
+|---|---|---|---|
+| Hash a bulk request's events in vector lanes | `api` | 0.98, 1.00, 1.03 | 0.88, 0.87, 0.91 |
+| Keep pending events adjacent, and resolve them in batches | main | 2.04, 2.07, 2.14 | 1.63, 1.74, 1.71 |
+| | `api` | 0.88, 0.87, 0.91 | 0.73, 0.74, 0.77 |
+| Probe the ID index for many events at once | `worker` | 11.2, 10.2, 11.4 | 9.9, 11.2, 10.9: the signatures' noise hides any gain |
+| Move events into their checks | main | 1.48, 1.66, 1.64 | 1.50, 1.70, 1.69: no gain |
+| Build own batches without hashing again | `consensus` | 0.89, 0.96, 0.97 | 0.75, 0.72, 0.76 |
+| Keep the accounts' quotas adjacent | main | 1.63, 1.64, 1.70 | 1.14, 1.36, 1.29 |
+
+Without the workers, an event took 5.2 to 5.4 µs before these changes, and 3.7 to 4.3 µs after them.
