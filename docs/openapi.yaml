@@ -158,6 +158,24 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/EvidenceReply" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/sync:
+    post:
+      operationId: exchangeSyncMessage
+      summary: Answer a mirror's poll or download message, as mirrors.md describes
+      parameters:
+        - { name: from, in: query, schema: { type: integer, minimum: 1, default: 1 } }
+        - { name: wait_ms, in: query, schema: { type: integer, minimum: 0, maximum: 60000, default: 0 } }
+      requestBody:
+        description: At most 4 KiB
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/vnd.rampart.sync.v1: {}
+        default: { $ref: "#/components/responses/Error" }
   /v1/proofs/absence:
     get:
       operationId: getAbsenceStatement
@@ -630,7 +648,7 @@ components:
     StatusReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]
-      required: [version, federation_id, server_index, server_count, round, commit_index, log_root,
+      required: [version, federation_id, role, server_index, server_count, member_count, round, commit_index, log_root,
         verified_day, staleness_ms, suggested_expiry_position, is_accepting_events, is_recovering, is_follower,
         catch_up_target, halt_reason, pending_event_count, peers, equivocators, day_progress,
         submit_latency_ms, limits, peer_protocol_version, causes, disk]
@@ -640,8 +658,10 @@ components:
         causes: { type: array, items: { $ref: "#/components/schemas/Cause" } }
         disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
         federation_id: { $ref: "#/components/schemas/Hex32" }
-        server_index: { $ref: "#/components/schemas/Count" }
+        role: { enum: [member, mirror, leaving, removed] }
+        server_index: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         server_count: { $ref: "#/components/schemas/Count" }
+        member_count: { $ref: "#/components/schemas/Count" }
         configuration_number: { $ref: "#/components/schemas/Count" }
         round: { $ref: "#/components/schemas/Count" }
         commit_index: { $ref: "#/components/schemas/Count" }
@@ -663,11 +683,20 @@ components:
     DiagnosticsReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]
-      required: [servers, recent_rounds, equivocations]
+      required: [servers, recent_rounds, equivocations, upstreams]
       properties:
         servers: { type: array, items: { $ref: "#/components/schemas/ServerDiagnostics" } }
         recent_rounds: { type: array, items: { $ref: "#/components/schemas/RoundDiagnostics" } }
         equivocations: { type: array, items: { $ref: "#/components/schemas/EquivocationProof" } }
+        upstreams:
+          type: array
+          items:
+            type: object
+            required: [url, label, error]
+            properties:
+              url: { type: string }
+              label: { oneOf: [{ $ref: "#/components/schemas/Label" }, { type: "null" }] }
+              error: { type: [string, "null"] }
     Account:
       type: object
       required: [key, registration_day, age, unlock_days]

@@ -18,6 +18,7 @@ pub mod peer_message;
 pub mod peer_session;
 pub mod receipt;
 pub mod stored_record;
+pub mod sync_reply;
 mod vectors;
 
 #[allow(dead_code, unused_imports)]
@@ -65,7 +66,8 @@ pub const TARGETS: &[Target] = list_targets!(
     peer_message,
     peer_session,
     receipt,
-    stored_record
+    stored_record,
+    sync_reply
 );
 
 /// Decodes `input`, and checks that the value's own encoding is stable and no longer.

@@ -23,6 +23,7 @@ mod request_size;
 mod server;
 mod stream;
 mod submission;
+mod sync;
 mod transport;
 
 pub use continuity::Rollback;

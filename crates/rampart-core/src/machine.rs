@@ -1,7 +1,7 @@
 //! What the two state machines and their drivers have in common.
 
 use rampart_types::crypto::{Signer, Verifier};
-use rampart_types::{Federation, ServerIndex};
+use rampart_types::{Digest, Federation, Round, ServerIndex, Signature, SignatureShare, Statement};
 use std::{sync::Arc, time::Duration};
 
 /// A reading of the process's monotonic clock, which counts suspend. Its origin is arbitrary.
@@ -14,6 +14,34 @@ pub struct Context {
     pub own_index: ServerIndex,
     pub signer: Arc<dyn Signer>,
     pub verifier: Arc<dyn Verifier>,
+}
+
+impl Context {
+    /// Returns the context of a server that only downloads the log, and signs nothing (M11).
+    pub fn for_non_member(federation: Arc<Federation>, verifier: Arc<dyn Verifier>) -> Self {
+        Self { federation, own_index: ServerIndex::NONE, signer: Arc::new(AbsentSigner), verifier }
+    }
+
+    /// Returns whether `own_index` and `signer` are those of a member.
+    pub fn is_member(&self) -> bool {
+        self.own_index != ServerIndex::NONE
+    }
+}
+
+struct AbsentSigner;
+
+impl Signer for AbsentSigner {
+    fn sign_vertex(&self, _: &Digest) -> Signature {
+        unreachable!("only a member signs a vertex")
+    }
+
+    fn sign_coin_share(&self, _: Round) -> SignatureShare {
+        unreachable!("only a member signs a coin share")
+    }
+
+    fn sign_statement(&self, _: &Statement) -> SignatureShare {
+        unreachable!("only a member signs a statement")
+    }
 }
 
 /// A state machine as its driver sees it.

@@ -9,6 +9,8 @@ use std::{fmt, net::SocketAddr, ops::RangeInclusive, path::PathBuf, str::FromStr
 
 /// The format version of `config.toml`.
 pub const CONFIG_VERSION: u32 = 1;
+/// The limit on a mirror's `upstreams`.
+pub const MAX_UPSTREAM_COUNT: usize = 16;
 /// The default freshness bound for rounds up to [`BASE_ROUND_INTERVAL`].
 const BASE_FRESHNESS_BOUND: Duration = Duration::from_secs(5);
 /// The default round interval of 400 servers.
@@ -66,7 +68,11 @@ pub struct Config {
     /// a proxy on the same host. See `journal/public-server.md`.
     pub api_socket_path: Option<PathBuf>,
     /// The address of every server, this one included, in the order of the genesis file.
+    #[serde(default)]
     pub peers: Vec<PeerAddress>,
+    /// The API URLs of the servers from which a mirror downloads the log.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upstreams: Vec<String>,
     /// The largest age of this server's last served vertex at which it is `current` (R5).
     pub freshness_bound_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::round_interval`].
@@ -133,6 +139,8 @@ pub enum ConfigError {
     RelativeSocketPath(PathBuf),
     #[error("signature_backend is invalid: {0}")]
     SignatureBackend(UnsupportedBackend),
+    #[error("upstreams is invalid: {0}")]
+    InvalidUpstreams(String),
     #[error("peers lists {actual} addresses; expected {expected}, one for each genesis server")]
     PeerCount { expected: usize, actual: usize },
 }
@@ -162,6 +170,7 @@ impl Config {
             api_listen_address,
             api_socket_path: None,
             peers,
+            upstreams: Vec::new(),
             freshness_bound_ms: None,
             round_interval_ms: None,
             idle_round_interval_ms: None,
@@ -221,14 +230,29 @@ impl Config {
             return Err(ConfigError::RelativeSocketPath(path));
         }
         config.select_signature_backend()?;
+        config.validate_upstreams()?;
         Ok(config)
+    }
+
+    /// Checks the number and the form of `upstreams`. A repeated one would count twice in a majority.
+    pub fn validate_upstreams(&self) -> Result<(), ConfigError> {
+        let (count, mut urls) = (self.upstreams.len(), std::collections::BTreeSet::new());
+        let build_error = |message| Err(ConfigError::InvalidUpstreams(message));
+        if count > MAX_UPSTREAM_COUNT {
+            return build_error(format!("it has {count} URLs; the limit is {MAX_UPSTREAM_COUNT}"));
+        }
+        self.upstreams.iter().try_for_each(|url| match rampart_client::ServerClient::new(url) {
+            Ok(client) if urls.insert(client.get_url().to_owned()) => Ok(()),
+            Ok(client) => build_error(format!("{} is repeated", client.get_url())),
+            Err(error) => build_error(error.to_string()),
+        })
     }
 
     /// Returns the text of `config.toml`, with a comment on each key.
     pub fn to_toml(&self) -> String {
         let values = toml::Table::try_from(self).expect("a configuration is a TOML table");
         let mut text = String::from("# The settings of one Rampart server. Restart to apply.\n");
-        for (key, example, comment) in KEY_DESCRIPTIONS {
+        for (key, example, comment) in KEY_DESCRIPTIONS.iter().copied() {
             text += &match values.get(key) {
                 Some(value) => format!("\n# {comment}\n{key} = {value}\n"),
                 None => format!("\n# {comment}\n# {key} = {example}\n"),
@@ -296,8 +320,13 @@ impl Config {
     /// Returns the bound of rule R5. Its default follows the configured rounds and not the
     /// observed ones, which liars could lengthen.
     pub fn get_freshness_bound(&self) -> Duration {
+        self.compute_freshness_bound(self.peers.len())
+    }
+
+    /// Returns that bound in a federation of `server_count` members.
+    pub fn compute_freshness_bound(&self, server_count: usize) -> Duration {
         let compute_default = || {
-            let committee = Committee::new(self.peers.len());
+            let committee = Committee::new(server_count);
             let interval = committee.map(|size| self.build_paced_config(size).idle_round_interval);
             let excess = interval.unwrap_or_default().saturating_sub(BASE_ROUND_INTERVAL);
             BASE_FRESHNESS_BOUND + excess * FRESHNESS_GROWTH_FACTOR
@@ -313,13 +342,18 @@ impl Config {
 }
 
 /// Each key except `peers`, the value that is shown while it is unset, and its comment.
-const KEY_DESCRIPTIONS: [(&str, &str, &str); 23] = [
+const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
     ("version", "", "The format of this file."),
     ("peer_listen_address", "", "Where other servers connect. They must be able to reach it."),
     (
         "public_address",
         "\"a.example.org:7100\"",
         "The address that this server announces to its peers through the log. Default: none.",
+    ),
+    (
+        "upstreams",
+        "[\"https://a.example.org\"]",
+        "For a mirror: the APIs from which it downloads. It is `current` if a majority of them is.",
     ),
     ("api_listen_address", "", "Where clients connect, over plain HTTP."),
     (

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Holds a digest, so that no corruption names another member.
-const OWNER_FILE_NAME: &str = "owner";
+pub(crate) const OWNER_FILE_NAME: &str = "owner";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 fn compute_marker(federation: &Federation, server: ServerIndex) -> Digest {

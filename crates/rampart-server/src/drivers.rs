@@ -34,7 +34,8 @@ enum WalTask {
 /// The queues and pools that connect a server's threads.
 pub(crate) struct Drivers {
     handle: ServerHandle,
-    network: Network,
+    /// `None` on a mirror, which runs neither consensus nor a write-ahead log.
+    network: Option<Network>,
     /// Consensus has at most one outstanding group commit, and bounds the records ahead of it.
     wal_writes: Mailbox<WalTask>,
     /// Separate from the API's workers, so that clients cannot delay acknowledgements.
@@ -52,7 +53,7 @@ pub(crate) struct Drivers {
 }
 
 impl Drivers {
-    pub fn new(handle: ServerHandle, network: Network) -> Result<Arc<Self>> {
+    pub fn new(handle: ServerHandle, network: Option<Network>) -> Result<Arc<Self>> {
         let thread_count = handle.get_config().get_worker_thread_count();
         Ok(Arc::new(Self {
             handle,
@@ -89,10 +90,14 @@ impl Drivers {
     /// Ends all loops. Nothing that is signed afterwards leaves the process.
     pub fn stop(&self) {
         self.is_stopped.store(true, Relaxed);
-        self.network.stop();
+        self.network.iter().for_each(Network::stop);
         self.wal_writes.close();
         self.handle.0.inboxes.consensus.close();
         self.handle.0.inboxes.ledger.close();
+    }
+
+    fn get_network(&self) -> &Network {
+        self.network.as_ref().expect("a server without upstreams has peer links")
     }
 
     fn halt(&self, error: &anyhow::Error) {
@@ -108,7 +113,7 @@ impl Drivers {
         }
         self.is_forked.store(true, Relaxed);
         self.wal_writes.close();
-        self.network.set_banned(ServerSet::EMPTY);
+        self.network.iter().for_each(|network| network.set_banned(ServerSet::EMPTY));
         self.handle.0.health.record_halt(&reason.into());
     }
 
@@ -124,7 +129,7 @@ impl Drivers {
         while let Some((mut inputs, due_at)) = inbox.take_all_with_due_time(deadline) {
             if self.is_forked.load(Relaxed) {
                 // A turn that never ends would block the peer's requests to the ledger.
-                self.network.send_with_answers([], collect_answered_peers(&inputs));
+                self.get_network().send_with_answers([], collect_answered_peers(&inputs));
                 deadline = Timestamp::MAX;
                 continue;
             }
@@ -152,14 +157,14 @@ impl Drivers {
                     ConsensusOutput::Status(status) => {
                         if status.banned_peers != banned_peers {
                             banned_peers = status.banned_peers;
-                            self.network.set_banned(banned_peers);
+                            self.get_network().set_banned(banned_peers);
                         }
-                        self.network.set_round_interval(status.round_interval);
+                        self.get_network().set_round_interval(status.round_interval);
                         self.handle.publish_consensus_status(status.into())
                     }
                 }
             }
-            self.network.send_with_answers(envelopes, answered_peers);
+            self.get_network().send_with_answers(envelopes, answered_peers);
             shared.inboxes.ledger.extend(requests);
             deadline = machine.get_deadline();
             (busy_time.consensus, cpu_wait) = meter.complete_step(due_at);
@@ -209,7 +214,7 @@ impl Drivers {
         let shared = &self.handle.0;
         let result =
             shared.health.wal_write.watch_operation(|| write.complete(|write| wal.write(write)));
-        self.network.send(result.context("cannot write the write-ahead log")?);
+        self.get_network().send(result.context("cannot write the write-ahead log")?);
         shared.inboxes.consensus.push(ConsensusInput::WriteCompleted.into());
         shared.metrics.wal_write_seconds.observe((read_clock() - started_at).as_secs_f64());
         Ok(())
@@ -242,7 +247,10 @@ impl Drivers {
                 }
             }
             shared.inboxes.consensus.extend(reports);
-            self.network.send_with_answers(envelopes, answered_peers);
+            match self.handle.uses_upstreams() {
+                true => crate::upstream::send_envelopes(&self.handle, envelopes),
+                false => self.get_network().send_with_answers(envelopes, answered_peers),
+            }
             deadline = machine.get_deadline();
             *self.ledger_busy_time.lock() += meter.complete_step(due_at).0;
         }
@@ -250,6 +258,7 @@ impl Drivers {
 
     /// Gives the announced addresses in `state` to the diallers.
     fn update_addresses(&self, state: &rampart_core::ledger::control::ControlState) {
+        let Some(network) = &self.network else { return };
         let (federation, mut directory) =
             (self.handle.get_federation(), (*self.handle.0.peers.get_directory()).clone());
         let mut peers = directory.get_entries().to_vec();
@@ -259,8 +268,7 @@ impl Drivers {
         }
         directory.replace_peers(peers, federation.committee.get_size());
         let config = self.handle.get_config().build_consensus_config(federation.committee);
-        self.network
-            .set_peers(directory.into(), crate::network::LinkSettings::new(federation, &config));
+        network.set_peers(directory.into(), crate::network::LinkSettings::new(federation, &config));
     }
 
     fn spawn_ledger_job(&self, job: LedgerJob) {

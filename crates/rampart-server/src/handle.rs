@@ -4,6 +4,7 @@ use crate::health::Health;
 use crate::metrics::Metrics;
 use crate::network::{Inboxes, PeerStatus, PeerTable};
 use crate::pool::{Priority, WorkerPool};
+use crate::upstream::Upstreams;
 use crate::{Config, read_clock};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -14,7 +15,7 @@ use rampart_core::link::PeerDirectory;
 use rampart_core::protocol::{Commit, Equivocation};
 use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
-use rampart_types::api::{Label, ServerState};
+use rampart_types::api::{Label, PeerCounts, Role, ServerState};
 use rampart_types::{Batch, CommitCertificate, CommitIndex, Federation, Parameters, VerifiedEvent};
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +61,7 @@ pub(crate) struct SharedState {
     pub config: Config,
     pub log_reader: LogReader,
     pub peers: Arc<PeerTable>,
+    pub upstreams: Upstreams,
     pub metrics: Metrics,
     pub inboxes: Inboxes,
     /// Runs the API's computation and catch-up's downloads.
@@ -88,10 +90,11 @@ impl ServerHandle {
         config: Config,
         log_reader: LogReader,
         health: Health,
-    ) -> std::io::Result<Self> {
+    ) -> anyhow::Result<Self> {
         let workers =
             WorkerPool::new("worker", Priority::Normal, config.get_worker_thread_count())?;
         let certificate = log_reader.get_head().map(|state| Arc::new(state.certificate.clone()));
+        let upstreams = Upstreams::new(&config)?;
         Ok(Self(Arc::new_cyclic(|shared| {
             let mut registry = Registry::with_prefix("rampart");
             SharedState {
@@ -101,6 +104,7 @@ impl ServerHandle {
                 metrics: Metrics::register(&mut registry, shared.clone()),
                 inboxes: Inboxes::default(),
                 workers,
+                upstreams,
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,
@@ -121,6 +125,34 @@ impl ServerHandle {
     /// Returns this server's index, keys and federation.
     pub fn get_context(&self) -> &Context {
         &self.0.context
+    }
+
+    /// Returns what this server does for the federation.
+    pub fn get_role(&self) -> Role {
+        if self.0.context.is_member() { Role::Member } else { Role::Mirror }
+    }
+
+    /// Returns this server's index among the members, if it is one.
+    pub fn get_member_index(&self) -> Option<rampart_types::ServerIndex> {
+        self.0.context.is_member().then_some(self.0.context.own_index)
+    }
+
+    /// Returns whether HTTP upstreams replace consensus and the peer links (M11).
+    pub fn uses_upstreams(&self) -> bool {
+        !self.0.context.is_member() && !self.0.config.upstreams.is_empty()
+    }
+
+    /// Returns the number of peers, or of upstreams, that have recently sent data.
+    pub fn count_peers(&self) -> PeerCounts {
+        if self.uses_upstreams() {
+            return self.0.upstreams.table.lock().count_upstreams();
+        }
+        let committee = self.get_federation().committee;
+        PeerCounts {
+            connected_count: self.0.peers.get_responsive_count(),
+            total_count: committee.get_size() - 1,
+            required_count: committee.get_quorum() - 1,
+        }
     }
 
     /// Returns the federation in configuration 0. [`Self::get_parameters`] follows later ones.
@@ -164,10 +196,10 @@ impl ServerHandle {
         let ServedHead { certificate, own_vertex_created_at, .. } = self.0.head.borrow().clone();
         let staleness =
             own_vertex_created_at.max(confirmed_at).map(|time| read_clock().saturating_sub(time));
-        let quorum = self.get_federation().committee.get_quorum();
+        let peers = self.count_peers();
         let state = if self.get_halt_reason().is_some() {
             ServerState::Halted
-        } else if self.0.peers.get_responsive_count() + 1 < quorum {
+        } else if peers.connected_count < peers.required_count {
             ServerState::NoQuorum
         } else if staleness.is_some_and(|age| age <= self.0.config.get_freshness_bound())
             && !self.may_lack_batches(certificate.as_deref())
@@ -205,7 +237,7 @@ impl ServerHandle {
     /// Returns whether the server takes submissions.
     pub fn get_admission(&self) -> Admission {
         let is_stalled = self.0.health.get_stall_duration() >= self.0.config.get_freshness_bound();
-        if is_stalled || self.get_halt_reason().is_some() || self.0.inboxes.consensus.is_closed() {
+        if is_stalled || self.get_halt_reason().is_some() || self.0.inboxes.ledger.is_closed() {
             Admission::Unavailable
         } else if self.0.inboxes.consensus.get_length() >= MAX_CONSENSUS_INPUT_COUNT {
             Admission::Overloaded
@@ -217,7 +249,10 @@ impl ServerHandle {
     /// Gives `events` to consensus. The caller checks [`Self::get_admission`] first. Each call
     /// wakes the consensus thread, so large batches are cheaper.
     pub fn submit(&self, events: Vec<VerifiedEvent>) {
-        self.0.inboxes.consensus.push(ConsensusInput::Submit(events).into());
+        match self.uses_upstreams() {
+            true => self.0.upstreams.relay.push_events(&events),
+            false => self.0.inboxes.consensus.push(ConsensusInput::Submit(events).into()),
+        }
     }
 
     /// Returns a receiver that changes with every served commit, including empty ones.

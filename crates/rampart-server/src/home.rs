@@ -5,12 +5,14 @@
 //! | `config.toml` | [`Config`] |
 //! | `genesis.json` | the federation's keys and parameters |
 //! | `accounts.bin` | the imported accounts, if the genesis file names any |
+//! | `configurations.json` | the chain that a mirror's operator trusts, if any |
 //! | `epoch.json` | [`EpochState`], after a resume |
 //! | `stamp.json` | the generation that `data/` has reached |
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
 mod migration;
+mod mirror;
 
 use crate::{Config, EpochState, RollbackDetector, data_owner, files};
 use anyhow::{Context as _, Result, ensure};

@@ -24,6 +24,7 @@ mod prover;
 mod rollback_detector;
 mod server;
 mod supervision;
+mod upstream;
 mod version;
 
 pub use clock::read_clock;

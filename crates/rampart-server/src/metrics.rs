@@ -13,7 +13,7 @@ use prometheus_client::metrics::{MetricType, counter::Counter};
 use prometheus_client::registry::Registry;
 use rampart_core::consensus::ConsensusStatus;
 use rampart_core::ledger::LedgerStatus;
-use rampart_types::api::{CauseCode, ServerState};
+use rampart_types::api::{CauseCode, Role, ServerState, UpstreamDiagnostics};
 use rampart_types::{Entry, EntryContent};
 use std::fmt;
 use std::sync::{Weak, atomic::AtomicU64};
@@ -88,7 +88,10 @@ impl Collector for StatusCollector {
         let mut writer = MetricWriter(encoder);
         writer.write_server(&handle)?;
         writer.write_health(&handle)?;
-        writer.write_consensus(&handle.get_consensus_status())?;
+        match handle.uses_upstreams() {
+            true => writer.write_upstreams(&handle)?,
+            false => writer.write_consensus(&handle.get_consensus_status())?,
+        }
         writer.write_ledger(&handle.get_ledger_status())?;
         writer.write_process()
     }
@@ -105,11 +108,13 @@ impl MetricWriter<'_> {
             let help = "The served log holds everything that was saved this long ago";
             self.write_gauge("staleness_seconds", help, staleness.as_secs_f64())?;
         }
-        let peer_count = shared.peers.get_responsive_count() as u64;
+        let peer_count = handle.count_peers().connected_count as u64;
         self.write_gauge("connected_peers", "Peers that have recently sent data", peer_count)?;
         let states =
             ServerState::ALL.map(|state| (state.as_str(), usize::from(state == view.label.state)));
         self.write_gauge_family("state", "1 for the label's state", "state", &states)?;
+        let roles = Role::ALL.map(|role| (role.as_str(), usize::from(role == handle.get_role())));
+        self.write_gauge_family("role", "1 for the server's role", "role", &roles)?;
         let depths = [
             ("consensus", shared.inboxes.consensus.get_length()),
             ("ledger", shared.inboxes.ledger.get_length()),
@@ -128,6 +133,26 @@ impl MetricWriter<'_> {
         let Some(disk) = handle.0.health.get_disk_space() else { return Ok(()) };
         self.write_gauge("disk_free_bytes", "Available space for data/", disk.free_bytes)?;
         self.write_gauge("disk_total_bytes", "Size of the file system of data/", disk.total_bytes)
+    }
+
+    fn write_upstreams(&mut self, handle: &ServerHandle) -> fmt::Result {
+        let upstreams = handle.0.upstreams.list_diagnostics();
+        let get_position = |it: &UpstreamDiagnostics| Some(it.label?.committed_position.0 as usize);
+        let positions: Vec<_> =
+            upstreams.iter().filter_map(|it| Some((it.url.as_str(), get_position(it)?))).collect();
+        let help = "Position of each connected upstream";
+        self.write_gauge_family("upstream_position", help, "url", &positions)?;
+        let queued_bytes = handle.get_consensus_status().queued_event_bytes as u64;
+        self.write_gauge(
+            "queued_event_bytes",
+            "Events that no upstream has admitted",
+            queued_bytes,
+        )?;
+        let relay = &handle.0.upstreams.relay;
+        self.write_counters([
+            ("forwarded_events", "Events sent to upstreams", relay.sent_events.get()),
+            ("forward_retries", "Events sent again", relay.resent_events.get()),
+        ])
     }
 
     fn write_consensus(&mut self, status: &ConsensusStatus) -> fmt::Result {

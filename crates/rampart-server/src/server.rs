@@ -1,5 +1,7 @@
 //! Starts and stops one server.
 
+mod mirror;
+
 use crate::api::{ApiListeners, bind_unix_listener, build_stream_runtime};
 use crate::drivers::Drivers;
 use crate::health::{Health, monitor_disk_space, monitor_health};
@@ -7,15 +9,17 @@ use crate::logging::LogOutput;
 use crate::network::{LinkSettings, Network, NetworkSetup};
 use crate::rollback_detector::{RollbackDetector, StampRenewer};
 use crate::{
-    Config, ConsensusMachine, Extensions, Home, LedgerMachine, ServerHandle, generate_seed,
-    get_version, read_clock, supervision,
+    Config, ConsensusMachine, Extensions, Home, LedgerMachine, MachineWrapper, ServerHandle,
+    generate_seed, get_version, read_clock, supervision,
 };
 use anyhow::{Context as _, Result, anyhow};
 use futures::future::join5;
 use rampart_core::Context;
 use rampart_core::consensus::{ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusSetup};
-use rampart_core::ledger::{AccountRules, HaltReason, Ledger, LedgerConfig, LedgerStore};
-use rampart_storage::Storage;
+use rampart_core::ledger::{
+    AccountRules, Application, HaltReason, Ledger, LedgerConfig, LedgerStore,
+};
+use rampart_storage::{LogMaintenance, LogStore, Storage};
 use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner, SignatureBackend};
 use rampart_types::{Digest, Federation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -53,8 +57,18 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
         .context("cannot start the asynchronous runtime")?;
     let stream_runtime = build_stream_runtime().context("cannot start the threads of streams")?;
     let stream_handle = stream_runtime.handle().clone();
-    let result =
-        runtime.block_on(serve_until_signal(home, config, extensions, &log_output, stream_handle));
+    let result = match home.is_mirror(&config) {
+        true => {
+            runtime.block_on(mirror::serve_until_signal(home, config, &log_output, stream_handle))
+        }
+        false => runtime.block_on(serve_until_signal(
+            home,
+            config,
+            extensions,
+            &log_output,
+            stream_handle,
+        )),
+    };
     drop(stream_runtime);
     runtime.shutdown_background();
     if result.is_ok() {
@@ -113,7 +127,7 @@ async fn serve_until_signal(
     let (drivers, threads) =
         start_threads(&handle, secrets, storage, is_disk_copy, peer_listener, extensions)?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listeners, handle.clone(), signer, home.clone(), api_descriptor_count, stream_runtime) => {
+        result = crate::api::serve(api_listeners, handle.clone(), Some(signer), home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
         }
         _ = join5(
@@ -244,7 +258,7 @@ fn start_threads(
         inboxes: handle.0.inboxes.clone(),
     };
     let (network, run_network) = Network::start(setup, peer_listener)?;
-    let drivers = Drivers::new(handle.clone(), network)?;
+    let drivers = Drivers::new(handle.clone(), Some(network))?;
     // Consensus must not take a step before the ledger reports an earlier halt.
     if let Some(reason) = HaltReason::read_record(&log_store, context.federation.epoch)? {
         drivers.handle_ledger_halt(reason);
@@ -286,8 +300,34 @@ fn start_threads(
         drivers.run_consensus(Box::new(machine));
         Ok(())
     };
-    let (context, ledger_config) =
-        (context.clone(), build_ledger_config(handle.get_config(), &config));
+    let ledger_thread =
+        start_ledger(&drivers, handle, log_store, maintenance, application, wrap_ledger)?;
+    let threads = vec![
+        drivers.spawn_thread("network", |_| {
+            run_network().map_err(|error| anyhow!("cannot poll peer links: {error}"))
+        })?,
+        drivers.spawn_thread("wal", |drivers| drivers.run_wal(wal))?,
+        ledger_thread,
+        drivers.spawn_thread("consensus", run_consensus)?,
+    ];
+    Ok((drivers, threads))
+}
+
+/// Starts the threads of the ledger and of maintenance, and returns the first.
+fn start_ledger(
+    drivers: &Arc<Drivers>,
+    handle: &ServerHandle,
+    log_store: LogStore,
+    maintenance: LogMaintenance,
+    application: Option<Box<dyn Application>>,
+    wrap_ledger: Option<MachineWrapper<LedgerMachine>>,
+) -> Result<JoinHandle<()>> {
+    let context = handle.get_context().clone();
+    let config = handle.get_config().build_consensus_config(context.federation.committee);
+    let ledger_config = LedgerConfig {
+        upstream_count: handle.uses_upstreams().then(|| handle.get_config().upstreams.len()),
+        ..build_ledger_config(handle.get_config(), &config)
+    };
     let application = application
         .unwrap_or_else(|| Box::new(AccountRules::new(context.federation.get_parameters())));
     let run_ledger = move |drivers: &Drivers| {
@@ -309,15 +349,7 @@ fn start_threads(
 
     // Maintenance is not joined: a step may be long, and the log tolerates its interruption.
     drivers.spawn_thread("maintenance", move |drivers| drivers.run_maintenance(&maintenance))?;
-    let threads = vec![
-        drivers.spawn_thread("network", |_| {
-            run_network().map_err(|error| anyhow!("cannot poll peer links: {error}"))
-        })?,
-        drivers.spawn_thread("wal", |drivers| drivers.run_wal(wal))?,
-        drivers.spawn_thread("ledger", run_ledger)?,
-        drivers.spawn_thread("consensus", run_consensus)?,
-    ];
-    Ok((drivers, threads))
+    drivers.spawn_thread("ledger", run_ledger)
 }
 
 fn build_ledger_config(config: &Config, consensus: &ConsensusConfig) -> LedgerConfig {

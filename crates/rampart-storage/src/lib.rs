@@ -20,6 +20,7 @@ mod overlay_disk;
 mod read_retries;
 mod secret;
 mod segment;
+mod served_log;
 mod tree;
 mod unreadable_pages;
 mod wal;

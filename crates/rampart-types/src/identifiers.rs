@@ -70,6 +70,9 @@ define_counter!(
 );
 
 impl ServerIndex {
+    /// The index of a server that is no member. No committee contains it.
+    pub const NONE: Self = Self(u16::MAX);
+
     /// Returns the index for use with slices.
     pub fn as_usize(self) -> usize {
         usize::from(self.0)

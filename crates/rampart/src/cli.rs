@@ -35,7 +35,7 @@ enum Command {
     /// Start and stop a development federation on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
-    /// Create an operator's home, keys and public descriptor
+    /// Create an operator's home, keys and public descriptor, or a mirror's home
     Init(ceremony::InitArguments),
     /// Found a federation with other operators
     #[command(subcommand)]

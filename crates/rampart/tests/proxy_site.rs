@@ -151,3 +151,15 @@ fn assert_empty_stream(server: &ProxiedServer, headers: &str) {
     assert!(status == 200 && reply.contains("content-type: text/event-stream"), "{status}{reply}");
     assert!(reply.contains("access-control-allow-origin: *"), "{reply}");
 }
+
+#[test]
+fn a_mirror_downloads_and_relays_through_the_site() {
+    use support::mirror::{TestMirror, save_event};
+    let server = ProxiedServer::start();
+    let receipt = save_event(&server.cluster, &server.cluster.get_url(0));
+    let url = format!("http://127.0.0.1:{}", server.ports.base_port);
+    let mirror = TestMirror::start(&server.cluster, &[url]);
+    mirror.wait_for_state("current");
+    mirror.expect_entry(&receipt);
+    mirror.expect_entry(&save_event(&server.cluster, &mirror.url));
+}

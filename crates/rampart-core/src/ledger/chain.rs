@@ -6,7 +6,7 @@ use super::control::ActivatedChange;
 use super::effects::Effects;
 use super::log::{Log, ignore_read_error};
 use super::sync::Sources;
-use super::{DayRecordKey, LedgerStore, StoreError};
+use super::{DayRecordKey, LedgerStore, ServedLog, StoreError};
 use crate::protocol::DataRequest;
 use crate::{Context, Timestamp};
 use rampart_types::{CertifiedState, ControlSummary, Digest, Position, ServerIndex, encode};
@@ -91,7 +91,7 @@ impl ChainFetcher {
 }
 
 fn read_final_state(
-    store: &dyn LedgerStore,
+    store: &(impl ServedLog + ?Sized),
     position: Position,
 ) -> Result<Option<CertifiedState>, StoreError> {
     let record = store.read_day_record(DayRecordKey::Transition(position))?;
@@ -100,13 +100,14 @@ fn read_final_state(
 
 /// Returns the stored state of the final commit at `position`, unless a resume has voided it.
 pub(super) fn read_kept_final_state(
-    log: &Log,
+    log: &(impl ServedLog + ?Sized),
+    log_size: Position,
     position: Position,
 ) -> Result<Option<CertifiedState>, StoreError> {
-    match read_final_state(&*log.store, position)? {
+    match read_final_state(log, position)? {
         Some(state)
-            if position <= log.get_head().log_size
-                && log.store.read_root(position)? == state.certificate.checkpoint.log_root =>
+            if position <= log_size
+                && log.read_root(position)? == state.certificate.checkpoint.log_root =>
         {
             Ok(Some(state))
         }

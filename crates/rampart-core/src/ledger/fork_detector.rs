@@ -2,7 +2,7 @@
 
 use super::effects::Effects;
 use super::log::{Log, ignore_read_error};
-use super::{HaltReason, LedgerStore, StoreError};
+use super::{HaltReason, ServedLog, StoreError};
 use crate::protocol::{ForkProof, LedgerMessage, LogPrefix, PrefixProof};
 use crate::{Context, LinkEvent, Timestamp};
 use rampart_types::{CommitCertificate, Position, ServerIndex, ServerSet};
@@ -125,10 +125,8 @@ impl ForkDetector {
         let Some(head) = log.store.get_head() else { return Ok(()) };
         let peer_log = LogPrefix::from(certificate.checkpoint);
         self.check_fork_proof(ForkProof::Order([head.certificate, certificate]))?;
-        let size = peer_log.size.min(log.get_head().log_size);
-        let proof = ignore_read_error(prove_prefix(&*log.store, size)).flatten();
-        if let Some(proof) = proof.filter(|proof| proof.prefix != peer_log) {
-            effects.send(peer, LedgerMessage::PrefixProof(Box::new(proof)));
+        if let Some(message) = prove_difference(&*log.store, peer_log) {
+            effects.send(peer, message);
         }
         Ok(())
     }
@@ -167,9 +165,20 @@ impl ForkDetector {
     }
 }
 
+/// Returns the proof of this log's root at the shorter of the two sizes, unless `peer_log` is a
+/// prefix of this log.
+pub(super) fn prove_difference(
+    store: &(impl ServedLog + ?Sized),
+    peer_log: LogPrefix,
+) -> Option<LedgerMessage> {
+    let size = peer_log.size.min(store.get_head()?.certificate.checkpoint.log_size);
+    let proof = ignore_read_error(prove_prefix(store, size)).flatten()?;
+    (proof.prefix != peer_log).then(|| LedgerMessage::PrefixProof(Box::new(proof)))
+}
+
 /// Proves the root of the first `size` stored entries against the head. Returns `None` for size 0.
 pub(super) fn prove_prefix(
-    store: &dyn LedgerStore,
+    store: &(impl ServedLog + ?Sized),
     size: Position,
 ) -> Result<Option<PrefixProof>, StoreError> {
     let Some(head) = store.get_head().filter(|_| size > Position(0)) else { return Ok(None) };

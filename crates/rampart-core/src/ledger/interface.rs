@@ -20,6 +20,8 @@ pub struct LedgerConfig {
     pub download_window_bytes: usize,
     /// The limit on outstanding [`super::JobKind::ProofVerification`] jobs.
     pub max_verification_job_count: usize,
+    /// For a mirror, the number of upstream servers, which are its peers in place of the members.
+    pub upstream_count: Option<usize>,
 }
 
 impl LedgerConfig {
@@ -38,6 +40,7 @@ impl Default for LedgerConfig {
             chunk_bytes: 512 << 10,
             download_window_bytes: 64 << 20,
             max_verification_job_count: 16,
+            upstream_count: None,
         }
     }
 }

@@ -15,7 +15,7 @@ use super::{
 use crate::protocol::{DataRequest, LedgerMessage, LedgerRequest};
 use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::day_proof::DayProver;
-use rampart_types::{Checkpoint, Day, ServerIndex, ServerSet};
+use rampart_types::{Checkpoint, Committee, Day, ServerIndex, ServerSet};
 use std::time::Duration;
 
 /// The longest time between two `Status` outputs. Corruption that the API's readers have found
@@ -68,6 +68,7 @@ impl Ledger {
         let verified_day = progress_recorder.get_stored_verified_day();
         let max_job_count = config.max_verification_job_count;
         let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
+        let peers = config.upstream_count.and_then(Committee::new).unwrap_or(federation.committee);
         let mut effects = Effects { now, deadline: now, ..Effects::default() };
         let mut ledger = Self {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
@@ -79,7 +80,7 @@ impl Ledger {
             progress_recorder,
             chain: ChainFetcher::default(),
             record_writer: RecordWriter::default(),
-            sources: Sources::new(federation.committee, &config, source_seed),
+            sources: Sources::new(peers, &config, source_seed),
             repair: Repair::new(context.clone(), &config, source_seed),
             fork_detector: ForkDetector::new(context.clone()),
             serving: Serving::new(&config),
@@ -299,7 +300,9 @@ impl Ledger {
         }
         let (store, writer, effects) =
             (&*self.log.store, &mut self.record_writer, &mut self.effects);
-        if let Some(proof_digest) = self.current_day.poll(store, writer, effects)? {
+        if let Some(proof_digest) = self.current_day.poll(store, writer, effects)?
+            && self.context.is_member()
+        {
             self.day_shares.sign_and_collect(proof_digest, effects);
         }
         let verified_day = self.past_days.get_verified_day();

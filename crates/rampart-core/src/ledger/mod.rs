@@ -17,6 +17,7 @@ mod log;
 mod machine;
 mod replay_keys;
 mod replay_set;
+mod served_log;
 mod store;
 mod sync;
 
@@ -28,4 +29,6 @@ pub use halt::HaltReason;
 pub use interface::*;
 pub use job::*;
 pub use machine::Ledger;
+pub use served_log::ServedLog;
 pub use store::*;
+pub use sync::answer_mirror;

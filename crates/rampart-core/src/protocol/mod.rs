@@ -6,6 +6,7 @@ mod handoff;
 mod ledger_message;
 mod message;
 mod prefix_proof;
+mod sync_reply;
 mod tagged_message;
 mod wal_record;
 
@@ -15,5 +16,6 @@ pub use handoff::*;
 pub use ledger_message::*;
 pub use message::*;
 pub use prefix_proof::*;
+pub use sync_reply::*;
 pub use tagged_message::*;
 pub use wal_record::*;

@@ -8,7 +8,7 @@ use rampart_core::consensus::Admission;
 use rampart_core::ledger::control::{ControlState, RecordSubmitter};
 use rampart_core::link::TokenBucket;
 use rampart_types::api::{ErrorCode, Label, ServerState};
-use rampart_types::crypto::verify_events;
+use rampart_types::crypto::{ServerSigner, verify_events};
 use rampart_types::{
     AccountKey, Announcement, Event, EventKind, MAX_EVENT_BYTES, MAX_PROTOCOL_VERSION, Nonce,
     Position, Record, VerifiedEvent, encode,
@@ -69,7 +69,7 @@ impl ControlQuotas {
 
 /// Submits each of this server's automatic records until the certified state reflects it.
 pub(super) async fn submit_own_records(api: &Arc<Api>) {
-    let handle = &api.handle;
+    let (handle, Some(signer)) = (&api.handle, &api.signer) else { return };
     // A `current` server has its events certified within one freshness bound.
     let mut submitter = RecordSubmitter::new(2 * handle.get_config().get_freshness_bound());
     loop {
@@ -84,8 +84,8 @@ pub(super) async fn submit_own_records(api: &Arc<Api>) {
         if records.is_empty() {
             continue;
         }
-        let signing_api = api.clone();
-        let job = move || sign_records(&signing_api, &records, label.committed_position);
+        let (signing_api, signer) = (api.clone(), signer.clone());
+        let job = move || sign_records(&signing_api, &signer, &records, label.committed_position);
         submit_events(api, handle.0.workers.run_job(job).await);
     }
 }
@@ -119,8 +119,13 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
 }
 
 /// Omits a record for which the system gives no random nonce. It is due again after its timeout.
-fn sign_records(api: &Api, records: &[Record], log_size: Position) -> Vec<VerifiedEvent> {
-    let (federation, signer) = (api.handle.get_federation(), api.signer.to_account_signer());
+fn sign_records(
+    api: &Api,
+    signer: &ServerSigner,
+    records: &[Record],
+    log_size: Position,
+) -> Vec<VerifiedEvent> {
+    let (federation, signer) = (api.handle.get_federation(), signer.to_account_signer());
     let expiry_position = log_size + federation.get_parameters().replay_window;
     let events = records.iter().filter_map(|record| {
         let nonce = Nonce(getrandom::u64().ok()?.to_le_bytes());

@@ -59,8 +59,7 @@ fn get_control_state(api: &Api) -> Result<Arc<ControlState>, ErrorReply> {
 
 pub(super) async fn get_members(api: &Arc<Api>, request: &Request) -> ApiResult {
     let peers = api.handle.list_peers().into_iter().filter(|peer| peer.is_connected);
-    let connected =
-        peers.map(|peer| peer.index).chain([api.handle.get_context().own_index]).collect();
+    let connected = peers.map(|peer| peer.index).chain(api.handle.get_member_index()).collect();
     describe_state(api, request, move |state| describe_members(state, connected)).await
 }
 

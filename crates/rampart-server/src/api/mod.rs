@@ -31,6 +31,7 @@ mod snapshot;
 mod status;
 mod stream;
 mod submission_queue;
+mod sync;
 mod transport;
 
 pub use limits::MIN_DESCRIPTOR_COUNT;
@@ -53,8 +54,8 @@ use tokio::sync::mpsc;
 /// What all requests share.
 struct Api {
     handle: ServerHandle,
-    /// Signs statements of absence and automatic records.
-    signer: Arc<ServerSigner>,
+    /// Signs statements of absence and automatic records. A mirror has none.
+    signer: Option<Arc<ServerSigner>>,
     limits: limits::ApiLimits,
     shares: Arc<ShareTable>,
     quotas: Arc<Mutex<quotas::Quotas>>,
@@ -83,7 +84,7 @@ struct Api {
 pub async fn serve(
     listeners: ApiListeners,
     handle: ServerHandle,
-    signer: ServerSigner,
+    signer: Option<ServerSigner>,
     home: crate::Home,
     descriptor_count: usize,
     stream_runtime: tokio::runtime::Handle,
@@ -107,7 +108,7 @@ pub async fn serve(
         chunk_cache: Mutex::default(),
         read_pools: read_pool::ReadPools::new(worker_count)?,
         refusal_pool: WorkerPool::new("api-refusal", Priority::Normal, 1)?,
-        signer: Arc::new(signer),
+        signer: signer.map(Arc::new),
         worker_count,
         limits,
         handle,
@@ -122,6 +123,7 @@ pub async fn serve(
         transport::accept_connections(listeners, &api, stream_runtime),
         control::submit_own_records(&api).map(Ok),
         control::resubmit_pending_events(&api).map(Ok),
+        sync::relay_submissions(&api).map(Ok),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
         quotas::measure_log(&api, api.handle.subscribe_blocks(), debt_file_pool, Arc::new(home))
             .map(Ok),

@@ -209,8 +209,10 @@ pub(super) async fn get_absence_statement(api: &Arc<Api>, request: &Request) -> 
     let ids = (parameters.ids.split(',').map(str::parse).collect::<Result<Vec<EventId>, _>>())
         .map_err(|error| request::build_request_error(format!("ids is invalid: {error}")))?;
     request::check_range("the length of ids", ids.len() as u64, 1..=MAX_ABSENCE_ID_COUNT as u64)?;
+    let message = "this server is no member, and signs no statement of absence";
+    let signer = api.signer.clone().ok_or(ErrorReply::new(ErrorCode::Unavailable, message))?;
     // The lookups follow the snapshot, so they cover at least its entries.
-    let (snapshot, signer) = (Snapshot::capture(&api.handle), api.signer.clone());
+    let snapshot = Snapshot::capture(&api.handle);
     let (lease, cost) = (&request.lease, ids.len() * LOOKUP_COST);
     let build_reply = move |log: &LogReader| {
         for id in &ids {

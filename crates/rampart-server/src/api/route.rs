@@ -3,7 +3,7 @@
 use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
-use super::{Api, dashboard, events, evidence, membership, metrics, reads, status, stream};
+use super::{Api, dashboard, events, evidence, membership, metrics, reads, status, stream, sync};
 use http::{Method, Uri};
 use rampart_types::api::{
     ErrorCode, ErrorReply, MAX_BULK_REQUEST_BYTES, MAX_EVIDENCE_REQUEST_BYTES,
@@ -17,6 +17,7 @@ use std::sync::Arc;
 pub(super) enum Route {
     Submission,
     Evidence,
+    Sync,
     Event,
     Entries,
     EntryStream,
@@ -51,8 +52,8 @@ impl Route {
         match (Self::select_by_path(uri.path()), method) {
             (_, &Method::OPTIONS) => Self::Preflight,
             (Self::UnknownPath, _) => Self::UnknownPath,
-            (route @ (Self::Submission | Self::Evidence), &Method::POST) => route,
-            (Self::Submission | Self::Evidence, _) => Self::WrongMethod,
+            (route @ (Self::Submission | Self::Evidence | Self::Sync), &Method::POST) => route,
+            (Self::Submission | Self::Evidence | Self::Sync, _) => Self::WrongMethod,
             (route, &Method::GET | &Method::HEAD) => route,
             _ => Self::WrongMethod,
         }
@@ -65,6 +66,7 @@ impl Route {
             ("/v1/accounts", key) if !key.is_empty() => Self::Account,
             ("/v1/days", day) if !day.is_empty() => Self::Day,
             ("/v1", "evidence") => Self::Evidence,
+            ("/v1", "sync") => Self::Sync,
             ("/v1", "entries") => Self::Entries,
             ("/v1", "stream") => Self::EntryStream,
             ("/v1", "checkpoint") => Self::Checkpoint,
@@ -110,6 +112,7 @@ impl Route {
             Self::Submission if head.is_bulk => Some(MAX_BULK_REQUEST_BYTES),
             Self::Submission => Some(MAX_JSON_REQUEST_BYTES),
             Self::Evidence => Some(MAX_EVIDENCE_REQUEST_BYTES),
+            Self::Sync => Some(sync::MAX_REQUEST_BYTES),
             _ => None,
         }
     }
@@ -118,6 +121,7 @@ impl Route {
         match self {
             Self::Submission => RequestClass::Write,
             Self::EntryStream | Self::CheckpointStream => RequestClass::Stream,
+            Self::Sync => sync::select_class(api, head),
             Self::Entries if reads::is_live_page(api, head) => RequestClass::LivePage,
             Self::Entries
             | Self::Day
@@ -142,6 +146,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
     match request.route {
         Route::Submission => events::submit_events(api, request).await,
         Route::Evidence => evidence::present_evidence(api, request).await,
+        Route::Sync => sync::answer_request(api, request).await,
         Route::Event => events::get_event(api, request).await,
         Route::Entries => reads::get_entries(api, request).await,
         Route::EntryStream => stream::stream_entries(api, request),
@@ -166,7 +171,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::UnknownPath => Err(ErrorReply::new(ErrorCode::NotFound, "the API has no such path")),
         Route::WrongMethod => {
             let headers: Headers = match Route::select_by_path(request.head.uri.path()) {
-                Route::Submission | Route::Evidence => &[("Allow", "POST, OPTIONS")],
+                Route::Submission | Route::Evidence | Route::Sync => &[("Allow", "POST, OPTIONS")],
                 _ => &[("Allow", "GET, HEAD, OPTIONS")],
             };
             let error = ErrorCode::MethodNotAllowed.into();

@@ -9,8 +9,7 @@ use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
     DEFAULT_SUBMIT_WAIT_MS, DayProgress, Diagnostics, EquivocationProof, ErrorCode, ErrorReply,
     Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES,
-    MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, PeerCounts, RoundDiagnostics, ServerDiagnostics,
-    ServerState, Status,
+    MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, RoundDiagnostics, ServerDiagnostics, ServerState, Status,
 };
 use rampart_types::{MAX_BODY_BYTES, ServerSet, encode};
 use std::{collections::BTreeMap, sync::Arc};
@@ -41,7 +40,9 @@ pub(super) fn get_status(api: &Api) -> Reply {
         peer_protocol_version: PEER_PROTOCOL_VERSION,
         causes,
         federation_id: federation.id,
-        server_index: handle.get_context().own_index,
+        role: handle.get_role(),
+        server_index: handle.get_member_index(),
+        member_count: committee.get_size(),
         server_count: committee.get_size(),
         configuration_number: consensus.configuration_number,
         round: consensus.round,
@@ -56,11 +57,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
         catch_up_target: ledger.catch_up_target,
         halt_reason: handle.get_halt_reason().map(str::to_owned),
         pending_event_count: pending.get_event_count(),
-        peers: PeerCounts {
-            connected_count: handle.list_peers().iter().filter(|peer| peer.is_connected).count(),
-            total_count: committee.get_size() - 1,
-            required_count: committee.get_quorum() - 1,
-        },
+        peers: handle.count_peers(),
         equivocators: equivocators.iter().collect(),
         day_progress: DayProgress {
             completed_iterations: progress.completed_iterations,
@@ -125,6 +122,7 @@ fn build_diagnostics(api: &Api) -> Reply {
         servers: servers.collect(),
         recent_rounds: recent_rounds.collect(),
         equivocations: equivocations.map(convert_equivocation).collect(),
+        upstreams: api.handle.0.upstreams.list_diagnostics(),
     };
     reply::build_json(api.handle.get_label(), StatusCode::OK, diagnostics)
 }

@@ -7,7 +7,7 @@ use rampart_core::{
     Timestamp,
     consensus::{Admission, ResumeCause},
 };
-use rampart_types::api::{CauseCode, ServerState};
+use rampart_types::api::{CauseCode, ServerState, UpstreamDiagnostics};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The limit on the servers that one message names.
@@ -30,6 +30,7 @@ pub(super) fn diagnose_server(
         diagnosis.check_resume();
         diagnosis.check_evidence();
         diagnosis.check_peers();
+        diagnosis.check_upstreams();
         diagnosis.check_repair();
         diagnosis.check_day();
         diagnosis.explain_state(state);
@@ -230,6 +231,22 @@ impl Diagnosis<'_> {
         }
     }
 
+    fn check_upstreams(&mut self) {
+        // The status is public, so it names no URL.
+        let names = self.list_upstreams(|it| it.error.is_some());
+        if !names.is_empty() {
+            let message =
+                format!("the last request to {names} failed; /v1/diagnostics has the error");
+            self.add_cause(CauseCode::UpstreamFailed, message);
+        }
+    }
+
+    fn list_upstreams(&self, is_listed: impl Fn(&UpstreamDiagnostics) -> bool) -> String {
+        let upstreams = self.handle.0.upstreams.list_diagnostics().into_iter().enumerate();
+        let listed = upstreams.filter(|(_, upstream)| is_listed(upstream));
+        format_list(&Vec::from_iter(listed.map(|(index, _)| format!("upstreams[{index}]"))))
+    }
+
     fn check_day(&mut self) {
         let step_count = self.handle.get_day_parameters().iterations;
         let chain_ms = self.handle.0.health.chain_speed.estimate_duration_ms(step_count);
@@ -274,6 +291,21 @@ impl Diagnosis<'_> {
                     format!("the log is at position {position} of {target}"),
                 )
             }
+            _ if handle.uses_upstreams() => {
+                let is_current = |it: &UpstreamDiagnostics| {
+                    it.label.is_some_and(|it| it.state == ServerState::Current)
+                };
+                let mut message = format!(
+                    "this mirror lacks the positions that a majority of its upstreams labelled \
+                     current within freshness_bound_ms ({})",
+                    bound.as_millis()
+                );
+                let names = self.list_upstreams(|it| !is_current(it));
+                if !names.is_empty() {
+                    message += &format!("; not current: {names}");
+                }
+                (CauseCode::Lagging, message)
+            }
             _ if self.messages.contains_key(&CauseCode::RecoveringDisk) => return,
             _ if handle.get_consensus_status().is_waiting_for_absent_peers => {
                 let message = format!(
@@ -302,6 +334,13 @@ impl Diagnosis<'_> {
     }
 
     fn describe_reachability(&self) -> String {
+        if self.handle.uses_upstreams() {
+            let counts = self.handle.count_peers();
+            return format!(
+                "this mirror reaches {} of {} upstreams, and a majority is {}",
+                counts.connected_count, counts.total_count, counts.required_count
+            );
+        }
         let peers = self.handle.list_peers();
         let unreachable = peers.iter().filter(|peer| !peer.is_connected);
         let unreachable: Vec<_> = unreachable.map(|peer| peer.index.to_string()).collect();

@@ -144,7 +144,7 @@ pub(crate) async fn monitor_health(handle: ServerHandle) {
                 state = label.state.as_str(),
                 position = label.committed_position.0,
                 day = label.day.0,
-                connected_peers = handle.0.peers.get_responsive_count(),
+                connected_peers = handle.count_peers().connected_count,
                 "state changed"
             );
         }

@@ -77,6 +77,8 @@ define_cause_codes! {
     PeerIdentityMismatch = "peer_identity_mismatch", Warning;
     /// Some peers are in another epoch.
     PeerEpochMismatch = "peer_epoch_mismatch", Warning;
+    /// Some upstreams of a mirror do not answer, or send invalid certificates.
+    UpstreamFailed = "upstream_failed", Warning;
     /// The reachable peers and this server are fewer than a quorum.
     TooFewPeers = "too_few_peers", Warning;
     /// Stored entries are corrupt, and no reachable peer has one of them.

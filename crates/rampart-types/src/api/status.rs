@@ -1,6 +1,6 @@
 //! The bodies of `GET /v1/status` and `GET /v1/diagnostics`.
 
-use super::Cause;
+use super::{Cause, Label};
 use crate::{CommitIndex, Day, Digest, FederationId, Position, Round, ServerIndex};
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,15 @@ pub struct Status {
     #[serde(default)]
     pub causes: Vec<Cause>,
     pub federation_id: FederationId,
-    pub server_index: ServerIndex,
+    #[serde(default)]
+    pub role: Role,
+    /// `None` unless the server is a member.
+    pub server_index: Option<ServerIndex>,
+    /// Equals `member_count`.
     pub server_count: usize,
+    /// The size of the active configuration.
+    #[serde(default)]
+    pub member_count: usize,
     /// The configuration whose DAG the server runs. `round` restarts when it changes.
     #[serde(default)]
     pub configuration_number: crate::ConfigurationNumber,
@@ -57,6 +64,29 @@ pub struct Status {
     pub limits: Limits,
 }
 
+/// What a server does for the federation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    #[default]
+    Member,
+    /// It downloads and verifies the log, and has no vote (M11).
+    Mirror,
+    /// It is no longer a member, and must keep serving its data.
+    Leaving,
+    /// It is no longer a member, and may stop.
+    Removed,
+}
+
+impl Role {
+    pub const ALL: [Self; 4] = [Self::Member, Self::Mirror, Self::Leaving, Self::Removed];
+
+    /// Returns the name that JSON and metrics use.
+    pub fn as_str(self) -> &'static str {
+        ["member", "mirror", "leaving", "removed"][self as usize]
+    }
+}
+
 /// The file system of the data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpace {
@@ -66,7 +96,7 @@ pub struct DiskSpace {
     pub growth_bytes_per_day: u64,
 }
 
-/// The links of a server.
+/// The links of a server. Those of a mirror are its upstreams, of which it requires a majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerCounts {
     pub connected_count: usize,
@@ -121,6 +151,20 @@ pub struct Diagnostics {
     pub servers: Vec<ServerDiagnostics>,
     pub recent_rounds: Vec<RoundDiagnostics>,
     pub equivocations: Vec<EquivocationProof>,
+    /// Empty unless the server is a mirror.
+    #[serde(default)]
+    pub upstreams: Vec<UpstreamDiagnostics>,
+}
+
+/// One upstream, as a mirror sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpstreamDiagnostics {
+    /// Without credentials.
+    pub url: String,
+    /// That of the last poll, unless it failed.
+    pub label: Option<Label>,
+    /// Why the last poll failed.
+    pub error: Option<String>,
 }
 
 /// One server, as the replying server sees it.

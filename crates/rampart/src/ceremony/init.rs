@@ -1,6 +1,7 @@
 //! `rampart init`: an operator's home, keys and descriptor.
 
 use super::directory::write_public_json;
+use crate::commands::init_mirror::{MirrorArguments, create_mirror};
 use crate::output::Output;
 use anyhow::{Context, Result};
 use clap::Args;
@@ -21,22 +22,33 @@ pub struct InitArguments {
     #[arg(long)]
     home: PathBuf,
     /// The server's public name
-    #[arg(long)]
-    name: String,
+    #[arg(long, required_unless_present = "upstreams", conflicts_with = "upstreams")]
+    name: Option<String>,
     /// Where the other servers reach this one
-    #[arg(long, value_name = "HOST:PORT")]
-    address: PeerAddress,
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        required_unless_present = "upstreams",
+        conflicts_with = "upstreams"
+    )]
+    address: Option<PeerAddress>,
     /// Where to accept other servers [default: every interface, on the port of --address]
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", conflicts_with = "upstreams")]
     peer_listen_address: Option<SocketAddr>,
     /// Where to accept clients
     #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().api_listen_address)]
     api_listen_address: SocketAddr,
+    #[command(flatten)]
+    mirror: MirrorArguments,
 }
 
-/// Creates a home with new keys, and the descriptor that its operator publishes.
+/// Creates a home with new keys, and the descriptor that its operator publishes, or a mirror's home.
 pub fn run_init(arguments: InitArguments, output: Output) -> Result<()> {
-    let InitArguments { home, name, address, peer_listen_address, api_listen_address } = arguments;
+    let InitArguments { home, name, address, peer_listen_address, api_listen_address, mirror } =
+        arguments;
+    let Some((name, address)) = name.zip(address) else {
+        return create_mirror(home, api_listen_address, mirror, output);
+    };
     let secrets = OperatorSecrets::generate(&mut ChaCha20Rng::from_seed(generate_seed()?));
     let descriptor = Descriptor::sign(name, address.to_string(), &secrets)?;
     let listen_address = peer_listen_address.unwrap_or_else(|| select_listen_address(&address));

@@ -7,6 +7,8 @@ use rampart_server::{Home, RollbackDetector};
 /// Fails if some homes of `cluster` hold unconfirmed data, and too few others could confirm it.
 pub fn check_copied_homes(cluster: &Cluster) -> Result<()> {
     let homes = cluster.servers.iter().map(|server| Home::new(&server.home));
+    // A mirror signs nothing, and confirms nobody.
+    let homes = homes.filter(|home| !home.read_config().is_ok_and(|it| home.is_mirror(&it)));
     let (copies, originals): (Vec<_>, Vec<_>) = (homes.filter(Home::has_data_files))
         .map(|home| (RollbackDetector::read(&home).get_doubt(), home))
         .partition(|(doubt, _)| doubt.is_some());

@@ -59,7 +59,7 @@ pub fn create_federation(directory: &Path, spec: &FederationSpec) -> Result<Clus
     Ok(cluster)
 }
 
-fn link_file(original: &Path, link: &Path) -> Result<()> {
+pub(super) fn link_file(original: &Path, link: &Path) -> Result<()> {
     fs::hard_link(original, link).with_context(|| format!("cannot link {}", link.display()))
 }
 

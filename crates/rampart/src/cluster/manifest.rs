@@ -28,7 +28,7 @@ pub struct Cluster {
 /// One server of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerRecord {
-    /// The server's index in the genesis file.
+    /// The server's index in this list. For a founder, it is that of the genesis file.
     pub index: ServerIndex,
     /// The server's home. It exists only on the host that runs the server.
     pub home: PathBuf,

@@ -1,5 +1,6 @@
 //! Development federations: a dealer makes all keys, and each server is a process.
 
+mod add;
 mod copies;
 mod create;
 mod manifest;
@@ -11,6 +12,7 @@ mod spec;
 mod supervisor;
 mod upgrade;
 
+pub use add::create_mirror_home;
 pub use copies::check_copied_homes;
 pub use create::*;
 pub use manifest::*;

@@ -1,10 +1,11 @@
-//! `rampart cluster up` and `rampart cluster down`.
+//! `rampart cluster up`, `add` and `down`.
 
 use crate::{
     cluster::{
         Cluster, FederationSpec, MANIFEST_FILE_NAME, MAX_TEST_ACCOUNT_COUNT, PortRange, Supervisor,
-        check_cluster_memory, check_copied_homes, create_federation, find_free_ports,
-        override_parameters, parse_setting, probe_port, upgrade_cluster,
+        check_cluster_memory, check_copied_homes, create_federation, create_mirror_home,
+        find_free_ports, override_parameters, parse_setting, probe_port, upgrade_cluster,
+        wait_until_current,
     },
     output::Output,
     signal::ShutdownSignals,
@@ -35,6 +36,15 @@ const START_TIMEOUT_ROUND_COUNT: u32 = 200;
 pub enum ClusterCommand {
     /// Create a development federation on loopback, or restart the one in DIR
     Up(UpArguments),
+    /// Add a server to the running cluster, and return once it is current
+    Add {
+        /// The cluster's directory
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        /// Add a mirror, which has no vote
+        #[arg(long = "mirror", required = true)]
+        is_mirror: bool,
+    },
     /// Stop the processes that `up` started
     Down {
         /// The cluster's directory
@@ -100,6 +110,7 @@ struct TuningArguments {
 pub async fn run_cluster_command(command: ClusterCommand, output: Output) -> Result<()> {
     match command {
         ClusterCommand::Up(arguments) => run_up(&arguments, output).await,
+        ClusterCommand::Add { directory, .. } => run_add(&directory, output).await,
         ClusterCommand::Down { directory } => {
             let stopped_count = stop_cluster(&directory).await?;
             let text = format!("Stopped {stopped_count} servers.");
@@ -170,6 +181,30 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     supervisor.stop()
 }
 
+async fn run_add(directory: &Path, output: Output) -> Result<()> {
+    // This precedes the lock, which would create a missing directory.
+    Cluster::read(directory)?;
+    let _directory_lock = lock_directory(directory)?;
+    let mut cluster = Cluster::read(directory)?;
+    let _ports = create_mirror_home(&mut cluster)?;
+    let index = cluster.servers.len() - 1;
+    let mut signals = ShutdownSignals::install()?;
+    let mut supervisor = Supervisor::new(cluster, std::env::current_exe()?);
+    supervisor.has_separate_process_groups = true;
+    supervisor.start_servers([supervisor.get_cluster().servers[index].index])?;
+    let server = supervisor.get_cluster().servers[index].clone();
+    let wait_for_start = async {
+        tokio::select! {
+            result = wait_until_current(std::slice::from_ref(&server), START_TIMEOUT) => result,
+            description = supervisor.wait_for_exit() => bail!(description?),
+        }
+    };
+    let result = signals.run_until_signal(wait_for_start).await;
+    result.context("interrupted before the server was current")??;
+    supervisor.detach();
+    output.print_result(&server, format!("Server {index} is a current mirror: {}", server.api_url))
+}
+
 /// Stops the servers in `directory`, also those that a waiting `up` starts again, and returns their
 /// number. That `up` ends, and releases its lock, once a server that it has started exits.
 async fn stop_cluster(directory: &Path) -> Result<usize> {
@@ -196,8 +231,9 @@ fn lock_directory(directory: &Path) -> Result<File> {
     let file = fs::create_dir_all(directory)
         .and_then(|()| File::open(directory))
         .with_context(|| format!("cannot create {}", directory.display()))?;
-    file.try_lock()
-        .with_context(|| format!("another `cluster up` is starting {}", directory.display()))?;
+    file.try_lock().with_context(|| {
+        format!("another `cluster up` or `cluster add` is starting {}", directory.display())
+    })?;
     Ok(file)
 }
 
@@ -245,7 +281,7 @@ fn check_restart_arguments(arguments: &UpArguments, cluster: &Cluster) -> Result
     let genesis = &federation.genesis;
     let (server_count, listed_count) = (genesis.servers.len(), cluster.servers.len());
     ensure!(
-        listed_count == server_count,
+        listed_count >= server_count,
         "{MANIFEST_FILE_NAME} lists {listed_count} servers, but the genesis file has {server_count}"
     );
     let config = Home::new(&cluster.servers[0].home).read_config()?;

@@ -68,7 +68,8 @@ fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> Strin
     let equivocators: Vec<_> = status.equivocators.iter().map(ToString::to_string).collect();
     let (connected_count, total_count) = (peers.connected_count, peers.total_count);
     let rows = [
-        ("server", Some(format!("{} of {}", status.server_index, status.server_count))),
+        ("role", Some(status.role.as_str().to_owned())),
+        ("server", status.server_index.map(|index| format!("{index} of {}", status.server_count))),
         ("version", Some(status.version.escape_debug().to_string())),
         ("federation", Some(status.federation_id.to_string())),
         ("state", Some(label.state.to_string())),
@@ -79,7 +80,7 @@ fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> Strin
             Some(format!("{} (chain {chain_percent:.0}%, clock {clock_percent:.0}%)", label.day)),
         ),
         ("verified day", Some(status.verified_day.to_string())),
-        ("round", Some(status.round.to_string())),
+        ("round", status.server_index.map(|_| status.round.to_string())),
         ("staleness", status.staleness_ms.map(|staleness_ms| format!("{staleness_ms} ms"))),
         (
             "peers",

@@ -60,7 +60,7 @@ pub(super) fn verify_receipt_file(
     })
 }
 
-fn extend_chain(verifier: &ReceiptVerifier, text: &str) -> Result<()> {
+pub(super) fn extend_chain(verifier: &ReceiptVerifier, text: &str) -> Result<()> {
     let reply: ConfigurationsReply = serde_json::from_str(text)?;
     Ok(verifier.extend_chain(reply.configurations)?)
 }

@@ -4,6 +4,7 @@ mod consent;
 mod evidence;
 mod local_federation;
 mod lost_disks;
+mod mirrors;
 mod moved_homes;
 mod previous_release;
 mod random_orders;

@@ -5,6 +5,7 @@
 
 pub mod command;
 pub mod cores;
+pub mod mirror;
 pub mod probe;
 
 use rampart::cluster::{

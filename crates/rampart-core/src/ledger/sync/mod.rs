@@ -13,4 +13,5 @@ pub(super) use catch_up::CatchUp;
 pub(super) use chunk::{ChunkJob, ChunkResult};
 pub(super) use repair::Repair;
 pub(super) use serving::Serving;
+pub use serving::answer_mirror;
 pub(super) use sources::Sources;

@@ -1,15 +1,15 @@
-//! Answers a peer's request for stored data. The uplink scheduler decides when (S1).
+//! Answers a request for stored data. For a peer, the uplink scheduler decides when (S1).
 
 use crate::ledger::chain::read_kept_final_state;
 use crate::ledger::effects::Effects;
-use crate::ledger::fork_detector::prove_prefix;
-use crate::ledger::log::{Log, ignore_read_error};
-use crate::ledger::{DayRecordKey, LedgerConfig, StoreError};
+use crate::ledger::fork_detector::{prove_difference, prove_prefix};
+use crate::ledger::log::{Log, LogHead, ignore_read_error};
+use crate::ledger::{DayRecordKey, LedgerConfig, ServedLog, StoreError};
 use crate::protocol::{
     DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, MIN_FULL_REPLY_BYTES, Payload,
     PositionRange,
 };
-use rampart_types::{Position, ServerIndex};
+use rampart_types::{Epoch, Position, ServerIndex};
 
 pub(in crate::ledger) struct Serving {
     /// Twice the size that equal peers request.
@@ -30,7 +30,8 @@ impl Serving {
         request: DataRequest,
         effects: &mut Effects,
     ) {
-        let reply = ignore_read_error(read_reply(log, request, self.max_chunk_bytes)).flatten();
+        let reply = read_reply(&*log.store, log.get_epoch(), request, self.max_chunk_bytes);
+        let reply = ignore_read_error(reply).flatten();
         let answer = reply.as_ref().and_then(LedgerMessage::get_answered_request);
         let byte_count = answer.map_or(0, |(_, byte_count)| byte_count);
         effects.counters.served_bytes += byte_count as u64;
@@ -38,52 +39,74 @@ impl Serving {
     }
 }
 
+/// Returns the reply of a server in `epoch` to a mirror's `message`. A mirror is anonymous, so its
+/// messages only read the log, and cost no signature check.
+pub fn answer_mirror(
+    log: &impl ServedLog,
+    epoch: Epoch,
+    message: LedgerMessage,
+) -> Option<LedgerMessage> {
+    match message {
+        LedgerMessage::Request(request) => {
+            let reply = ignore_read_error(read_reply(log, epoch, request, MAX_CHUNK_BYTES));
+            reply.flatten().or(Some(LedgerMessage::Unavailable(request)))
+        }
+        LedgerMessage::LogRoot(certificate) => prove_difference(log, certificate.checkpoint.into()),
+        _ => None,
+    }
+}
+
 fn read_reply(
-    log: &Log,
+    log: &(impl ServedLog + ?Sized),
+    epoch: Epoch,
     request: DataRequest,
     chunk_bytes: usize,
 ) -> Result<Option<LedgerMessage>, StoreError> {
+    let state = log.get_head();
+    let head = state.as_ref().map(LogHead::from).unwrap_or_default();
+    let has_reached_epoch = head.commit_index >= epoch.get_start_index();
     Ok(match request {
         // A resume may have voided these. The requester checks entries against its own log.
         DataRequest::Head | DataRequest::DayProof(_) | DataRequest::Transition(_)
-            if !log.has_reached_epoch() =>
+            if !has_reached_epoch =>
         {
             None
         }
         DataRequest::UnverifiedEntries(range) => {
-            let runs = log.store.read_intact_entries(range.first..=range.last, chunk_bytes)?;
+            let runs = log.read_intact_entries(range.first..=range.last, chunk_bytes)?;
             let runs = runs.into_iter().map(|it| (it.first_position, Payload(it.bytes.into())));
             (runs.len() > 0)
                 .then(|| LedgerMessage::UnverifiedEntries { range, runs: runs.collect() })
         }
-        DataRequest::Head => log.store.get_head().map(|head| LedgerMessage::Head(Box::new(head))),
-        DataRequest::Entries(range) => read_chunk(log, range, chunk_bytes)?
+        DataRequest::Head => state.map(|state| LedgerMessage::Head(Box::new(state))),
+        DataRequest::Entries(range) => read_chunk(log, head, epoch, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
-        DataRequest::Transition(position) => {
-            read_kept_final_state(log, position)?.map(|it| LedgerMessage::Transition(Box::new(it)))
-        }
-        DataRequest::DayProof(day) if day >= log.get_head().day => None,
-        DataRequest::DayProof(day) => (log.store.read_day_record(DayRecordKey::Proof(day))?)
+        DataRequest::Transition(position) => read_kept_final_state(log, head.log_size, position)?
+            .map(|it| LedgerMessage::Transition(Box::new(it))),
+        DataRequest::DayProof(day) if day >= head.day => None,
+        DataRequest::DayProof(day) => (log.read_day_record(DayRecordKey::Proof(day))?)
             .map(|proof| LedgerMessage::DayProof { day, proof: Payload(proof.into()) }),
     })
 }
 
 fn read_chunk(
-    log: &Log,
+    log: &(impl ServedLog + ?Sized),
+    head: LogHead,
+    epoch: Epoch,
     range: PositionRange,
     chunk_bytes: usize,
 ) -> Result<Option<LogChunk>, StoreError> {
-    let (first, last) = (range.first, range.last.min(log.get_head().log_size));
+    let (first, last) = (range.first, range.last.min(head.log_size));
     if first == Position(0) || first > last {
         return Ok(None);
     }
-    let (entries, entry_count) = log.store.read_encoded_entries(first..=last, chunk_bytes)?;
+    let (entries, entry_count) = log.read_encoded_entries(first..=last, chunk_bytes)?;
     let chunk_end = first + entry_count - 1;
-    let Some(state) = log.store.find_state(chunk_end)? else { return Ok(None) };
+    let Some(state) = log.find_state(chunk_end)? else { return Ok(None) };
     let state_size = state.certificate.checkpoint.log_size;
-    let consistency_proof = log.store.prove_consistency(chunk_end, state_size)?;
-    let is_earlier_epoch = state.certificate.checkpoint.commit_index.get_epoch() < log.get_epoch();
-    let has_proof = is_earlier_epoch && log.has_reached_epoch();
-    let epoch_proof = if has_proof { prove_prefix(&*log.store, state_size)? } else { None };
+    let consistency_proof = log.prove_consistency(chunk_end, state_size)?;
+    let is_earlier_epoch = state.certificate.checkpoint.commit_index.get_epoch() < epoch;
+    let has_proof = is_earlier_epoch && head.commit_index >= epoch.get_start_index();
+    let epoch_proof = if has_proof { prove_prefix(log, state_size)? } else { None };
     Ok(Some(LogChunk { entries: Payload(entries), state, consistency_proof, epoch_proof }))
 }

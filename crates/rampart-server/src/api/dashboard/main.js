@@ -5,7 +5,7 @@ import { renderDag } from "./dag.js";
 import { formatDuration, getElement, setText } from "./dom.js";
 import { renderEntries } from "./entries.js";
 import { installLookup, pollLookup, renderLookupFreshness } from "./lookup.js";
-import { renderEquivocations, renderPeers, renderState, renderStatus } from "./panels.js";
+import { renderEquivocations, renderPeers, renderState, renderStatus, renderUpstreams } from "./panels.js";
 import { Poller } from "./poller.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -35,6 +35,7 @@ const diagnostics = new Poller(
   () => fetchJson("v1/diagnostics"),
   (reply) => {
     if (reply) {
+      renderUpstreams(status.reply, reply);
       renderDag(getElement("dag"), reply);
       renderPeers(status.reply, reply);
       renderEquivocations(reply);

@@ -42,7 +42,7 @@ export function renderState(status) {
 export function renderStatus(status, diagnostics, entriesPerSecond) {
   const { day_progress: day, submit_latency_ms: latency, disk } = status;
   const identity = [
-    `${diagnostics?.servers[status.server_index]?.name ?? "server"} (index ${status.server_index})`,
+    status.server_index === null ? status.role : `${diagnostics?.servers[status.server_index]?.name ?? "server"} (index ${status.server_index})`,
     `federation ${status.federation_id.slice(0, 12)} of ${status.server_count} servers`,
     `version ${status.version}`,
     ...(disk ? [`${(disk.free_bytes / 1e9).toFixed(1)} GB free`] : []),
@@ -93,6 +93,15 @@ export function renderPeers({ peers, round, equivocators, server_index: ownIndex
     return indexes.length > 0 ? [`${caption}: ${indexes.slice(0, MAX_NAMED_PEER_COUNT).join(", ")}${omitted}`] : [];
   });
   setText("peer-problems", lines.join("\n"));
+}
+
+/** Shows a mirror's upstreams in place of the panels of consensus. */
+export function renderUpstreams({ peers }, { upstreams }) {
+  for (const panel of document.querySelectorAll("[data-role]")) panel.hidden = (panel.dataset.role === "mirror") !== upstreams.length > 0;
+  setText("upstream-summary", `${peers.connected_count} of ${peers.total_count} connected · a majority is ${peers.required_count}`);
+  const describeUpstream = ({ url, label, error }) =>
+    `${url}: ${label ? `${label.state} at position ${formatNumber(label.committed_position)}` : (error ?? "connecting")}`;
+  setText("upstreams", upstreams.map(describeUpstream).join("\n"));
 }
 
 /** Renders each pair of conflicting vertices with its signed bytes. */

@@ -1,0 +1,67 @@
+//! Adds a server to a development cluster.
+
+use super::{Cluster, PortRange, ServerProcess, ServerRecord, create::link_file};
+use super::{find_free_ports, probe_port};
+use anyhow::{Context, Result, ensure};
+use rampart_server::{Config, Home};
+use rampart_types::ServerIndex;
+use std::net::{Ipv4Addr, SocketAddr};
+
+/// A mirror stays `current` while a majority of these runs. Each one costs it a poll for each commit.
+const MAX_MIRROR_UPSTREAM_COUNT: usize = 5;
+
+/// Creates the home of a mirror of the running members, and appends it to `cluster`. Its ports are
+/// reserved while the result lives.
+pub fn create_mirror_home(cluster: &mut Cluster) -> Result<Option<PortRange>> {
+    let mut members = Vec::new();
+    for server in &cluster.servers {
+        let home = Home::new(&server.home);
+        if home.get_secrets_path().exists() && ServerProcess::find(&server.home)?.is_some() {
+            members.push((home, server.api_url.clone()));
+        }
+    }
+    ensure!(
+        !members.is_empty(),
+        "no member of the cluster runs; start it with `rampart cluster up`"
+    );
+    members.truncate(MAX_MIRROR_UPSTREAM_COUNT);
+    let index = ServerIndex(cluster.servers.len().try_into()?);
+    let ([peer_listen_address, api_listen_address], ports) = select_addresses(cluster, index)?;
+    let (template, urls): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+    let config = Config {
+        peer_listen_address,
+        api_listen_address,
+        public_address: None,
+        api_socket_path: None,
+        peers: Vec::new(),
+        upstreams: urls,
+        ..template[0].read_config()?
+    };
+    let home = Home::create(cluster.genesis.with_file_name(format!("server-{index}")), &config)?;
+    link_file(&template[0].get_genesis_path(), &home.get_genesis_path())?;
+    if template[0].get_accounts_path().exists() {
+        link_file(&template[0].get_accounts_path(), &home.get_accounts_path())?;
+    }
+    let (home, api_url) = (home.get_directory().into(), format!("http://{api_listen_address}"));
+    cluster.servers.push(ServerRecord { index, home, api_url, pid: None });
+    Ok(ports)
+}
+
+/// Returns the peer and API addresses that continue the cluster's ports, or else free ones.
+fn select_addresses(
+    cluster: &Cluster,
+    index: ServerIndex,
+) -> Result<([SocketAddr; 2], Option<PortRange>)> {
+    let build_addresses = |port: u16| [port, port + 1].map(|it| (Ipv4Addr::LOCALHOST, it).into());
+    let base_port = Home::new(&cluster.servers[0].home).read_config()?.peer_listen_address.port();
+    let port = u16::try_from(usize::from(base_port) + 2 * index.as_usize() + 1).map(|it| it - 1);
+    match port.map(build_addresses) {
+        Ok(addresses) if addresses.iter().all(|it| probe_port(*it).is_ok()) => {
+            Ok((addresses, None))
+        }
+        _ => {
+            let ports = find_free_ports(2).context("cannot select the ports of the new server")?;
+            Ok((build_addresses(ports.base_port), Some(ports)))
+        }
+    }
+}
