@@ -7,3 +7,6 @@ a median of 7.5 s and refused 43%? One machine cannot answer that. Its 32 cores 
 do 266 holders answer each liar, and do three quarters of the events pass through relays.
 
 The smallest valid set-up is 200 hosts with two servers each, because four on a host distort attacks. Attacks that still fail on one machine are not run.
+
+A second question shares those hosts. Three attacks on acknowledgements missed 5 s at 400 servers with four on a host (K25, K26, and `batch-for-quorum,delay-acks`), and pass on one machine.
+Is their cause in the servers, or in that density? A run without liars is the control, and shows whether the new storage format and the bounds have changed T1.
