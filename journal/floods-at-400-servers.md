@@ -14,7 +14,7 @@ Is their cause in the servers, or in that density? A run without liars is the co
 ## Result
 
 Commit `b594571`, 200 hosts of 6 vCPUs, one run of 30 s each, at peak. The hosts default to BBR. The median host lost 5 to 10% of its CPU time, and the worst 49 to 65%. No check failed.
-The liars started in round 130, which was 17 to 20 s into the load instead of the intended 6 s, because idle rounds are longer. So the figures of attacks cover only the last 13 s.
+The liars started in round 130, which was 17 to 20 s into the load instead of the intended 6 s. The probable cause is the wait of 10 s at a start beside servers that sign nothing yet. So the figures of attacks cover only the last 13 s.
 
 | Liars | p50, s | p99 | p99.9 | Worst origin's p99 | Refused |
 |---|---|---|---|---|---|

@@ -5,6 +5,8 @@
 - **Cause:** any row above the header without a valid key was a title, and only rows longer than the header were checked for moved fields.
 - **Fix:** a title precedes every account, and has neither a number in the age column nor a part of a key. A row is refused if another of its numbers would be or end the age at any
   field count from the shortest row's to the header's. Two more misreads of the kind are refused: the age `12'5`, and a unit in another script, as in `Age (лет)`.
+- **Same kind:** accounts in a second table beside the first, or on a joined line, were ignored as other columns. A row whose other columns hold a key and a number is refused.
+  That also refuses a table with a hash column and another numeric one, whose author must delete one of them.
 - **Rejected:** requiring the header's field count in every row. It refuses unambiguous typed tables, and still misreads `KEY,1,095` beside `KEY,730,founder`.
 - **Limit:** if every row is complete and the next column holds other numbers, `1,095` is read as two fields, as CSV defines. The printed range of ages is the remaining check.
 - **Test:** `ambiguous_and_invalid_tables_are_rejected_with_the_cause`. Of 60 generated variants of one table, 30 gave the same digest and 30 an error with the cause.

@@ -28,6 +28,15 @@ pub(super) fn has_key_fragment(field: &[u8]) -> bool {
     words.any(|digits| digits.len() >= MIN_KEY_FRAGMENT_DIGIT_COUNT)
 }
 
+/// Returns whether `fields` together hold something as long as a key, and a separate number.
+pub(super) fn has_key_and_number<'a>(fields: impl Iterator<Item = &'a [u8]> + Clone) -> bool {
+    let mut hex_words = fields.clone().flat_map(|it| it.split(|byte| !byte.is_ascii_hexdigit()));
+    let mut words = fields.flat_map(|it| it.split(|byte| b" \t,;|".contains(byte)));
+    let is_short_number =
+        |word: &[u8]| word.len() < KEY_DIGIT_COUNT && is_number(&String::from_utf8_lossy(word));
+    hex_words.any(|digits| digits.len() >= KEY_DIGIT_COUNT) && words.any(is_short_number)
+}
+
 /// Returns whether `text` has digits, and otherwise only decimal marks and thousands separators.
 pub(super) fn is_number(text: &str) -> bool {
     let is_separator = |symbol: &char| "., ".contains(*symbol) || GROUP_SEPARATORS.contains(symbol);

@@ -10,7 +10,10 @@ use alignment::ColumnAlignment;
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder, Trim};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use field::{get_field, has_key_fragment, is_number, parse_age, parse_key, spans_rows_with_key};
+use field::{
+    get_field, has_key_and_number, has_key_fragment, is_number, parse_age, parse_key,
+    spans_rows_with_key,
+};
 use rampart_types::{AccountKey, crypto::is_strong_key};
 use rayon::prelude::*;
 use std::io::Read;
@@ -146,6 +149,13 @@ impl Layout {
         ensure!(
             !record.iter().any(spans_rows_with_key),
             "a quoted field continues over rows with account keys; close its quote"
+        );
+        let is_other =
+            |(column, _): &(usize, &[u8])| ![self.key_column, self.age_column].contains(column);
+        ensure!(
+            !has_key_and_number(record.iter().enumerate().filter(is_other).map(|(_, field)| field)),
+            "other columns of the row hold a second key and a number; put each account on its own \
+             row, or delete those columns if they are no account"
         );
         if *record == self.header || record.as_slice().is_empty() {
             return Ok(None);
