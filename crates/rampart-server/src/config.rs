@@ -18,6 +18,10 @@ const BASE_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// The growth of the default freshness bound with the round interval. It exceeds the 25 rounds of
 /// the base, because the rounds of a larger committee overrun their interval by more.
 const FRESHNESS_GROWTH_FACTOR: u32 = 50;
+/// The default freshness bound lasts this many rounds of the longer intervals. A proof needs about six
+/// under light load (R5), and two while the federation is idle (Z5).
+const MIN_LIGHT_ROUNDS_IN_FRESHNESS_BOUND: u32 = 15;
+const MIN_IDLE_ROUNDS_IN_FRESHNESS_BOUND: f64 = 2.75;
 /// The default `verification_load_percent` grows in proportion to the cores beyond this count.
 /// Cores that are counted but busy with other work must not keep a server from deferring batches.
 const VERIFICATION_REFERENCE_CORE_COUNT: usize = 4;
@@ -77,6 +81,8 @@ pub struct Config {
     pub freshness_bound_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::round_interval`].
     pub round_interval_ms: Option<u64>,
+    /// Overrides [`ConsensusConfig::light_round_interval`].
+    pub light_round_interval_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::idle_round_interval`].
     pub idle_round_interval_ms: Option<u64>,
     /// Overrides [`ConsensusConfig::max_round_interval`].
@@ -173,6 +179,7 @@ impl Config {
             upstreams: Vec::new(),
             freshness_bound_ms: None,
             round_interval_ms: None,
+            light_round_interval_ms: None,
             idle_round_interval_ms: None,
             max_round_interval_ms: None,
             upload_bytes_per_second: None,
@@ -204,6 +211,7 @@ impl Config {
         let limits = [
             ("freshness_bound_ms", config.freshness_bound_ms, 100..=3_600_000),
             ("round_interval_ms", config.round_interval_ms, 1..=60_000),
+            ("light_round_interval_ms", config.light_round_interval_ms, 1..=60_000),
             ("idle_round_interval_ms", config.idle_round_interval_ms, 1..=60_000),
             ("max_round_interval_ms", config.max_round_interval_ms, 1..=180_000),
             ("upload_bytes_per_second", config.upload_bytes_per_second, 100_000..=1 << 40),
@@ -277,12 +285,17 @@ impl Config {
     /// Returns the defaults for `committee` with this configuration's round intervals.
     fn build_paced_config(&self, committee: Committee) -> ConsensusConfig {
         let mut config = ConsensusConfig::for_committee(committee);
-        config.round_interval =
-            self.round_interval_ms.map_or(config.round_interval, Duration::from_millis);
+        if let Some(interval_ms) = self.round_interval_ms {
+            config.set_round_interval(Duration::from_millis(interval_ms));
+        }
+        config.light_round_interval = self
+            .light_round_interval_ms
+            .map_or(config.light_round_interval, Duration::from_millis)
+            .max(config.round_interval);
         config.idle_round_interval = self
             .idle_round_interval_ms
             .map_or(config.idle_round_interval, Duration::from_millis)
-            .max(config.round_interval);
+            .max(config.light_round_interval);
         config
     }
 
@@ -326,10 +339,14 @@ impl Config {
     /// Returns that bound in a federation of `server_count` members.
     pub fn compute_freshness_bound(&self, server_count: usize) -> Duration {
         let compute_default = || {
-            let committee = Committee::new(server_count);
-            let interval = committee.map(|size| self.build_paced_config(size).idle_round_interval);
-            let excess = interval.unwrap_or_default().saturating_sub(BASE_ROUND_INTERVAL);
-            BASE_FRESHNESS_BOUND + excess * FRESHNESS_GROWTH_FACTOR
+            let Some(committee) = Committee::new(server_count) else {
+                return BASE_FRESHNESS_BOUND;
+            };
+            let config = self.build_paced_config(committee);
+            let excess = config.round_interval.saturating_sub(BASE_ROUND_INTERVAL);
+            (BASE_FRESHNESS_BOUND + excess * FRESHNESS_GROWTH_FACTOR)
+                .max(config.light_round_interval * MIN_LIGHT_ROUNDS_IN_FRESHNESS_BOUND)
+                .max(config.idle_round_interval.mul_f64(MIN_IDLE_ROUNDS_IN_FRESHNESS_BOUND))
         };
         self.freshness_bound_ms.map_or_else(compute_default, Duration::from_millis)
     }
@@ -369,9 +386,14 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
     (
         "round_interval_ms",
         "150",
-        "The shortest round under load. Default: 0.5 ms for each server, at least 5 ms.",
+        "The shortest round under high load. Default: 0.5 ms for each server, at least 5 ms.",
     ),
-    ("idle_round_interval_ms", "200", "The shortest round without load."),
+    (
+        "light_round_interval_ms",
+        "330",
+        "The same under light load. Default: round_interval_ms if that is set, else 110 to 330 ms.",
+    ),
+    ("idle_round_interval_ms", "1800", "The same without load. Default: 200 to 1,800 ms."),
     (
         "max_round_interval_ms",
         "600",

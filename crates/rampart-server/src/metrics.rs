@@ -164,6 +164,11 @@ impl MetricWriter<'_> {
                 "Shortest round under load that the CPU time allows",
                 status.round_interval.as_millis() as u64,
             ),
+            (
+                "pacing_interval_ms",
+                "Shortest round at the present load",
+                status.pacing_interval.as_millis() as u64,
+            ),
             ("commit_index", "Last ordered commit", status.commit_index.0),
             ("recovering", "1 while a lost or stale disk is rebuilt", status.is_recovering.into()),
             ("follower", "1 while this server is a follower", status.is_follower.into()),

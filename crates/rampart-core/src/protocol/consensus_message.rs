@@ -152,6 +152,8 @@ pub enum ConsensusMessage {
     FollowerLease { is_active: bool },
     /// Whether the sender lacks a quorum without the followers (Y4).
     Recall { is_active: bool },
+    /// The sender needs rounds, so the recipient suspends its idle interval (Z1).
+    ActivityRequest,
 }
 
 /// A server's vote on a vertex that it has accepted (V9).

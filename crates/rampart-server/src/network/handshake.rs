@@ -123,7 +123,7 @@ impl Identity {
             incarnation: getrandom::u64()?,
             hello_count: AtomicU64::new(0),
             read_rates: setup.settings.read_rates,
-            keepalive_interval: setup.settings.keepalive_interval,
+            keepalive_interval: setup.settings.get_keepalive_delay(),
             peers: setup.peers.clone(),
             duplicate_report_duration: setup.settings.max_dial_backoff * 5,
         };

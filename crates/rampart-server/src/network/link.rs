@@ -163,7 +163,7 @@ impl Link {
             tls,
             decoder: FrameDecoder::default(),
             keepalive_interval: (keepalive_interval.max(MIN_KEEPALIVE_INTERVAL))
-                .min(settings.keepalive_interval),
+                .min(settings.get_keepalive_delay()),
             keepalive_due_at: Timestamp::ZERO,
             ping_due_at: Timestamp::ZERO,
             unanswered_ping: None,

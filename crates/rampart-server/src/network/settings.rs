@@ -32,8 +32,10 @@ pub(crate) struct LinkSettings {
     pub max_round_interval: Duration,
     /// The shortest time between two passes that write paced data.
     pub coalescing_delay: Duration,
-    /// The longest time without a write.
+    /// The longest time without a write, unless idle rounds are longer. Timeouts scale with it.
     pub keepalive_interval: Duration,
+    /// The pacing interval of an idle federation.
+    pub idle_round_interval: Duration,
     /// The time between two round-trip samples.
     pub ping_interval: Duration,
     /// The longest pause between two dials of an unreachable peer.
@@ -60,11 +62,19 @@ impl LinkSettings {
             },
             max_round_interval: consensus.max_round_interval,
             keepalive_interval: (round_interval * 6).max(Duration::from_secs(1)),
+            idle_round_interval: consensus.idle_round_interval,
             ping_interval: (round_interval * 30).max(Duration::from_secs(2)),
             max_dial_backoff: (round_interval * 20).max(Duration::from_secs(1)),
             read_rates: consensus.compute_read_rates(federation),
             upload_bytes_per_second: consensus.upload_bytes_per_second,
         }
+    }
+
+    /// Returns the time without a write after which a link needs a keepalive. The vertices of idle
+    /// rounds replace keepalives, as far as the timeouts allow (Z4).
+    pub fn get_keepalive_delay(&self) -> Duration {
+        (self.idle_round_interval * 5 / 4)
+            .clamp(self.keepalive_interval, self.keepalive_interval * 2)
     }
 
     /// Returns the mean time between two pings of a link whose round trip is stable.
@@ -97,7 +107,7 @@ impl LinkSettings {
     /// Returns the silence after which a peer does not count toward a reachable quorum, while
     /// rounds take `interval`.
     pub fn get_unresponsive_timeout(&self, interval: Duration) -> Duration {
-        self.keepalive_interval.max(interval) * 3
+        (self.keepalive_interval.max(interval) * 3).max(self.get_keepalive_delay() * 2)
     }
 
     /// Returns the silence after which a peer is dialled again, while rounds take `interval`.

@@ -218,6 +218,7 @@ fn main() {
     let mut config = ConsensusConfig::for_committee(contexts[0].federation.committee);
     config.round_interval =
         arguments.round_interval_ms.map_or(config.round_interval, Duration::from_millis);
+    config.light_round_interval = config.round_interval;
     config.idle_round_interval = config.round_interval;
     let trace = generate_trace(&arguments, &contexts, config.round_interval);
     let (costs, round_count) = std::thread::scope(|scope| {

@@ -162,6 +162,14 @@ pub(super) fn get_quantile(sorted: &[Duration], quantile: f64) -> Duration {
 }
 
 impl Simulation {
+    /// Returns the age of the newer proof of freshness (R5, Z5) of a running `server`, if it has one.
+    pub fn get_staleness(&self, server: ServerIndex) -> Option<Duration> {
+        let process = self.servers[server.as_usize()].process.as_ref()?;
+        let confirmed_at = process.view.consensus.confirmed_at;
+        let confirmed_at = confirmed_at.map(|reading| process.clock.to_simulated_time(reading));
+        Some(self.get_time().saturating_sub(confirmed_at.max(process.view.fresh_at)?))
+    }
+
     /// Runs for `duration`, and returns the sorted times until `servers` are `current`.
     fn run_and_time_returns(
         &mut self,

@@ -101,6 +101,7 @@ impl Scenario {
             let is_slow = random.random_bool(slow_probability);
             let mut config = ConsensusConfig {
                 round_interval,
+                light_round_interval: round_interval.max(defaults.light_round_interval),
                 idle_round_interval: defaults.idle_round_interval.max(round_interval),
                 max_round_interval: round_interval * choose(random, &[0, 2, 2, 2]),
                 federation_link_bytes_per_second: federation_rate,

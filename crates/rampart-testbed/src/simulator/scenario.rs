@@ -196,6 +196,7 @@ impl Scenario {
             },
             consensus_config: ConsensusConfig {
                 round_interval: ROUND_INTERVAL,
+                light_round_interval: ROUND_INTERVAL,
                 idle_round_interval: ROUND_INTERVAL * 2,
                 write_ahead_bytes: 256,
                 federation_link_bytes_per_second: Some(25_000_000),

@@ -46,7 +46,7 @@ pub struct WideAreaArguments {
     #[arg(long, default_value_t = 4)]
     warm_up_seconds: u32,
     /// Events a second during the warm-up [default: `--rate`].
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long)]
     warm_up_rate: Option<u32>,
     /// Seeds keys, load, loss and the choice of faulty servers.
     #[arg(long, default_value_t = 0)]
@@ -130,9 +130,15 @@ pub struct WideAreaArguments {
     /// The time to verify one byte of a batch. An average event has about 215 bytes.
     #[arg(long, default_value_t = 28, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     verification_byte_ns: u64,
-    /// The pacing interval under load.
+    /// The pacing interval under high load, and by default also under light load and without load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     round_interval_ms: Option<u64>,
+    /// The pacing interval under light load.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    light_round_interval_ms: Option<u64>,
+    /// The pacing interval without load.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    idle_round_interval_ms: Option<u64>,
     /// The genesis parameter `round_payload_bytes`. By default it scales with the uplink.
     #[arg(long)]
     round_payload_bytes: Option<u64>,
@@ -213,9 +219,16 @@ impl WideAreaArguments {
         config.upload_bytes_per_second = uplink_bytes_per_second;
         config.retained_batch_bytes =
             (config.retained_batch_bytes as f64 * self.uplink_mbit / DEFAULT_UPLINK_MBIT) as usize;
-        config.round_interval =
-            self.round_interval_ms.map_or(config.round_interval, Duration::from_millis);
-        config.idle_round_interval = config.idle_round_interval.max(config.round_interval);
+        if let Some(interval_ms) = self.round_interval_ms {
+            config.set_round_interval(Duration::from_millis(interval_ms));
+            config.idle_round_interval = config.round_interval;
+        }
+        if let Some(interval_ms) = self.light_round_interval_ms {
+            config.light_round_interval = Duration::from_millis(interval_ms);
+        }
+        if let Some(interval_ms) = self.idle_round_interval_ms {
+            config.idle_round_interval = Duration::from_millis(interval_ms);
+        }
         scenario.ledger_config = LedgerConfig {
             chunk_bytes: LedgerConfig::compute_chunk_bytes(uplink_bytes_per_second),
             ..LedgerConfig::default()

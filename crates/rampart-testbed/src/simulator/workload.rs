@@ -145,6 +145,9 @@ impl Simulation {
         if self.workload.is_stopped || load.events_per_second == 0.0 {
             return;
         }
+        if compute_rate(&load, self.get_time()) == 0.0 {
+            return self.queue.push(load.step_time, Action::SubmitNewEvent);
+        }
         let (now, server) = (self.get_time(), self.workload.draw_server());
         let liar_event_count = if now < load.liar_load_start { 0 } else { load.liar_load_factor };
         for _ in 0..liar_event_count {

@@ -27,6 +27,8 @@ pub fn create_nearby_scenario(
     scenario.liars = liars.map(|liar| (liar, behaviours.to_vec())).collect();
     scenario.parameters = Parameters { day_iterations: 64, ..Parameters::default() };
     scenario.consensus_config = ConsensusConfig::for_committee(scenario.committee);
+    // The shortest rounds are the hardest for a distant server.
+    scenario.consensus_config.light_round_interval = scenario.consensus_config.round_interval;
     scenario.ledger_config = LedgerConfig::default();
     scenario.network = NetworkModel::Random {
         max_link_delay: Duration::from_millis(10),

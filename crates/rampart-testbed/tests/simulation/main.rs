@@ -21,6 +21,7 @@ mod puppet;
 mod queues;
 mod restarts;
 mod returns_beside_liars;
+mod round_intervals;
 mod round_trips;
 mod seeds;
 mod slow_uplinks;

@@ -78,7 +78,7 @@ impl Certification {
     pub fn send_votes(&mut self, view: &View, effects: &mut Effects, votes: Vec<Attestation>) {
         let has_changed = votes != self.sent_votes;
         let due_at = match has_changed {
-            true => self.sent_at + view.timing.get_pacing_interval(),
+            true => self.sent_at + view.timing.get_base_interval(),
             false => self.repeat_at,
         };
         if view.now >= due_at && !effects.has_unfinished_write() {

@@ -197,7 +197,7 @@ impl Attestations {
         floor: Round,
         votes: &[Attestation],
     ) {
-        self.request_times.insert(sender, view.now + view.timing.get_pacing_interval() / 2);
+        self.request_times.insert(sender, view.now + view.timing.get_base_interval() / 2);
         if floor <= view.dag.get_floor() {
             for vote in votes {
                 if is_candidate(view, &vote.id) {
@@ -353,12 +353,12 @@ impl Attestations {
 /// Returns whether walks and votes start without their usual conditions. Until then they would only
 /// share a full link with the fetcher, which is faster.
 fn is_long_stall(view: &View) -> bool {
-    view.now >= view.timing.get_round_advanced_at() + view.timing.get_long_stall_timeout()
+    view.now >= view.timing.get_round_start() + view.timing.get_long_stall_timeout()
 }
 
 /// Unlike the stall timeout, this limit does not grow with the slow rounds that it ends.
 fn is_quorum_late(view: &View) -> bool {
-    view.now >= view.timing.get_round_advanced_at() + view.timing.get_pacing_interval() * 3
+    view.now >= view.timing.get_round_start() + view.timing.get_active_interval() * 3
 }
 
 /// Returns whether the DAG has a version of the slot of `id`, which it has not accepted.

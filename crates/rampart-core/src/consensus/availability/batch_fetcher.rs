@@ -151,7 +151,7 @@ impl BatchFetcher {
     /// author rate. With one small batch in each round trip, a backlog would expire unacknowledged.
     fn compute_overdue_request_count(&self, view: &View) -> usize {
         let round_bytes =
-            self.source_bytes_per_second * view.timing.get_pacing_interval().as_secs_f64();
+            self.source_bytes_per_second * view.timing.get_active_interval().as_secs_f64();
         (round_bytes as usize / find_max_size(&self.overdue)).clamp(1, MAX_BATCH_REQUEST_COUNT)
     }
 

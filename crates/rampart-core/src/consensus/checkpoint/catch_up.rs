@@ -106,7 +106,7 @@ impl CatchUpController {
             return;
         }
         // A server that is close behind probably has the batches, unless its execution has stopped.
-        let timeout = view.timing.get_stall_timeout();
+        let timeout = view.timing.get_commit_timeout();
         let behind_since = *self.behind_since.get_or_insert(view.now);
         let due_at = match self.is_far_behind {
             true => behind_since + timeout,

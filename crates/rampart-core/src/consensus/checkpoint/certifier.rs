@@ -325,7 +325,7 @@ impl Certifier {
     pub fn request_overdue(&mut self, view: &View, effects: &mut Effects, is_lagging: bool) {
         if (self.is_overdue(view) || is_lagging) && view.now >= self.next_request_at {
             // While commits pause, every reply repeats one certificate and delays the download.
-            let min_delay = match view.now >= self.received_at + view.timing.get_stall_timeout() {
+            let min_delay = match view.now >= self.received_at + view.timing.get_commit_timeout() {
                 true => view.timing.compute_min_request_interval(MIN_REPLY_BYTES),
                 false => Duration::ZERO,
             };

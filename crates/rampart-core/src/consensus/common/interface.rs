@@ -23,9 +23,10 @@ pub const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// Local settings. They affect speed and never agreement.
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
-    /// The shortest time between two proposals while events are in flight. All other timeouts
-    /// scale with it.
+    /// The shortest time between two proposals, which applies under high load (Z2). Timeouts scale with it.
     pub round_interval: Duration,
+    /// The shortest time between two proposals under any other load (Z1).
+    pub light_round_interval: Duration,
     /// The shortest time between two proposals while the federation is idle.
     pub idle_round_interval: Duration,
     /// The limit up to which a shortage of CPU time lengthens rounds: waits for a core, or
@@ -62,9 +63,15 @@ impl ConsensusConfig {
     pub fn for_committee(committee: Committee) -> Self {
         let round_interval =
             Duration::from_micros(500 * committee.get_size() as u64).max(Duration::from_millis(5));
+        // From 400 servers on they are 330 ms and 1.8 s. The first keeps the p99 within 2.5 s, and
+        // two of the second fit the freshness bound. Four servers take under a tenth of a core each.
+        // See `journal/round-intervals.md`.
+        let scaled_size = committee.get_size().min(400) as u64;
         Self {
             round_interval,
-            idle_round_interval: round_interval.max(Duration::from_millis(200)),
+            light_round_interval: Duration::from_micros(110_000 + 550 * scaled_size)
+                .max(round_interval),
+            idle_round_interval: Duration::from_millis(200 + 4 * scaled_size),
             max_round_interval: round_interval * Self::DEFAULT_MAX_ROUND_INTERVAL_FACTOR,
             upload_bytes_per_second: 25_000_000,
             uplink_round_interval: Duration::ZERO,
@@ -76,6 +83,12 @@ impl ConsensusConfig {
             twin_limit_percent: 100,
             recovery_grace_period: RECOVERY_GRACE_PERIOD,
         }
+    }
+
+    /// Makes `interval` the shortest round under any load.
+    pub fn set_round_interval(&mut self, interval: Duration) {
+        (self.round_interval, self.light_round_interval) = (interval, interval);
+        self.idle_round_interval = self.idle_round_interval.max(interval);
     }
 
     /// Sets [`Self::upload_bytes_per_second`], and the [`Self::uplink_round_interval`] that follows.
@@ -276,6 +289,8 @@ pub struct ConsensusStatus {
     pub round_advanced_at: Timestamp,
     /// The configured round interval, or the longer one that this server's CPU time allows.
     pub round_interval: Duration,
+    /// The shortest round at the present load.
+    pub pacing_interval: Duration,
     /// The last commit that consensus has ordered.
     pub commit_index: CommitIndex,
     pub queued_event_bytes: usize,

@@ -12,6 +12,6 @@ pub use interface::{
     ConsensusStatus, ForwardHeader, PayloadPurpose, RECOVERY_GRACE_PERIOD, ResumeCause,
     RoundSummary,
 };
-pub use timing::{LONG_STALL_TIMEOUT_COUNT, Timing};
+pub use timing::{LONG_STALL_TIMEOUT_COUNT, Load, Timing};
 pub use verification_job::{VerificationJob, VerificationResult};
 pub use view::View;

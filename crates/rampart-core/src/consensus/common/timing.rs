@@ -17,8 +17,10 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(250);
 pub const LONG_STALL_TIMEOUT_COUNT: u32 = 16;
 /// The smallest repair interval.
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(10);
-/// The limit of the round estimate, in idle intervals, so that timeouts recover after an outage.
-const MAX_ROUND_IN_IDLE_INTERVALS: u32 = 10;
+/// The limit of the round estimate in pacing intervals, so that timeouts recover after an outage.
+const MAX_ROUND_IN_INTERVALS: u32 = 10;
+/// A shorter interval counts as this in that limit, because link delays then decide a round.
+const MIN_LIMITING_INTERVAL: Duration = Duration::from_millis(200);
 /// The `gc_depth` rounds last at least this many round trips to the farthest peer.
 const MIN_ROUND_TRIPS_IN_GC_DEPTH: u32 = 6;
 /// The [`PENDING_WINDOW_ROUNDS`] last at least this many of them: those that the fetch of a twin takes.
@@ -28,8 +30,20 @@ const MIN_ROUND_TRIPS_IN_WINDOW: u32 = 3;
 const MAX_DISTANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The longest round trip in [`Timing::get_configured_round_duration`], which bounds the gain from a false one.
 const MAX_CONFIGURED_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// The longest light interval with the full author rate: the shortest round of 400 servers.
+const MAX_FULL_RATE_INTERVAL: Duration = Duration::from_millis(200);
+/// The smallest share of the author rate. It exceeds the rate with which an author counts toward a high load.
+const MIN_RATE_SHARE: f64 = 0.6;
 /// A round lasts at least this many times as long as the consensus thread waits for a core in it.
 const CPU_WAIT_FACTOR: u32 = 4;
+
+/// Selects the pacing interval (Z1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    Idle,
+    Light,
+    High,
+}
 
 /// The pacing interval and the estimated duration of a round.
 pub struct Timing {
@@ -44,8 +58,9 @@ pub struct Timing {
     longest_round_trip: Duration,
     /// The shortest pacing interval that the farthest peer can follow.
     distance_interval: Duration,
-    /// Whether events are in flight, which selects the shorter pacing interval.
-    is_active: bool,
+    load: Load,
+    /// When the idle interval last ended.
+    activated_at: Timestamp,
     /// Whether the current round has had the idle interval.
     was_idle: bool,
 }
@@ -56,12 +71,13 @@ impl Timing {
         Self {
             round: Round(0),
             round_advanced_at: now,
-            round_duration: config.round_interval,
+            round_duration: config.round_interval.max(config.light_round_interval),
             cpu_wait: Duration::ZERO,
             cpu_interval: config.round_interval,
             longest_round_trip: Duration::ZERO,
             distance_interval: Duration::ZERO,
-            is_active: false,
+            load: Load::Light,
+            activated_at: now,
             was_idle: true,
             config,
         }
@@ -77,13 +93,14 @@ impl Timing {
         let cpu_wait = std::mem::take(&mut self.cpu_wait) / round_count;
         let cpu_sample = (cpu_wait * CPU_WAIT_FACTOR).min(self.config.max_round_interval);
         self.cpu_interval = (self.cpu_interval * 3 + cpu_sample) / 4;
-        let interval = self.get_round_interval();
+        let interval = self.get_round_interval().max(self.get_load_interval());
         let idle_interval = self.config.idle_round_interval.max(interval);
         // An idle round is a sample only if something other than pacing made it slow.
         let is_paced = elapsed < idle_interval * 3 / 2;
-        if !(std::mem::replace(&mut self.was_idle, !self.is_active) && is_paced) {
+        if !(std::mem::replace(&mut self.was_idle, self.load == Load::Idle) && is_paced) {
             let sample = elapsed.min(self.round_duration * 3);
-            let limit = idle_interval * MAX_ROUND_IN_IDLE_INTERVALS;
+            let limit =
+                idle_interval.min(MIN_LIMITING_INTERVAL).max(interval) * MAX_ROUND_IN_INTERVALS;
             self.round_duration = ((self.round_duration * 7 + sample) / 8).clamp(interval, limit);
         } else {
             self.round_duration =
@@ -117,15 +134,12 @@ impl Timing {
             .min(self.config.max_round_interval.saturating_sub(self.get_pacing_interval()))
     }
 
-    /// Returns whether events are in flight.
-    pub fn is_active(&self) -> bool {
-        self.is_active
-    }
-
-    /// Selects the pacing interval.
-    pub fn set_active(&mut self, is_active: bool) {
-        self.is_active = is_active;
-        self.was_idle |= !is_active;
+    /// Selects the pacing interval from `now` on.
+    pub fn set_load(&mut self, load: Load, now: Timestamp) {
+        if std::mem::replace(&mut self.load, load) == Load::Idle {
+            self.activated_at = now;
+        }
+        self.was_idle |= load == Load::Idle;
     }
 
     /// Slows pacing for the connected peer with the longest `delay`, which is its round trip and its
@@ -149,10 +163,51 @@ impl Timing {
         self.round_advanced_at
     }
 
+    /// Returns the time from which the current round counts in a timeout: when the last one ended,
+    /// plus the part of the idle interval that has applied since then, or still will.
+    pub fn get_round_start(&self) -> Timestamp {
+        let idle_wait = self.config.idle_round_interval.saturating_sub(self.get_active_interval());
+        let idle_end = self.round_advanced_at + idle_wait;
+        match self.load {
+            Load::Idle => idle_end,
+            Load::Light | Load::High => self.activated_at.clamp(self.round_advanced_at, idle_end),
+        }
+    }
+
+    /// Returns the configured interval of the present load, or of the light load that ends idleness.
+    fn get_load_interval(&self) -> Duration {
+        match self.load {
+            Load::High => self.config.round_interval,
+            Load::Idle | Load::Light => {
+                self.config.round_interval.max(self.config.light_round_interval)
+            }
+        }
+    }
+
+    /// Returns the share of the author rate that applies at the present load (Z2). Faulty authors can
+    /// have the batches of `gc_depth` rounds ordered at once, so the light interval must not add to them.
+    pub fn get_author_rate_share(&self) -> f64 {
+        let full_rate_interval = self.config.round_interval.max(MAX_FULL_RATE_INTERVAL);
+        full_rate_interval.div_duration_f64(self.get_load_interval()).clamp(MIN_RATE_SHARE, 1.0)
+    }
+
+    /// Returns the pacing interval under high load. It is the unit of every wait for peers, so that
+    /// the longer intervals give faulty peers no longer waits.
+    pub fn get_base_interval(&self) -> Duration {
+        self.get_round_interval().max(self.distance_interval)
+    }
+
+    /// Returns the pacing interval while events are in flight.
+    pub fn get_active_interval(&self) -> Duration {
+        self.get_base_interval().max(self.get_load_interval())
+    }
+
     /// Returns the shortest time between two proposals at the present load.
     pub fn get_pacing_interval(&self) -> Duration {
-        let interval = self.get_round_interval().max(self.distance_interval);
-        if self.is_active { interval } else { interval.max(self.config.idle_round_interval) }
+        match self.load {
+            Load::Idle => self.get_active_interval().max(self.config.idle_round_interval),
+            Load::Light | Load::High => self.get_active_interval(),
+        }
     }
 
     /// Returns the estimated duration of a round at the present load.
@@ -170,9 +225,9 @@ impl Timing {
         self.round_duration
     }
 
-    /// Returns the duration of a round that only `round_interval` and the distances between servers limit.
+    /// Returns the duration of a round that only the configured interval and the distances between servers limit.
     pub fn get_configured_round_duration(&self) -> Duration {
-        self.config.round_interval.max(self.longest_round_trip.min(MAX_CONFIGURED_ROUND_TRIP) / 2)
+        self.get_load_interval().max(self.longest_round_trip.min(MAX_CONFIGURED_ROUND_TRIP) / 2)
     }
 
     /// Returns the duration of a round that CPU time also limits, with half of the wait for stragglers.
@@ -205,13 +260,23 @@ impl Timing {
 
     /// Returns the time without progress after which this server repeats its requests to all peers.
     pub fn get_stall_timeout(&self) -> Duration {
-        (self.get_round_duration() * STALL_ROUND_COUNT).max(MIN_STALL_TIMEOUT)
+        compute_stall_timeout(self.round_duration.max(self.get_active_interval()))
     }
 
-    /// Returns the stall timeout of rounds that only pacing limits. A wait that delays a round uses
+    /// Returns the stall timeout for commits, which the idle interval also delays.
+    pub fn get_commit_timeout(&self) -> Duration {
+        compute_stall_timeout(self.get_round_duration())
+    }
+
+    /// Returns that timeout for rounds that only pacing limits.
+    pub fn get_paced_commit_timeout(&self) -> Duration {
+        compute_stall_timeout(self.get_pacing_interval())
+    }
+
+    /// Returns the stall timeout of rounds of the base interval. A wait that delays a round uses
     /// this value, because it would otherwise lengthen the next wait.
     pub fn get_paced_stall_timeout(&self) -> Duration {
-        (self.get_pacing_interval() * STALL_ROUND_COUNT).max(MIN_STALL_TIMEOUT)
+        compute_stall_timeout(self.get_base_interval())
     }
 
     /// Returns a time that covers the fetch of `f` twins from every peer.
@@ -221,8 +286,12 @@ impl Timing {
 
     /// Returns whether the quorum round has not increased for the stall timeout.
     pub fn is_stalled(&self, now: Timestamp) -> bool {
-        now >= self.round_advanced_at + self.get_stall_timeout()
+        now >= self.get_round_start() + self.get_stall_timeout()
     }
+}
+
+fn compute_stall_timeout(round_duration: Duration) -> Duration {
+    (round_duration * STALL_ROUND_COUNT).max(MIN_STALL_TIMEOUT)
 }
 
 #[cfg(test)]
@@ -232,7 +301,7 @@ mod tests {
 
     /// Runs 40 paced rounds that each have a CPU wait of `wait_ms`, and returns the pacing interval.
     fn settle_interval_ms(timing: &mut Timing, wait_ms: u64) -> u128 {
-        timing.set_active(true);
+        timing.set_load(Load::High, timing.round_advanced_at);
         for _ in 0..40 {
             timing.add_cpu_wait(Duration::from_millis(wait_ms));
             let now = timing.round_advanced_at + timing.get_pacing_interval();
@@ -247,5 +316,22 @@ mod tests {
         let mut timing = Timing::new(config, Timestamp::ZERO);
         let intervals = [40, 75, 5000, 40].map(|wait_ms| settle_interval_ms(&mut timing, wait_ms));
         assert_eq!(intervals, [200, 300, 400, 200]);
+    }
+
+    #[test]
+    fn the_idle_interval_counts_toward_no_stall_and_lengthens_no_wait() {
+        let config = ConsensusConfig::for_committee(Committee::new(400).unwrap());
+        let mut timing = Timing::new(config, Timestamp::ZERO);
+        let to_time = Duration::from_millis;
+        let mut select_load = |load, time_ms| {
+            timing.set_load(load, to_time(time_ms));
+            let stalls_at = (0..).find(|it| timing.is_stalled(to_time(*it))).unwrap();
+            (timing.get_pacing_interval().as_millis(), timing.get_base_interval(), stalls_at)
+        };
+        assert_eq!(select_load(Load::Idle, 0), (1800, to_time(200), 1470 + 1650));
+        assert_eq!(select_load(Load::Light, 1000), (330, to_time(200), 1000 + 1650));
+        // A later change of the load postpones the stall by no more than the idle interval.
+        select_load(Load::Idle, 2000);
+        assert_eq!(select_load(Load::Light, 3000).2, 1470 + 1650);
     }
 }

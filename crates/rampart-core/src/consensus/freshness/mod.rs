@@ -12,7 +12,7 @@ use rampart_types::{Position, ServerIndex, ServerSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// The minimum time between two probes: a fifth of the default `freshness_bound_ms`.
+/// The usual time between two probes: a fifth of the default `freshness_bound_ms`.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The limit on the probes that await a quorum. The oldest is dropped.
 const MAX_PROBE_COUNT: usize = 16;
@@ -96,7 +96,7 @@ impl Freshness {
         }
     }
 
-    /// Returns whether [`PROBE_INTERVAL`] has passed since the last probe.
+    /// Returns whether [`PROBE_INTERVAL`] has passed since the last probe at `now`.
     pub fn is_probe_due(&self, now: Timestamp) -> bool {
         now >= self.next_probe_at
     }

@@ -44,7 +44,8 @@ impl Consensus {
             round_duration: self.view.timing.get_round_duration(),
             is_following: self.catch_up.is_following(),
         };
-        let (mode, timeout) = (&mut self.follower_mode, self.view.timing.get_paced_stall_timeout());
+        let (mode, timeout) =
+            (&mut self.follower_mode, self.view.timing.get_paced_commit_timeout());
         let was_active = mode.is_active();
         mode.update_mode(self.view.now, progress, timeout, self.recovery.may_sign());
         self.catch_up.set_follower(mode.is_active());
@@ -109,7 +110,7 @@ impl Consensus {
         let lacks_votes = self.follower_peers.has_recipients()
             && !self.catch_up.is_following()
             && (view.timing.is_stalled(view.now)
-                || view.now >= self.schedule.certified_at + 2 * view.timing.get_stall_timeout()
+                || view.now >= self.schedule.certified_at + 2 * view.timing.get_commit_timeout()
                 || self.mempool.has_unacknowledged_batch(view, ACKNOWLEDGEMENT_TIMEOUT_ROUNDS));
         self.follower_peers.update_recall(view.now, effects, lacks_votes);
     }

@@ -120,7 +120,7 @@ impl Consensus {
                 // A stalled peer waits for the next quorum, which the idle interval must not delay.
                 let next_round = self.view.dag.get_quorum_round() + 1;
                 if tips.iter().any(|tip| tip.round >= next_round) {
-                    self.active_until = self.active_until.max(next_round);
+                    self.load_meter.extend_activity(next_round);
                 }
                 self.synchronizer.receive_tips(&self.view, &mut self.effects, sender, &tips)
             }
@@ -155,6 +155,9 @@ impl Consensus {
             ConsensusMessage::FollowerLease { is_active } => self.handle_lease(sender, is_active),
             ConsensusMessage::Recall { is_active } => {
                 self.follower_mode.set_recall(sender, is_active)
+            }
+            ConsensusMessage::ActivityRequest => {
+                self.load_meter.observe_request(&self.view, self.get_latest_round())
             }
             ConsensusMessage::DiskLost => self.recovery.add_lost_disk(&self.view, sender),
             request @ (ConsensusMessage::VerticesRequest { .. }
@@ -202,8 +205,11 @@ impl Consensus {
             self.batch_pauses.handle_connection(&mut self.effects, peer);
             self.link_rates.handle_connection(&mut self.effects, peer);
             self.recovery.handle_connection(&self.view, &mut self.effects, peer);
-            for message in self.build_own_tip().into_iter().chain([self.certifier.build_request()])
-            {
+            let activity_request =
+                self.needs_active_peers().then_some(ConsensusMessage::ActivityRequest);
+            let messages =
+                [self.build_own_tip(), Some(self.certifier.build_request()), activity_request];
+            for message in messages.into_iter().flatten() {
                 self.effects.send(peer, message);
             }
         }

@@ -6,6 +6,7 @@ mod follower;
 mod forwarding;
 mod freshness;
 mod inputs;
+mod pacing;
 mod pause;
 mod poll;
 mod recovery;
@@ -25,7 +26,7 @@ use crate::consensus::dag::Dag;
 use crate::consensus::follower::{FollowerMode, FollowerPeers};
 use crate::consensus::freshness::Freshness;
 use crate::consensus::mempool::{LinkRates, Mempool};
-use crate::consensus::proposer::{ProposalWait, Proposer, SlowDisks};
+use crate::consensus::proposer::{LoadMeter, ProposalWait, Proposer, SlowDisks};
 use crate::consensus::recovery::Recovery;
 use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::synchronizer::Synchronizer;
@@ -90,8 +91,7 @@ pub struct Consensus {
     stored: StoredCommit,
     /// The highest round that `f + 1` authors have reached.
     network_round: Round,
-    /// The round up to which accepted vertices need the short pacing interval.
-    active_until: Round,
+    load_meter: LoadMeter,
     reported_admission: Option<Admission>,
     /// See [`crate::consensus::ConsensusConfig::write_ahead_bytes`].
     write_ahead_bytes: usize,

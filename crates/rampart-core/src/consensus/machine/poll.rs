@@ -114,28 +114,6 @@ impl Consensus {
         );
     }
 
-    /// Returns the quorum round, which the stored commits advance while the DAG does not.
-    pub(super) fn get_latest_round(&self) -> Round {
-        let quorum_round = self.view.dag.get_quorum_round();
-        match self.is_serving_by_download() {
-            true => quorum_round.max(self.stored.resume_state.round),
-            false => quorum_round,
-        }
-    }
-
-    /// Updates the pacing mode and the round estimate.
-    fn observe_progress(&mut self) {
-        let quorum_round = self.get_latest_round();
-        let has_advanced = self.view.timing.observe_round(quorum_round, self.view.now);
-        let has_local_work = self.mempool.has_work()
-            || self.forwarder.is_busy()
-            || self.proposer.has_day_certificate();
-        self.view.timing.set_active(has_local_work || quorum_round < self.active_until);
-        if has_advanced {
-            self.schedule.has_advanced = true;
-        }
-    }
-
     /// Signs the shares and the vertex that are due, and returns whether a group commit has started.
     fn sign_and_write(&mut self) -> bool {
         if self.recovery.may_sign() {
@@ -163,10 +141,8 @@ impl Consensus {
             }
         }
         self.certifier.start_write(self.view.now);
-        // Before the first commits of a federation, no peer reports.
-        let is_idle = !self.view.timing.is_active() && self.first_own_commit.is_some();
         let attachments = match self.effects.has_volatile_vertex() {
-            true => self.take_freshness_envelopes(is_idle),
+            true => self.take_freshness_envelopes(self.needs_vertex_probe()),
             false => Vec::new(),
         };
         self.effects.start_write(
@@ -207,7 +183,8 @@ impl Consensus {
         let reachable = self.view.peers.get_reachable();
         self.recovery.send_requests(&self.view, &mut self.effects, reachable);
         // A download needs no group commit, so the duration of one would remain unknown.
-        let is_storing = now < self.schedule.certified_at + timeout;
+        let commit_timeout = self.view.timing.get_commit_timeout();
+        let is_storing = now < self.schedule.certified_at + commit_timeout;
         if self.catch_up.is_following() && is_storing && self.recovery.may_sign() {
             self.effects.schedule_write(now);
         }
@@ -224,7 +201,7 @@ impl Consensus {
         if self.view.timing.is_stalled(now) && !self.catch_up.skips_vertices() && !is_disk_blocked {
             messages.extend(self.build_own_tip());
         }
-        if now >= self.schedule.certified_at + 2 * timeout {
+        if now >= self.schedule.certified_at + 2 * commit_timeout {
             messages.extend(self.certifier.build_stall_messages());
             self.review_pause();
         }
@@ -232,7 +209,7 @@ impl Consensus {
     }
 
     /// Returns when the next proposal is due, if it waits for nothing else but a write.
-    fn get_proposal_time(&self) -> Option<Timestamp> {
+    pub(super) fn get_proposal_time(&self) -> Option<Timestamp> {
         match self.proposal_wait {
             ProposalWait::Timer(due_at) => Some(due_at),
             ProposalWait::Input if self.effects.is_writing() => {

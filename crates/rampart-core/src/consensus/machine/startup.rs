@@ -65,7 +65,7 @@ impl Consensus {
             unreplayed_charges: BTreeMap::new(),
             stored: StoredCommit::default(),
             network_round: Round(0),
-            active_until: Round(0),
+            load_meter: LoadMeter::new(committee, now),
             reported_admission: None,
             write_ahead_bytes: config.write_ahead_bytes,
             view: View {

@@ -56,6 +56,7 @@ impl Consensus {
             round: self.get_latest_round(),
             round_advanced_at: self.view.timing.get_round_advanced_at(),
             round_interval: self.view.timing.get_round_interval(),
+            pacing_interval: self.view.timing.get_pacing_interval(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
             admission_limit_bytes: self.mempool.get_admission_limit(),

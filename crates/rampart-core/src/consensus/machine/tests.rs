@@ -16,6 +16,7 @@ mod checkpoint_shares;
 mod coins;
 mod disk_copies;
 mod equivocation;
+mod load;
 mod mempool;
 mod parent_selection;
 mod replay;
@@ -42,8 +43,23 @@ impl Fixture {
 
     /// Starts server 0 from `records`, with a link to every peer.
     fn start_server(&self, records: Vec<WalRecord>) -> Consensus {
+        self.start_with_interval(records, None)
+    }
+
+    /// Starts it without records, and with the rounds of 400 servers under high load.
+    fn start_paced_server(&self) -> Consensus {
+        self.start_with_interval(Vec::new(), Some(Duration::from_millis(200)))
+    }
+
+    /// `round_interval` replaces the default, and applies under any load.
+    fn start_with_interval(
+        &self,
+        records: Vec<WalRecord>,
+        round_interval: Option<Duration>,
+    ) -> Consensus {
         let context = self.contexts[0].clone();
-        let config = ConsensusConfig::for_committee(context.federation.committee);
+        let mut config = ConsensusConfig::for_committee(context.federation.committee);
+        config.set_round_interval(round_interval.unwrap_or(config.round_interval));
         let records = [vec![WalRecord::Epoch(Default::default())], records].concat();
         let wal = WalContents { records, is_incomplete: false };
         let mut server = Consensus::new(context, config, wal, None, [0; 32], Timestamp::ZERO);

@@ -215,9 +215,6 @@ impl Consensus {
     fn register_batch(&mut self, vertex: &Vertex) {
         let Self { view, effects, .. } = self;
         self.batches.add_vertex(view, effects, vertex);
-        if vertex.batch.is_some() {
-            let commit_round = vertex.round + 3 * view.get_parameters().wave_length;
-            self.active_until = self.active_until.max(commit_round);
-        }
+        self.load_meter.observe_vertex(view, vertex);
     }
 }

@@ -87,7 +87,7 @@ impl Proposer {
         if self.exclusion_times.len() >= burst_size
             && let Some(started_at) = self.exclusion_times.pop_front()
         {
-            self.burst_end = started_at + view.timing.get_pacing_interval();
+            self.burst_end = started_at + view.timing.get_base_interval();
         }
     }
 

@@ -80,7 +80,7 @@ impl QuorumWait {
     /// peers may wait as sole holders too, and only announcements end those waits.
     pub fn poll_announcement(&mut self, view: &View) -> bool {
         let due_at = self.announce_at.as_mut().filter(|due_at| view.now >= **due_at);
-        due_at.map(|due_at| *due_at = view.now + view.timing.get_pacing_interval() / 2).is_some()
+        due_at.map(|due_at| *due_at = view.now + view.timing.get_base_interval() / 2).is_some()
     }
 
     /// Returns the end of the wait for the `expected` vertices of `round`, unless it has ended.
@@ -147,7 +147,7 @@ impl QuorumWait {
     pub fn finish_wait(&mut self, view: &View) {
         self.requesters = [ServerSet::EMPTY, self.requesters[0]];
         if let Some(blocked_since) = self.blocked_since.take() {
-            let short_wait_end = blocked_since + view.timing.get_pacing_interval() / 2;
+            let short_wait_end = blocked_since + view.timing.get_base_interval() / 2;
             let balance = self.get_balance(view, blocked_since);
             let duration = view.now.saturating_sub(short_wait_end).min(balance);
             self.budget.spend(duration.as_micros() as usize, view.now);
@@ -164,7 +164,7 @@ impl QuorumWait {
         (round, expected): (Round, ServerSet),
         blocked_since: Timestamp,
     ) -> Timestamp {
-        let (committee, interval) = (view.get_committee(), view.timing.get_pacing_interval());
+        let (committee, interval) = (view.get_committee(), view.timing.get_base_interval());
         let accepted = view.dag.get_authors(round) - selector.get_avoided();
         let missing_count = committee.get_quorum().saturating_sub(accepted.len());
         let short_wait_end = blocked_since + interval / 2;
@@ -224,7 +224,7 @@ fn compute_peer_majority(committee: Committee) -> usize {
 /// Returns the expected time in which all peers fetch `vertex_count` vertices from this server: half a
 /// pacing interval, and four more for `f` vertices.
 fn compute_fetch_duration(view: &View, vertex_count: usize) -> Duration {
-    let interval = view.timing.get_pacing_interval();
+    let interval = view.timing.get_base_interval();
     interval / 2
         + interval * 4 * vertex_count as u32 / view.get_committee().get_max_faulty().max(1) as u32
 }

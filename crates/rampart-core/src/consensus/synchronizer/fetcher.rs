@@ -406,8 +406,7 @@ impl Fetcher {
         }
         let interval = view.timing.get_repair_interval();
         if let Some(peer) = view.peers.draw_nearby(peers, &mut effects.random) {
-            let round_end =
-                view.timing.get_round_advanced_at() + view.timing.get_active_round_duration();
+            let round_end = view.timing.get_round_start() + view.timing.get_active_round_duration();
             let lateness = view.now.saturating_sub(round_end);
             let reply_bytes = authors.len() * effects.estimate_vertex_bytes();
             let min_delay = view.timing.compute_min_request_interval(reply_bytes);

@@ -292,7 +292,7 @@ impl Synchronizer {
         let (committee, timing) = (view.get_committee(), &view.timing);
         if authors.len() <= committee.get_size() / 16
             || peers.len() + 1 + committee.get_size() / 16 >= committee.get_quorum()
-            || view.now >= timing.get_round_advanced_at() + timing.get_round_duration() * 2
+            || view.now >= timing.get_round_start() + timing.get_active_round_duration() * 2
         {
             let authors = authors - self.pending.get_authors(round..round + 1);
             self.fetcher.request_overdue(view, effects, (round, authors), peers);

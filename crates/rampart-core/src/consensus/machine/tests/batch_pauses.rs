@@ -99,7 +99,7 @@ fn a_download_limits_requests_and_follows_the_certificates_until_its_lag_is_a_wa
 #[test]
 fn a_download_continues_after_a_pause_until_it_covers_the_omitted_batches() {
     let fixture = Fixture::new();
-    let mut server = fixture.start_server(Vec::new());
+    let mut server = fixture.start_paced_server();
     for author in 1..=2 {
         let vertex = fixture.sign_vertex(author, &[], |body| body.round = Round(106));
         server.view.authors.observe_vertex(&vertex);

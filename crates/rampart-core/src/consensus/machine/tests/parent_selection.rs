@@ -6,7 +6,7 @@ use super::*;
 use crate::consensus::common::Timing;
 use crate::protocol::{Payload, RecoveryReply};
 
-/// The time between two rounds, which is the idle pacing interval.
+/// The time between two rounds, which is the pacing interval.
 const ROUND_DURATION: Duration = Duration::from_millis(200);
 /// The author that the tests' peers report.
 const SUSPECT: ServerIndex = ServerIndex(6);
@@ -41,7 +41,7 @@ impl TestProposer {
 
     fn with_size(server_count: usize) -> Self {
         let fixture = Fixture::with_size(server_count);
-        let mut server = fixture.start_server(Vec::new());
+        let mut server = fixture.start_paced_server();
         finish_recovery(&mut server);
         let mut proposer =
             Self { fixture, server, now: Timestamp::ZERO, announced_slots: Vec::new() };
@@ -705,7 +705,7 @@ fn gives_an_edge_to_a_late_vertex_that_its_parents_already_reach() {
 #[test]
 fn fills_no_round_below_the_signing_floor_of_a_late_recovery() {
     let fixture = Fixture::with_size(7);
-    let mut server = fixture.start_server(Vec::new());
+    let mut server = fixture.start_paced_server();
     let nonce = poll_messages(&mut server, Timestamp::ZERO).iter().find_map(|it| match it.1 {
         ConsensusMessage::RecoveryRequest { nonce } => Some(nonce),
         _ => None,
@@ -740,7 +740,7 @@ fn fills_no_round_below_the_signing_floor_of_a_late_recovery() {
 
 #[test]
 fn serves_an_own_vertex_only_once_it_is_durable() {
-    let mut server = Fixture::new().start_server(Vec::new());
+    let mut server = Fixture::new().start_paced_server();
     finish_recovery(&mut server);
     server.poll_outputs(Timestamp::ZERO);
     let id = server.get_dag().get_first_version(Round(1), ServerIndex(0)).unwrap().get_id();

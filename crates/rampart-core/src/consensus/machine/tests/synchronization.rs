@@ -207,7 +207,7 @@ fn requests_a_vertex_that_the_quorum_needs_once_it_is_overdue_for_its_distance()
         [(10, 20, true), (10, 290, false), (11, 20, false)]
     {
         let fixture = Fixture::with_size(16);
-        let mut server = fixture.start_server(Vec::new());
+        let mut server = fixture.start_paced_server();
         super::parent_selection::finish_recovery(&mut server);
         let event = LinkEvent::RoundTrip(Duration::from_millis(round_trip_ms));
         server.handle_input(Timestamp::ZERO, ConsensusInput::Link { peer: ServerIndex(1), event });
@@ -256,6 +256,8 @@ fn refuses_a_vertex_with_too_many_edges() {
 fn lengthens_the_repair_interval_while_idle_rounds_are_slow() {
     let fixture = Fixture::new();
     let mut server = fixture.start_server(Vec::new());
+    // A server is idle only after its first commit.
+    server.first_own_commit = Some(CommitIndex(1));
     let (mut parents, mut now) = (Vec::new(), Timestamp::ZERO);
     let mut measure_interval = |round_duration_ms| {
         for _ in 0..40 {

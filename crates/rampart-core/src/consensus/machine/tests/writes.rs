@@ -5,7 +5,7 @@ use crate::protocol::Payload;
 
 /// Returns a server that has made its first proposal durable.
 fn start_proposing_server(fixture: &Fixture) -> Consensus {
-    let mut server = fixture.start_server(Vec::new());
+    let mut server = fixture.start_paced_server();
     for (peer, message) in poll_messages(&mut server, Timestamp::ZERO) {
         if let ConsensusMessage::RecoveryRequest { nonce } = message {
             let (round, latest_vertex) = (Round(0), None);

@@ -1,0 +1,124 @@
+//! Decides which of the three round intervals the federation's load needs (Z1, Z2).
+
+use crate::Timestamp;
+use crate::consensus::common::{Load, View};
+use rampart_types::{Committee, Round, Vertex};
+use std::time::Duration;
+
+/// The waves for which a batch or an `ActivityRequest` ends the idle interval.
+const ACTIVE_WAVE_COUNT: u64 = 3;
+/// The rate of all batches from which the load is high, as a share of the link rate (B5).
+const HIGH_LOAD_SHARE_OF_LINK: f64 = 0.16;
+/// The limit on that rate. The shortest rounds add about a tenth to it at any committee size.
+const MAX_HIGH_LOAD_BYTES_PER_SECOND: f64 = 4e6;
+/// An author counts with at most this multiple of its `n`-th part of that rate, so `f` authors
+/// reach under two thirds of it.
+const MAX_AUTHOR_FACTOR: f64 = 2.0;
+/// The time constant of each author's moving average. A flood or a step to the peak shows within a second.
+const AVERAGING_DURATION: Duration = Duration::from_millis(700);
+/// The time for which the load stays high, so that the pause at an attack's onset lengthens no round.
+const HIGH_LOAD_HOLD_DURATION: Duration = Duration::from_secs(8);
+
+/// The batches of the accepted vertices, and the requests for rounds.
+pub struct LoadMeter {
+    /// The moving average of each author's batches in bytes per second, at `averaged_at`.
+    author_rates: Vec<f64>,
+    /// The size of each author's batches since then.
+    author_bytes: Vec<u64>,
+    averaged_at: Timestamp,
+    high_until: Timestamp,
+    /// The round from which this server is idle, unless it has work of its own.
+    active_until: Round,
+    /// The same for the peers, as far as this server's requests and the batches of honest authors
+    /// decide it. What faulty peers have sent here may not have reached the others.
+    requested_until: Round,
+}
+
+impl LoadMeter {
+    /// Starts without load.
+    pub fn new(committee: Committee, now: Timestamp) -> Self {
+        Self {
+            author_rates: vec![0.0; committee.get_size()],
+            author_bytes: vec![0; committee.get_size()],
+            averaged_at: now,
+            high_until: Timestamp::ZERO,
+            active_until: Round(0),
+            requested_until: Round(0),
+        }
+    }
+
+    /// Counts the batch of an accepted `vertex`.
+    pub fn observe_vertex(&mut self, view: &View, vertex: &Vertex) {
+        let Some(batch) = vertex.batch else { return };
+        self.author_bytes[vertex.author.as_usize()] += u64::from(batch.size);
+        self.observe_request(view, vertex.round);
+        if vertex.author == view.context.own_index {
+            self.requested_until = self.requested_until.max(compute_active_end(view, vertex.round));
+        }
+    }
+
+    /// Notes a new quorum round. If `f + 1` of its authors have a batch, one of them has reached all peers.
+    pub fn observe_round(&mut self, view: &View) {
+        let (round, weak_quorum) =
+            (view.dag.get_quorum_round(), view.get_committee().get_weak_quorum());
+        if view.dag.get_round(round).is_some_and(|it| it.batch_authors.len() >= weak_quorum) {
+            self.requested_until = self.requested_until.max(compute_active_end(view, round));
+        }
+    }
+
+    /// Suspends the idle interval for [`ACTIVE_WAVE_COUNT`] waves from `round`.
+    pub fn observe_request(&mut self, view: &View, round: Round) {
+        self.extend_activity(compute_active_end(view, round));
+    }
+
+    /// Suspends the idle interval below `round`.
+    pub fn extend_activity(&mut self, round: Round) {
+        self.active_until = self.active_until.max(round);
+    }
+
+    /// Returns whether a server that needs rounds must broadcast an `ActivityRequest` in `round`.
+    pub fn poll_request(&mut self, view: &View, round: Round) -> bool {
+        let is_due = round + view.get_parameters().wave_length >= self.requested_until;
+        if is_due {
+            self.requested_until = compute_active_end(view, round);
+            self.extend_activity(self.requested_until);
+        }
+        is_due
+    }
+
+    /// Returns whether the idle interval applies in `round`, or will within a wave.
+    pub fn is_nearly_idle(&self, view: &View, round: Round) -> bool {
+        round + view.get_parameters().wave_length >= self.active_until
+    }
+
+    /// Updates the moving averages. It takes `n` steps, so the caller runs it once a round.
+    pub fn update_rates(&mut self, now: Timestamp, link_bytes_per_second: u64) {
+        let high_rate = (link_bytes_per_second as f64 * HIGH_LOAD_SHARE_OF_LINK)
+            .min(MAX_HIGH_LOAD_BYTES_PER_SECOND);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.averaged_at, now));
+        let decay = (-elapsed.div_duration_f64(AVERAGING_DURATION)).exp();
+        let sample_weight = (1.0 - decay) / elapsed.as_secs_f64().max(f64::EPSILON);
+        let max_rate = high_rate * MAX_AUTHOR_FACTOR / self.author_rates.len() as f64;
+        let mut total_rate = 0.0;
+        for (rate, byte_count) in self.author_rates.iter_mut().zip(&mut self.author_bytes) {
+            *rate = *rate * decay + std::mem::take(byte_count) as f64 * sample_weight;
+            total_rate += rate.min(max_rate);
+        }
+        if total_rate > high_rate {
+            self.high_until = now + HIGH_LOAD_HOLD_DURATION;
+        }
+    }
+
+    /// Returns the load in `round` of a server that `has_local_work` or not.
+    pub fn get_load(&self, now: Timestamp, round: Round, has_local_work: bool) -> Load {
+        match has_local_work || round < self.active_until {
+            true if now < self.high_until => Load::High,
+            true => Load::Light,
+            false => Load::Idle,
+        }
+    }
+}
+
+fn compute_active_end(view: &View, round: Round) -> Round {
+    round + ACTIVE_WAVE_COUNT * view.get_parameters().wave_length
+}
