@@ -117,6 +117,10 @@ pub enum Behaviour {
     Intermittent,
     /// Like `intermittent`, but each server has its own phase.
     Staggered,
+    /// Like `equivocate-in-turn`, with turns of one round, and no liar passes on a proof.
+    TwinEachRound,
+    /// Like `reveal-selectively`, for one liar's vertex in each round. The other liars reference it.
+    HideEachRound,
     /// Takes one of the other behaviours, by the liar's rank among its accomplices.
     Mix,
 }
@@ -127,23 +131,29 @@ impl Behaviour {
         Self::value_variants().split_last().map_or(&[], |(_, concrete)| concrete)
     }
 
-    /// Returns the behaviours of [`Behaviour::Mix`]: those that deviate without another one.
+    /// Returns the behaviours of [`Behaviour::Mix`]: those that deviate without another one, and that
+    /// need no accomplice with the same behaviour for each round.
     pub fn list_mixed() -> Vec<Self> {
-        use Behaviour::*;
-        let is_modifier = |it: &Self| {
-            matches!(
-                it,
-                RotateTargets
-                    | ExceedLimits
-                    | DelayAcks
-                    | DelayBatches
-                    | AnswerMostRequests
-                    | RequestLargeBatches
-                    | Intermittent
-                    | Staggered
-            )
+        let is_mixed = |it: &Self| {
+            !it.is_modifier() && !matches!(it, Self::TwinEachRound | Self::HideEachRound)
         };
-        Self::list_concrete().iter().copied().filter(|it| !is_modifier(it)).collect()
+        Self::list_concrete().iter().copied().filter(is_mixed).collect()
+    }
+
+    /// Returns whether the behaviour only changes other ones.
+    pub fn is_modifier(self) -> bool {
+        use Behaviour::*;
+        matches!(
+            self,
+            RotateTargets
+                | ExceedLimits
+                | DelayAcks
+                | DelayBatches
+                | AnswerMostRequests
+                | RequestLargeBatches
+                | Intermittent
+                | Staggered
+        )
     }
 
     /// Returns whether the behaviour needs vertices that an honest proposer would not sign.
@@ -155,6 +165,7 @@ impl Behaviour {
                 | EquivocateInTurn
                 | EquivocateRandomly
                 | EquivocatePerServer
+                | TwinEachRound
                 | FalseReports
                 | WideVertices
                 | ForkBomb

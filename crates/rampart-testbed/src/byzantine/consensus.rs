@@ -207,7 +207,8 @@ impl LyingConsensus {
                     if self.proposer.is_some() => {}
                 Message::Consensus(ConsensusMessage::Equivocation(_))
                     if self.plan.has_behaviour(Behaviour::EquivocateRandomly)
-                        || self.plan.has_behaviour(Behaviour::EquivocatePerServer) => {}
+                        || self.plan.has_behaviour(Behaviour::EquivocatePerServer)
+                        || self.plan.has_behaviour(Behaviour::TwinEachRound) => {}
                 Message::Consensus(ConsensusMessage::Vertex(vertex))
                     if !self.plan.is_honest(vertex.author) =>
                 {
@@ -262,8 +263,9 @@ impl LyingConsensus {
         mut recipients: ServerSet,
     ) -> ServerSet {
         let is_active = |behaviour| self.plan.is_withholding(behaviour, vertex.round);
-        let is_selective =
-            is_active(Behaviour::RevealSelectively) || is_active(Behaviour::RevealToOne);
+        let is_selective = is_active(Behaviour::RevealSelectively)
+            || is_active(Behaviour::RevealToOne)
+            || self.plan.is_hidden(vertex);
         if is_active(Behaviour::RandomDelays) && vertex.round == self.round {
             let number = self.plan.derive_number(now.as_nanos() as u64);
             let delayed_recipients = recipients & self.plan.split_honest(number % 2, 2);

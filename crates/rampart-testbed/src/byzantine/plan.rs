@@ -3,7 +3,7 @@
 use super::{Behaviour, signer::LyingSigner};
 use rampart_core::Context;
 use rampart_types::crypto::Signer;
-use rampart_types::{Digest, Round, ServerIndex, ServerSet};
+use rampart_types::{Digest, Round, ServerIndex, ServerSet, Vertex};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -184,11 +184,25 @@ impl LiarPlan {
         } else if self.has_behaviour(Behaviour::Equivocate)
             || self.has_behaviour(Behaviour::EquivocateRandomly)
             || self.has_behaviour(Behaviour::EquivocateInTurn) && has_turn
+            || self.has_behaviour(Behaviour::TwinEachRound)
+                && self.find_liar_of_round(round) == Some(self.context.own_index)
         {
             2
         } else {
             1
         }
+    }
+
+    /// Returns the liar that deviates in `round` under [`Behaviour::TwinEachRound`].
+    fn find_liar_of_round(&self, round: Round) -> Option<ServerIndex> {
+        self.liars.iter().nth(round.0 as usize % self.liars.len())
+    }
+
+    /// Returns whether [`Behaviour::HideEachRound`] applies to `vertex`. Its turns are half a cycle
+    /// after those of the twins, so that both behaviours together use two authors in each round.
+    pub(super) fn is_hidden(&self, vertex: &Vertex) -> bool {
+        let author = self.find_liar_of_round(vertex.round + self.liars.len() as u64 / 2);
+        self.is_withholding(Behaviour::HideEachRound, vertex.round) && author == Some(vertex.author)
     }
 
     /// Returns a pseudo-random number that all accomplices compute from `input`.

@@ -170,7 +170,7 @@ pub fn run_search(arguments: SearchArguments) -> anyhow::Result<()> {
         [] => Behaviour::list_concrete(),
         selected => selected,
     };
-    let behaviours = Behaviour::list_mixed().into_iter().filter(|it| candidates.contains(it));
+    let behaviours = candidates.iter().copied().filter(|it| !it.is_modifier());
     let mut generation: Vec<_> =
         behaviours.map(|behaviour| Attack::new(behaviour, random)).collect();
     anyhow::ensure!(

@@ -380,7 +380,7 @@ fn draw_behaviours(random: &mut ChaCha8Rng) -> Vec<Behaviour> {
     let count = choose(random, &[1, 1, 2, 3, 5]);
     let standalone = Behaviour::list_mixed();
     let mut behaviours: Vec<_> = standalone.sample(random, count).copied().collect();
-    let modifiers = Behaviour::list_concrete().iter().filter(|it| !standalone.contains(it));
+    let modifiers = Behaviour::list_concrete().iter().filter(|it| it.is_modifier());
     behaviours.extend(modifiers.filter(|_| random.random_bool(0.25)));
     behaviours
 }

@@ -40,10 +40,8 @@ impl Signer for SmallOrderSigner {
 #[test]
 fn federation_converges_under_each_behaviour() {
     for behaviour in Behaviour::list_concrete().iter().chain(&[Behaviour::Mix]) {
-        let is_modifier =
-            *behaviour != Behaviour::Mix && !Behaviour::list_mixed().contains(behaviour);
         let mut behaviours = vec![*behaviour];
-        behaviours.extend(is_modifier.then_some(Behaviour::BatchForTwo));
+        behaviours.extend(behaviour.is_modifier().then_some(Behaviour::BatchForTwo));
         if let Err(violation) = run_scenario(create_liar_scenario(7, &behaviours)) {
             panic!("{behaviour}: {violation}");
         }
