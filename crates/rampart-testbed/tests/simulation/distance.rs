@@ -193,18 +193,10 @@ fn a_distant_server_fetches_twins_faster_than_a_small_committee_adds_rounds() ->
     return_beside_equivocators(21, 8, "400 ms")
 }
 
-/// About one seed in 40 is late, and any change of timing selects other ones. So this stops at the
-/// first late seed, whose delay is also bounded.
+/// Without F1, about one seed in 40 is late, as 25 and 31 were.
 #[test]
-#[should_panic(expected = "known issue seed-05")]
-fn a_distant_server_is_current_within_18_seconds_of_its_return_beside_equivocators() {
-    for seed in 25..225 {
-        let run = || return_beside_equivocators(seed, 8, "known issue seed-05").unwrap();
-        if let Err(panic) = std::panic::catch_unwind(run) {
-            return_beside_equivocators(seed, 40, "regression of seed-05").unwrap();
-            std::panic::resume_unwind(panic);
-        }
-    }
+fn a_distant_server_is_current_within_18_seconds_of_its_return_beside_equivocators() -> TestResult {
+    (25..33).try_for_each(|seed| return_beside_equivocators(seed, 8, &format!("seed {seed}")))
 }
 
 fn return_beside_equivocators(seed: u64, wait_seconds: u64, case: &str) -> TestResult {

@@ -65,6 +65,19 @@ fn events_at_relays_that_become_avoided_are_retried_at_once() {
     }
 }
 
+/// If each child of a twin needs a reply of its own author, the p99 is over 3.5 s.
+#[test]
+fn a_twin_and_a_hidden_parent_in_each_round_delay_events_by_under_2_seconds() {
+    for seed in 1..4 {
+        let report = run_model(&format!(
+            "--servers 61 --uplink-mbit 30 --rate 300 --onset-round 22 \
+             --behaviour twin-each-round,hide-each-round --seed {seed}"
+        ));
+        assert_refused_percent(&report, 0);
+        assert!(report.quantiles[1] < Duration::from_millis(3200), "{report:?}");
+    }
+}
+
 /// The uplink falls with the square of the committee size, and is 60% of that of 400 servers.
 const SOLE_HOLDER_ARGUMENTS: &str = "--servers 31 --uplink-mbit 0.75 --rate 5 --seconds 15 --onset-round 25 --behaviour reveal-to-one";
 

@@ -103,7 +103,14 @@ impl Consensus {
                 *certificate,
             ),
             ConsensusMessage::Parents { vertex, depth, differences } => {
-                self.synchronizer.receive_parents(&self.view, sender, (vertex, depth), &differences)
+                let Self { view, effects, .. } = self;
+                self.synchronizer.receive_parents(
+                    view,
+                    effects,
+                    sender,
+                    (vertex, depth),
+                    &differences,
+                )
             }
             ConsensusMessage::Blocked => self.attestations.observe_blocked_peer(&self.view, sender),
             ConsensusMessage::Attestations { floor, votes } => self.attestations.receive_votes(

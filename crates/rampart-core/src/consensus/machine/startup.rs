@@ -126,7 +126,7 @@ impl Consensus {
         let vertices = std::mem::take(&mut self.unreplayed_vertices).into_iter();
         for (vertex, twin_parents) in vertices.filter(|(vertex, _)| vertex.round > floor) {
             if self.view.dag.try_restore(&vertex, &twin_parents) {
-                self.synchronizer.observe_acceptance(&vertex);
+                self.synchronizer.observe_acceptance(&self.view, &vertex);
                 self.attestations.observe_acceptance(&self.view, &vertex);
                 for charge in self.unreplayed_charges.remove(&vertex.get_id()).unwrap_or_default() {
                     self.synchronizer.restore_charge(&vertex, charge);

@@ -140,7 +140,7 @@ impl Consensus {
                 self.proposer.get_avoided(),
             );
             let find_exhausted = || self.synchronizer.find_exhausted(view);
-            let is_lagging = self.network_round > view.get_base_round() + ROUND_FETCH_LAG;
+            let is_lagging = self.network_round >= view.get_base_round() + ROUND_FETCH_LAG;
             let pipeline_starts = match is_lagging {
                 true => self.synchronizer.list_pipeline_starts(view),
                 false => BTreeMap::new(),
@@ -207,7 +207,7 @@ impl Consensus {
     fn insert_vertex(&mut self, vertex: Arc<Vertex>, twin_parents: Vec<VertexId>) {
         let Self { view, effects, .. } = self;
         view.dag.insert(vertex.clone(), &twin_parents);
-        self.synchronizer.observe_acceptance(&vertex);
+        self.synchronizer.observe_acceptance(view, &vertex);
         self.attestations.observe_acceptance(view, &vertex);
         effects.append_record(WalRecord::Vertex { vertex, twin_parents });
     }

@@ -211,9 +211,7 @@ impl Fetcher {
         };
         let policy = build_policy(view, 1, MAX_FAN_OUT);
         let mut slots = BTreeMap::<_, ServerSet>::new();
-        // A stall suspends nobody, so the sources of invented hashes could fill the uplink (S1).
-        let is_stalled = view.timing.is_stalled(view.now);
-        let class = if is_stalled { TrafficClass::Repair } else { TrafficClass::Control };
+        let class = select_request_class(view);
         for (peer, key) in
             self.dependencies.poll_requests(&view.peers, &policy, view.now, get_sources)
         {
@@ -226,8 +224,7 @@ impl Fetcher {
                     if let Some(mut ids) = list_missing_twins(view, pending_set, pending, depth) {
                         self.twin_requests.entry(peer).or_default().retain_new(view, &mut ids);
                         request_versions(effects, peer, class, &ids);
-                        let suppliers = find_chain_suppliers(view, allowances, pending);
-                        self.request_ancestors(view, effects, (peer, suppliers), class, &ids);
+                        self.request_ancestors(view, effects, allowances, (peer, pending), &ids);
                     } else if let Some(request) = build_request(
                         view,
                         pending_set,
@@ -256,22 +253,23 @@ impl Fetcher {
         }
     }
 
-    /// Asks one of `suppliers`, preferably `peer`, for the ancestors of `twins`.
-    fn request_ancestors(
+    /// Asks a source of `child`, preferably `peer`, for the ancestors of its missing parents `twins`.
+    pub fn request_ancestors(
         &mut self,
         view: &View,
         effects: &mut Effects,
-        (peer, suppliers): (ServerIndex, ServerSet),
-        class: TrafficClass,
+        allowances: &Allowances,
+        (peer, child): (ServerIndex, &PendingVertex),
         twins: &[VertexId],
     ) {
+        let suppliers = find_chain_suppliers(view, allowances, child);
         let supplier = suppliers.contains(peer).then_some(peer);
         let Some(supplier) = supplier.or_else(|| suppliers.iter().choose(&mut effects.random))
         else {
             return;
         };
         if let Some(request) = self.chain_requests.take_request(view, twins) {
-            send_request(effects, supplier, class, request);
+            send_request(effects, supplier, select_request_class(view), request);
         }
     }
 
@@ -440,6 +438,11 @@ pub fn request_versions(
     }
 }
 
+/// A stall suspends nobody, so the sources of invented hashes could fill the uplink (S1).
+fn select_request_class(view: &View) -> TrafficClass {
+    if view.timing.is_stalled(view.now) { TrafficClass::Repair } else { TrafficClass::Control }
+}
+
 fn request_slots(effects: &mut Effects, peer: ServerIndex, round: Round, authors: ServerSet) {
     let request = ConsensusMessage::VerticesRequest { round, authors: authors.into() };
     send_request(effects, peer, TrafficClass::Control, request);
@@ -484,7 +487,7 @@ fn may_resolve(view: &View, pending_set: &PendingSet, round: Round, author: Serv
 
 /// Returns the parents in the group of `pending` at `depth` that are neither accepted nor pending,
 /// or `None` if their IDs are unknown.
-fn list_missing_twins(
+pub(super) fn list_missing_twins(
     view: &View,
     pending_set: &PendingSet,
     pending: &PendingVertex,

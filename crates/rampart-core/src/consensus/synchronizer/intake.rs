@@ -1,7 +1,7 @@
 //! Verifies received vertices and decides which of them to keep (V2, V3, V8).
 
 use super::allowance::Allowances;
-use super::fetcher::{Dependency, Fetcher, ROUND_FETCH_LAG, request_versions};
+use super::fetcher::{Dependency, Fetcher, ROUND_FETCH_LAG, list_missing_twins, request_versions};
 use super::parents::verify_differences;
 use super::pending::{PendingSet, PendingVertex};
 use super::version_check::UncheckedSlots;
@@ -83,6 +83,7 @@ impl Synchronizer {
     pub fn receive_parents(
         &mut self,
         view: &View,
+        effects: &mut Effects,
         sender: ServerIndex,
         (id, depth): (VertexId, u16),
         differences: &[(ServerIndex, Digest)],
@@ -99,6 +100,18 @@ impl Synchronizer {
             self.allowances.charge_parents(sender, id.round, ids.len());
             self.pending.set_twin_parents(&id, depth, Some(ids));
             self.fetcher.remove_dependency(Dependency::Twins(id, depth));
+            // The twins may follow in the same reply, and then get no request of their own (F1).
+            if let Some(child) = self.pending.get(&id)
+                && let Some(twins) = list_missing_twins(view, &self.pending, child, depth)
+            {
+                self.fetcher.request_ancestors(
+                    view,
+                    effects,
+                    &self.allowances,
+                    (sender, child),
+                    &twins,
+                );
+            }
         }
     }
 
@@ -193,11 +206,13 @@ impl Synchronizer {
     }
 
     /// Notes that the DAG has accepted `vertex`.
-    pub fn observe_acceptance(&mut self, vertex: &Vertex) {
+    pub fn observe_acceptance(&mut self, view: &View, vertex: &Vertex) {
         let id = vertex.get_id();
         self.unchecked.insert(vertex);
         self.fetcher.remove_dependency(Dependency::Slot(id.round, id.author));
-        for depth in self.pending.remove_accepted(&id).iter().flat_map(|it| it.mismatches.keys()) {
+        for depth in
+            self.pending.remove_accepted(&view.dag, &id).iter().flat_map(|it| it.mismatches.keys())
+        {
             self.fetcher.remove_dependency(Dependency::Twins(id, *depth));
         }
     }

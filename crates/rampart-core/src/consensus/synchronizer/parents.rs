@@ -9,6 +9,37 @@ use crate::consensus::dag::Dag;
 use crate::protocol::ParentsRequest;
 use rampart_types::{Digest, EdgeGroup, Round, ServerIndex, Vertex, VertexId, hash_parents};
 
+/// The number of a round's twins up to which a server hashes all their combinations.
+const MAX_CANDIDATE_TWIN_COUNT: usize = 3;
+
+/// Returns the accepted twins of `round`, unless they exceed [`MAX_CANDIDATE_TWIN_COUNT`].
+pub fn list_candidate_twins(dag: &Dag, round: Round) -> Vec<VertexId> {
+    let Some(vertices) = dag.get_round(round) else { return Vec::new() };
+    if !(1..=MAX_CANDIDATE_TWIN_COUNT)
+        .contains(&(vertices.get_node_count() - vertices.authors.len()))
+    {
+        return Vec::new();
+    }
+    vertices
+        .get_nodes()
+        .twins
+        .into_iter()
+        .map(|key| vertices.get_node(key).vertex.get_id())
+        .collect()
+}
+
+/// Returns the accepted twins that make `group` match its hash, if there are few in its `round`. The
+/// nearest peer's reply then resolves all vertices with the same twins as parents (F1).
+pub fn match_accepted_twins(dag: &Dag, round: Round, group: &EdgeGroup) -> Option<Vec<VertexId>> {
+    let mut twins = list_candidate_twins(dag, round);
+    twins.retain(|id| group.parents.contains(id.author));
+    let select_twins = |mask: usize| -> Vec<_> {
+        (0..twins.len()).filter(|index| mask >> index & 1 == 1).map(|index| twins[index]).collect()
+    };
+    // A set with two versions of one author hashes like an earlier one, so it is never the result.
+    (1..1 << twins.len()).map(select_twins).find(|ids| dag.matches_hash(round, group, ids))
+}
+
 /// Returns the edge group of `vertex` at `depth` with its round, if that is above the floor.
 fn find_group<'a>(dag: &Dag, vertex: &'a Vertex, depth: u16) -> Option<(Round, &'a EdgeGroup)> {
     dag.get_live_groups(vertex).find(|(_, group)| group.depth == depth)

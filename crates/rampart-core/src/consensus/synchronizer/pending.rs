@@ -4,6 +4,7 @@
 //! cost memory but no time. None is removed before the floor passes it, so its slot stays taken and
 //! every further version is charged as a twin.
 
+use super::parents::{list_candidate_twins, match_accepted_twins};
 use crate::Timestamp;
 use crate::consensus::dag::Dag;
 use rampart_types::{Digest, Round, ServerIndex, ServerSet, Vertex, VertexId};
@@ -12,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// The change after which a pending vertex is examined again: a new version of (round, author), or
-/// the floor reaching the round.
+/// for `None` a new result of [`list_candidate_twins`], or the floor reaching the round.
 type Trigger = (Round, Option<ServerIndex>);
 
 /// A vertex that is not accepted yet.
@@ -129,10 +130,13 @@ impl PendingSet {
     }
 
     /// Notes that the DAG has accepted `id`, and returns that vertex if it was pending.
-    pub fn remove_accepted(&mut self, id: &VertexId) -> Option<Box<PendingVertex>> {
-        while let Some(entry) = self.find_waiting((id.round, Some(id.author))) {
-            self.waiting_ids.remove(&entry);
-            self.triggered_ids.insert(entry.1);
+    pub fn remove_accepted(&mut self, dag: &Dag, id: &VertexId) -> Option<Box<PendingVertex>> {
+        let is_new_candidate = list_candidate_twins(dag, id.round).contains(id);
+        for author in [Some(id.author)].into_iter().chain(is_new_candidate.then_some(None)) {
+            while let Some(entry) = self.find_waiting((id.round, author)) {
+                self.waiting_ids.remove(&entry);
+                self.triggered_ids.insert(entry.1);
+            }
         }
         self.changed_ids.remove(id);
         self.vertices.remove(id)
@@ -218,13 +222,14 @@ impl PendingVertex {
             }
             self.hashed_group_count += 1;
         }
-        for (depth, twin_parents) in &self.mismatches {
-            let round = self.vertex.round - u64::from(*depth);
-            if round > dag.get_floor() {
-                let mut ids = twin_parents.as_ref().ok_or((round, None))?.iter();
-                if let Some(id) = ids.find(|id| dag.find_node(id).is_none()) {
-                    return Err((round, Some(id.author)));
-                }
+        for (round, group) in dag.get_live_groups(&self.vertex) {
+            let Some(twin_parents) = self.mismatches.get_mut(&group.depth) else { continue };
+            if twin_parents.is_none() {
+                *twin_parents = match_accepted_twins(dag, round, group);
+            }
+            let mut ids = twin_parents.as_ref().ok_or((round, None))?.iter();
+            if let Some(id) = ids.find(|id| dag.find_node(id).is_none()) {
+                return Err((round, Some(id.author)));
             }
         }
         Ok(())

@@ -9,6 +9,9 @@ use std::sync::Arc;
 
 /// The size of a reply at which further vertices are omitted. The next request names them again.
 const MAX_REPLY_BYTES: usize = 256 << 10;
+/// The limit on the twins that a reply holds beside their IDs (F1). A server asks the author of each
+/// child, so without it `2f` replies could each hold the same `f` twins.
+const MAX_ATTACHED_TWIN_COUNT: usize = 4;
 
 /// Sends `peer` the vertices that `request` asks for. Returns whether one is missing that the floor
 /// has passed, so that `peer` needs the certificate instead (V3).
@@ -44,8 +47,14 @@ pub fn answer_vertex_request(
             let Some(parents) = dag.find_parents(&request.vertex, request.depth) else {
                 return request.vertex.round - u64::from(request.depth) <= floor;
             };
-            let reply = request.build_reply(&request.find_differences(parents));
-            effects.send_replies(peer, TrafficClass::Repair, vec![reply]);
+            let differences = request.find_differences(parents);
+            let mut replies = vec![request.build_reply(&differences)];
+            if differences.len() <= MAX_ATTACHED_TWIN_COUNT {
+                let durable = differences.iter().filter(|id| !effects.is_volatile(id));
+                let twins = durable.filter_map(|id| Some(dag.find_node(id)?.1.vertex.clone()));
+                replies.extend(twins.map(ConsensusMessage::Vertex));
+            }
+            effects.send_replies(peer, TrafficClass::Repair, replies);
             false
         }
         ConsensusMessage::VersionCheck(check) => {

@@ -64,9 +64,35 @@ fn count_exchanges(twin_count: usize) -> Option<u32> {
 }
 
 #[test]
-fn resolves_up_to_f_twin_parents_in_two_round_trips() {
-    // A version check reveals a single twin one round trip earlier.
-    assert_eq!([1, 13].map(count_exchanges), [Some(1), Some(2)]);
+fn resolves_four_twin_parents_in_one_round_trip_and_up_to_f_in_two() {
+    assert_eq!([1, 4, 5, 13].map(count_exchanges), [1, 1, 2, 2].map(Some));
+}
+
+#[test]
+fn up_to_three_accepted_twins_resolve_their_children_without_a_reply() {
+    for (twin_count, expected_pending_count) in [(1, 0), (3, 0), (4, 1)] {
+        let fixture = Fixture::with_size(13);
+        let mut parents = fixture.sign_round(&[]);
+        let mut server = fixture.start_server(build_records(&parents));
+        let twins: Vec<_> =
+            parents[8..8 + twin_count].iter().map(|it| sign_twin(&fixture, it, 1)).collect();
+        // The child references every second twin.
+        for (index, twin) in twins.iter().enumerate().step_by(2) {
+            parents[8 + index] = twin.clone();
+        }
+        receive_broadcasts(
+            &mut server,
+            Timestamp::ZERO,
+            &[fixture.sign_vertex(1, &parents, |_| {})],
+        );
+        server.poll_outputs(Timestamp::ZERO);
+        assert_eq!(server.synchronizer.get_pending_count(), 1);
+        for twin in twins.iter().rev() {
+            receive_message(&mut server, STEP, 2, ConsensusMessage::Vertex(twin.clone()));
+            server.poll_outputs(STEP);
+        }
+        assert_eq!(server.synchronizer.get_pending_count(), expected_pending_count);
+    }
 }
 
 #[test]
@@ -117,7 +143,8 @@ fn finds_an_equivocator_by_a_check_before_any_vertex_references_its_twin() {
 fn ignores_parents_that_the_edge_hash_does_not_confirm() {
     let fixture = Fixture::new();
     let mut parents = fixture.sign_round(&[]);
-    let twins = [1, 2].map(|version| sign_twin(&fixture, &parents[2], version));
+    // With fewer twins, the server would find the right one without a reply (F1).
+    let twins = [1, 2, 3, 4].map(|version| sign_twin(&fixture, &parents[2], version));
     let records = build_records(parents.iter().chain(&twins));
     parents[2] = twins[0].clone();
     let child = [fixture.sign_vertex(1, &parents, |_| {})];
