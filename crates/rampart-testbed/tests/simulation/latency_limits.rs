@@ -150,12 +150,10 @@ fn commits_take_under_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
     assert_latency_of_seeds(EQUIVOCATION_ARGUMENTS, EQUIVOCATION_ATTACK, 0..4, 15);
 }
 
+/// Without F1, these seeds take over 10 s.
 #[test]
-#[should_panic(expected = "known issue K26")]
 fn no_seed_takes_over_5_seconds_on_slow_links_while_liars_equivocate_in_turn() {
-    let arguments = format!("{EQUIVOCATION_ARGUMENTS} --seed 26");
-    let bounds = RegressionBounds::new(15, 15);
-    assert_known_latency("K26", &arguments, "--crashed-percent 33", EQUIVOCATION_ATTACK, bounds);
+    assert_latency_of_seeds(EQUIVOCATION_ARGUMENTS, EQUIVOCATION_ATTACK, [21, 26, 44], 0);
 }
 
 const WITHHOLDING_ARGUMENTS: &str = "--servers 28 --uplink-mbit 0.9 --rate 5 --seconds 15";

@@ -193,14 +193,11 @@ fn an_unreported_block_after_a_corrupt_range_is_checked() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "known issue seed-04")]
 fn a_server_that_follows_the_log_by_downloads_proposes_again() {
-    let mut control = Scenario::draw(118_105_567, None);
-    assert_eq!(control.consensus_config.twin_limit_percent, 3);
-    control.consensus_config.twin_limit_percent = 100;
-    assert!(run_scenario(control).is_ok(), "control: twin_limit_percent 100");
-    let result = run_scenario(Scenario::draw(118_105_567, None));
-    let message = result.err().map(|violation| violation.to_string()).unwrap_or_default();
-    assert!(!message.contains("{3} admit an event"), "known issue seed-04: {message}");
-    assert_eq!(message, "");
+    let draw_scenario = |twin_limit_percent| {
+        let mut scenario = Scenario::draw(118_105_567, None);
+        scenario.consensus_config.twin_limit_percent = twin_limit_percent;
+        scenario
+    };
+    assert_scenarios_pass([1, 3, 100].into_par_iter().map(draw_scenario));
 }

@@ -64,8 +64,27 @@ fn count_exchanges(twin_count: usize) -> Option<u32> {
 }
 
 #[test]
-fn resolves_four_twin_parents_in_one_round_trip_and_up_to_f_in_two() {
-    assert_eq!([1, 4, 5, 13].map(count_exchanges), [1, 1, 2, 2].map(Some));
+fn resolves_up_to_f_twin_parents_in_two_round_trips() {
+    assert_eq!([1, 13].map(count_exchanges), [Some(1), Some(2)]);
+}
+
+#[test]
+fn a_reply_that_names_up_to_four_twins_holds_them() {
+    let fixture = Fixture::with_size(40);
+    let parents = fixture.sign_round(&[]);
+    let child = [fixture.sign_vertex(1, &parents, |_| {})];
+    let mut holder = fixture.start_server(build_records(parents.iter().chain(&child)));
+    poll_messages(&mut holder, Timestamp::ZERO);
+    let vertex_counts = [1, 4, 5].map(|twin_count| {
+        let mut digests: Vec<_> = parents.iter().map(|it| it.get_digest().0).collect();
+        digests[..twin_count].fill([1; 32]);
+        let request = crate::protocol::ParentsRequest::new(child[0].get_id(), 1, &digests, 0);
+        let request = ConsensusMessage::ParentsRequest(request.into());
+        receive_message(&mut holder, Timestamp::ZERO, 2, request);
+        let replies = poll_messages(&mut holder, Timestamp::ZERO);
+        replies.iter().filter(|it| matches!(it.1, ConsensusMessage::Vertex(_))).count()
+    });
+    assert_eq!(vertex_counts, [1, 4, 0]);
 }
 
 #[test]
