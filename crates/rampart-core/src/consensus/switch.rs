@@ -235,6 +235,8 @@ impl ConfigurationSwitch {
         self.unswitched_peers = self.federation.members;
         self.earlier_submitted_bytes = self.submitted_bytes;
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::StartConfiguration(number)));
+        // The new machine starts as a voter.
+        self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::SetFollower(false)));
         for peer in self.links.keys().copied().collect::<ServerSet>().iter() {
             self.replay_link(now, peer);
         }

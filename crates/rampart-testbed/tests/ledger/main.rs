@@ -10,6 +10,7 @@ mod epochs;
 mod evidence;
 mod execution;
 mod federation;
+mod followers;
 mod halting;
 mod network;
 mod repair;

@@ -156,11 +156,39 @@ fn a_server_that_lags_with_spare_cpu_time_stays_a_voter() -> TestResult {
 }
 
 #[test]
+fn a_follower_stays_one_while_idle_rounds_of_1_8_seconds_alternate_with_events() -> TestResult {
+    let mut scenario = create_scenario(4);
+    scenario.consensus_config.idle_round_interval = Duration::from_millis(1800);
+    scenario.consensus_config.round_interval = Duration::from_millis(200);
+    scenario.consensus_config.max_round_interval = Duration::from_millis(200);
+    scenario.parameters.day_min_duration_ms = 3_600_000;
+    scenario.load.events_per_second = 0.0;
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(Duration::from_secs(15))?;
+    simulation.set_cpu_shortage(build_set([0]), true);
+    for _ in 0..10 {
+        measure_receipt(&mut simulation, 1)?;
+    }
+    for (origin, idle_ms) in [(0, 5000), (1, 5900), (0, 6500)] {
+        simulation.run_for(Duration::from_millis(idle_ms))?;
+        assert_eq!(find_followers(&simulation), build_set([0]));
+        let latency = measure_receipt(&mut simulation, origin)?;
+        assert!(latency < Duration::from_secs(3), "{latency:?}");
+    }
+    assert_eq!(get_view(&simulation, 0).consensus.counters.follower_entry_count, 1);
+    Ok(())
+}
+
+#[test]
 fn seeds_with_a_shortage_have_followers_and_keep_every_promise() {
+    run_seeds_with_a_shortage(|scenario| scenario);
+}
+
+fn run_seeds_with_a_shortage(adapt_scenario: fn(Scenario) -> Scenario) {
     let has_shortage =
         |it: &Scenario| it.faults.iter().any(|it| matches!(it.kind, FaultKind::CpuShortage(_)));
     let scenarios = (2000..).map(|seed| Scenario::draw(seed, Committee::new(4)));
-    let scenarios: Vec<_> = scenarios.filter(has_shortage).take(40).collect();
+    let scenarios: Vec<_> = scenarios.filter(has_shortage).map(adapt_scenario).take(40).collect();
     let had_follower = |scenario: &&Scenario| match run_scenario((*scenario).clone()) {
         Ok(summary) => summary.follower_entry_count > 0,
         Err(violation) => panic!("seed {}: {violation}", scenario.seed),

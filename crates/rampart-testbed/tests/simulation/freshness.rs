@@ -79,3 +79,27 @@ fn mostly_idle_seeds_confirm_only_complete_logs_beside_liars_that_report_empty_o
         run_scenario(scenario).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
+
+#[test]
+fn mostly_idle_seeds_confirm_only_complete_logs_across_switches() {
+    (1100..1160).into_par_iter().for_each(|seed| {
+        let mut scenario = Scenario::draw(seed, rampart_types::Committee::new(4)).with_switches();
+        scenario.load.events_per_second = 0.7;
+        run_scenario(scenario).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+#[test]
+fn idle_servers_confirm_their_logs_again_after_a_switch() -> TestResult {
+    let mut scenario = make_idle(create_scenario(4));
+    scenario.parameters.day_min_duration_ms = 4000;
+    let mut simulation = start_simulation(scenario)?;
+    simulation.change_parameters(&[("gc_depth", 20)]);
+    simulation.run_until("server 0 has switched", |it| {
+        get_view(it, 0).consensus.configuration_number.0 == 1
+    })?;
+    let previous_time = get_view(&simulation, 0).consensus.confirmed_at;
+    simulation.run_for(Duration::from_secs(3))?;
+    assert!(get_view(&simulation, 0).consensus.confirmed_at > previous_time);
+    Ok(())
+}

@@ -20,11 +20,9 @@ const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(600);
 const RETURN_BUSY_SHARE: f64 = 1.0 / 3.0;
 /// The time between two renewals of the lease.
 const LEASE_INTERVAL: Duration = Duration::from_secs(1);
-/// The time between two requests for a certificate. It also bounds the signature checks and the
-/// fsyncs of a follower when rounds are short.
-const CERTIFICATE_INTERVAL: Duration = Duration::from_millis(100);
-/// The same while a thread is busy. Each certificate costs a signature check, an fsync and about ten wake-ups.
-const BUSY_CERTIFICATE_INTERVAL: Duration = Duration::from_millis(300);
+/// The time between two requests for a certificate. Each one costs a signature check, an fsync and
+/// about ten wake-ups.
+const CERTIFICATE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Whether this server is a follower.
 #[derive(Default)]
@@ -143,8 +141,7 @@ impl FollowerMode {
     pub fn poll_request(&mut self, now: Timestamp) -> bool {
         let is_due = now >= self.next_request_at;
         if is_due {
-            self.next_request_at =
-                now + if self.is_busy() { BUSY_CERTIFICATE_INTERVAL } else { CERTIFICATE_INTERVAL };
+            self.next_request_at = now + CERTIFICATE_INTERVAL;
         }
         is_due
     }

@@ -1,6 +1,6 @@
 //! Reaches a certified checkpoint by downloading the log (R3).
 
-use super::chunk::verify_state;
+use super::chunk::{CertificateCheck, VerifiedCertificates};
 use super::download::Download;
 use super::{ChunkJob, ChunkResult, Sources};
 use crate::ledger::effects::Effects;
@@ -11,12 +11,10 @@ use crate::{Context, Timestamp};
 use rampart_types::{
     CertifiedState, CommitCertificate, CommitIndex, Entry, Event, Position, ServerIndex,
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// The limit on verified states that wait for their entries. The highest are dropped.
 const MAX_STATE_COUNT: usize = 1024;
-/// The number of recent certificates that a chunk may repeat without another signature check.
-const MAX_VERIFIED_CERTIFICATE_COUNT: usize = 32;
 
 pub(in crate::ledger) struct CatchUp {
     context: Context,
@@ -31,10 +29,10 @@ pub(in crate::ledger) struct CatchUp {
     download: Option<Download>,
     /// Verified states above the stored log. A stored block must end at one of them.
     states: BTreeMap<CommitIndex, CertifiedState>,
-    /// The chunks that count toward [`MAX_CHUNKS_PER_SYNC`].
+    /// The proofs of chunks that count toward [`MAX_CHUNKS_PER_SYNC`].
     unsynced_chunk_count: usize,
     next_head_request_at: Timestamp,
-    verified_certificates: VecDeque<CommitCertificate>,
+    verified_certificates: VerifiedCertificates,
     is_follower: bool,
     /// The estimate of a follower's previous download. It starts one for each certificate.
     mean_entry_bytes: Option<usize>,
@@ -43,6 +41,7 @@ pub(in crate::ledger) struct CatchUp {
 impl CatchUp {
     pub fn new(context: Context, config: LedgerConfig) -> Self {
         Self {
+            verified_certificates: VerifiedCertificates::new(context.clone()),
             context,
             config,
             target: None,
@@ -52,7 +51,6 @@ impl CatchUp {
             states: BTreeMap::new(),
             unsynced_chunk_count: 0,
             next_head_request_at: Timestamp::ZERO,
-            verified_certificates: VecDeque::new(),
             is_follower: false,
             mean_entry_bytes: None,
         }
@@ -72,7 +70,7 @@ impl CatchUp {
             if self.target.is_some() {
                 sources.grow_small_chunks();
             }
-            self.remember_certificate(&certificate);
+            self.verified_certificates.insert_certificate(&certificate);
             self.target = Some(certificate);
         }
     }
@@ -116,16 +114,19 @@ impl CatchUp {
         effects: &mut Effects,
     ) {
         if let Some(download) = &mut self.download {
-            // The signers of one checkpoint differ between servers, so the verified ones replace the sender's.
             let certificate = &mut chunk.state.certificate;
-            let verified = self
-                .verified_certificates
-                .iter()
-                .find(|it| it.checkpoint == certificate.checkpoint);
-            let has_verified_certificate = verified.map(|it| certificate.clone_from(it)).is_some();
+            let epoch = certificate.checkpoint.commit_index.get_epoch();
+            // A follower's chunks are so small that their signatures would take half of its CPU time.
+            let certificate_check = if self.verified_certificates.replace_signers(certificate) {
+                CertificateCheck::Completed
+            } else if self.is_follower && epoch == self.context.federation.epoch {
+                CertificateCheck::Deferred
+            } else {
+                CertificateCheck::InJob
+            };
             let is_anchored = self.anchor.is_some();
             download.start_job(
-                ChunkJob { sender, range, chunk, is_anchored, has_verified_certificate },
+                ChunkJob { sender, range, chunk, is_anchored, certificate_check },
                 effects,
             );
         }
@@ -146,12 +147,12 @@ impl CatchUp {
     pub fn handle_head(
         &mut self,
         sender: ServerIndex,
-        state: CertifiedState,
+        mut state: CertifiedState,
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
         let Some(target_index) = self.get_target_index() else { return };
-        if let Err(error) = verify_state(&self.context, &state, None) {
+        if let Err(error) = self.verified_certificates.verify_state(&mut state) {
             return sources.exclude_peer(sender, &error, effects);
         }
         // The next request is needed only if nobody serves the entries up to this head, and must
@@ -186,9 +187,7 @@ impl CatchUp {
                 *index > head.commit_index && LogHead::from(&*state).log_size <= end
             });
             if self.states.is_empty() {
-                let entry_bytes = self.download.take().and_then(|it| it.get_mean_entry_bytes());
-                self.mean_entry_bytes =
-                    entry_bytes.or(self.mean_entry_bytes).filter(|_| self.is_follower);
+                self.end_download();
                 self.next_head_request_at = Timestamp::ZERO;
             }
         }
@@ -224,9 +223,13 @@ impl CatchUp {
                     }
                 }
             }
-            let Some(state) = download.verify_next_chunk(sources, effects) else { return Ok(()) };
+            let Some(state) =
+                download.verify_next_chunks(&self.verified_certificates, sources, effects)
+            else {
+                return Ok(());
+            };
             self.unsynced_chunk_count += 1;
-            self.remember_certificate(&state.certificate);
+            self.verified_certificates.insert_certificate(&state.certificate);
             self.insert_state(state);
         }
         effects.schedule_poll(effects.now);
@@ -252,7 +255,13 @@ impl CatchUp {
             end = end.max(target.checkpoint.log_size).max(last_state.unwrap_or_default().log_size);
         }
         // Executed commits may have overtaken everything that was requested.
-        self.download.take_if(|download| download.get_requested_size() < log.get_head().log_size);
+        if self
+            .download
+            .as_ref()
+            .is_some_and(|it| it.get_requested_size() < log.get_head().log_size)
+        {
+            self.end_download();
+        }
         let download = match &mut self.download {
             Some(download) => download,
             none => {
@@ -265,6 +274,7 @@ impl CatchUp {
                 ))
             }
         };
+        sources.hedges_early = self.is_follower;
         download.extend_to(end);
         download.request_chunks(sources, effects.now);
         // Chunks bring only the first state of each log size, and the target may be a later one.
@@ -275,6 +285,11 @@ impl CatchUp {
             sources.request_data(DataRequest::Head);
         }
         Ok(())
+    }
+
+    fn end_download(&mut self) {
+        let entry_bytes = self.download.take().and_then(|it| it.get_mean_entry_bytes());
+        self.mean_entry_bytes = entry_bytes.or(self.mean_entry_bytes).filter(|_| self.is_follower);
     }
 
     /// Replaces the download when the log reaches its anchor or needs one.
@@ -296,16 +311,6 @@ impl CatchUp {
             self.insert_state(anchor);
         }
         Ok(())
-    }
-
-    fn remember_certificate(&mut self, certificate: &CommitCertificate) {
-        // A certificate of an earlier epoch also needs an epoch proof.
-        let is_current =
-            certificate.checkpoint.commit_index.get_epoch() == self.context.federation.epoch;
-        if is_current && !self.verified_certificates.contains(certificate) {
-            self.verified_certificates.push_front(certificate.clone());
-            self.verified_certificates.truncate(MAX_VERIFIED_CERTIFICATE_COUNT);
-        }
     }
 
     fn get_target_index(&self) -> Option<CommitIndex> {

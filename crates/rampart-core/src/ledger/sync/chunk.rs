@@ -8,6 +8,10 @@ use rampart_types::{
     CertifiedState, CommitCertificate, CommitIndex, Digest, Entry, EntryError, FederationId,
     MAX_EVENT_BYTES, Position, ServerIndex,
 };
+use std::collections::VecDeque;
+
+/// The number of recent certificates that a chunk may repeat without another signature check.
+const MAX_VERIFIED_CERTIFICATE_COUNT: usize = 32;
 
 /// Why a peer's reply is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +34,53 @@ pub(in crate::ledger) enum ReplyError {
     Inconsistent(Position),
 }
 
+/// The recent verified certificates of this epoch.
+pub(super) struct VerifiedCertificates {
+    context: Context,
+    certificates: VecDeque<CommitCertificate>,
+}
+
+impl VerifiedCertificates {
+    pub fn new(context: Context) -> Self {
+        Self { context, certificates: VecDeque::new() }
+    }
+
+    pub fn insert_certificate(&mut self, certificate: &CommitCertificate) {
+        // A certificate of an earlier epoch also needs an epoch proof.
+        let is_current =
+            certificate.checkpoint.commit_index.get_epoch() == self.context.federation.epoch;
+        if is_current && !self.certificates.contains(certificate) {
+            self.certificates.push_front(certificate.clone());
+            self.certificates.truncate(MAX_VERIFIED_CERTIFICATE_COUNT);
+        }
+    }
+
+    /// Returns whether the checkpoint of `certificate` is verified. The signers of one checkpoint
+    /// differ between servers, so the verified ones then replace the sender's.
+    pub fn replace_signers(&self, certificate: &mut CommitCertificate) -> bool {
+        let verified = self.certificates.iter().find(|it| it.checkpoint == certificate.checkpoint);
+        verified.map(|it| certificate.clone_from(it)).is_some()
+    }
+
+    /// Verifies a state of this epoch, without a signature check if its checkpoint is known.
+    pub fn verify_state(&self, state: &mut CertifiedState) -> Result<(), ReplyError> {
+        match self.replace_signers(&mut state.certificate) {
+            true => verify_resume_state(state),
+            false => verify_state(&self.context, state, None),
+        }
+    }
+}
+
+/// When the signature of a chunk's certificate is verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::ledger) enum CertificateCheck {
+    /// The certificate is known to be valid and of this epoch.
+    Completed,
+    InJob,
+    /// The certificate is of this epoch, and is verified only if no later chunk proves the entries.
+    Deferred,
+}
+
 /// Decodes and hashes a chunk, and verifies the certificate that it carries.
 #[derive(Debug)]
 pub(in crate::ledger) struct ChunkJob {
@@ -38,8 +89,7 @@ pub(in crate::ledger) struct ChunkJob {
     pub chunk: Box<LogChunk>,
     /// Whether the range ends at a state of this server's own log, and so needs no epoch proof.
     pub is_anchored: bool,
-    /// Whether the certificate of `chunk.state` is known to be valid and of this epoch.
-    pub has_verified_certificate: bool,
+    pub certificate_check: CertificateCheck,
 }
 
 #[derive(Debug)]
@@ -49,13 +99,15 @@ pub(in crate::ledger) struct ChunkResult {
     pub result: Result<Box<DecodedChunk>, ReplyError>,
 }
 
-/// A chunk with a verified state, whose entries are not checked against that state yet.
+/// A chunk whose entries are not checked against its state yet.
 #[derive(Debug)]
 pub(in crate::ledger) struct DecodedChunk {
     pub entries: Vec<Entry>,
     pub leaf_hashes: Vec<Digest>,
     pub byte_count: usize,
     pub state: CertifiedState,
+    /// `false` after [`CertificateCheck::Deferred`].
+    pub has_verified_state: bool,
     consistency_proof: Vec<Digest>,
     /// The level and root of the perfect subtrees that cover the entries, in order.
     subtrees: Vec<(u32, Digest)>,
@@ -63,11 +115,13 @@ pub(in crate::ledger) struct DecodedChunk {
 
 impl ChunkJob {
     pub fn run(self, context: &Context) -> ChunkResult {
-        let Self { sender, range, chunk, is_anchored, has_verified_certificate } = self;
+        let Self { sender, range, chunk, is_anchored, certificate_check } = self;
         let result =
             decode_entries(&context.federation.id, range, &chunk.entries).and_then(|entries| {
                 match is_anchored {
-                    _ if has_verified_certificate => verify_resume_state(&chunk.state)?,
+                    _ if certificate_check != CertificateCheck::InJob => {
+                        verify_resume_state(&chunk.state)?
+                    }
                     true => verify_certificate(context, &chunk.state)?,
                     false => verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?,
                 }
@@ -78,6 +132,7 @@ impl ChunkJob {
                     entries,
                     byte_count: chunk.entries.0.len(),
                     state: chunk.state,
+                    has_verified_state: certificate_check != CertificateCheck::Deferred,
                     consistency_proof: chunk.consistency_proof,
                 }))
             });
@@ -86,11 +141,16 @@ impl ChunkJob {
 }
 
 impl DecodedChunk {
+    /// Appends the entries to `frontier`, without a check.
+    pub fn extend_frontier(&self, frontier: &mut MerkleFrontier) {
+        self.subtrees.iter().for_each(|(level, root)| frontier.push_subtree(*level, *root));
+    }
+
     /// Returns the frontier after this chunk, if the certified log starts with the log of
     /// `frontier` followed by this chunk.
     pub fn verify_after(&self, frontier: &MerkleFrontier) -> Result<MerkleFrontier, ReplyError> {
         let mut frontier = frontier.clone();
-        self.subtrees.iter().for_each(|(level, root)| frontier.push_subtree(*level, *root));
+        self.extend_frontier(&mut frontier);
         let checkpoint = &self.state.certificate.checkpoint;
         let result = merkle::verify_consistency(
             frontier.get_size(),

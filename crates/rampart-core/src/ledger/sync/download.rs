@@ -1,6 +1,6 @@
 //! Downloads consecutive chunks from several peers at once and verifies them in order.
 
-use super::chunk::DecodedChunk;
+use super::chunk::{DecodedChunk, VerifiedCertificates};
 use super::{ChunkJob, ChunkResult, Sources};
 use crate::Timestamp;
 use crate::ledger::effects::Effects;
@@ -9,13 +9,15 @@ use crate::ledger::{CertifiedBlock, LedgerConfig};
 use crate::protocol::{DataRequest, MAX_CHUNK_BYTES, PositionRange};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, MAX_EVENT_BYTES, Position, ServerIndex};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::vec;
 
 /// A request is hedged once the later chunks that have arrived exceed the missing ones by this many.
 const HEDGING_MARGIN: usize = 8;
 /// No further range is requested while this many chunks wait for their jobs.
 const MAX_DECODING_COUNT: usize = 64;
+/// The chunks that one signature check covers at most: about a window of requests.
+const MAX_UNPROVEN_COUNT: usize = 24;
 
 enum Stage {
     Requested,
@@ -48,6 +50,10 @@ pub(super) struct Download {
     /// The frontier after the last verified entry.
     frontier: MerkleFrontier,
     end: Position,
+    /// The values that `end` has had, above the verified entries.
+    target_sizes: BTreeSet<Position>,
+    /// The end of the last chunks whose common proof has failed.
+    suspect_end: Position,
     /// By first position.
     slots: BTreeMap<Position, Slot>,
     /// The first and last positions of the ranges that are not requested yet.
@@ -69,6 +75,8 @@ impl Download {
             mean_entry_bytes,
             end: Position(frontier.get_size()),
             frontier,
+            target_sizes: BTreeSet::new(),
+            suspect_end: Position(0),
             slots: BTreeMap::new(),
             gaps: BTreeMap::new(),
             verified_chunks: VecDeque::new(),
@@ -98,6 +106,7 @@ impl Download {
             let last_gap = self.gaps.last_key_value().filter(|(_, last)| **last == self.end);
             self.gaps.insert(last_gap.map_or(self.end + 1, |(first, _)| *first), end);
             self.end = end;
+            self.target_sizes.insert(end);
         }
     }
 
@@ -190,38 +199,84 @@ impl Download {
         slot.stage = Stage::Decoded { sender, chunk };
     }
 
-    /// Verifies the next chunk if it is decoded, and returns the certified state that it carries.
+    /// Returns the first position of the chunk whose proof is checked next, if it and all earlier
+    /// chunks are decoded. A root commits to all earlier entries, so deferred certificates are
+    /// skipped up to the next of `target_sizes`, at which a chunk probably repeats a verified one.
+    fn find_proving_chunk(&self) -> Option<Position> {
+        let (mut first, mut chunk_count) = (self.get_verified_size() + 1, 0);
+        loop {
+            let Slot { last, stage: Stage::Decoded { chunk, .. }, .. } = self.slots.get(&first)?
+            else {
+                return None;
+            };
+            chunk_count += 1;
+            if chunk.has_verified_state
+                || self.target_sizes.range(first..=*last).next().is_some()
+                || first <= self.suspect_end
+                || chunk_count == MAX_UNPROVEN_COUNT
+ // Requests are for single entries until a chunk is verified.
+ || self.mean_entry_bytes.is_none()
+                || !self.slots.contains_key(&(*last + 1))
+            {
+                return Some(first);
+            }
+            first = *last + 1;
+        }
+    }
+
+    /// Verifies the next decoded chunks, and returns the certified state that the last one carries.
     ///
-    /// All earlier entries are verified, so a failed proof identifies the chunk's sender.
-    pub fn verify_next_chunk(
+    /// All earlier entries are verified, so a failed proof of a single chunk identifies its sender.
+    /// After a failed proof of several, they are verified one by one.
+    pub fn verify_next_chunks(
         &mut self,
+        certificates: &VerifiedCertificates,
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Option<CertifiedState> {
-        let first = self.get_verified_size() + 1;
-        let slot =
-            self.slots.get_mut(&first).filter(|s| matches!(s.stage, Stage::Decoded { .. }))?;
-        let Stage::Decoded { sender, chunk } = std::mem::replace(&mut slot.stage, Stage::Requested)
-        else {
-            return None;
-        };
-        match chunk.verify_after(&self.frontier) {
+        let start = self.get_verified_size() + 1;
+        let first = self.find_proving_chunk()?;
+        let mut frontier = self.frontier.clone();
+        for (_, slot) in self.slots.range(..first) {
+            if let Stage::Decoded { chunk, .. } = &slot.stage {
+                chunk.extend_frontier(&mut frontier);
+            }
+        }
+        let slot = self.slots.get_mut(&first)?;
+        let Stage::Decoded { sender, chunk } = &mut slot.stage else { return None };
+        let result = chunk.verify_after(&frontier);
+        if result.is_err() && first > start {
+            self.suspect_end = slot.last;
+            return self.verify_next_chunks(certificates, sources, effects);
+        }
+        let result = result.and_then(|frontier| match chunk.has_verified_state {
+            true => Ok(frontier),
+            false => certificates.verify_state(&mut chunk.state).map(|()| frontier),
+        });
+        match result {
             Ok(frontier) => self.frontier = frontier,
             Err(error) => {
-                sources.exclude_peer(sender, &error, effects);
+                sources.exclude_peer(*sender, &error, effects);
+                slot.stage = Stage::Requested;
                 return None;
             }
         }
-        self.slots.remove(&first);
-        let DecodedChunk { entries, leaf_hashes, byte_count, state, .. } = *chunk;
-        effects.counters.downloaded_entry_count += entries.len() as u64;
-        effects.counters.downloaded_bytes += byte_count as u64;
-        let entry_bytes = byte_count.div_ceil(entries.len());
-        self.mean_entry_bytes =
-            Some(self.mean_entry_bytes.unwrap_or(entry_bytes).midpoint(entry_bytes));
-        let (entries, leaf_hashes) = (entries.into_iter(), leaf_hashes.into_iter());
-        self.verified_chunks.push_back(VerifiedChunk { entries, leaf_hashes, byte_count });
-        Some(state)
+        self.target_sizes = self.target_sizes.split_off(&(self.get_verified_size() + 1));
+        let later_slots = self.slots.split_off(&(first + 1));
+        let mut last_state = None;
+        for slot in std::mem::replace(&mut self.slots, later_slots).into_values() {
+            let Stage::Decoded { chunk, .. } = slot.stage else { continue };
+            let DecodedChunk { entries, leaf_hashes, byte_count, state, .. } = *chunk;
+            effects.counters.downloaded_entry_count += entries.len() as u64;
+            effects.counters.downloaded_bytes += byte_count as u64;
+            let entry_bytes = byte_count.div_ceil(entries.len());
+            self.mean_entry_bytes =
+                Some(self.mean_entry_bytes.unwrap_or(entry_bytes).midpoint(entry_bytes));
+            let (entries, leaf_hashes) = (entries.into_iter(), leaf_hashes.into_iter());
+            self.verified_chunks.push_back(VerifiedChunk { entries, leaf_hashes, byte_count });
+            last_state = Some(state);
+        }
+        last_state
     }
 
     /// Removes the entries up to `state`, whose log size must be at most the verified size.

@@ -75,6 +75,11 @@ impl ReplyDelays {
         self.peers.iter().filter(|(_, it)| is_silent(it)).map(|(peer, _)| *peer).collect()
     }
 
+    /// Returns the last result of [`Self::estimate_delay`].
+    pub fn get_estimate(&self) -> Duration {
+        self.estimate
+    }
+
     /// Returns the longest delay that `max_faulty + 1` of `peers` reach, or all of them if they are
     /// fewer. Forgets all delays once no reply has arrived for twice that time.
     pub fn estimate_delay(

@@ -19,6 +19,8 @@ const MIN_REQUEST_COUNT: usize = 4;
 const MIN_CHUNKS_PER_WINDOW: usize = 24;
 /// The limit on the requests to one source. More would time out in the queue of a saturated one.
 const MAX_REQUESTS_PER_SOURCE: usize = 4;
+/// The time beyond a round trip after which a follower also asks another source for a range (Y3).
+const FOLLOWER_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
 /// The requests of one class share a limit and a ranking of the sources. So data that no peer has
 /// can neither take the download's requests nor spoil its ranking.
@@ -62,6 +64,8 @@ pub(in crate::ledger) struct Sources {
     /// The arrival times and sizes of the replies in the window.
     recent_replies: VecDeque<(Timestamp, usize)>,
     newly_excluded_peers: ServerSet,
+    /// Whether the download uses [`FOLLOWER_HEDGE_DELAY`]. The first source's late reply still counts.
+    pub(super) hedges_early: bool,
 }
 
 impl Sources {
@@ -79,6 +83,7 @@ impl Sources {
             are_replies_slow: false,
             recent_replies: VecDeque::new(),
             newly_excluded_peers: ServerSet::EMPTY,
+            hedges_early: false,
         }
     }
 
@@ -182,8 +187,13 @@ impl Sources {
         while self.recent_replies.pop_front_if(|(time, _)| *time + period < now).is_some() {}
         let (timeout, responsive_peers) = self.assess_sources(period, now);
         for class in RequestClass::ALL {
+            // The delay of `f + 1` sources includes the time that replies wait at this server.
+            let hedge_delay = FOLLOWER_HEDGE_DELAY + 2 * self.reply_delays.get_estimate();
             let policy = RequestPolicy {
-                timeout,
+                timeout: match class {
+                    RequestClass::Download if self.hedges_early => hedge_delay.min(timeout),
+                    _ => timeout,
+                },
                 fan_out: 1..=1,
                 reply_duration: timeout / 4,
                 max_outstanding_count: match class {
