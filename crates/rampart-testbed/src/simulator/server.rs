@@ -158,7 +158,9 @@ impl Process {
             {
                 true
             }
-            ConsensusInput::Message { message: ConsensusMessage::Vertex(_), .. } => {
+            ConsensusInput::Message { message, .. }
+                if matches!(message.get_untagged(), ConsensusMessage::Vertex(_)) =>
+            {
                 // A follower discards vertices unverified.
                 step_duration += vertex_duration * u32::from(!self.view.consensus.is_follower);
                 false

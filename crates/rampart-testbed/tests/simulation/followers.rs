@@ -6,7 +6,7 @@ use rampart_core::protocol::ConsensusMessage::{Batch, Recall};
 use rampart_core::protocol::Message;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
-    FaultKind, LinkEffect, LinkRule, MessageClass, Scenario, Simulation, run_scenario,
+    FaultKind, LinkEffect, LinkRule, MessageClass, Scenario, Simulation, Violation, run_scenario,
 };
 use rampart_types::{Committee, ServerIndex, ServerSet};
 use rayon::prelude::*;
@@ -180,20 +180,71 @@ fn a_follower_stays_one_while_idle_rounds_of_1_8_seconds_alternate_with_events()
 }
 
 #[test]
-fn seeds_with_a_shortage_have_followers_and_keep_every_promise() {
-    run_seeds_with_a_shortage(|scenario| scenario);
+fn followers_cross_a_switch_and_confirm_their_logs_in_the_next_configuration() -> TestResult {
+    for (server_count, follower_count) in SIZES {
+        let mut simulation = start_with_followers(create_scenario(server_count), follower_count)?;
+        simulation.change_parameters(&[("gc_depth", 20)]);
+        while get_view(&simulation, 0).consensus.configuration_number.0 == 0 {
+            let latency = measure_receipt(&mut simulation, 0)?;
+            assert!(latency < Duration::from_secs(5), "{server_count} servers: {latency:?}");
+        }
+        // The machine of the next DAG starts as a voter.
+        simulation.run_for(Duration::from_secs(7))?;
+        assert_eq!(find_followers(&simulation), build_set(0..follower_count));
+        let confirmed_at = get_view(&simulation, 0).consensus.confirmed_at;
+        simulation.run_for(Duration::from_secs(2))?;
+        assert!(get_view(&simulation, 0).consensus.confirmed_at > confirmed_at);
+        assert!(measure_receipt(&mut simulation, 0)? < Duration::from_secs(1));
+        simulation.converge()?;
+    }
+    Ok(())
 }
 
-fn run_seeds_with_a_shortage(adapt_scenario: fn(Scenario) -> Scenario) {
+#[test]
+fn three_recalled_followers_of_ten_servers_pause_commits_for_under_5_seconds() -> TestResult {
+    (0..24).into_par_iter().try_for_each(|seed| {
+        let mut simulation = start_with_followers(Scenario { seed, ..create_scenario(10) }, 3)?;
+        (7..10).for_each(|it| simulation.pause_server(ServerIndex(it)));
+        let delay = measure_receipt(&mut simulation, 3)?;
+        assert!(delay < Duration::from_secs(5), "seed {seed}: {delay:?}");
+        Ok(())
+    })
+}
+
+/// Runs 40 seeds with a shortage. `run_seed` returns whether a run has had a follower.
+fn run_seeds_with_a_shortage(run_seed: fn(Scenario) -> Result<bool, Violation>) {
     let has_shortage =
         |it: &Scenario| it.faults.iter().any(|it| matches!(it.kind, FaultKind::CpuShortage(_)));
     let scenarios = (2000..).map(|seed| Scenario::draw(seed, Committee::new(4)));
-    let scenarios: Vec<_> = scenarios.filter(has_shortage).map(adapt_scenario).take(40).collect();
-    let had_follower = |scenario: &&Scenario| match run_scenario((*scenario).clone()) {
-        Ok(summary) => summary.follower_entry_count > 0,
-        Err(violation) => panic!("seed {}: {violation}", scenario.seed),
+    let scenarios: Vec<_> = scenarios.filter(has_shortage).take(40).collect();
+    let had_follower = |scenario: &&Scenario| {
+        run_seed((*scenario).clone())
+            .unwrap_or_else(|violation| panic!("seed {}: {violation}", scenario.seed))
     };
     let run_count = scenarios.par_iter().filter(had_follower).count();
     println!("{run_count} runs had a follower");
     assert!(run_count >= 8, "{run_count} runs had a follower; expected at least 8");
+}
+
+#[test]
+fn seeds_with_a_shortage_have_followers_and_keep_every_promise() {
+    run_seeds_with_a_shortage(|scenario| Ok(run_scenario(scenario)?.follower_entry_count > 0));
+}
+
+#[test]
+fn seeds_that_switch_beside_a_follower_keep_every_promise() {
+    run_seeds_with_a_shortage(|scenario| {
+        let (end_time, mut has_changed) = (scenario.fault_duration, false);
+        let mut simulation = Simulation::new(scenario)?;
+        while simulation.get_time() < end_time {
+            simulation.run_for(Duration::from_millis(100))?;
+            if !has_changed && !find_followers(&simulation).is_empty() {
+                has_changed = true;
+                simulation.change_parameters(&[("gc_depth", 24)]);
+            }
+        }
+        simulation.converge()?;
+        let configuration = simulation.get_checker().get_control_state().get_configuration();
+        Ok(configuration.number.0 > 0)
+    });
 }

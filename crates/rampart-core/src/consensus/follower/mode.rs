@@ -3,7 +3,7 @@
 use super::progress_meter::{Progress, ProgressMeter, WindowSummary};
 use crate::Timestamp;
 use crate::consensus::common::BusyTime;
-use rampart_types::{CommitIndex, Committee, ServerIndex, ServerSet};
+use rampart_types::{CommitIndex, Committee, Round, ServerIndex, ServerSet};
 use std::time::Duration;
 
 /// The duration of a shortage after which a server becomes a follower.
@@ -37,6 +37,7 @@ pub struct FollowerMode {
     backoff_reset_at: Timestamp,
     voting_until: Timestamp,
     recalling_peers: ServerSet,
+    join_round: Round,
     /// The highest certified index, and when it became known.
     latest_certificate: (CommitIndex, Timestamp),
     /// When the lease is next renewed, while peers hold one.
@@ -81,6 +82,17 @@ impl FollowerMode {
             true => _ = self.recalling_peers.insert(peer),
             false => self.recalling_peers.remove(peer),
         }
+    }
+
+    /// Records the last committed round at a return.
+    pub fn set_join_round(&mut self, round: Round) {
+        self.join_round = round;
+    }
+
+    /// Returns the quorum round from which this server proposes. Its vertices of earlier rounds would
+    /// help no quorum, and make other returning followers request their parents a second time.
+    pub fn get_join_round(&self) -> Round {
+        self.join_round
     }
 
     /// Enters or leaves the mode. A server that `may_sign` nothing needs the DAG for its recovery.

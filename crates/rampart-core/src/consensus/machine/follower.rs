@@ -57,6 +57,7 @@ impl Consensus {
             self.effects.counters.follower_entry_count += 1;
             self.has_abandoned_batches = false;
         } else if was_active && !mode.is_active() {
+            mode.set_join_round(self.stored.resume_state.round);
             // As on a new link, no peer has sent its vertices of the earlier rounds.
             let round = self.stored.resume_state.round + self.view.get_parameters().wave_length;
             for peer in self.view.get_other_servers().iter() {

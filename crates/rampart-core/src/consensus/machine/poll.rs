@@ -64,6 +64,7 @@ impl Consensus {
         self.recovery.may_sign()
             && has_joined
             && dag.get_quorum_round() >= self.recovery.get_signing_floor()
+            && dag.get_quorum_round() >= self.follower_mode.get_join_round()
             && !self.is_paused()
             && !self.is_too_late_to_propose()
             && !self.catch_up.is_following()
