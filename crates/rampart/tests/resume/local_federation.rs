@@ -4,14 +4,14 @@ use anyhow::Result;
 use rampart::cluster::{FederationSpec, create_federation};
 use rampart::resume::{Resume, StepReport, follow_epoch};
 use rampart_core::consensus::{
-    Admission, ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusInput, ConsensusMachine,
-    ConsensusOutput, ConsensusSetup,
+    Admission, BusyTime, ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusInput,
+    ConsensusMachine, ConsensusOutput, ConsensusSetup,
 };
 use rampart_core::ledger::control::ControlState;
 use rampart_core::ledger::{
     AccountRules, Ledger, LedgerConfig, LedgerInput, LedgerOutput, LedgerStore,
 };
-use rampart_core::protocol::{Envelope, Message};
+use rampart_core::protocol::{ConsensusMessage, Envelope, Message};
 use rampart_core::{Context, LinkEvent, Machine, Timestamp};
 use rampart_server::{Home, RollbackDetector, build_context};
 use rampart_storage::{
@@ -22,13 +22,16 @@ use rampart_types::{
     Checkpoint, CommitCertificate, Digest, Entry, Epoch, EventId, EventKind, Nonce, Position,
     Record, ServerIndex, encode,
 };
-use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
 
 pub const SERVER_COUNT: usize = 4;
 pub const ALL_SERVERS: [usize; SERVER_COUNT] = [0, 1, 2, 3];
 /// The delay of every message, job and write.
 const TICK: Duration = Duration::from_millis(5);
+/// The time that a server which is short of CPU time needs for one vertex.
+const SLOW_VERTEX_DURATION: Duration = Duration::from_millis(40);
 /// The simulated time after which servers that have not got further count as stuck.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -50,6 +53,7 @@ struct Process {
     consensus_inputs: Vec<ConsensusInput>,
     ledger_inputs: Vec<LedgerInput>,
     is_admitting: bool,
+    is_follower: bool,
     /// Renews the stamps once the server signs.
     detector: Option<RollbackDetector>,
 }
@@ -241,6 +245,33 @@ impl LocalFederation {
         self.processes.clear();
     }
 
+    /// Runs all servers until the one at `index` is a follower, and saves `event_count` events through it.
+    pub fn save_events_as_follower(&mut self, index: usize, event_count: usize) {
+        self.start_servers(&ALL_SERVERS);
+        assert!(self.save_event(index));
+        let (mut backlog, mut busy_until) = (VecDeque::new(), self.now);
+        while !self.processes[&index].is_follower {
+            assert!(self.now < 2 * PROGRESS_TIMEOUT, "server {index} does not become a follower");
+            let inputs = &mut self.processes.get_mut(&index).unwrap().consensus_inputs;
+            backlog
+                .extend(inputs.extract_if(.., |it| matches!(it, ConsensusInput::Message { .. })));
+            while busy_until <= self.now
+                && let Some(input) = backlog.pop_front()
+            {
+                if let ConsensusInput::Message { message: ConsensusMessage::Vertex(_), .. } = input
+                {
+                    busy_until = self.now + SLOW_VERTEX_DURATION;
+                }
+                inputs.push(input);
+            }
+            inputs.push(ConsensusInput::Busy(BusyTime { consensus: TICK, ..BusyTime::default() }));
+            self.run_tick();
+        }
+        assert!((0..event_count).all(|_| self.save_event(index)));
+        assert!(self.processes[&index].is_follower);
+        self.processes.clear();
+    }
+
     /// Runs all servers for `tick_count` ticks. Each submits what `find_record` returns for its
     /// certified state, once.
     pub fn submit_records(
@@ -415,6 +446,7 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
         consensus_inputs: Vec::new(),
         ledger_inputs: Vec::new(),
         is_admitting: false,
+        is_follower: false,
         detector: Some(RollbackDetector::read(home)).filter(|it| !it.is_confirmed()),
     })
 }
@@ -464,6 +496,7 @@ impl Process {
                 }
                 ConsensusOutput::Status(status) => {
                     assert!(status.banned_peers.is_empty(), "an honest server is banned");
+                    self.is_follower = status.is_follower;
                     self.is_admitting = status.admission == Admission::Open;
                     if let Some(mut detector) = self.detector.take_if(|_| self.is_admitting) {
                         detector.renew_files();

@@ -112,3 +112,15 @@ fn two_lost_disks_after_a_switch_are_resumed() {
     assert_eq!(cluster.fetch_status(3)["configuration_number"], 1);
     cluster.run_command("audit --home server-3").expect_success();
 }
+
+#[test]
+fn a_server_in_follower_mode_plans_a_resume_and_follows_again_in_the_next_epoch() {
+    let mut federation = LocalFederation::create();
+    federation.save_events_as_follower(3, 3);
+    (0..2).for_each(|index| federation.wipe(index));
+    federation.download_log(&ALL_SERVERS);
+    federation.resume(0, &[3, 0, 1, 2]);
+    federation.expect_complete_logs();
+    federation.save_events_as_follower(3, 3);
+    federation.expect_complete_logs();
+}

@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""Limits the CPU time of one server, or of all, on emulated wide-area links. Needs what a scenario's links need.
+
+Each argument is one run: a limit in cores. `steady_p50` is the latency to the last server after the transition.
+"""
+
+import argparse
+import json
+import pathlib
+import statistics
+import subprocess
+import tempfile
+
+from cluster import TESTBED, print_figures
+
+LIMIT_START_SECONDS = 4
+# The time from the limit's start in which a server detects it and catches up.
+TRANSITION_SECONDS = 14
+
+
+def build_scenario(cores: float, arguments: argparse.Namespace) -> str:
+    servers = list(range(arguments.servers)) if arguments.all else [3]
+    return f"""
+        steps = [
+          {{ action = "sleep", duration_ms = {LIMIT_START_SECONDS * 1000} }},
+          {{ action = "limit_cpu", servers = {servers}, cores = {cores} }},
+          {{ action = "sleep", duration_ms = {arguments.seconds * 1000} }},
+          {{ action = "limit_cpu", servers = {servers} }},
+        ]
+        [cluster]
+        server_count = {arguments.servers}
+        day_ms = 60000
+        account_count = 10000
+        parameters = {{ day_iterations = 1024 }}
+        config = {{ round_interval_ms = 100, max_round_interval_ms = 200, worker_thread_count = 2 }}
+        [network]
+        wide_area = true
+        mtu = 9000
+        [load]
+        rate = {arguments.rate}
+        seconds = 2
+        shape = {{ busiest_fraction = 0 }}
+        clients = {{ group_interval_ms = 20 }}
+        [limits]
+        latency_limit_ms = 60000
+        refusal_limit_percent = 100"""
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("limits", nargs="+", type=float, metavar="CORES")
+    parser.add_argument("--servers", type=int, default=16, help="the size of the cluster")
+    parser.add_argument("--rate", type=int, default=10_000, help="the offered events a second")
+    parser.add_argument("--seconds", type=int, default=26, help="the duration of the limit")
+    parser.add_argument("--all", action="store_true", help="limit all servers")
+    arguments = parser.parse_args()
+    for cores in arguments.limits:
+        with tempfile.TemporaryDirectory(prefix="rampart-followers-") as directory:
+            path = pathlib.Path(directory, "scenario.toml")
+            path.write_text(build_scenario(cores, arguments))
+            command = [str(TESTBED), "scenario", str(path), "--dir", f"{directory}/servers", "--json"]
+            report = json.loads(subprocess.run(command, capture_output=True, text=True, check=False).stdout)
+            logs = [it.read_text() for it in pathlib.Path(directory).glob("servers/*/server.log")]
+        seconds = report["time_series"][LIMIT_START_SECONDS + TRANSITION_SECONDS : arguments.seconds + 2]
+        print_figures(
+            f"{cores} cores",
+            followers=sum("follower_mode" in log for log in logs),
+            p99=report["latency_ms"]["p99"],
+            receipt_p50=report["receipt_latency_ms"]["p50"],
+            steady_p50=statistics.median(it["latency_ms"]["p50"] for it in seconds if it["latency_ms"]),
+            saved_per_second=report["events_per_second"],
+            refused=f"{report['refused_count'] / report['offered_count']:.2%}",
+            violations=report["violation_count"],
+            rounds_per_second=report["rounds_per_second"],
+            server_cores=report["cpu_cores_per_server"],
+        )
+
+
+if __name__ == "__main__":
+    main()
