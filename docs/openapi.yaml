@@ -679,6 +679,13 @@ components:
         equivocators: { type: array, items: { $ref: "#/components/schemas/Count" } }
         day_progress: { $ref: "#/components/schemas/DayProgress" }
         submit_latency_ms: { $ref: "#/components/schemas/LatencyQuantiles" }
+        history:
+          type: object
+          description: How far the log is sealed, and which part of it this server stores.
+          properties:
+            sealed_segment_count: { $ref: "#/components/schemas/Count" }
+            sealed_position: { $ref: "#/components/schemas/Count" }
+            encoded_position: { $ref: "#/components/schemas/Count" }
         limits: { $ref: "#/components/schemas/Limits" }
     DiagnosticsReply:
       type: object

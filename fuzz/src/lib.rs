@@ -12,6 +12,7 @@ pub mod chain;
 pub mod control_record;
 pub mod data_directory;
 pub mod evidence;
+pub mod fragment_set;
 pub mod http1_request;
 pub mod old_directory;
 pub mod peer_message;
@@ -61,6 +62,7 @@ pub const TARGETS: &[Target] = list_targets!(
     control_record,
     data_directory,
     evidence,
+    fragment_set,
     http1_request,
     old_directory,
     peer_message,

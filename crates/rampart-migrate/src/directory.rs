@@ -15,6 +15,7 @@ const STATE_FILE_NAME: &str = "migration";
 /// The files that a conversion creates, by the start of their names.
 const NEW_FILE_PREFIXES: &[&str] = &[
     "accounts",
+    "chunk-",
     "entries-",
     "head-",
     "ids-",
@@ -22,7 +23,10 @@ const NEW_FILE_PREFIXES: &[&str] = &[
     "nodes-",
     "offsets-",
     "secret-",
+    "shard-",
+    "snapshot-",
     "states-",
+    "table-",
     "tree-",
 ];
 
@@ -87,7 +91,7 @@ fn is_old_file(name: &str) -> bool {
 pub(crate) fn is_new_file(name: &str) -> bool {
     let name = name.strip_suffix(".tmp").unwrap_or(name);
     let mut suffixes = NEW_FILE_PREFIXES.iter().filter_map(|prefix| name.strip_prefix(prefix));
-    suffixes.any(|suffix| suffix.bytes().all(|byte| byte.is_ascii_digit()))
+    suffixes.any(|suffix| suffix.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'))
 }
 
 fn list_new_files(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String>> {

@@ -2,6 +2,7 @@
 
 use crate::clock::CpuWaitMeter;
 use crate::health::StallDetector;
+use crate::idle_thread::IdleThreads;
 use crate::mailbox::Mailbox;
 use crate::network::{Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
@@ -24,6 +25,8 @@ const MAINTENANCE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause after writing ahead, in multiples of that write's duration. A group commit may wait
 /// for such a write, so a disk with a slow fsync does fewer of them.
 const WRITE_AHEAD_PAUSE_FACTOR: u32 = 2;
+/// One for sealing, and the others for the files of a download.
+const HISTORY_THREAD_COUNT: usize = 8;
 
 enum WalTask {
     /// A group commit, with the time at which consensus started it.
@@ -45,6 +48,8 @@ pub(crate) struct Drivers {
     idle_prover: Arc<IdleProver>,
     proof_relays: Arc<WorkerPool>,
     log_syncer: Arc<WorkerPool>,
+    history_workers: Arc<WorkerPool>,
+    idle_encoders: Arc<IdleThreads>,
     /// The ledger thread's busy time that consensus has not been given.
     ledger_busy_time: Mutex<Duration>,
     is_stopped: AtomicBool,
@@ -65,6 +70,8 @@ impl Drivers {
             proof_relays: WorkerPool::new("proof-relay", Priority::Normal, thread_count)?,
             // The second thread starts when a write of day records overlaps the log's fsync.
             log_syncer: WorkerPool::new("log-sync", Priority::Normal, 2)?,
+            history_workers: WorkerPool::new("history", Priority::Low, HISTORY_THREAD_COUNT)?,
+            idle_encoders: IdleThreads::start("idle-encoder")?.into(),
             ledger_busy_time: Mutex::default(),
             is_stopped: AtomicBool::new(false),
             is_forked: AtomicBool::new(false),
@@ -278,13 +285,18 @@ impl Drivers {
             JobKind::ProofVerification => &self.proof_relays,
             JobKind::Download => &self.handle.0.workers,
             JobKind::Sync | JobKind::DayRecords => &self.log_syncer,
+            JobKind::Encoding | JobKind::History => &self.history_workers,
         };
-        let idle_prover = self.idle_prover.clone();
+        let (idle_prover, idle_encoders) = (self.idle_prover.clone(), self.idle_encoders.clone());
         pool.spawn_job(move || {
             let result = match kind {
                 JobKind::Chain => idle_prover.run_job(&shared, job),
                 JobKind::ProofVerification => idle_prover.run_verification_job(shared.clone(), job),
-                JobKind::Download => job.run(&shared.context),
+                JobKind::Download | JobKind::History => job.run(&shared.context),
+                JobKind::Encoding => {
+                    let context = shared.context.clone();
+                    idle_encoders.run_job(move || job.run(&context))
+                }
                 JobKind::Sync => {
                     shared.health.log_sync.watch_operation(|| job.run(&shared.context))
                 }

@@ -11,6 +11,7 @@ mod config;
 mod data_directory;
 #[cfg(target_os = "linux")]
 mod direct_writer;
+mod directory_store;
 mod disk;
 mod error;
 mod file_disk;
@@ -28,6 +29,7 @@ mod wal;
 pub use accounts::*;
 pub use config::StorageConfig;
 pub use data_directory::*;
+pub use directory_store::DirectoryStore;
 pub use disk::{Disk, DiskFile};
 pub use file_disk::FileDisk;
 pub use log::{LogMaintenance, LogReader, LogStore, Scrubber};

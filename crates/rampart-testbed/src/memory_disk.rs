@@ -30,6 +30,7 @@ struct DiskState {
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
+    refused_name_prefix: Option<String>,
 }
 
 /// One atomic directory operation: a creation, a removal, or both for a rename.
@@ -150,6 +151,11 @@ impl MemoryDisk {
         for (_, inode) in self.0.lock().files.iter().filter(|it| it.0.starts_with(name_prefix)) {
             inode.lock().outage_duration = duration;
         }
+    }
+
+    /// Makes the creation of files with `name_prefix` fail, as if those were on a full volume.
+    pub fn refuse_new_files(&self, name_prefix: Option<&str>) {
+        self.0.lock().refused_name_prefix = name_prefix.map(str::to_owned);
     }
 
     /// Makes every modification fail, and every open for writing, as after `errors=remount-ro`.
@@ -340,6 +346,9 @@ impl Disk for MemoryDisk {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.0.lock();
         state.begin_operation()?;
+        if state.refused_name_prefix.as_ref().is_some_and(|prefix| name.starts_with(prefix)) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         match state.files.get(name) {
             Some(inode) => inode.lock().resize(0),
             None => state.change_directory(None, Some((name, Inode::default()))),

@@ -188,6 +188,19 @@ impl Entry {
         size_of::<Day>() + size_of::<u8>() + content_length
     }
 
+    /// Returns the size with which the entry counts toward the end of its segment (G1). A stub counts
+    /// with its body, so that no erasure moves a boundary.
+    #[inline]
+    pub fn count_segment_bytes(&self) -> u64 {
+        let byte_count = match self.get_event() {
+            Some(event) => {
+                size_of::<Day>() + size_of::<u8>() + EVENT_OVERHEAD_BYTES + event.get_body_length()
+            }
+            None => self.get_encoded_length(),
+        };
+        byte_count as u64
+    }
+
     /// Appends `day || tag || content` to `buffer`. The position is implied by the context.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.extend(self.day.0.to_le_bytes());

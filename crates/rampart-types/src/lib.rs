@@ -16,12 +16,14 @@ mod entry;
 mod epoch;
 mod event;
 mod federation;
+pub mod fragments;
 mod genesis;
 mod identifiers;
 pub mod merkle;
 mod parameters;
 mod record;
 mod resume_state;
+mod seal;
 mod server_set;
 mod vertex;
 
@@ -39,6 +41,7 @@ pub use identifiers::*;
 pub use parameters::*;
 pub use record::*;
 pub use resume_state::*;
+pub use seal::*;
 pub use server_set::*;
 pub use vertex::*;
 

@@ -4,6 +4,7 @@
 //! `(level, index)` is the root of the leaves `index << level .. (index + 1) << level`.
 
 use crate::{Digest, MAX_JSON_INTEGER};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use std::cell::RefCell;
 use tlog_tiles::{Hash, HashReader};
 
@@ -44,10 +45,17 @@ pub fn hash_children(left: &Digest, right: &Digest) -> Digest {
 }
 
 /// The roots of a tree's maximal perfect subtrees, which suffice to append leaves.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct MerkleFrontier {
     size: u64,
     subtree_roots: Vec<Digest>,
+}
+
+impl BorshDeserialize for MerkleFrontier {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (size, subtree_roots) = BorshDeserialize::deserialize_reader(reader)?;
+        Self::new(size, subtree_roots).map_err(io::Error::other)
+    }
 }
 
 impl MerkleFrontier {

@@ -152,11 +152,14 @@ impl Parameters {
         if !self.stripe_entry_count.is_power_of_two() {
             return Err(ParameterError::StripeEntryCount(self.stripe_entry_count));
         }
-        self.check_member_count(MAX_SERVER_COUNT)
+        let range = 1..=MAX_SERVER_COUNT as u64;
+        self.min_member_count.map_or(Ok(()), |count| check_range("min_member_count", count, range))
     }
 
-    /// Checks that a federation of `member_count` members satisfies `min_member_count`.
+    /// Checks that a federation of `member_count` members satisfies `min_member_count`, and that its
+    /// `seal` records fill at most a quarter of a segment. They could otherwise fill segments endlessly.
     pub fn check_member_count(&self, member_count: usize) -> Result<(), ParameterError> {
+        check_range("segment_bytes", self.segment_bytes, (member_count as u64) << 10..=1 << 30)?;
         let range = 1..=member_count as u64;
         self.min_member_count.map_or(Ok(()), |count| check_range("min_member_count", count, range))
     }

@@ -1,7 +1,7 @@
 //! The records that control events carry (M2).
 
 use crate::crypto::ceremony::{Descriptor, Signed};
-use crate::{AccountKey, Digest, EventId, MemberId, ParameterValue};
+use crate::{AccountKey, ConfigurationNumber, Digest, EventId, MemberId, ParameterValue, Seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,12 @@ pub enum Record {
     /// The signer can run the result of the pending change with this ID (M7).
     Ready {
         change_id: Digest,
+    },
+    /// The signer durably stores the seal's table and snapshot, and its fragments under the
+    /// assignment of that configuration (H2).
+    Seal {
+        configuration_number: ConfigurationNumber,
+        seal: Seal,
     },
 }
 

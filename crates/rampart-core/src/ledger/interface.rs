@@ -136,6 +136,7 @@ pub struct LedgerStatus {
     pub unreached_checkpoint: Option<Checkpoint>,
     /// The first damaged range that a request to all reachable peers has not repaired.
     pub unrepaired_range: Option<UnrepairedRange>,
+    pub sealing: super::sealing::SealingStatus,
     pub counters: LedgerCounters,
 }
 

@@ -1,6 +1,7 @@
 //! Work that the driver runs outside the ledger's thread.
 
 use super::day::{SegmentsJob, SegmentsResult};
+use super::sealing::{SealingJob, SealingResult};
 use super::sync::{ChunkJob, ChunkResult};
 use super::{PendingSync, StoreError};
 use crate::{Context, Timestamp};
@@ -20,6 +21,10 @@ pub enum JobKind {
     Sync,
     /// The durable write of day records, for another such thread. At most one is outstanding.
     DayRecords,
+    /// The encoding of one stripe, for an idle core. It takes no lock. At most one is outstanding.
+    Encoding,
+    /// Reads and writes of shards and snapshots, for low-priority threads that may block.
+    History,
 }
 
 #[derive(Debug)]
@@ -30,6 +35,7 @@ pub(super) enum Work {
     Chunk(ChunkJob),
     Sync(PendingSync),
     DayRecords(Vec<PendingSync>),
+    Sealing(SealingJob),
 }
 
 #[derive(Debug)]
@@ -40,6 +46,7 @@ pub(super) enum WorkResult {
     Chunk(ChunkResult),
     Sync(Result<(), StoreError>),
     DayRecords(Result<(), StoreError>),
+    Sealing(SealingResult),
 }
 
 /// Work for a worker thread.
@@ -66,6 +73,7 @@ impl LedgerJob {
             Work::Chunk(_) => JobKind::Download,
             Work::Sync(_) => JobKind::Sync,
             Work::DayRecords(_) => JobKind::DayRecords,
+            Work::Sealing(ref job) => job.kind,
         }
     }
 
@@ -74,7 +82,7 @@ impl LedgerJob {
         match &self.0 {
             Work::Chain { step_count, .. } | Work::Recomputation { step_count, .. } => *step_count,
             Work::Segments(job) => job.get_iteration_count(),
-            Work::Chunk(_) | Work::Sync(_) | Work::DayRecords(_) => 0,
+            _ => 0,
         }
     }
 
@@ -107,6 +115,7 @@ impl LedgerJob {
             }
             Work::Segments(job) => WorkResult::Segments(job.run()),
             Work::Chunk(job) => WorkResult::Chunk(job.run(context)),
+            Work::Sealing(job) => WorkResult::Sealing(job.run()),
             Work::Sync(sync) => WorkResult::Sync(sync.0()),
             Work::DayRecords(steps) => WorkResult::DayRecords(
                 steps.into_iter().try_for_each(|step| step.0().inspect(|()| report_progress())),

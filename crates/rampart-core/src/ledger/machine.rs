@@ -7,6 +7,7 @@ use super::evidence::EvidenceTracker;
 use super::fork_detector::ForkDetector;
 use super::job::WorkResult;
 use super::log::Log;
+use super::sealing::Sealer;
 use super::sync::{CatchUp, Repair, Serving, Sources};
 use super::{
     Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
@@ -39,6 +40,7 @@ pub struct Ledger {
     fork_detector: ForkDetector,
     evidence: EvidenceTracker,
     serving: Serving,
+    sealer: Sealer,
     effects: Effects,
     is_halted: bool,
     next_status_at: Timestamp,
@@ -72,6 +74,7 @@ impl Ledger {
         let mut effects = Effects { now, deadline: now, ..Effects::default() };
         let mut ledger = Self {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
+            sealer: Sealer::new(&context, log.store.get_history_stores()),
             log,
             current_day,
             day_shares: DayShares::new(context.clone(), config.request_timeout, day),
@@ -142,6 +145,11 @@ impl Ledger {
                 WorkResult::DayRecords(result) => {
                     result?;
                     self.record_writer.complete_job();
+                }
+                WorkResult::Sealing(result) => {
+                    if self.sealer.handle_result(result, &self.log, effects.now)? {
+                        self.next_status_at = effects.now;
+                    }
                 }
                 WorkResult::Chunk(result) => {
                     self.catch_up.handle_result(result, &mut self.sources, effects);
@@ -286,6 +294,7 @@ impl Ledger {
         } else {
             effects.schedule_poll(effects.now);
         }
+        self.sealer.poll(&self.log, &mut self.effects);
         self.record_writer.start_job(&mut *self.log.store, &mut self.effects);
         self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
         self.sources.send_requests(&mut self.effects);
@@ -323,6 +332,7 @@ impl Ledger {
             is_rebuilding_replay_set: self.log.is_rebuilding_replay_set(),
             unreached_checkpoint: self.evidence.get_unreached_checkpoint(&self.record_writer),
             unrepaired_range: self.repair.get_unrepaired_range(),
+            sealing: self.sealer.get_status().clone(),
             counters: self.effects.counters,
         };
         let state = (

@@ -1,5 +1,6 @@
 //! The durable log, as the ledger sees it.
 
+use super::sealing::HistoryStores;
 use bytes::Bytes;
 use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Position};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -85,6 +86,9 @@ pub trait LedgerStore: Send {
         self.start_sync().0()?;
         self.complete_sync()
     }
+
+    /// Returns what jobs use beside the ledger's thread. Without it, the server seals nothing.
+    fn get_history_stores(&self) -> Option<HistoryStores>;
 
     /// Returns the day of the accepted registration of each of `accounts`, from memory. An account that
     /// genesis imports with age `a` has day `-a`.

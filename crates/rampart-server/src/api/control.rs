@@ -115,7 +115,13 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
         highest_version: MAX_PROTOCOL_VERSION,
     };
     let announcement = state.find_missing_announcement(&member.identity_key, &announcement);
-    announcement.into_iter().chain(state.find_missing_ready_record(&member.identity_key)).collect()
+    let seal = (handle.get_ledger_status().sealing.attested_seal)
+        .and_then(|seal| state.find_missing_seal_record(&member.identity_key, seal));
+    announcement
+        .into_iter()
+        .chain(seal)
+        .chain(state.find_missing_ready_record(&member.identity_key))
+        .collect()
 }
 
 /// Omits a record for which the system gives no random nonce. It is due again after its timeout.

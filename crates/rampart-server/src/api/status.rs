@@ -8,7 +8,7 @@ use rampart_core::consensus::Admission;
 use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
     DEFAULT_SUBMIT_WAIT_MS, DayProgress, Diagnostics, EquivocationProof, ErrorCode, ErrorReply,
-    Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES,
+HistoryStatus,    Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES,
     MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, RoundDiagnostics, ServerDiagnostics, ServerState, Status,
 };
 use rampart_types::{MAX_BODY_BYTES, ServerSet, encode};
@@ -72,9 +72,20 @@ pub(super) fn get_status(api: &Api) -> Reply {
         },
         submit_latency_ms: api.metrics.get_latency_quantiles(),
         disk: handle.0.health.get_disk_space(),
+        history: get_history_status(api),
         limits: get_limits(api),
     };
     reply::build_json(label, StatusCode::OK, status)
+}
+
+fn get_history_status(api: &Api) -> HistoryStatus {
+    let (state, ledger) = (api.handle.get_control_state(), api.handle.get_ledger_status());
+    let seals = state.as_ref().map(|state| state.get_seals());
+    HistoryStatus {
+        sealed_segment_count: seals.map_or(0, |it| it.get_sealed_segment_count()),
+        sealed_position: seals.map(|it| it.get_sealed_size()).unwrap_or_default(),
+        encoded_position: ledger.sealing.encoded_size,
+    }
 }
 
 fn get_limits(api: &Api) -> Limits {

@@ -32,6 +32,7 @@ pub(super) fn diagnose_server(
         diagnosis.check_peers();
         diagnosis.check_upstreams();
         diagnosis.check_repair();
+        diagnosis.check_sealing();
         diagnosis.check_day();
         diagnosis.explain_state(state);
     }
@@ -175,6 +176,12 @@ impl Diagnosis<'_> {
             checkpoint.commit_index, checkpoint.log_size
         );
         self.add_cause(CauseCode::UnreachedCertificate, message);
+    }
+
+    fn check_sealing(&mut self) {
+        if let Some(error) = self.handle.get_ledger_status().sealing.error.clone() {
+            self.add_cause(CauseCode::SealingDelayed, error);
+        }
     }
 
     fn check_repair(&mut self) {

@@ -1,5 +1,6 @@
 //! The log's only writer.
 
+mod history;
 mod repair;
 
 use super::detached::DetachedRecords;
@@ -12,12 +13,13 @@ use crate::segment::Segment;
 use crate::unreadable_pages::ZeroFillDisk;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rampart_core::ledger::sealing::HistoryStores;
 use rampart_core::ledger::{
-    CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, PendingSync, StoreError,
+    CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, ObjectStore, PendingSync, StoreError,
 };
 use rampart_types::{
-    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, EVENT_OVERHEAD_BYTES, Entry,
-    EntryContent, Epoch, Position,
+    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch,
+    Position,
 };
 use std::ops::{Range, RangeInclusive};
 use std::{collections::BTreeMap, sync::Arc};
@@ -44,6 +46,8 @@ pub struct LogStore {
     syncer: Arc<Syncer>,
     /// The commit in the head file. It exceeds the tip's until the log has regained what it lost.
     recorded_index: CommitIndex,
+    /// `None` for the data directory.
+    shard_store: Option<Arc<dyn ObjectStore>>,
 }
 
 /// Runs fsyncs on any thread.
@@ -58,18 +62,6 @@ impl Syncer {
         let _guard = self.head_file.lock();
         self.log.guard_write(|| Ok(segment.sync_records()?))
     }
-}
-
-/// Returns the size with which `entry` counts toward the end of its segment (G1). A stub counts with
-/// its body, so that no erasure moves a boundary.
-fn count_entry_bytes(entry: &Entry) -> u64 {
-    let byte_count = match entry.get_event() {
-        Some(event) => {
-            size_of::<Day>() + size_of::<u8>() + EVENT_OVERHEAD_BYTES + event.get_body_length()
-        }
-        None => entry.get_encoded_length(),
-    };
-    byte_count as u64
 }
 
 fn format_archive_prefix(epoch: Epoch) -> String {
@@ -99,6 +91,7 @@ impl LogStore {
             detached,
             syncer: Arc::new(Syncer { log: log.clone(), head_file: head_file.into() }),
             recorded_index,
+            shard_store: None,
             log,
         })
     }
@@ -186,7 +179,7 @@ impl LogStore {
                 self.start_segment(entry.position)?;
                 (first_index, tip.segment_entry_bytes) = (index, 0);
             }
-            let byte_count = count_entry_bytes(entry);
+            let byte_count = entry.count_segment_bytes();
             tip.entry_bytes += byte_count;
             tip.segment_entry_bytes += byte_count;
             if let EntryContent::DayEnd(day_end) = &entry.content {
@@ -322,6 +315,10 @@ impl LedgerStore for LogStore {
             }
             Ok(())
         })
+    }
+
+    fn get_history_stores(&self) -> Option<HistoryStores> {
+        Some(self.build_history_stores())
     }
 
     fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>> {

@@ -3,6 +3,7 @@
 mod file;
 mod offsets;
 mod record;
+mod seal_index;
 
 pub(crate) use file::{Segment, StateRow, TEMPORARY_NAMES};
 
@@ -15,6 +16,7 @@ use file::{DERIVED_PREFIXES, ENTRIES_PREFIX, OFFSETS_PREFIX, format_file_name};
 use parking_lot::{Mutex, RwLock};
 use rampart_core::ledger::{EntryRun, StoreError};
 use rampart_types::{CertifiedState, Entry, FederationId, Position};
+use seal_index::SealIndex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, ops::RangeInclusive, sync::Arc};
 
@@ -37,6 +39,7 @@ pub(crate) struct SegmentSet {
     damaged_ranges: Mutex<BTreeMap<u64, RangeInclusive<Position>>>,
     /// Keeps readers from scanning for the same damage at once.
     scan_lock: Mutex<()>,
+    pub seals: SealIndex,
 }
 
 /// Returns the first position of each segment of which `files` has the records or the offset table.
@@ -121,6 +124,7 @@ impl SegmentSet {
             open_segments: Mutex::default(),
             damaged_ranges: Mutex::default(),
             scan_lock: Mutex::default(),
+            seals: SealIndex::default(),
         }
     }
 

@@ -31,6 +31,9 @@ pub struct SimulateArguments {
     /// Change parameters during each run, which replaces the DAG
     #[arg(long)]
     switches: bool,
+    /// Draws small segments, which the members seal.
+    #[arg(long)]
+    small_segments: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, value_name = "J")]
     jobs: Option<usize>,
@@ -78,6 +81,9 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         CURRENT_SEED.set(Some(seed));
         let draw = if arguments.sustained { Scenario::draw_sustained } else { Scenario::draw };
         let mut scenario = draw(seed, arguments.servers);
+        if arguments.small_segments {
+            scenario = scenario.with_small_segments();
+        }
         if arguments.switches {
             scenario = scenario.with_switches();
         }

@@ -164,7 +164,7 @@ impl Simulation {
                 return Ok(Some(format!("server {server} repairs its log")));
             }
         }
-        Ok(None)
+        self.find_unsealed_segment(servers)
     }
 
     /// Returns the sum of the running honest servers' counters.

@@ -25,6 +25,7 @@ mod progress;
 mod read_limits;
 mod scenario;
 mod scheduler;
+mod sealing;
 mod server;
 mod shared_data;
 mod simulation;

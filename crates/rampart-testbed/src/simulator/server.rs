@@ -99,6 +99,8 @@ pub struct ProcessView {
     pub fresh_at: Option<Duration>,
     /// When the server next submits its automatic record, and which one it submitted last.
     pub record_retry: Option<(Duration, rampart_types::Record)>,
+    /// The same for its `seal` record.
+    pub seal_retry: Option<(Duration, rampart_types::Record)>,
     /// The round of the last vertex that the process has created and sent.
     pub proposed_round: Round,
     /// The index of the last certificate that consensus asked the ledger to download.

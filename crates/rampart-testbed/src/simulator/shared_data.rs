@@ -130,6 +130,10 @@ impl LogPrefix {
 }
 
 impl LedgerStore for LogPrefix {
+    fn get_history_stores(&self) -> Option<rampart_core::ledger::sealing::HistoryStores> {
+        None
+    }
+
     fn get_head(&self) -> Option<CertifiedState> {
         self.states.last().cloned()
     }

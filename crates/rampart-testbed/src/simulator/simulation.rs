@@ -132,7 +132,7 @@ impl Simulation {
             simulation.queue.push(fault.start, Action::BeginFault(index));
         }
         simulation.queue.push(Duration::ZERO, Action::SubmitNewEvent);
-        if simulation.scenario.switch_count > 0 {
+        if simulation.scenario.switch_count > 0 || simulation.scenario.has_small_segments() {
             simulation.start_switch_load();
         }
         if simulation.scenario.control_events_per_second > 0.0 {

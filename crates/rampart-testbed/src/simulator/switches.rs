@@ -13,7 +13,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 /// The round intervals after which a server repeats a record.
-const RETRY_ROUND_COUNT: u32 = 40;
+pub(super) const RETRY_ROUND_COUNT: u32 = 40;
 const PARAMETER_VALUES: [(&str, &[u64]); 8] = [
     ("wave_length", &[4, 4, 5, 6]),
     ("leader_slot_count", &[1, 2, 3]),
@@ -65,6 +65,7 @@ impl Simulation {
         let (now, interval) = (self.get_time(), self.scenario.consensus_config.round_interval);
         self.queue.push(now + interval, SimulationAction::SubmitOwnRecords);
         for server in self.scenario.committee.iter() {
+            self.submit_seal_record(server);
             let Some(record) = self.find_missing_record(server) else { continue };
             let is_same_step = |other: &Record| {
                 *other == record

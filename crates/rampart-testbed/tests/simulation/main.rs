@@ -23,6 +23,7 @@ mod restarts;
 mod returns_beside_liars;
 mod round_intervals;
 mod round_trips;
+mod sealing;
 mod seeds;
 mod slow_uplinks;
 mod support;

@@ -103,6 +103,8 @@ define_cause_codes! {
     Overloaded = "overloaded", Info;
     /// The file system of the data directory will soon be full.
     LowDiskSpace = "low_disk_space", Warning;
+    /// The server cannot store its shard or a snapshot, and so submits no `seal` record.
+    SealingDelayed = "sealing_delayed", Warning;
     /// The day's hash chain takes this server longer than `day_min_duration_ms`.
     SlowProver = "slow_prover", Warning;
     /// This server signed the end of the day long ago, and a quorum has not.

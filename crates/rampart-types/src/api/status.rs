@@ -61,6 +61,8 @@ pub struct Status {
     pub submit_latency_ms: LatencyQuantiles,
     /// `None` while the file system does not report it.
     pub disk: Option<DiskSpace>,
+    #[serde(default)]
+    pub history: HistoryStatus,
     pub limits: Limits,
 }
 
@@ -85,6 +87,16 @@ impl Role {
     pub fn as_str(self) -> &'static str {
         ["member", "mirror", "leaving", "removed"][self as usize]
     }
+}
+
+/// How far the log is sealed, and which part of it this server stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    pub sealed_segment_count: u64,
+    /// The last position of the sealed segments.
+    pub sealed_position: Position,
+    /// The position up to which this server has computed its shard.
+    pub encoded_position: Position,
 }
 
 /// The file system of the data directory.

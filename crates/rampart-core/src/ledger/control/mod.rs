@@ -4,6 +4,7 @@ mod change;
 mod members;
 mod proposal;
 mod queue;
+mod seals;
 mod state;
 mod submitter;
 #[cfg(test)]
@@ -13,6 +14,7 @@ mod transition;
 
 pub use change::{ChangeError, plan_proposal, verify_descriptors};
 pub use proposal::*;
+pub use seals::SealState;
 pub use state::ControlState;
 pub use submitter::RecordSubmitter;
 pub(super) use tracker::ControlTracker;

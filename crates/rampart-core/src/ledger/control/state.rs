@@ -2,15 +2,15 @@
 
 use super::members::MemberTable;
 use super::{
-    ActivatedChange, ChangeError, LogTime, PendingChange, Progress, Proposal, Request, Stage,
-    verify_descriptors,
+    ActivatedChange, ChangeError, LogTime, PendingChange, Progress, Proposal, Request, SealState,
+    Stage, verify_descriptors,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::crypto::is_strong_key;
 use rampart_types::{
     AccountKey, Action, Announcement, Configuration, ControlDigests, ControlSummary, Digest, Entry,
     EntryContent, Event, EventId, EventKind, Genesis, IdentityKey, MemberId, Record, RequestAction,
-    ServerSet, Verdict, encode,
+    Seal, ServerSet, Verdict, encode,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -36,6 +36,7 @@ pub struct ControlState {
     /// The day on which requests last started a change.
     pub(super) last_request_change_day: Option<rampart_types::Day>,
     pub(super) activated_changes: Arc<Vec<ActivatedChange>>,
+    pub(super) seals: SealState,
     #[borsh(skip)]
     digest: OnceLock<Digest>,
 }
@@ -54,6 +55,7 @@ impl ControlState {
             pending_change: None,
             last_request_change_day: None,
             activated_changes: Arc::default(),
+            seals: SealState::default(),
             digest: OnceLock::new(),
         })
     }
@@ -102,7 +104,9 @@ impl ControlState {
             return ControlSummary::Dormant;
         }
         let control_state = *self.digest.get_or_init(|| self.compute_digest());
-        let digests = ControlDigests { control_state, sealed_segment: Digest::default() };
+        let sealed_segment = self.seals.get_newest_seal().map(Seal::compute_digest);
+        let digests =
+            ControlDigests { control_state, sealed_segment: sealed_segment.unwrap_or_default() };
         ControlSummary::Active { configuration_number: self.get_configuration().number, digests }
     }
 
@@ -119,6 +123,7 @@ impl ControlState {
             pending_change,
             last_request_change_day,
             activated_changes,
+            seals,
             digest: _,
         } = self;
         let proposals = (proposals.iter())
@@ -133,6 +138,7 @@ impl ControlState {
                 last_request_change_day,
             ),
             activated_changes.iter().map(|it| it.final_time).collect::<Vec<_>>(),
+            seals,
         )))
     }
 
@@ -176,6 +182,9 @@ impl ControlState {
                 if has_quorum {
                     self.activate_change(None, now);
                 }
+            }
+            Some(Record::Seal { configuration_number, seal }) => {
+                state.count_seal_record(&key, configuration_number, seal)
             }
             None => {}
         }

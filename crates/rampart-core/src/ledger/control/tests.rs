@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 mod changes;
 mod floods;
+mod seals;
 mod transitions;
 
 /// A log whose events have no valid signatures, which the control state never checks.
@@ -213,7 +214,7 @@ fn digest_after_every_kind_of_record_is_pinned() {
     let ControlSummary::Active { digests, .. } = log.state.get_summary() else { panic!("dormant") };
     assert_eq!(
         digests.control_state.to_string(),
-        "24f06c7f5601e4ccb2a41d3cc67fdd46326205c8479a5f6c194b520c8640f482"
+        "f9be4646c2a864b81fcbafb43811afbfa3a3c2431d19417ed4e5295393d0d124"
     );
 }
 

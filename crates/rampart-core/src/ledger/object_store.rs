@@ -1,0 +1,53 @@
+//! Where shards, stripe tables and snapshots are stored.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::{Digest, encode};
+use std::{io, ops::Range};
+
+/// Named byte strings that are only replaced as a whole, as in a directory or an S3 bucket. All
+/// calls block, and any thread may make them. Readers verify what they get, so a store needs no checksum.
+pub trait ObjectStore: Send + Sync {
+    /// Returns the bytes at `offsets` from the device, or fewer if the object ends first, or `None`
+    /// if it does not exist.
+    fn read_object(&self, name: &str, offsets: Range<u64>) -> io::Result<Option<Vec<u8>>>;
+
+    /// Starts an object. No other writer of `name` may exist.
+    fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>>;
+
+    /// Removes an object if it exists. A crash may undo that.
+    fn remove_object(&self, name: &str) -> io::Result<()>;
+
+    /// Returns the names that start with `prefix`.
+    fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>>;
+}
+
+/// An object that readers do not see yet. Dropping it discards its bytes.
+pub trait ObjectWriter: Send {
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Replaces the object atomically and durably.
+    fn commit_object(self: Box<Self>) -> io::Result<()>;
+}
+
+impl dyn ObjectStore {
+    pub(super) fn write_object(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut writer = self.create_object(name)?;
+        writer.append_bytes(bytes)?;
+        writer.commit_object()
+    }
+
+    /// Stores `value` with its hash.
+    pub(super) fn write_value(&self, name: &str, value: &impl BorshSerialize) -> io::Result<()> {
+        let mut bytes = encode(value);
+        bytes.extend(Digest::compute_blake3(&bytes).0);
+        self.write_object(name, &bytes)
+    }
+
+    /// Returns the value of [`Self::write_value`], or `None` if it is missing or corrupt.
+    pub(super) fn read_value<T: BorshDeserialize>(&self, name: &str) -> io::Result<Option<T>> {
+        let bytes = self.read_object(name, 0..u64::MAX)?.unwrap_or_default();
+        let parts =
+            bytes.split_last_chunk().filter(|(it, hash)| Digest::compute_blake3(it).0 == **hash);
+        Ok(parts.and_then(|(contents, _)| borsh::from_slice(contents).ok()))
+    }
+}

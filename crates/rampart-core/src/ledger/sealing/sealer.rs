@@ -1,0 +1,150 @@
+//! Starts the jobs of sealing on the ledger's thread, and reports their results.
+
+use super::HistoryStores;
+use super::worker::{Goal, SealingError, SealingWorker};
+use crate::ledger::effects::Effects;
+use crate::ledger::job::Work;
+use crate::ledger::log::Log;
+use crate::ledger::{HaltReason, JobKind};
+use crate::{Context, Timestamp};
+use rampart_types::{ConfigurationNumber, MemberId, Position, Seal};
+use std::{fmt, time::Duration};
+
+/// The wait after a failed step. It doubles until the encoding gets further than before.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// Encoding uses only idle CPU time until it has been behind the log for this long. A server whose
+/// cores are never idle must still seal.
+const MAX_IDLE_ENCODING_DURATION: Duration = Duration::from_secs(60);
+
+/// The progress of sealing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SealingStatus {
+    /// The position up to which this process has encoded the log.
+    pub encoded_size: Position,
+    /// The seal for which this member must submit a record, and the configuration whose fragments it
+    /// has read back. See [`crate::ledger::control::ControlState::find_missing_seal_record`].
+    pub attested_seal: Option<(ConfigurationNumber, Seal)>,
+    /// Why sealing waits, until it has got further.
+    pub error: Option<String>,
+}
+
+/// One step of the worker.
+pub(in crate::ledger) struct SealingJob {
+    worker: Box<SealingWorker>,
+    goal: Goal,
+    pub kind: JobKind,
+}
+
+pub(in crate::ledger) struct SealingResult {
+    worker: Box<SealingWorker>,
+    result: Result<(), SealingError>,
+}
+
+impl fmt::Debug for SealingJob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.kind.fmt(formatter)
+    }
+}
+
+impl fmt::Debug for SealingResult {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.result.fmt(formatter)
+    }
+}
+
+impl SealingJob {
+    pub fn run(self) -> SealingResult {
+        let Self { mut worker, goal, .. } = self;
+        let result =
+            if worker.has_input() { worker.encode_input() } else { worker.transfer_data(&goal) };
+        SealingResult { worker, result }
+    }
+}
+
+pub(in crate::ledger) struct Sealer {
+    member_id: Option<MemberId>,
+    /// `None` while a job has it, and for a store without [`HistoryStores`].
+    worker: Option<Box<SealingWorker>>,
+    status: SealingStatus,
+    /// The largest encoded size so far.
+    max_encoded_size: Position,
+    retry_at: Timestamp,
+    retry_delay: Duration,
+    /// Since when a job has always been due.
+    busy_since: Option<Timestamp>,
+}
+
+impl Sealer {
+    pub fn new(context: &Context, stores: Option<HistoryStores>) -> Self {
+        Self {
+            member_id: context.is_member().then(|| context.federation.get_member(context.own_index).id),
+            worker: stores.map(|it| Box::new(SealingWorker::new(context.federation.clone(), it))),
+            status: SealingStatus::default(),
+            max_encoded_size: Position(0),
+            retry_at: Timestamp::ZERO,
+            retry_delay: MIN_RETRY_DELAY,
+            busy_since: None,
+        }
+    }
+
+    pub fn get_status(&self) -> &SealingStatus {
+        &self.status
+    }
+
+    /// A failure of the stores halts nothing: this server submits no record until a retry succeeds.
+    /// Returns whether there is a new seal to attest to.
+    pub fn handle_result(
+        &mut self,
+        result: SealingResult,
+        log: &Log,
+        now: Timestamp,
+    ) -> Result<bool, HaltReason> {
+        let SealingResult { worker, result } = result;
+        self.status.encoded_size = worker.get_encoded_size().unwrap_or(self.status.encoded_size);
+        let has_new_seal =
+            worker.attested_seal.is_some() && worker.attested_seal != self.status.attested_seal;
+        self.status.attested_seal = worker.attested_seal;
+        self.worker = Some(worker);
+        match result {
+            Ok(()) if has_new_seal || self.status.encoded_size > self.max_encoded_size => {
+                self.max_encoded_size = self.max_encoded_size.max(self.status.encoded_size);
+                (self.status.error, self.retry_delay) = (None, MIN_RETRY_DELAY);
+            }
+            Ok(()) => {}
+            Err(error @ SealingError::Mismatch(_)) => {
+                tracing::error!("{error}");
+                return Err(HaltReason::CheckpointMismatch(log.get_head().commit_index));
+            }
+            Err(error) => {
+                let message = Some(error.to_string());
+                if std::mem::replace(&mut self.status.error, message) != self.status.error {
+                    tracing::warn!(%error, "sealing is delayed");
+                }
+                self.retry_at = now + self.retry_delay;
+                self.retry_delay = MAX_RETRY_DELAY.min(2 * self.retry_delay);
+            }
+        }
+        Ok(has_new_seal)
+    }
+
+    /// Starts the next job, if one is due. A dormant federation seals nothing (M12).
+    pub fn poll(&mut self, log: &Log, effects: &mut Effects) {
+        let Some(control_state) = log.control.get_state().filter(|it| !it.is_dormant()) else {
+            return;
+        };
+        let Some(worker) = &self.worker else { return };
+        let goal = Goal { control_state: control_state.clone(), member_id: self.member_id };
+        if !worker.has_input() && !worker.is_transfer_due(&goal) {
+            self.busy_since = None;
+        } else if effects.check_deadline(self.retry_at)
+            && let Some(worker) = self.worker.take()
+        {
+            let busy_since = *self.busy_since.get_or_insert(effects.now);
+            let is_idle_job =
+                worker.has_input() && effects.now < busy_since + MAX_IDLE_ENCODING_DURATION;
+            let kind = if is_idle_job { JobKind::Encoding } else { JobKind::History };
+            effects.start_job(Work::Sealing(SealingJob { worker, goal, kind }));
+        }
+    }
+}

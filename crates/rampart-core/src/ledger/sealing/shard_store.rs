@@ -1,0 +1,177 @@
+//! The permanent objects of each generation of a segment: `table-SEGMENT-GENERATION` and
+//! `shard-SEGMENT-GENERATION`.
+//!
+//! A shard is its Borsh `Vec<u16>` of fragment indexes, and then the bytes of one [`FragmentSet`]
+//! for each stripe. The table gives their offsets, and verifies them.
+
+use crate::ledger::{ObjectStore, ObjectWriter};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::fragments::{FragmentSet, VerifiedFragments, compute_fragment_length};
+use rampart_types::{FRAGMENT_COUNT, Position, Seal, StripeRow, StripeTable, encode};
+use std::{io, ops::Range, sync::Arc};
+
+const MAX_HEADER_BYTES: u64 = (size_of::<u32>() + FRAGMENT_COUNT * size_of::<u16>()) as u64;
+/// The size of the reads that verify a whole shard.
+const VERIFIED_BYTES_PER_READ: u64 = 4 << 20;
+
+/// A stripe table, with the seal that this server has computed or received for it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredTable {
+    pub seal: Seal,
+    pub table: StripeTable,
+}
+
+/// Reads and writes shards and stripe tables. A read returns `None` for what is missing or corrupt.
+#[derive(Clone)]
+pub struct ShardStore {
+    pub shards: Arc<dyn ObjectStore>,
+    /// In the data directory, because proofs and replies to peers read them.
+    pub tables: Arc<dyn ObjectStore>,
+}
+
+/// Writes a shard, one stripe after the other.
+pub struct ShardWriter {
+    writer: Box<dyn ObjectWriter>,
+    indexes: Vec<u16>,
+}
+
+/// Reads the stripes of one stored shard.
+pub struct ShardReader {
+    store: Arc<dyn ObjectStore>,
+    name: String,
+    indexes: Vec<u16>,
+    /// Each stripe's row, and the offsets of its fragments.
+    stripes: Vec<(StripeRow, Range<u64>)>,
+}
+
+fn format_name(kind: &str, segment_index: u64, generation: Position) -> String {
+    format!("{kind}-{segment_index}-{generation}")
+}
+
+impl ShardStore {
+    /// Returns a table. Compare its seal with the certified one, because a resume may have voided it.
+    pub fn read_table(
+        &self,
+        segment_index: u64,
+        generation: Position,
+    ) -> io::Result<Option<StoredTable>> {
+        let stored = self.tables.read_value::<StoredTable>(&format_name(
+            "table",
+            segment_index,
+            generation,
+        ))?;
+        Ok(stored.filter(|it| {
+            (it.seal.segment_index, it.seal.generation) == (segment_index, generation)
+        }))
+    }
+
+    /// Durably stores a table, which must have the digest in its seal.
+    pub fn write_table(&self, stored: &StoredTable) -> io::Result<()> {
+        self.tables.write_value(
+            &format_name("table", stored.seal.segment_index, stored.seal.generation),
+            stored,
+        )
+    }
+
+    /// Returns the fragment indexes of a stored shard. Nothing has verified them.
+    pub fn read_indexes(
+        &self,
+        segment_index: u64,
+        generation: Position,
+    ) -> io::Result<Option<Vec<u16>>> {
+        let name = format_name("shard", segment_index, generation);
+        let header = self.shards.read_object(&name, 0..MAX_HEADER_BYTES)?.unwrap_or_default();
+        let indexes = Vec::<u16>::deserialize(&mut &header[..]).ok();
+        Ok(indexes.filter(|it| !it.is_empty() && FragmentSet::compute_proof_length(it).is_some()))
+    }
+
+    /// Opens the shard of `stored`.
+    pub fn open_shard(&self, stored: &StoredTable) -> io::Result<Option<ShardReader>> {
+        let Seal { segment_index, generation, .. } = stored.seal;
+        let Some(indexes) = self.read_indexes(segment_index, generation)? else { return Ok(None) };
+        let proof_length =
+            FragmentSet::compute_proof_length(&indexes).expect("the indexes are valid");
+        let mut offset = encode(&indexes).len() as u64;
+        let locate_stripe = |row: &StripeRow| {
+            let start = offset;
+            offset += (indexes.len() * compute_fragment_length(row.byte_count as usize)
+                + proof_length) as u64;
+            (*row, start..offset)
+        };
+        let stripes = stored.table.rows.iter().map(locate_stripe).collect();
+        let name = format_name("shard", segment_index, generation);
+        Ok(Some(ShardReader { store: self.shards.clone(), name, indexes, stripes }))
+    }
+
+    /// Starts a shard with the ascending `indexes`. It replaces the stored one, so they must include
+    /// those of [`Self::read_indexes`] that are still retained.
+    pub fn create_shard(
+        &self,
+        segment_index: u64,
+        generation: Position,
+        indexes: Vec<u16>,
+    ) -> io::Result<ShardWriter> {
+        let mut writer =
+            self.shards.create_object(&format_name("shard", segment_index, generation))?;
+        writer.append_bytes(&encode(&indexes))?;
+        Ok(ShardWriter { writer, indexes })
+    }
+}
+
+impl ShardWriter {
+    pub fn get_indexes(&self) -> &[u16] {
+        &self.indexes
+    }
+
+    /// Appends the fragments of the next stripe, which must have the shard's indexes.
+    pub fn append_stripe(&mut self, fragments: &FragmentSet) -> io::Result<()> {
+        assert_eq!(fragments.get_indexes(), self.indexes, "the fragments belong to another shard");
+        self.writer.append_bytes(fragments.as_bytes())
+    }
+
+    /// Makes the shard durable and visible.
+    pub fn commit_shard(self) -> io::Result<()> {
+        self.writer.commit_object()
+    }
+}
+
+impl ShardReader {
+    pub fn get_indexes(&self) -> &[u16] {
+        &self.indexes
+    }
+
+    /// Returns the fragments of the consecutive stripes `row_indexes` of the table, with one read.
+    pub fn read_stripes(
+        &self,
+        row_indexes: Range<usize>,
+    ) -> io::Result<Vec<Option<VerifiedFragments>>> {
+        let stripes = &self.stripes[row_indexes];
+        let Some((first, last)) = stripes.first().zip(stripes.last()) else {
+            return Ok(Vec::new());
+        };
+        let base = first.1.start;
+        let bytes = self.store.read_object(&self.name, base..last.1.end)?.unwrap_or_default();
+        let verify_stripe = |(row, offsets): &(StripeRow, Range<u64>)| {
+            let bytes =
+                bytes.get((offsets.start - base) as usize..(offsets.end - base) as usize)?;
+            FragmentSet::from_parts(self.indexes.clone(), bytes.to_vec())
+                .verify(row.byte_count as usize, &row.fragment_root)
+        };
+        Ok(stripes.iter().map(verify_stripe).collect())
+    }
+
+    /// Reads the whole shard from the device, and returns whether every fragment is correct.
+    pub fn verify_shard(&self) -> io::Result<bool> {
+        let mut start = 0;
+        while let Some((_, offsets)) = self.stripes.get(start) {
+            let end = self
+                .stripes
+                .partition_point(|(_, it)| it.start < offsets.start + VERIFIED_BYTES_PER_READ);
+            if self.read_stripes(start..end)?.iter().any(Option::is_none) {
+                return Ok(false);
+            }
+            start = end;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,291 @@
+//! The steps of sealing that run in jobs. Reads and writes alternate with encoding.
+
+use super::canonical::MissingBody;
+use super::encoder::{EncodedStripe, SegmentEncoder};
+use super::{HistoryStores, ShardWriter, StoredTable};
+use crate::ledger::StoreError;
+use crate::ledger::control::ControlState;
+use crate::ledger::snapshot::{SnapshotBuilder, SnapshotList};
+use bytes::Bytes;
+use rampart_types::merkle::MerkleFrontier;
+use rampart_types::{ConfigurationNumber, Entry, EntryError, Federation, MemberId, Position, Seal};
+use std::{io, sync::Arc};
+
+/// The number of sealed segments whose snapshots are kept, so that a download can outlast a seal.
+pub(in crate::ledger) const KEPT_SNAPSHOT_COUNT: u64 = 16;
+/// The limit on encoded segments that are not sealed. It bounds the snapshots while sealing stalls.
+const MAX_UNSEALED_COUNT: u64 = 16;
+/// The entry bytes that one step reads.
+const MAX_STEP_BYTES: usize = 4 << 20;
+
+/// Why a step has failed.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum SealingError {
+    #[error("cannot access the shard store or a snapshot: {0}")]
+    Objects(#[from] io::Error),
+    #[error(transparent)]
+    Log(#[from] StoreError),
+    #[error("stored {0}")]
+    Entry(#[from] EntryError),
+    #[error(transparent)]
+    Body(#[from] MissingBody),
+    #[error("the stored entries of segment {0} do not have the certified root")]
+    WrongRoot(u64),
+    #[error(
+        "the shard, table or snapshot of segment {0} is damaged or outdated, and is computed again"
+    )]
+    Damaged(u64),
+    #[error("the certified seal of segment {0} differs from the one that this server has computed")]
+    Mismatch(u64),
+}
+
+/// The certified state that a step works toward.
+#[derive(Clone)]
+pub(super) struct Goal {
+    pub control_state: Arc<ControlState>,
+    /// `None` for a server that has no keys.
+    pub member_id: Option<MemberId>,
+}
+
+impl Goal {
+    /// Returns this server's assigned fragment indexes, which are none unless it is a member.
+    pub fn get_fragment_indexes(&self) -> &[u16] {
+        let configuration = self.control_state.get_configuration();
+        let index = self.member_id.and_then(|id| configuration.find_member(&id));
+        index.map_or(&[], |index| configuration.assignment.get_fragment_indexes(index))
+    }
+
+    fn get_sealed_count(&self) -> u64 {
+        self.control_state.get_seals().get_sealed_segment_count()
+    }
+}
+
+/// The progress in the current segment, which a failed write discards.
+struct Progress {
+    encoder: SegmentEncoder,
+    /// `None` before the segment's first read, and for a server without fragments.
+    shard: Option<ShardWriter>,
+    has_started_segment: bool,
+    input: Option<Bytes>,
+    output: Option<EncodedStripe>,
+}
+
+/// Moves into each job and back, so at most one step runs at a time.
+pub(super) struct SealingWorker {
+    federation: Arc<Federation>,
+    stores: HistoryStores,
+    progress: Option<Progress>,
+    /// The next restoration uses no snapshot from this segment on.
+    damaged_index: Option<u64>,
+    /// The last segment that was checked for a `seal` record, and the configuration of that check.
+    checked_segment: Option<(ConfigurationNumber, u64)>,
+    /// The seal of `checked_segment`, if this server is a member and stores what it attests to.
+    pub attested_seal: Option<(ConfigurationNumber, Seal)>,
+}
+
+impl SealingWorker {
+    pub fn new(federation: Arc<Federation>, stores: HistoryStores) -> Self {
+        Self {
+            federation,
+            stores,
+            progress: None,
+            damaged_index: None,
+            checked_segment: None,
+            attested_seal: None,
+        }
+    }
+
+    /// Returns the position up to which entries are encoded.
+    pub fn get_encoded_size(&self) -> Option<Position> {
+        self.progress.as_ref().map(|it| it.encoder.get_log_size())
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.progress.as_ref().is_some_and(|it| it.input.is_some())
+    }
+
+    /// Returns whether [`Self::transfer_data`] has work.
+    pub fn is_transfer_due(&self, goal: &Goal) -> bool {
+        let Some(progress) = &self.progress else {
+            return self.stores.log.get_log_size().0
+                >= self.federation.get_parameters().stripe_entry_count;
+        };
+        let snapshot = &progress.encoder.snapshot;
+        progress.output.is_some()
+            || !snapshot.new_chunks.is_empty()
+            || !snapshot.new_seals.is_empty()
+            || self.is_check_due(progress, goal)
+            || self.is_read_due(progress, goal)
+    }
+
+    fn is_check_due(&self, progress: &Progress, goal: &Goal) -> bool {
+        let (number, index) =
+            (goal.control_state.get_configuration().number, goal.get_sealed_count());
+        index < progress.encoder.snapshot.get_segment_index()
+            && self.checked_segment != Some((number, index))
+    }
+
+    /// An incomplete stripe is read only for the seals in it.
+    fn is_read_due(&self, Progress { encoder, .. }: &Progress, goal: &Goal) -> bool {
+        let lacks_seal = encoder.snapshot.get_control_state().get_seals().get_seal_count()
+            < goal.control_state.get_seals().get_seal_count();
+        let required_size =
+            if lacks_seal { encoder.get_log_size() + 1 } else { encoder.get_stripe_end() };
+        encoder.snapshot.get_segment_index() < goal.get_sealed_count() + MAX_UNSEALED_COUNT
+            && self.stores.log.get_log_size() >= required_size
+    }
+
+    /// Encodes the input of the last transfer. It takes no lock, so an idle thread can run it.
+    pub fn encode_input(&mut self) -> Result<(), SealingError> {
+        let progress = self.progress.as_mut().expect("a transfer has read the input");
+        let (bytes, encoder) = (progress.input.take().unwrap_or_default(), &mut progress.encoder);
+        let entries =
+            Entry::decode_all_with_stubs(&self.federation.id, encoder.get_log_size() + 1, bytes)?;
+        let indexes = progress.shard.as_ref().map_or(&[][..], ShardWriter::get_indexes);
+        progress.output = encoder.add_entries(&entries, indexes)?;
+        Ok(())
+    }
+
+    /// Stores the last output, checks the first unsealed segment, and reads the next input.
+    pub fn transfer_data(&mut self, goal: &Goal) -> Result<(), SealingError> {
+        let mut progress = match self.progress.take() {
+            Some(progress) => progress,
+            None => self.restore_progress()?,
+        };
+        self.store_output(&mut progress, goal)?;
+        for seal in std::mem::take(&mut progress.encoder.snapshot.new_seals) {
+            self.compare_seal(&seal)?;
+            self.stores.log.record_seals(&[seal]);
+        }
+        if self.is_check_due(&progress, goal) {
+            self.check_segment(goal)?;
+        }
+        if !self.is_read_due(&progress, goal) {
+            self.progress = Some(progress);
+            return Ok(());
+        }
+        if !std::mem::replace(&mut progress.has_started_segment, true) {
+            progress.shard =
+                self.create_shard(progress.encoder.snapshot.get_segment_index(), goal)?;
+        }
+        let Progress { encoder, input, .. } = self.progress.insert(progress);
+        let positions = encoder.get_log_size() + 1..=encoder.get_stripe_end();
+        *input = Some(self.stores.log.read_encoded_entries(positions, MAX_STEP_BYTES)?.0);
+        Ok(())
+    }
+
+    /// Returns whether the synced log starts with that of `frontier`.
+    fn is_log_prefix(&self, frontier: &MerkleFrontier) -> Result<bool, StoreError> {
+        let (log, size) = (&self.stores.log, Position(frontier.get_size()));
+        Ok(size <= log.get_log_size() && log.read_root(size)? == frontier.compute_root())
+    }
+
+    fn is_table_of_log(&self, stored: &StoredTable) -> Result<bool, StoreError> {
+        self.is_log_prefix(
+            &stored.table.compute_frontier(self.federation.get_parameters().stripe_entry_count),
+        )
+    }
+
+    /// Continues from the newest intact snapshot of this log, or else from genesis.
+    fn restore_progress(&mut self) -> Result<Progress, SealingError> {
+        let (snapshots, mut snapshot) = (&self.stores.snapshots, None);
+        for index in
+            snapshots.list_snapshots()?.range(..self.damaged_index.unwrap_or(u64::MAX)).rev()
+        {
+            if let Some(manifest) = snapshots.read_manifest(*index)?
+                && self.is_log_prefix(&manifest.frontier)?
+                && let Some(state) = snapshots.read_state(&manifest)?
+                && let Some(seals) =
+                    snapshots.read_rows((&manifest, &state), SnapshotList::Seals)?
+            {
+                self.stores.log.record_seals(&seals);
+                snapshot = Some((manifest, state));
+                break;
+            }
+        }
+        self.damaged_index = None;
+        let builder = SnapshotBuilder::new(&self.federation, snapshot);
+        let encoder = SegmentEncoder::new(self.federation.get_parameters(), builder);
+        Ok(Progress { encoder, shard: None, has_started_segment: false, input: None, output: None })
+    }
+
+    /// Keeps the indexes of a stored shard, to which this server may have attested.
+    fn create_shard(&self, segment_index: u64, goal: &Goal) -> io::Result<Option<ShardWriter>> {
+        let (shards, generation) = (&self.stores.shards, Position(0));
+        let mut indexes = shards.read_indexes(segment_index, generation)?.unwrap_or_default();
+        indexes.extend(goal.get_fragment_indexes());
+        indexes.sort_unstable();
+        indexes.dedup();
+        (!indexes.is_empty())
+            .then(|| shards.create_shard(segment_index, generation, indexes))
+            .transpose()
+    }
+
+    /// Writes the manifest last, so a restart repeats a segment until all of it is durable.
+    fn store_output(&mut self, progress: &mut Progress, goal: &Goal) -> Result<(), SealingError> {
+        let HistoryStores { snapshots, shards, .. } = &self.stores;
+        for (digest, bytes) in progress.encoder.snapshot.new_chunks.drain(..) {
+            snapshots.write_chunk(&digest, &bytes)?;
+        }
+        let Some(EncodedStripe { fragments, segment }) = progress.output.take() else {
+            return Ok(());
+        };
+        progress.shard.as_mut().map(|shard| shard.append_stripe(&fragments)).transpose()?;
+        let Some((table, manifest)) = segment else { return Ok(()) };
+        if !self.is_log_prefix(&manifest.frontier)? {
+            return Err(SealingError::WrongRoot(manifest.segment_index));
+        }
+        progress.shard.take().map(ShardWriter::commit_shard).transpose()?;
+        progress.has_started_segment = false;
+        shards.write_table(&table)?;
+        snapshots.write_manifest(&manifest)?;
+        let sealed_count = goal.get_sealed_count().min(manifest.segment_index + 1);
+        Ok(snapshots.remove_snapshots(sealed_count.saturating_sub(KEPT_SNAPSHOT_COUNT))?)
+    }
+
+    /// Fails if this server has computed another seal for the same entries.
+    fn compare_seal(&self, seal: &Seal) -> Result<(), SealingError> {
+        match self.stores.shards.read_table(seal.segment_index, seal.generation)? {
+            Some(own) if own.seal != *seal && self.is_table_of_log(&own)? => {
+                Err(SealingError::Mismatch(seal.segment_index))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Attests to the first unsealed segment once its stored data has been read back.
+    fn check_segment(&mut self, goal: &Goal) -> Result<(), SealingError> {
+        let (number, index) =
+            (goal.control_state.get_configuration().number, goal.get_sealed_count());
+        self.attested_seal = None;
+        if !goal.get_fragment_indexes().is_empty() {
+            let Some(seal) = self.verify_segment(index, goal.get_fragment_indexes())? else {
+                self.damaged_index = Some(index);
+                return Err(SealingError::Damaged(index));
+            };
+            self.attested_seal = Some((number, seal));
+        }
+        self.checked_segment = Some((number, index));
+        Ok(())
+    }
+
+    fn verify_segment(
+        &self,
+        index: u64,
+        fragment_indexes: &[u16],
+    ) -> Result<Option<Seal>, SealingError> {
+        let HistoryStores { snapshots, shards, .. } = &self.stores;
+        if let Some(stored) = shards.read_table(index, Position(0))?
+            && self.is_table_of_log(&stored)?
+            && let Some(manifest) = snapshots.read_manifest(index)?
+            && manifest.compute_digest() == stored.seal.manifest_digest
+            && snapshots.read_state(&manifest)?.is_some()
+            && let Some(shard) = shards.open_shard(&stored)?
+            && fragment_indexes.iter().all(|it| shard.get_indexes().binary_search(it).is_ok())
+            && shard.verify_shard()?
+        {
+            return Ok(Some(stored.seal));
+        }
+        Ok(None)
+    }
+}

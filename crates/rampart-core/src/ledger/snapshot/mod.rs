@@ -1,0 +1,9 @@
+//! A snapshot is the ledger's state at the last position of a segment (N1). See `docs/sealing.md`.
+
+mod builder;
+mod manifest;
+mod store;
+
+pub(super) use builder::SnapshotBuilder;
+pub use manifest::*;
+pub use store::SnapshotStore;

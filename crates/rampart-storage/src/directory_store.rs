@@ -1,0 +1,99 @@
+//! An [`ObjectStore`] that keeps each object in one file of a directory.
+
+use crate::disk::remove_file_if_present;
+use crate::{Disk, DiskFile};
+use rampart_core::ledger::{ObjectStore, ObjectWriter};
+use std::{io, ops::Range, sync::Arc};
+
+/// A writer syncs after this many bytes, so that no large fsync delays those of the logs.
+const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+
+/// Keeps its objects out of the page cache, so each read comes from the device.
+pub struct DirectoryStore(pub Arc<dyn Disk>);
+
+struct FileWriter {
+    disk: Arc<dyn Disk>,
+    file: Arc<dyn DiskFile>,
+    name: String,
+    length: u64,
+    synced_length: u64,
+    is_committed: bool,
+}
+
+/// The next writer of `name` overwrites the temporary file of a crash.
+fn format_temporary_name(name: &str) -> String {
+    format!("{name}.tmp")
+}
+
+impl ObjectStore for DirectoryStore {
+    fn read_object(&self, name: &str, offsets: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.0.open_file_read_only(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let length = file.get_length()?;
+        let bytes = file.read_at(
+            offsets.start,
+            offsets.end.min(length).saturating_sub(offsets.start) as usize,
+        )?;
+        file.evict_cache(0..length)?;
+        Ok(Some(bytes))
+    }
+
+    fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>> {
+        let file = self.0.create_file(&format_temporary_name(name))?;
+        let (disk, name) = (self.0.clone(), name.to_owned());
+        Ok(Box::new(FileWriter {
+            disk,
+            file,
+            name,
+            length: 0,
+            synced_length: 0,
+            is_committed: false,
+        }))
+    }
+
+    fn remove_object(&self, name: &str) -> io::Result<()> {
+        remove_file_if_present(&*self.0, name)
+    }
+
+    fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.0.list_files()?.into_keys().filter(|name| name.starts_with(prefix)).collect())
+    }
+}
+
+impl FileWriter {
+    fn sync_file(&mut self) -> io::Result<()> {
+        self.file.sync()?;
+        self.synced_length = self.length;
+        self.file.evict_cache(0..self.length)
+    }
+}
+
+impl ObjectWriter for FileWriter {
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(self.length, bytes)?;
+        self.length += bytes.len() as u64;
+        if self.length >= self.synced_length + MAX_UNSYNCED_BYTES {
+            self.sync_file()
+        } else {
+            Ok(())
+        }
+    }
+
+    fn commit_object(mut self: Box<Self>) -> io::Result<()> {
+        self.sync_file()?;
+        self.disk.rename_file(&format_temporary_name(&self.name), &self.name)?;
+        self.is_committed = true;
+        self.disk.sync_directory()
+    }
+}
+
+impl Drop for FileWriter {
+    fn drop(&mut self) {
+        // This frees the space after a full disk. If it fails, the next writer replaces the file.
+        if !self.is_committed {
+            _ = self.disk.remove_file(&format_temporary_name(&self.name));
+        }
+    }
+}

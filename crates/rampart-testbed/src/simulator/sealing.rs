@@ -1,0 +1,147 @@
+//! Small segments, the servers' `seal` records, and the check that sealed history decodes (H1, H2).
+
+use super::checker::Violation;
+use super::scenario::{choose, create_random};
+use super::switches::RETRY_ROUND_COUNT;
+use super::{Scenario, Simulation};
+use rampart_core::consensus::Admission;
+use rampart_core::ledger::sealing::ShardStore;
+use rampart_storage::DirectoryStore;
+use rampart_types::fragments::VerifiedFragments;
+use rampart_types::{Entry, Position, Record, ServerIndex, ServerSet};
+use std::{ops::Range, sync::Arc};
+
+/// The largest segments that the simulated storage does not scale down.
+const MAX_SMALL_SEGMENT_BYTES: u64 = 32 << 10;
+
+impl Scenario {
+    /// Draws segments of a few dozen entries, which the members seal.
+    #[must_use]
+    pub fn with_small_segments(self) -> Self {
+        let random = &mut create_random(!self.seed, 24);
+        let (factor, stripe_entry_count) =
+            (choose(random, &[1, 1, 2]), choose(random, &[4, 8, 16, 32]));
+        let segment_bytes = (factor * self.committee.get_size() as u64) << 10;
+        let mut scenario =
+            self.with_segments(segment_bytes.min(MAX_SMALL_SEGMENT_BYTES), stripe_entry_count);
+        scenario.load.events_per_second = scenario.load.events_per_second.max(40.0);
+        scenario
+    }
+
+    /// Sets the sizes of G1, which select a genesis of version 2.
+    #[must_use]
+    pub fn with_segments(mut self, segment_bytes: u64, stripe_entry_count: u64) -> Self {
+        self.parameters.segment_bytes = segment_bytes;
+        self.parameters.stripe_entry_count = stripe_entry_count;
+        self.storage_config.flush_bytes = self.storage_config.flush_bytes.max(segment_bytes);
+        self
+    }
+
+    pub(super) fn has_small_segments(&self) -> bool {
+        self.parameters.segment_bytes <= MAX_SMALL_SEGMENT_BYTES
+    }
+}
+
+impl Simulation {
+    /// Lets a running server submit the `seal` record that its certified state lacks. A liar
+    /// attests to another table.
+    pub(super) fn submit_seal_record(&mut self, server: ServerIndex) {
+        let key = self.keys.federation.get_member(server).identity_key;
+        let view = self.get_view(server).filter(|it| it.consensus.admission == Admission::Open);
+        let record = view.and_then(|view| {
+            let (number, mut seal) = view.ledger.sealing.attested_seal?;
+            seal.table_digest.0[0] ^= u8::from(self.scenario.liars.contains_key(&server));
+            view.control_state.as_ref()?.find_missing_seal_record(&key, (number, seal))
+        });
+        let Some(record) = record else { return };
+        let (now, interval) = (self.get_time(), self.scenario.consensus_config.round_interval);
+        let retry = &mut self.get_process(server).view.seal_retry;
+        if retry.as_ref().is_none_or(|(time, other): &(_, Record)| *time <= now || *other != record)
+        {
+            *retry = Some((now + interval * RETRY_ROUND_COUNT, record.clone()));
+            self.submit_record(server, &record);
+        }
+    }
+
+    /// Returns the number of segments that the longest served log has sealed.
+    pub fn get_sealed_count(&self) -> u64 {
+        self.checker.get_control_state().get_seals().get_sealed_segment_count()
+    }
+
+    /// Returns the entry indexes of each complete segment of the longest served log.
+    pub fn list_segments(&self) -> Vec<Range<usize>> {
+        let (parameters, mut segments) = (&self.scenario.parameters, Vec::new());
+        let (mut start, mut byte_count) = (0, 0);
+        for (count, entry) in (1..).zip(self.checker.get_entries()) {
+            byte_count += entry.count_segment_bytes();
+            if byte_count >= parameters.segment_bytes
+                && count % parameters.stripe_entry_count as usize == 0
+            {
+                segments.push(start..count);
+                (start, byte_count) = (count, 0);
+            }
+        }
+        segments
+    }
+
+    /// Returns the shards and stripe tables on the disk of `server`.
+    pub fn get_shard_store(&self, server: ServerIndex) -> ShardStore {
+        let directory = Arc::new(DirectoryStore(Arc::new(self.get_disk(server))));
+        ShardStore { shards: directory.clone(), tables: directory }
+    }
+
+    /// Returns whether the shards of `servers` decode to the entries of a segment.
+    pub fn decode_segment(&self, servers: ServerSet, segment_index: u64) -> bool {
+        let entries =
+            &self.checker.get_entries()[self.list_segments()[segment_index as usize].clone()];
+        let stripes: Vec<_> =
+            entries.chunks(self.scenario.parameters.stripe_entry_count as usize).collect();
+        let mut fragments: Vec<Option<VerifiedFragments>> = vec![None; stripes.len()];
+        let read_shard = |server| {
+            let store = self.get_shard_store(server);
+            let table = store.read_table(segment_index, Position(0)).ok()??;
+            store.open_shard(&table).ok()??.read_stripes(0..table.table.rows.len()).ok()
+        };
+        for shard in servers.iter().filter_map(read_shard) {
+            for (known, new) in fragments.iter_mut().zip(shard) {
+                match (known, new) {
+                    (Some(known), Some(new)) => known.merge(new),
+                    (known @ None, new) => *known = new,
+                    _ => {}
+                }
+            }
+        }
+        let encode_entries = |entries: &[Entry]| {
+            let mut bytes = Vec::new();
+            entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
+            bytes
+        };
+        (fragments.iter().zip(stripes)).all(|(it, stripe)| {
+            it.as_ref().and_then(|it| it.decode_stripe()) == Some(encode_entries(stripe))
+        })
+    }
+
+    /// Describes the first complete segment that is not sealed, or that `servers` cannot decode.
+    pub(super) fn find_unsealed_segment(
+        &self,
+        servers: ServerSet,
+    ) -> Result<Option<String>, Violation> {
+        // Slow servers or double signers leave no quorum of honest records.
+        if !self.scenario.has_small_segments()
+            || servers.len() < self.scenario.committee.get_quorum()
+        {
+            return Ok(None);
+        }
+        let (sealed_count, segment_count) =
+            (self.get_sealed_count(), self.list_segments().len() as u64);
+        if sealed_count < segment_count {
+            let statuses = servers.iter().map(|it| self.get_view(it).map(|it| &it.ledger.sealing));
+            return Ok(Some(format!(
+                "segment {sealed_count} is sealed: {:?}",
+                statuses.collect::<Vec<_>>()
+            )));
+        }
+        let index = (0..sealed_count).find(|index| !self.decode_segment(servers, *index));
+        Ok(index.map(|index| format!("the shards of servers {servers:?} decode segment {index}")))
+    }
+}

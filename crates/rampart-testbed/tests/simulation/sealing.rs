@@ -1,0 +1,137 @@
+//! Shards, snapshots and seals under load and faults (H1, H2, N1).
+
+use crate::support::*;
+use rampart_storage::Disk;
+use rampart_testbed::simulator::{CrashKind, Scenario, Simulation, Violation, run_scenario};
+use rampart_types::{Committee, Position, ServerIndex};
+use rayon::prelude::*;
+
+fn create_sealing_scenario(server_count: usize) -> Scenario {
+    let mut scenario = create_scenario(server_count).with_segments(server_count as u64 * 1024, 8);
+    scenario.load.events_per_second = 80.0;
+    scenario
+}
+
+fn wait_for_seals(simulation: &mut Simulation, count: u64) -> TestResult {
+    Ok(simulation.run_until("the segments are sealed", |it| it.get_sealed_count() >= count)?)
+}
+
+fn count_files(simulation: &Simulation, server: u16, prefix: &str) -> usize {
+    let files = simulation.get_disk(ServerIndex(server)).list_files().unwrap();
+    files.keys().filter(|name| name.starts_with(prefix)).count()
+}
+
+/// Leaves `running_count` of four servers running, and crashes server 2 once it has stored a segment
+/// that is not sealed. Returns that segment's index.
+fn crash_before_record(running_count: u16) -> TestResult<(Simulation, u64)> {
+    let mut simulation = Simulation::new(create_sealing_scenario(4))?;
+    wait_for_seals(&mut simulation, 2)?;
+    (running_count..4).for_each(|server| simulation.stop_server(ServerIndex(server)));
+    let index = simulation.list_segments().len() as u64 + 1;
+    let name = format!("snapshot-{index}");
+    simulation.run_until("server 2 stores the segment", |it| {
+        it.get_disk(ServerIndex(2)).open_file(&name).is_ok()
+    })?;
+    simulation.crash_server(ServerIndex(2), CrashKind::Kill);
+    Ok((simulation, index))
+}
+
+#[test]
+fn seeds_with_small_segments_keep_every_promise() {
+    (0..200).into_par_iter().for_each(|seed| {
+        let scenario =
+            Scenario::draw(seed, Committee::new(4 + seed as usize % 4)).with_small_segments();
+        let scenario = if seed % 4 == 3 { scenario.with_switches() } else { scenario };
+        if let Err(violation) = run_scenario(scenario) {
+            panic!("seed {seed}: {violation}");
+        }
+    });
+}
+
+#[test]
+fn any_weak_quorum_of_shards_decodes_sealed_history_and_old_snapshots_are_removed() -> TestResult {
+    let mut simulation = Simulation::new(create_sealing_scenario(4))?;
+    wait_for_seals(&mut simulation, 30)?;
+    simulation.converge()?;
+    for index in 0..30 {
+        assert!(simulation.decode_segment(build_set([index % 4, (index + 1) % 4]), index.into()));
+        assert!(!simulation.decode_segment(build_set([index % 4]), index.into()));
+    }
+    assert!((16..20).contains(&count_files(&simulation, 0, "snapshot-")));
+    Ok(())
+}
+
+#[test]
+fn power_loss_at_each_disk_operation_leaves_every_sealed_segment_decodable() {
+    (0..300).into_par_iter().for_each(|operation_count| {
+        let run = || -> TestResult {
+            let mut simulation = Simulation::new(create_sealing_scenario(4))?;
+            wait_for_seals(&mut simulation, 1)?;
+            simulation.stop_server(ServerIndex(3));
+            simulation.arm_crash(ServerIndex(2), CrashKind::PowerLoss, operation_count);
+            simulation.run_until("server 2 crashes", |it| it.get_view(ServerIndex(2)).is_none())?;
+            for index in 0..simulation.get_sealed_count().saturating_sub(1) {
+                assert!(simulation.decode_segment(build_set([0, 2]), index + 1));
+            }
+            simulation.start_server(ServerIndex(2))?;
+            wait_for_seals(&mut simulation, 4)?;
+            assert!((1..4).all(|index| simulation.decode_segment(build_set([0, 2]), index)));
+            Ok(())
+        };
+        run().unwrap_or_else(|failure| panic!("operation {operation_count}: {failure:?}"));
+    });
+}
+
+#[test]
+fn a_damaged_shard_table_or_snapshot_is_computed_again_before_it_is_attested() -> TestResult {
+    for prefix in ["shard", "table", "snapshot"] {
+        let (mut simulation, index) = crash_before_record(3)?;
+        let name = format!("{prefix}-{index}{}", if prefix == "snapshot" { "" } else { "-0" });
+        let disk = simulation.get_disk(ServerIndex(2));
+        let read_file = || disk.open_file(&name).unwrap().read_at(0, 1 << 20).unwrap();
+        let expected = read_file();
+        disk.flip_bit(&name, 4 * expected.len() as u64);
+        simulation.start_server(ServerIndex(2))?;
+        wait_for_seals(&mut simulation, index + 1)?;
+        assert!(read_file() == expected, "{name} is still damaged");
+    }
+    Ok(())
+}
+
+#[test]
+fn nothing_is_sealed_with_too_few_shard_stores_and_changes_still_pass() -> TestResult {
+    let mut simulation = Simulation::new(create_sealing_scenario(4))?;
+    simulation.stop_server(ServerIndex(3));
+    simulation.get_disk(ServerIndex(2)).refuse_new_files(Some("shard-"));
+    simulation.change_parameters(&[("gc_depth", 20)]);
+    simulation.run_until("25 segments are complete", |it| it.list_segments().len() >= 25)?;
+    assert_eq!(simulation.get_sealed_count(), 0);
+    assert_eq!(simulation.get_checker().get_control_state().get_configuration().number.0, 1);
+    let error = get_view(&simulation, 2).ledger.sealing.error.clone().unwrap();
+    assert!(error.starts_with("cannot access the shard store"), "{error}");
+    assert_eq!(count_files(&simulation, 0, "snapshot-"), 16);
+    assert!(count_files(&simulation, 0, "entries-") >= 25);
+
+    simulation.get_disk(ServerIndex(2)).refuse_new_files(None);
+    simulation.converge()?;
+    assert!(simulation.get_sealed_count() >= 25);
+    assert_eq!(get_view(&simulation, 2).ledger.sealing.error, None);
+    Ok(())
+}
+
+#[test]
+fn a_server_that_has_computed_another_seal_halts() -> TestResult {
+    let (mut simulation, index) = crash_before_record(4)?;
+    let store = simulation.get_shard_store(ServerIndex(2));
+    let mut stored = store.read_table(index, Position(0)).unwrap().unwrap();
+    stored.seal.table_digest.0[0] ^= 1;
+    store.write_table(&stored).unwrap();
+    simulation.start_server(ServerIndex(2))?;
+    match simulation.run_until("server 2 halts", |_| false) {
+        Err(Violation::Halted { server: ServerIndex(2), reason }) => {
+            assert!(reason.contains("checkpoint"))
+        }
+        result => panic!("{result:?}"),
+    }
+    Ok(())
+}

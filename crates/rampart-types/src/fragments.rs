@@ -1,0 +1,234 @@
+//! The erasure code of a stripe (H1). It never depends on the membership.
+//!
+//! A stripe is padded with zeros to a multiple of 16 KiB, and encoded in blocks, which bounds the
+//! encoder's memory. A fragment is the concatenation of one recovery shard of each block.
+
+use crate::merkle::{MerkleFrontier, hash_children};
+use crate::{DECODING_FRAGMENT_COUNT, Digest, FRAGMENT_COUNT};
+use borsh::{BorshDeserialize, BorshSerialize};
+use reed_solomon_simd::engine::{DefaultEngine, Engine};
+use reed_solomon_simd::rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The bytes that the codec processes at once in each shard.
+const SYMBOL_BYTES: usize = 64;
+/// A fragment's bytes of one full block. Part of the format; see `journal/sealing.md`.
+const PIECE_BYTES: usize = 1024;
+/// RFC 6962's domain tag of leaves.
+const LEAF_PREFIX: &[u8] = &[0];
+const VALID_SIZES: &str = "the counts are constant, and each piece is a multiple of 64 bytes";
+
+/// Returns the length of each fragment of a stripe of `stripe_length` bytes.
+pub fn compute_fragment_length(stripe_length: usize) -> usize {
+    stripe_length.div_ceil(DECODING_FRAGMENT_COUNT * SYMBOL_BYTES) * SYMBOL_BYTES
+}
+
+/// The nodes of a Merkle tree over the fragments. The root is node 1, and the children of node `i`
+/// are `2i` and `2i + 1`.
+type Nodes = BTreeMap<u16, Digest>;
+
+/// Some fragments of one stripe, with the Merkle nodes that tie them to its fragment root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FragmentSet {
+    /// Strictly ascending.
+    indexes: Vec<u16>,
+    /// The fragments, and then the nodes of [`list_proof_nodes`].
+    bytes: Vec<u8>,
+}
+
+/// A non-empty [`FragmentSet`] that has the expected root.
+#[derive(Clone, Debug)]
+pub struct VerifiedFragments {
+    fragments: BTreeMap<u16, Vec<u8>>,
+    /// The ancestors of the fragments, and their children.
+    nodes: Nodes,
+    stripe_length: usize,
+}
+
+/// Returns the nodes that a proof of the fragments `indexes` consists of, in ascending order.
+fn list_proof_nodes(indexes: &[u16]) -> Vec<u16> {
+    let mut ancestors = BTreeSet::new();
+    for index in indexes {
+        let mut node = FRAGMENT_COUNT as u16 + index;
+        while node > 1 && ancestors.insert(node) {
+            node /= 2;
+        }
+    }
+    ancestors.iter().map(|node| node ^ 1).filter(|node| !ancestors.contains(node)).collect()
+}
+
+/// Adds one piece of each fragment to its leaf, which is a chain of the hashes of its pieces.
+fn extend_leaves(leaves: &mut Vec<Digest>, pieces: &[&[u8]]) {
+    let hashes = Digest::compute_sha256_each(LEAF_PREFIX, pieces);
+    if leaves.is_empty() {
+        return *leaves = hashes;
+    }
+    let pairs: Vec<_> = leaves.iter().zip(&hashes).map(|(leaf, hash)| [leaf.0, hash.0]).collect();
+    let messages: Vec<_> = pairs.iter().map(|pair| pair.as_flattened()).collect();
+    *leaves = Digest::compute_sha256_each(&[2], &messages);
+}
+
+/// Returns the fragment root of the non-empty `stripe`, and its fragments with the strictly
+/// ascending `indexes`.
+pub fn encode_stripe(stripe: &[u8], indexes: &[u16]) -> (Digest, FragmentSet) {
+    encode_with_engine(stripe, indexes, DefaultEngine::new())
+}
+
+fn encode_with_engine(
+    stripe: &[u8],
+    indexes: &[u16],
+    engine: impl Engine,
+) -> (Digest, FragmentSet) {
+    let fragment_length = compute_fragment_length(stripe.len());
+    let (mut bytes, mut leaves) = (vec![0; indexes.len() * fragment_length], Vec::new());
+    let first_length = fragment_length.min(PIECE_BYTES);
+    let mut encoder =
+        LowRateEncoder::new(DECODING_FRAGMENT_COUNT, FRAGMENT_COUNT, first_length, engine, None)
+            .expect(VALID_SIZES);
+    let blocks = stripe.chunks(DECODING_FRAGMENT_COUNT * PIECE_BYTES);
+    for (offset, block) in (0..).step_by(PIECE_BYTES).zip(blocks) {
+        let piece_length = compute_fragment_length(block.len());
+        encoder.reset(DECODING_FRAGMENT_COUNT, FRAGMENT_COUNT, piece_length).expect(VALID_SIZES);
+        let mut padded_block = block.to_vec();
+        padded_block.resize(DECODING_FRAGMENT_COUNT * piece_length, 0);
+        for piece in padded_block.chunks(piece_length) {
+            encoder.add_original_shard(piece).expect(VALID_SIZES);
+        }
+        let result = encoder.encode().expect(VALID_SIZES);
+        let pieces: Vec<_> = result.recovery_iter().collect();
+        extend_leaves(&mut leaves, &pieces);
+        for (fragment, index) in bytes.chunks_mut(fragment_length).zip(indexes) {
+            fragment[offset..][..piece_length].copy_from_slice(pieces[usize::from(*index)]);
+        }
+    }
+    let mut frontier = MerkleFrontier::default();
+    let mut levels = frontier.extend(&leaves);
+    levels.insert(0, leaves);
+    for node in list_proof_nodes(indexes) {
+        let level = &levels[(FRAGMENT_COUNT.ilog2() - node.ilog2()) as usize];
+        bytes.extend(level[usize::from(node) - level.len()].0);
+    }
+    (frontier.compute_root(), FragmentSet { indexes: indexes.to_vec(), bytes })
+}
+
+impl FragmentSet {
+    /// Returns the set whose [`Self::as_bytes`] is `bytes`. Nothing is checked.
+    pub fn from_parts(indexes: Vec<u16>, bytes: Vec<u8>) -> Self {
+        Self { indexes, bytes }
+    }
+
+    /// Returns the fragment indexes.
+    pub fn get_indexes(&self) -> &[u16] {
+        &self.indexes
+    }
+
+    /// Returns the fragments, followed by their proof.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Returns the length of the proof in a set of `indexes`, or `None` unless those are strictly
+    /// ascending fragment indexes.
+    pub fn compute_proof_length(indexes: &[u16]) -> Option<usize> {
+        let is_valid = indexes.is_sorted_by(|left, right| left < right)
+            && indexes.last().is_none_or(|index| usize::from(*index) < FRAGMENT_COUNT);
+        is_valid.then(|| list_proof_nodes(indexes).len() * size_of::<Digest>())
+    }
+
+    /// Returns the fragments if they belong to the stripe of `stripe_length` and `fragment_root`.
+    pub fn verify(
+        &self,
+        stripe_length: usize,
+        fragment_root: &Digest,
+    ) -> Option<VerifiedFragments> {
+        let length = compute_fragment_length(stripe_length);
+        let proof_length = Self::compute_proof_length(&self.indexes)?;
+        let (fragments, proof) = self.bytes.split_at_checked(self.indexes.len() * length)?;
+        if fragments.is_empty() || proof.len() != proof_length {
+            return None;
+        }
+        let mut leaves = Vec::new();
+        for offset in (0..length).step_by(PIECE_BYTES) {
+            let pieces =
+                fragments.chunks(length).map(|it| &it[offset..length.min(offset + PIECE_BYTES)]);
+            extend_leaves(&mut leaves, &pieces.collect::<Vec<_>>());
+        }
+        let proof = proof.as_chunks().0.iter().copied().map(Digest);
+        let mut nodes: Nodes = list_proof_nodes(&self.indexes).into_iter().zip(proof).collect();
+        nodes.extend(self.indexes.iter().map(|index| FRAGMENT_COUNT as u16 + index).zip(leaves));
+        let mut node = u16::MAX;
+        while let Some((&right, hash)) = nodes.range(2..node).next_back() {
+            node = right - 1;
+            nodes.insert(right / 2, hash_children(&nodes[&node], hash));
+        }
+        let fragments =
+            self.indexes.iter().copied().zip(fragments.chunks(length).map(<[u8]>::to_vec));
+        (nodes[&1] == *fragment_root).then(|| VerifiedFragments {
+            fragments: fragments.collect(),
+            nodes,
+            stripe_length,
+        })
+    }
+}
+
+impl VerifiedFragments {
+    /// Iterates over the fragment indexes in ascending order.
+    pub fn iter_indexes(&self) -> impl ExactSizeIterator<Item = u16> {
+        self.fragments.keys().copied()
+    }
+
+    /// Adds `other`, which must be of the same stripe.
+    pub fn merge(&mut self, mut other: Self) {
+        assert_eq!(self.nodes[&1], other.nodes[&1], "the fragment roots differ");
+        self.fragments.append(&mut other.fragments);
+        self.nodes.append(&mut other.nodes);
+    }
+
+    /// Returns the fragments whose index satisfies `is_selected`.
+    pub fn select_fragments(&self, is_selected: impl Fn(u16) -> bool) -> FragmentSet {
+        let indexes: Vec<_> = self.iter_indexes().filter(|index| is_selected(*index)).collect();
+        let mut bytes = Vec::new();
+        indexes.iter().for_each(|index| bytes.extend_from_slice(&self.fragments[index]));
+        list_proof_nodes(&indexes).iter().for_each(|node| bytes.extend(self.nodes[node].0));
+        FragmentSet { indexes, bytes }
+    }
+
+    /// Returns the stripe, or `None` with fewer than [`DECODING_FRAGMENT_COUNT`] fragments.
+    pub fn decode_stripe(&self) -> Option<Vec<u8>> {
+        if self.fragments.len() < DECODING_FRAGMENT_COUNT {
+            return None;
+        }
+        // The codec treats each symbol alone, so one call decodes several blocks.
+        let length = compute_fragment_length(self.stripe_length);
+        let mut stripe = Vec::with_capacity(length * DECODING_FRAGMENT_COUNT);
+        const MAX_DECODED_BYTES: usize = 4 * PIECE_BYTES;
+        for start in (0..length).step_by(MAX_DECODED_BYTES) {
+            let (end, engine) = (length.min(start + MAX_DECODED_BYTES), DefaultEngine::new());
+            let mut decoder = LowRateDecoder::new(
+                DECODING_FRAGMENT_COUNT,
+                FRAGMENT_COUNT,
+                end - start,
+                engine,
+                None,
+            )
+            .expect(VALID_SIZES);
+            for (index, fragment) in self.fragments.iter().take(DECODING_FRAGMENT_COUNT) {
+                decoder
+                    .add_recovery_shard(usize::from(*index), &fragment[start..end])
+                    .expect(VALID_SIZES);
+            }
+            let result = decoder.decode().expect(VALID_SIZES);
+            for offset in (0..end - start).step_by(PIECE_BYTES) {
+                for (_, pieces) in result.restored_original_iter() {
+                    stripe
+                        .extend_from_slice(&pieces[offset..pieces.len().min(offset + PIECE_BYTES)]);
+                }
+            }
+        }
+        stripe.truncate(self.stripe_length);
+        Some(stripe)
+    }
+}
+
+#[cfg(test)]
+mod tests;
