@@ -8,8 +8,9 @@ use rampart_core::consensus::Admission;
 use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
     DEFAULT_SUBMIT_WAIT_MS, DayProgress, Diagnostics, EquivocationProof, ErrorCode, ErrorReply,
-HistoryStatus,    Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES, MAX_JSON_REQUEST_BYTES,
-    MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, RoundDiagnostics, ServerDiagnostics, ServerState, Status,
+    HistoryStatus, Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES,
+    MAX_JSON_REQUEST_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, RoundDiagnostics, ServerDiagnostics,
+    ServerState, Status,
 };
 use rampart_types::{MAX_BODY_BYTES, ServerSet, encode};
 use std::{collections::BTreeMap, sync::Arc};

@@ -84,13 +84,15 @@ impl Simulation {
         };
         let mut servers =
             self.scenario.get_honest_set() - self.scenario.stopped_servers - slow_servers;
+        let segment_count = self.list_segments().len() as u64;
         let mut unprobed_servers = servers;
         let step = self.scenario.consensus_config.round_interval;
         loop {
             servers -= self.checker.get_double_signers();
             let unmet_goal =
                 match self.find_unmet_goal(servers, unprobed_servers & servers, &mut goal) {
-                    None => self.find_corrupt_log(servers)?,
+                    None => (self.find_corrupt_log(servers)?)
+                        .or_else(|| self.find_unsealed_segment(servers, segment_count)),
                     unmet_goal => unmet_goal,
                 };
             let Some(unmet_goal) = unmet_goal else { break };
@@ -164,7 +166,7 @@ impl Simulation {
                 return Ok(Some(format!("server {server} repairs its log")));
             }
         }
-        self.find_unsealed_segment(servers)
+        Ok(None)
     }
 
     /// Returns the sum of the running honest servers' counters.

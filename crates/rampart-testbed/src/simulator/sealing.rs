@@ -1,10 +1,9 @@
 //! Small segments, the servers' `seal` records, and the check that sealed history decodes (H1, H2).
 
-use super::checker::Violation;
 use super::scenario::{choose, create_random};
 use super::switches::RETRY_ROUND_COUNT;
 use super::{Scenario, Simulation};
-use rampart_core::consensus::Admission;
+use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_core::ledger::sealing::ShardStore;
 use rampart_storage::DirectoryStore;
 use rampart_types::fragments::VerifiedFragments;
@@ -47,7 +46,8 @@ impl Simulation {
     /// attests to another table.
     pub(super) fn submit_seal_record(&mut self, server: ServerIndex) {
         let key = self.keys.federation.get_member(server).identity_key;
-        let view = self.get_view(server).filter(|it| it.consensus.admission == Admission::Open);
+        let view =
+            self.get_view(server).filter(|it| it.consensus.admission != Admission::Unavailable);
         let record = view.and_then(|view| {
             let (number, mut seal) = view.ledger.sealing.attested_seal?;
             seal.table_digest.0[0] ^= u8::from(self.scenario.liars.contains_key(&server));
@@ -59,7 +59,9 @@ impl Simulation {
         if retry.as_ref().is_none_or(|(time, other): &(_, Record)| *time <= now || *other != record)
         {
             *retry = Some((now + interval * RETRY_ROUND_COUNT, record.clone()));
-            self.submit_record(server, &record);
+            // Like the server, this skips admission, and relies on the retry.
+            let events = self.sign_record(server, &record).into_iter().collect();
+            self.push_consensus_input(server, ConsensusInput::Submit(events));
         }
     }
 
@@ -121,27 +123,27 @@ impl Simulation {
         })
     }
 
-    /// Describes the first complete segment that is not sealed, or that `servers` cannot decode.
+    /// Describes the first of `segment_count` segments that is not sealed, or that `servers` cannot decode.
     pub(super) fn find_unsealed_segment(
         &self,
         servers: ServerSet,
-    ) -> Result<Option<String>, Violation> {
+        segment_count: u64,
+    ) -> Option<String> {
         // Slow servers or double signers leave no quorum of honest records.
         if !self.scenario.has_small_segments()
             || servers.len() < self.scenario.committee.get_quorum()
         {
-            return Ok(None);
+            return None;
         }
-        let (sealed_count, segment_count) =
-            (self.get_sealed_count(), self.list_segments().len() as u64);
+        let sealed_count = self.get_sealed_count();
         if sealed_count < segment_count {
             let statuses = servers.iter().map(|it| self.get_view(it).map(|it| &it.ledger.sealing));
-            return Ok(Some(format!(
+            return Some(format!(
                 "segment {sealed_count} is sealed: {:?}",
                 statuses.collect::<Vec<_>>()
-            )));
+            ));
         }
-        let index = (0..sealed_count).find(|index| !self.decode_segment(servers, *index));
-        Ok(index.map(|index| format!("the shards of servers {servers:?} decode segment {index}")))
+        let index = (0..segment_count).find(|index| !self.decode_segment(servers, *index))?;
+        Some(format!("the shards of servers {servers:?} decode segment {index}"))
     }
 }

@@ -7,7 +7,8 @@ use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_core::ledger::control::Stage;
 use rampart_types::crypto::verify_events;
 use rampart_types::{
-    AccountKey, Action, EventHeader, EventKind, Nonce, ParameterValue, Record, ServerIndex, encode,
+    AccountKey, Action, EventHeader, EventKind, Nonce, ParameterValue, Record, ServerIndex,
+    VerifiedEvent, encode,
 };
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -111,6 +112,17 @@ impl Simulation {
 
     /// Submits `record` to the running `server`, signed with its identity key.
     pub fn submit_record(&mut self, server: ServerIndex, record: &Record) {
+        if let Some(event) = self.sign_record(server, record) {
+            self.submit_copy(server, event);
+        }
+    }
+
+    /// Returns the event of the running `server` with `record`, which the checker then allows in the log.
+    pub(super) fn sign_record(
+        &mut self,
+        server: ServerIndex,
+        record: &Record,
+    ) -> Option<VerifiedEvent> {
         let header = EventHeader {
             account: AccountKey(self.keys.federation.get_member(server).identity_key.0),
             kind: EventKind::Control,
@@ -120,10 +132,9 @@ impl Simulation {
         };
         let signer = self.keys.identity_signers.get(server.as_usize());
         let event = self.keys.sign_header(&header, &encode(record), signer);
-        for event in verify_events(&*self.keys.verifier, vec![event]).into_iter().flatten() {
-            self.checker.observe_submission(&event);
-            self.submit_copy(server, event);
-        }
+        let event = verify_events(&*self.keys.verifier, vec![event]).pop()??;
+        self.checker.observe_submission(&event);
+        Some(event)
     }
 
     /// Submits the events that `server` has admitted and not served again, as the API does (M8).

@@ -78,7 +78,9 @@ pub(in crate::ledger) struct Sealer {
 impl Sealer {
     pub fn new(context: &Context, stores: Option<HistoryStores>) -> Self {
         Self {
-            member_id: context.is_member().then(|| context.federation.get_member(context.own_index).id),
+            member_id: context
+                .is_member()
+                .then(|| context.federation.get_member(context.own_index).id),
             worker: stores.map(|it| Box::new(SealingWorker::new(context.federation.clone(), it))),
             status: SealingStatus::default(),
             max_encoded_size: Position(0),
