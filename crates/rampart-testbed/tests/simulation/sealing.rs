@@ -51,13 +51,14 @@ fn seeds_with_small_segments_keep_every_promise() {
 #[test]
 fn any_weak_quorum_of_shards_decodes_sealed_history_and_old_snapshots_are_removed() -> TestResult {
     let mut simulation = Simulation::new(create_sealing_scenario(4))?;
-    wait_for_seals(&mut simulation, 30)?;
+    wait_for_seals(&mut simulation, 40)?;
     simulation.converge()?;
     for index in 0..30 {
         assert!(simulation.decode_segment(build_set([index % 4, (index + 1) % 4]), index.into()));
         assert!(!simulation.decode_segment(build_set([index % 4]), index.into()));
     }
-    assert!((16..20).contains(&count_files(&simulation, 0, "snapshot-")));
+    // Those of 16 sealed segments, and of up to 16 that were unsealed when the last one was stored.
+    assert!((16..=32).contains(&count_files(&simulation, 0, "snapshot-")));
     Ok(())
 }
 

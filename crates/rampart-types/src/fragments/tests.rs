@@ -66,7 +66,10 @@ fn every_change_of_a_fragment_set_is_rejected() {
 fn all_engines_compute_the_pinned_fragment_root() {
     let stripe = create_stripe(280_000);
     let expected = encode_stripe(&stripe, &[0, 1000]);
-    assert_eq!(expected.0.to_string(), "PINNED");
+    assert_eq!(
+        expected.0.to_string(),
+        "3ed5ea4424fe3d8c5b7e3e62a1eca5e35c6d094bd0ee72d773a42f65a187ea65"
+    );
     assert_eq!(encode_with_engine(&stripe, &[0, 1000], NoSimd::new()), expected);
     assert_eq!(encode_with_engine(&stripe, &[0, 1000], Naive::new()), expected);
 }
