@@ -29,6 +29,15 @@ fn rounds_take_the_shortest_interval_only_under_high_load() {
 }
 
 #[test]
+fn late_acknowledgements_shorten_light_rounds_and_crashed_servers_do_not() {
+    assert!(
+        measure_round_centiseconds("--rate 150 --warm-up-seconds 14 --crashed-percent 33") >= 32
+    );
+    let attack = "--behaviour batch-for-quorum,delay-acks --onset-round 6";
+    assert!(measure_round_centiseconds(&format!("--rate 20 {attack}")) < 25);
+}
+
+#[test]
 fn a_step_from_no_load_to_the_peak_refuses_nothing() {
     assert!(measure_round_centiseconds("--rate 900 --warm-up-rate 0 --warm-up-seconds 10") < 27);
 }
@@ -95,7 +104,7 @@ fn no_server_is_idle_while_a_batch_waits_for_its_acknowledgements() -> TestResul
     submit_event(&mut simulation, 0)?;
     for _ in 0..10 {
         simulation.run_for(Duration::from_secs(1))?;
-        assert_eq!(get_view(&simulation, 5).consensus.pacing_interval, LIGHT_INTERVAL);
+        assert!(get_view(&simulation, 5).consensus.pacing_interval <= LIGHT_INTERVAL);
     }
     Ok(())
 }

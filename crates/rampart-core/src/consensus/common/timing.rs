@@ -30,10 +30,8 @@ const MIN_ROUND_TRIPS_IN_WINDOW: u32 = 3;
 const MAX_DISTANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The longest round trip in [`Timing::get_configured_round_duration`], which bounds the gain from a false one.
 const MAX_CONFIGURED_ROUND_TRIP: Duration = Duration::from_millis(400);
-/// The longest light interval with the full author rate: the shortest round of 400 servers.
-const MAX_FULL_RATE_INTERVAL: Duration = Duration::from_millis(200);
-/// The smallest share of the author rate. It exceeds the rate with which an author counts toward a high load.
-const MIN_RATE_SHARE: f64 = 0.6;
+/// The longest pacing interval while commits are delayed. The bounds on attacks are measured with it.
+const MAX_DELAYED_INTERVAL: Duration = Duration::from_millis(200);
 /// A round lasts at least this many times as long as the consensus thread waits for a core in it.
 const CPU_WAIT_FACTOR: u32 = 4;
 
@@ -42,6 +40,8 @@ const CPU_WAIT_FACTOR: u32 = 4;
 pub enum Load {
     Idle,
     Light,
+    /// The load is light, but rounds, commits or acknowledgements are late.
+    Delayed,
     High,
 }
 
@@ -170,7 +170,7 @@ impl Timing {
         let idle_end = self.round_advanced_at + idle_wait;
         match self.load {
             Load::Idle => idle_end,
-            Load::Light | Load::High => self.activated_at.clamp(self.round_advanced_at, idle_end),
+            _ => self.activated_at.clamp(self.round_advanced_at, idle_end),
         }
     }
 
@@ -178,17 +178,12 @@ impl Timing {
     fn get_load_interval(&self) -> Duration {
         match self.load {
             Load::High => self.config.round_interval,
+            Load::Delayed => (self.config.light_round_interval.min(MAX_DELAYED_INTERVAL))
+                .max(self.config.round_interval),
             Load::Idle | Load::Light => {
                 self.config.round_interval.max(self.config.light_round_interval)
             }
         }
-    }
-
-    /// Returns the share of the author rate that applies at the present load (Z2). Faulty authors can
-    /// have the batches of `gc_depth` rounds ordered at once, so the light interval must not add to them.
-    pub fn get_author_rate_share(&self) -> f64 {
-        let full_rate_interval = self.config.round_interval.max(MAX_FULL_RATE_INTERVAL);
-        full_rate_interval.div_duration_f64(self.get_load_interval()).clamp(MIN_RATE_SHARE, 1.0)
     }
 
     /// Returns the pacing interval under high load. It is the unit of every wait for peers, so that
@@ -206,7 +201,7 @@ impl Timing {
     pub fn get_pacing_interval(&self) -> Duration {
         match self.load {
             Load::Idle => self.get_active_interval().max(self.config.idle_round_interval),
-            Load::Light | Load::High => self.get_active_interval(),
+            _ => self.get_active_interval(),
         }
     }
 

@@ -50,7 +50,7 @@ impl Consensus {
         if let Some(rate) = self.link_rates.update_receiver_rate(view, effects) {
             self.batches.set_link_rate(view, rate);
         }
-        self.mempool.set_link_rate(view, self.link_rates.find_author_rate(view));
+        self.mempool.set_link_rate(view, self.link_rates.find_quorum_rate(view));
         self.mempool.adjust_limits(view, effects, self.batches.get_unverified_bytes());
         // Only proposals update that set.
         let avoided = if is_keeping_up { ServerSet::EMPTY } else { self.proposer.get_avoided() };

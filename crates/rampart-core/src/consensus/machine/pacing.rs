@@ -20,6 +20,9 @@ impl Consensus {
         if self.view.timing.observe_round(quorum_round, now) {
             self.schedule.has_advanced = true;
             self.load_meter.observe_round(&self.view);
+            if self.first_own_commit.is_some() {
+                self.load_meter.detect_delay(&self.view, self.stored.resume_state.round);
+            }
             self.load_meter.update_rates(now, self.link_rates.find_quorum_rate(&self.view));
         }
         self.request_activity();

@@ -18,8 +18,6 @@ pub struct LinkRates {
     upload_rate: u64,
     /// The rate at which this server admits batches, and which it announces. At least `own_rate`.
     receiver_rate: u64,
-    /// The last result of [`Self::update_receiver_rate`].
-    admitted_rate: u64,
     lower_rates: BTreeMap<ServerIndex, u64>,
     /// The peers that have announced a rate above the floor on their present connection. A raised
     /// rate never exceeds the floor, so raised servers do not keep each other raised.
@@ -38,7 +36,6 @@ impl LinkRates {
             genesis_rate,
             upload_rate: config.upload_bytes_per_second,
             receiver_rate: own_rate,
-            admitted_rate: own_rate,
             lower_rates: BTreeMap::new(),
             peers_above_floor: ServerSet::EMPTY,
             informed_peers: ServerSet::EMPTY,
@@ -76,23 +73,18 @@ impl LinkRates {
     }
 
     /// Raises the receiver's rate to the floor, or to the uplink's rate if that is lower, while
-    /// `f + 1` peers exceed the floor. Announces a change, and returns the rate at the present load if that has changed.
+    /// `f + 1` peers exceed the floor. Announces and returns the rate if it has changed.
     pub fn update_receiver_rate(&mut self, view: &View, effects: &mut Effects) -> Option<u64> {
         let rate = match self.peers_above_floor.len() >= view.get_committee().get_weak_quorum() {
             true => (self.genesis_rate / FLOOR_DIVISOR).min(self.upload_rate).max(self.own_rate),
             false => self.own_rate,
         };
-        if std::mem::replace(&mut self.receiver_rate, rate) != rate {
-            let message = ConsensusMessage::LinkRate { bytes_per_second: rate };
-            effects.multicast(self.informed_peers, vec![message]);
+        if std::mem::replace(&mut self.receiver_rate, rate) == rate {
+            return None;
         }
-        let rate = scale_to_load(view, rate);
-        (std::mem::replace(&mut self.admitted_rate, rate) != rate).then_some(rate)
-    }
-
-    /// Returns the rate for own batches at the present load.
-    pub fn find_author_rate(&self, view: &View) -> u64 {
-        scale_to_load(view, self.find_quorum_rate(view))
+        let message = ConsensusMessage::LinkRate { bytes_per_second: rate };
+        effects.multicast(self.informed_peers, vec![message]);
+        Some(rate)
     }
 
     /// Returns the highest rate up to the own one that a quorum of the active servers reaches.
@@ -120,8 +112,4 @@ impl LinkRates {
             effects.send(peer, ConsensusMessage::LinkRate { bytes_per_second: self.receiver_rate });
         }
     }
-}
-
-fn scale_to_load(view: &View, bytes_per_second: u64) -> u64 {
-    (bytes_per_second as f64 * view.timing.get_author_rate_share()) as u64
 }

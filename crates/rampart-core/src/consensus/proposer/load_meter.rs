@@ -2,7 +2,7 @@
 
 use crate::Timestamp;
 use crate::consensus::common::{Load, View};
-use rampart_types::{Committee, Round, Vertex};
+use rampart_types::{Committee, Round, ServerIndex, Vertex};
 use std::time::Duration;
 
 /// The waves for which a batch or an `ActivityRequest` ends the idle interval.
@@ -16,8 +16,15 @@ const MAX_HIGH_LOAD_BYTES_PER_SECOND: f64 = 4e6;
 const MAX_AUTHOR_FACTOR: f64 = 2.0;
 /// The time constant of each author's moving average. A flood or a step to the peak shows within a second.
 const AVERAGING_DURATION: Duration = Duration::from_millis(700);
-/// The time for which the load stays high, so that the pause at an attack's onset lengthens no round.
-const HIGH_LOAD_HOLD_DURATION: Duration = Duration::from_secs(8);
+/// Acknowledgements are late while more than `n` divided by this many batches of one round lack their
+/// quorum [`ACKNOWLEDGEMENT_ROUND_COUNT`] rounds later. A few slow authors shorten no round.
+const LATE_BATCH_DIVISOR: usize = 16;
+/// A batch usually has its quorum in the next round or the one after it.
+const ACKNOWLEDGEMENT_ROUND_COUNT: u64 = 3;
+/// The rounds beyond a wave by which the last stored commit may precede the quorum round. It is usually 0 or 1.
+const MAX_COMMIT_LAG_ROUND_COUNT: u64 = 2;
+/// The time for which a high load or a delay keeps its interval, which bridges the phases of an attack.
+const HOLD_DURATION: Duration = Duration::from_secs(8);
 
 /// The batches of the accepted vertices, and the requests for rounds.
 pub struct LoadMeter {
@@ -27,6 +34,7 @@ pub struct LoadMeter {
     author_bytes: Vec<u64>,
     averaged_at: Timestamp,
     high_until: Timestamp,
+    delayed_until: Timestamp,
     /// The round from which this server is idle, unless it has work of its own.
     active_until: Round,
     /// The same for the peers, as far as this server's requests and the batches of honest authors
@@ -42,6 +50,7 @@ impl LoadMeter {
             author_bytes: vec![0; committee.get_size()],
             averaged_at: now,
             high_until: Timestamp::ZERO,
+            delayed_until: Timestamp::ZERO,
             active_until: Round(0),
             requested_until: Round(0),
         }
@@ -63,6 +72,26 @@ impl LoadMeter {
             (view.dag.get_quorum_round(), view.get_committee().get_weak_quorum());
         if view.dag.get_round(round).is_some_and(|it| it.batch_authors.len() >= weak_quorum) {
             self.requested_until = self.requested_until.max(compute_active_end(view, round));
+        }
+    }
+
+    /// Looks for the signs of an attack in a new quorum round: a commit that is stored late, slow rounds,
+    /// or many batches without a quorum. The last stored commit has its leader in `stored_round`.
+    pub fn detect_delay(&mut self, view: &View, stored_round: Round) {
+        let (round, committee) = (view.dag.get_quorum_round(), view.get_committee());
+        let max_lag = view.get_parameters().wave_length + MAX_COMMIT_LAG_ROUND_COUNT;
+        let batch_round = round - ACKNOWLEDGEMENT_ROUND_COUNT;
+        let authors = view.dag.get_round(batch_round).map(|it| it.batch_authors);
+        let lacks_quorum = |author: &ServerIndex| {
+            view.dag.count_acknowledgers(batch_round, *author) < committee.get_quorum()
+        };
+        let late_count = authors.unwrap_or_default().iter().filter(lacks_quorum).count();
+        let light_interval = view.timing.get_config().light_round_interval;
+        if round > stored_round + max_lag
+            || view.timing.get_active_round_duration() > light_interval * 9 / 8
+            || late_count > committee.get_size() / LATE_BATCH_DIVISOR
+        {
+            self.delayed_until = view.now + HOLD_DURATION;
         }
     }
 
@@ -105,7 +134,7 @@ impl LoadMeter {
             total_rate += rate.min(max_rate);
         }
         if total_rate > high_rate {
-            self.high_until = now + HIGH_LOAD_HOLD_DURATION;
+            self.high_until = now + HOLD_DURATION;
         }
     }
 
@@ -113,6 +142,7 @@ impl LoadMeter {
     pub fn get_load(&self, now: Timestamp, round: Round, has_local_work: bool) -> Load {
         match has_local_work || round < self.active_until {
             true if now < self.high_until => Load::High,
+            true if now < self.delayed_until => Load::Delayed,
             true => Load::Light,
             false => Load::Idle,
         }

@@ -1,7 +1,7 @@
 //! The choice between the light and the high load (Z2).
 
 use super::*;
-use crate::consensus::common::{Load, Timing};
+use crate::consensus::common::Load;
 
 /// Returns the load after `author_count` of 31 authors have proposed maximum batches for 20 s.
 fn measure_load(author_count: u16) -> Load {
@@ -19,17 +19,6 @@ fn measure_load(author_count: u16) -> Load {
         load_meter.update_rates(now, view.context.federation.get_link_bytes_per_second());
     }
     load_meter.get_load(now, Round(1), false)
-}
-
-#[test]
-fn the_light_interval_adds_nothing_to_an_authors_bytes_in_a_round() {
-    let config = ConsensusConfig::for_committee(Committee::new(400).unwrap());
-    let mut timing = Timing::new(config, Timestamp::ZERO);
-    let [light_ms, high_ms] = [Load::Light, Load::High].map(|load| {
-        timing.set_load(load, Timestamp::ZERO);
-        timing.get_pacing_interval().as_secs_f64() * 1e3 * timing.get_author_rate_share()
-    });
-    assert_eq!([light_ms.round(), high_ms.round()], [200.0, 200.0]);
 }
 
 #[test]
