@@ -18,7 +18,7 @@ A step from no load to the scaled peak refused nothing among 130 modelled server
 
 **A light interval of 53 ms for four servers.** A round took 6.5 ms of the consensus thread, mostly two pairings and two BLS signatures, so a server still took 0.18 core (measured at a load average of 40). The default is 112 ms.
 
-**Longer rounds only add their own duration to an attack.** That held for 16 of 18 modelled sets of liars, whose worst origin's p99 rose from 1.8 to 2.8 s to 2.3 to 3.7 s (31 scaled servers, a sixth of the peak).
+**Longer rounds only add their own duration to an attack.** That held for 15 of 17 modelled sets of liars, whose worst origin's p99 rose from 1.8 to 2.8 s to 2.3 to 3.7 s (31 scaled servers, a sixth of the peak).
 It failed for flooders that also delay their acknowledgements for 32 rounds. One commit then orders those rounds' batches, which longer rounds enlarge, and the fetch beside the flood is close to a collapse.
 
 | `batch-for-quorum,delay-acks,flood-within-rules,request-large-batches` | Worst origin's p99, s | Refused of about 5,000 |
@@ -27,10 +27,13 @@ It failed for flooders that also delay their acknowledgements for 32 rounds. One
 | Light interval, five seeds | 3.7 to 8.3, mean 5.7 | 2 to 83 |
 | Light interval with 60% of the author rate, four seeds, worst second | 4.5 to 7.6 | 19 to 302 of 9,000 |
 | That, and a moving average of 0.7 s instead of 2 s, eight seeds | 3.8 to 5.0, mean 4.4 | 1 to 116 |
+| The full author rate, and 200 ms after each sign of a delay, eight seeds | 3.0 to 5.9, mean 4.3 | 0 to 205 |
 
-The other option was to count the liars' batches in full, so that they select the shortest rounds. It is simpler, but lets a third of the servers choose the others' round rate.
-Liars that forward valid events to honest relays can do that anyway, which is why these runs end at 200 ms.
-`flood,flood-forwards,bad-shares` slows the rounds themselves. It took 4.0 to 4.8 s at 200 ms and 4.1 to 5.1 s at 330 ms, in five seeds before the last two rows.
+The lower author rate kept liars from choosing the others' round rate, and was in the program for one commit, "Pace rounds by three intervals". It did nothing against attacks that cost rounds instead of bytes.
+On 400 real servers those already took up to 6.4 s at 200 ms, so they must not run at 330 ms. Liars that forward valid events to honest relays can select short rounds anyway.
+
+With the signs of a delay, 15 of the 17 distinct sets ran at 200 to 270 ms, and their worst origin's p99 was 1.8 to 4.4 s. The other two stayed at 330 ms and took 2.6 and 3.0 s.
+A tenth of 130 servers and a third of 13 could crash without shortening a round.
 
 **Timeouts can follow the idle interval.** A quorum's waits of up to 80 intervals would have become 144 s, and the first event after idleness would have found its server stalled, because 1.8 s exceed five light rounds.
 Waits now count in the shortest interval, and a round's timeouts start when its idle wait ends.

@@ -9,6 +9,7 @@ pub mod api_reply;
 pub mod batch;
 pub mod ceremony_file;
 pub mod chain;
+pub mod compact_vertex;
 pub mod control_record;
 pub mod data_directory;
 pub mod evidence;
@@ -59,6 +60,7 @@ pub const TARGETS: &[Target] = list_targets!(
     batch,
     ceremony_file,
     chain,
+    compact_vertex,
     control_record,
     data_directory,
     evidence,

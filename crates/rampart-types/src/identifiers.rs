@@ -178,8 +178,11 @@ define_byte_array!(
     /// A compressed BLS12-381 signature in G1.
     BlsSignature, 48
 );
+/// The size of a compressed point in a [`SignatureShare`].
+pub const COMPRESSED_SHARE_BYTES: usize = 48;
 define_byte_array!(
-    /// One server's BLS signature in G1, uncompressed so that receivers need no square root.
+    /// One server's BLS signature in G1: uncompressed, so that an aggregator needs no square root, or
+    /// compressed and followed by zeros, which a vertex omits on a link.
     SignatureShare, 96
 );
 define_byte_array!(

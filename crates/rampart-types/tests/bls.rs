@@ -39,7 +39,9 @@ fn multiply(point: min_sig::Signature, little_endian_scalar: &[u8]) -> min_sig::
 }
 
 fn add_point(share: &mut SignatureShare, point: min_sig::Signature) {
-    let sum = [min_sig::Signature::deserialize(&share.0).unwrap(), point].add();
+    let original = min_sig::Signature::deserialize(&share.0)
+        .or_else(|_| min_sig::Signature::uncompress(&share.0[..COMPRESSED_SHARE_BYTES]));
+    let sum = [original.unwrap(), point].add();
     share.0 = sum.to_signature().serialize();
 }
 
@@ -57,6 +59,17 @@ fn every_weak_quorum_gives_the_same_coin() {
         let shares = test.collect_shares(0..threshold, |signer| signer.sign_coin_share(ROUND + 1));
         assert_ne!(test.verifier.combine_coin(ROUND + 1, &shares).unwrap(), expected);
     }
+}
+
+#[test]
+fn a_coin_share_is_compressed_and_combines_with_the_uncompressed_ones_of_stored_vertices() {
+    let test = TestFederation::new(7);
+    let mut shares = collect_coin_shares(&test, 0..3);
+    let expected = test.verifier.combine_coin(ROUND, &shares).unwrap();
+    let (point, padding) = shares[1].1.0.split_at(COMPRESSED_SHARE_BYTES);
+    assert_eq!(padding, [0; 48]);
+    shares[1].1.0 = min_sig::Signature::uncompress(point).unwrap().serialize();
+    assert_eq!(test.verifier.combine_coin(ROUND, &shares), Ok(expected));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Stateless definitions: peer messages, log records, and the messages between the two machines.
 
+mod compact_vertex;
 mod consensus_message;
 mod fork_proof;
 mod handoff;
@@ -9,6 +10,7 @@ mod prefix_proof;
 mod sync_reply;
 mod tagged_message;
 mod wal_record;
+mod wire;
 
 pub use consensus_message::*;
 pub use fork_proof::*;
@@ -19,3 +21,4 @@ pub use prefix_proof::*;
 pub use sync_reply::*;
 pub use tagged_message::*;
 pub use wal_record::*;
+pub use wire::*;

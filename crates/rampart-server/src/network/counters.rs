@@ -30,6 +30,7 @@ pub(crate) struct NetworkCounters {
     pub failed_handshakes: Counter,
     sent_class_bytes: [Counter; SENT_CLASSES.len()],
     received_vertex_bytes: Counter,
+    received_vertices: Counter,
     received_batch_bytes: Counter,
     received_forward_bytes: Counter,
     received_request_bytes: Counter,
@@ -43,7 +44,7 @@ impl NetworkCounters {
             sent_bytes: add("peer_sent_bytes", "Bytes sent to peers, with TLS overhead"),
             received_bytes: add("peer_received_bytes", "Bytes from peers, with TLS overhead"),
             retransmitted_bytes: add("peer_retransmitted_bytes", "Bytes that TCP sent again"),
-            sent_messages: add("peer_sent_messages", "Messages queued for connected peers"),
+            sent_messages: add("peer_sent_messages", "Messages written; a proposal is one"),
             received_messages: add("peer_received_messages", "Messages from peers"),
             dropped_messages: add("peer_dropped_messages", "Messages dropped for slow peers"),
             refused_requests: add("peer_refused_requests", "Requests above a peer's queue limit"),
@@ -57,6 +58,7 @@ impl NetworkCounters {
             ),
             sent_class_bytes: SENT_CLASSES.map(|(name, description)| add(name, description)),
             received_vertex_bytes: add("peer_received_vertex_bytes", "Vertices from peers"),
+            received_vertices: add("peer_received_vertices", "Number of those vertices"),
             received_batch_bytes: add("peer_received_batch_bytes", "Batches from peers"),
             received_forward_bytes: add("peer_received_forward_bytes", "Forwards from peers"),
             received_request_bytes: add("peer_received_request_bytes", "Requests from peers"),
@@ -73,7 +75,10 @@ impl NetworkCounters {
     pub(super) fn count_received_message(&self, message: &Message, byte_count: usize) {
         self.received_messages.inc();
         let counter = match message.get_consensus_message() {
-            Some(ConsensusMessage::Vertex(_)) => &self.received_vertex_bytes,
+            Some(ConsensusMessage::Vertex(_)) => {
+                self.received_vertices.inc();
+                &self.received_vertex_bytes
+            }
             Some(ConsensusMessage::Batch(_)) => &self.received_batch_bytes,
             Some(ConsensusMessage::Forward { .. }) => &self.received_forward_bytes,
             _ if message.get_reply_class().is_some() => &self.received_request_bytes,

@@ -1,6 +1,6 @@
 //! The thread that owns all links.
 
-use super::frame::write_segment;
+use super::frame::write_segments;
 use super::handshake::Connection;
 use super::inbound::Inbound;
 use super::link::{Link, LinkContext, LinkError, READ_BUFFER_BYTES, ReadOutcome};
@@ -186,9 +186,6 @@ impl EventLoop {
                 let recipients = recipients & ServerSet::from_prefix(self.links.len());
                 self.context.limiter.expect_replies(recipients, reply_bytes);
                 let LinkContext { uplink, counters, now, .. } = &mut self.context;
-                let link_count =
-                    recipients.iter().filter(|peer| self.links[peer.as_usize()].is_some()).count();
-                counters.sent_messages.inc_by((link_count * messages.len()) as u64);
                 let dropped_count = uplink.push_messages(*now, recipients, &messages);
                 counters.dropped_messages.inc_by(dropped_count as u64);
             }
@@ -248,8 +245,8 @@ impl EventLoop {
             match uplink.poll_turn(*now) {
                 Some(Turn::Write { peer, segments }) => {
                     write_buffer.clear();
+                    counters.sent_messages.inc_by(write_segments(write_buffer, segments) as u64);
                     for segment in segments {
-                        write_segment(write_buffer, segment);
                         counters.count_sent_bytes(segment.message.class, segment.range.len());
                     }
                     written_bytes += write_buffer.len();

@@ -3,9 +3,9 @@
 //! A paced message is split into fragments, so that other messages can overtake it midway. No
 //! length field exceeds 64 KiB, and the receiver stores only bytes that have arrived.
 
-use bytes::Bytes;
-use rampart_core::link::{Lane, Segment};
-use rampart_core::protocol::Message;
+use rampart_core::link::{Lane, OutgoingMessage, Segment};
+use rampart_core::protocol::{self, BATCH_HEADER_BYTES, Message, ProposalPart, TrafficClass};
+use std::sync::Arc;
 
 const HEADER_BYTES: usize = 3;
 /// The size limit of a frame's payload.
@@ -14,7 +14,7 @@ pub(super) const MAX_PAYLOAD_BYTES: usize = rampart_core::link::MAX_CONTROL_MESS
 /// The first byte of a frame.
 #[derive(Clone, Copy)]
 pub(super) enum FrameKind {
-    /// A whole Borsh-encoded [`Message`].
+    /// A whole encoded [`Message`].
     Message = 0,
     /// A part of a message in [`Lane::OwnBatch`] that continues in later fragments.
     Fragment = 1,
@@ -28,10 +28,12 @@ pub(super) enum FrameKind {
     /// The same two kinds for [`Lane::Reply`].
     ReplyFragment = 6,
     LastReplyFragment = 7,
+    /// A vertex without its batch header, and that batch (Z3).
+    Proposal = 8,
 }
 
 impl FrameKind {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Message,
         Self::Fragment,
         Self::LastFragment,
@@ -40,20 +42,74 @@ impl FrameKind {
         Self::Keepalive,
         Self::ReplyFragment,
         Self::LastReplyFragment,
+        Self::Proposal,
     ];
+}
+
+/// A message in its link encoding.
+pub(super) struct EncodedMessage {
+    bytes: Box<[u8]>,
+    proposal_part: Option<ProposalPart>,
+}
+
+/// What the queues of all recipients hold.
+pub(super) type SharedMessage = Arc<EncodedMessage>;
+
+/// Encodes `message` once for all its recipients.
+pub(super) fn encode_message(
+    message: &Message,
+    class: TrafficClass,
+) -> OutgoingMessage<SharedMessage> {
+    let bytes = protocol::encode_message(message).into_boxed_slice();
+    let (byte_count, proposal_part) = (bytes.len(), ProposalPart::for_message(message, class));
+    OutgoingMessage {
+        payload: Arc::new(EncodedMessage { bytes, proposal_part }),
+        class,
+        byte_count,
+    }
 }
 
 /// Appends a frame whose `payload` has at most [`MAX_PAYLOAD_BYTES`].
 pub(super) fn write_frame(output: &mut Vec<u8>, kind: FrameKind, payload: &[u8]) {
-    let length = u16::try_from(payload.len()).expect("longer messages are fragmented");
-    output.push(kind as u8);
-    output.extend(length.to_le_bytes());
+    write_header(output, kind, payload.len());
     output.extend_from_slice(payload);
 }
 
-/// Appends the frames of `segment`.
-pub(super) fn write_segment(output: &mut Vec<u8>, segment: &Segment<Bytes>) {
-    let bytes = &segment.message.payload[segment.range.clone()];
+fn write_header(output: &mut Vec<u8>, kind: FrameKind, payload_length: usize) {
+    let length = u16::try_from(payload_length).expect("longer messages are fragmented");
+    output.push(kind as u8);
+    output.extend(length.to_le_bytes());
+}
+
+/// Appends the frames of one write, with one frame for a vertex and its batch. Returns the number
+/// of messages that they complete, of which that frame is one.
+pub(super) fn write_segments(output: &mut Vec<u8>, segments: &[Segment<SharedMessage>]) -> usize {
+    let get_part = |segment: &Segment<SharedMessage>| {
+        // Any two messages of this size fit one frame.
+        let is_whole = segment.range.len() == segment.message.byte_count;
+        let is_eligible = is_whole && segment.range.len() <= MAX_PAYLOAD_BYTES / 2;
+        segment.message.payload.proposal_part.filter(|_| is_eligible)
+    };
+    let proposal = ProposalPart::find_proposal(segments.iter().map(get_part));
+    for (index, segment) in segments.iter().enumerate() {
+        match proposal {
+            Some((vertex_index, batch_index)) if index == vertex_index => {
+                let [vertex, batch] =
+                    [vertex_index, batch_index].map(|it| &segments[it].message.payload.bytes);
+                let vertex = &vertex[..vertex.len() - BATCH_HEADER_BYTES];
+                write_header(output, FrameKind::Proposal, vertex.len() + batch.len());
+                output.extend_from_slice(vertex);
+                output.extend_from_slice(batch);
+            }
+            Some((_, batch_index)) if index == batch_index => {}
+            _ => write_segment(output, segment),
+        }
+    }
+    segments.iter().filter(|segment| segment.is_last()).count() - usize::from(proposal.is_some())
+}
+
+fn write_segment(output: &mut Vec<u8>, segment: &Segment<SharedMessage>) {
+    let bytes = &segment.message.payload.bytes[segment.range.clone()];
     if bytes.len() == segment.message.byte_count && bytes.len() <= MAX_PAYLOAD_BYTES {
         return write_frame(output, FrameKind::Message, bytes);
     }
@@ -75,6 +131,8 @@ pub(super) enum Frame {
         message: Message,
         encoded_length: usize,
     },
+    /// A vertex and its batch, each with its encoded length.
+    Proposal([(Message, usize); 2]),
     Ping(u64),
     Pong(u64),
     /// A keepalive, or a fragment that completes nothing.
@@ -138,6 +196,7 @@ impl FrameDecoder {
                     _ => decode_message(&std::mem::take(fragments))?,
                 }
             }
+            FrameKind::Proposal => Frame::Proposal(protocol::decode_proposal(payload)?),
             FrameKind::Ping => Frame::Ping(borsh::from_slice(payload)?),
             FrameKind::Pong => Frame::Pong(borsh::from_slice(payload)?),
             FrameKind::Keepalive => Frame::Empty,
@@ -151,5 +210,49 @@ impl FrameDecoder {
 }
 
 fn decode_message(bytes: &[u8]) -> Result<Frame, FrameError> {
-    Ok(Frame::Message { message: borsh::from_slice(bytes)?, encoded_length: bytes.len() })
+    Ok(Frame::Message { message: protocol::decode_message(bytes)?, encoded_length: bytes.len() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rampart_core::protocol::{ConsensusMessage, Payload};
+    use rampart_types::{BatchHeader, Round, ServerIndex, Signature, Vertex, VertexBody, encode};
+
+    #[test]
+    fn a_vertex_shares_a_frame_only_with_all_of_its_own_batch() {
+        let body = VertexBody {
+            round: Round(1),
+            author: ServerIndex(0),
+            edges: Vec::new(),
+            suspected: Default::default(),
+            batch: Some(BatchHeader::compute(b"own")),
+            coin_share: Default::default(),
+            day_certificate: None,
+        };
+        let vertex = ConsensusMessage::Vertex(Vertex::new(body, |_| Signature([1; 64])).into());
+        let build_segment = |message: &Message, class, first_byte| {
+            let message = encode_message(message, class);
+            Segment { range: first_byte..message.byte_count, message }
+        };
+        for (payload, first_byte, expected_count) in
+            [(b"own", 0, 1), (b"old", 0, 2), (b"own", 1, 2)]
+        {
+            let batch = ConsensusMessage::Batch(Payload(payload.as_slice().into()));
+            let messages = [vertex.clone(), batch].map(Message::Consensus);
+            let segments = [
+                build_segment(&messages[0], TrafficClass::Control, 0),
+                build_segment(&messages[1], TrafficClass::OwnBatch, first_byte),
+            ];
+            let (mut bytes, mut decoder) = (Vec::new(), FrameDecoder::default());
+            assert_eq!(write_segments(&mut bytes, &segments), expected_count);
+            decoder.push_bytes(&bytes);
+            let decoded = match decoder.pop_frame(MAX_PAYLOAD_BYTES).unwrap().unwrap() {
+                Frame::Proposal(parts) => parts.map(|(message, _)| message).into(),
+                Frame::Message { message, .. } => vec![message],
+                frame => panic!("unexpected {frame:?}"),
+            };
+            assert_eq!(encode(&decoded), encode(&&messages[..3 - expected_count]));
+        }
+    }
 }

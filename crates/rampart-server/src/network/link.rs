@@ -1,12 +1,11 @@
 //! Reads and writes one authenticated connection.
 
-use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, write_frame};
+use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, SharedMessage, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
 use super::tcp::read_retransmitted_bytes;
 use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
-use bytes::Bytes;
 use rampart_core::link::{ReadLimiter, UplinkScheduler};
 use rampart_core::protocol::{Message, TrafficClass};
 use rampart_core::{LinkEvent, Timestamp};
@@ -63,7 +62,7 @@ pub(super) struct LinkContext {
     pub peers: Arc<PeerTable>,
     pub inbound: Inbound,
     pub limiter: ReadLimiter,
-    pub uplink: UplinkScheduler<Bytes>,
+    pub uplink: UplinkScheduler<SharedMessage>,
     pub rng: rand_chacha::ChaCha8Rng,
     pub read_buffer: Box<[u8]>,
     /// The frames of the next write.
@@ -325,6 +324,11 @@ impl Link {
         match frame {
             Frame::Message { message, encoded_length } => {
                 context.receive_message(self.peer, message, encoded_length)
+            }
+            Frame::Proposal(messages) => {
+                for (message, encoded_length) in messages {
+                    context.receive_message(self.peer, message, encoded_length);
+                }
             }
             Frame::Ping(nonce) => self.unsent_pong = Some(nonce),
             Frame::Pong(nonce) => {

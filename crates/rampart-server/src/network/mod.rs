@@ -29,12 +29,12 @@ pub(crate) use settings::LinkSettings;
 
 use crate::{PeerAddress, generate_seed, mailbox::Mailbox};
 use anyhow::{Context as _, Result};
-use bytes::Bytes;
 use event_loop::EventLoop;
+use frame::{SharedMessage, encode_message};
 use handshake::{Connection, Identity};
 use rampart_core::link::{OutgoingMessage, PeerDirectory};
-use rampart_core::protocol::{Envelope, Message, TrafficClass};
-use rampart_types::{Federation, MemberId, ServerIndex, ServerSet, encode};
+use rampart_core::protocol::Envelope;
+use rampart_types::{Federation, MemberId, ServerIndex, ServerSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
@@ -61,7 +61,7 @@ impl NetworkSetup {
 enum Command {
     Send {
         recipients: ServerSet,
-        messages: Vec<OutgoingMessage<Bytes>>,
+        messages: Vec<OutgoingMessage<SharedMessage>>,
         /// The expected size of each recipient's replies.
         reply_bytes: usize,
     },
@@ -177,9 +177,4 @@ impl Network {
     fn wake_event_loop(&self) {
         self.waker.wake().expect("the event queue's waker is open");
     }
-}
-
-fn encode_message(message: &Message, class: TrafficClass) -> OutgoingMessage<Bytes> {
-    let payload = Bytes::from(encode(message).into_boxed_slice());
-    OutgoingMessage { byte_count: payload.len(), payload, class }
 }

@@ -5,7 +5,7 @@ use super::handshake::HandshakeError;
 use super::*;
 use crate::read_clock;
 use rampart_core::consensus::{ConsensusConfig, ConsensusInput};
-use rampart_core::protocol::{ConsensusMessage, Message, Payload};
+use rampart_core::protocol::{ConsensusMessage, Message, Payload, TrafficClass};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::crypto::{ServerSecrets, deal_federation};
 use rampart_types::{Parameters, encode};

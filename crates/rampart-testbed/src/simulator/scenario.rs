@@ -129,6 +129,8 @@ pub struct Scenario {
     /// Whether all servers share one log and have no write-ahead log, and replies skip the wire
     /// encoding. That saves memory and time, but no server may restart after it has signed.
     pub shares_data: bool,
+    /// Whether a vertex occupies a link with its compact size (Z3), and not with the canonical one.
+    pub has_compact_vertices: bool,
     pub network: NetworkModel,
     /// The one-way delay that a server adds to its links in [`NetworkModel::Random`], and that
     /// measured round trips include. The longer of two applies.
@@ -211,6 +213,7 @@ impl Scenario {
             },
             uses_real_cryptography: false,
             shares_data: false,
+            has_compact_vertices: false,
             network: NetworkModel::Random {
                 max_link_delay: ROUND_INTERVAL / 5,
                 mean_jitter: ROUND_INTERVAL / 50,

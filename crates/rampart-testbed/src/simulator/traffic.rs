@@ -1,6 +1,6 @@
 //! Counts what honest servers send, by kind of message.
 
-use rampart_core::protocol::Message;
+use rampart_core::protocol::{BATCH_HEADER_BYTES, Message};
 use std::collections::BTreeMap;
 
 /// The totals of one kind of message, over all recipients.
@@ -16,6 +16,8 @@ pub struct KindTotals {
 pub struct Traffic {
     totals: BTreeMap<(u8, u8, bool), KindTotals>,
     pub write_count: u64,
+    /// The writes of a vertex without its batch header (Z3).
+    pub proposal_count: u64,
 }
 
 impl Traffic {
@@ -37,6 +39,11 @@ impl Traffic {
 
     /// Returns the totals since the last call.
     pub fn take_totals(&mut self) -> Vec<KindTotals> {
-        std::mem::take(&mut self.totals).into_values().collect()
+        let mut totals: Vec<_> = std::mem::take(&mut self.totals).into_values().collect();
+        let omitted_bytes = std::mem::take(&mut self.proposal_count) * BATCH_HEADER_BYTES as u64;
+        if let Some(vertices) = totals.iter_mut().find(|it| it.name == "Vertex to many peers") {
+            vertices.byte_count = vertices.byte_count.saturating_sub(omitted_bytes);
+        }
+        totals
     }
 }

@@ -11,22 +11,46 @@ use crate::byzantine::Behaviour;
 use rampart_core::LinkEvent;
 use rampart_core::consensus::ConsensusInput;
 use rampart_core::ledger::LedgerInput;
-use rampart_core::link::{OutgoingMessage, Turn};
-use rampart_core::protocol::{ConsensusMessage, Envelope, Message, TrafficClass};
-use rampart_types::{ServerIndex, ServerSet, encode};
+use rampart_core::link::{OutgoingMessage, Segment, Turn};
+use rampart_core::protocol::{
+    BATCH_HEADER_BYTES, ConsensusMessage, Envelope, MAX_PROPOSAL_BATCH_BYTES, Message, Payload,
+    TrafficClass, decode_message, encode_message,
+};
+use rampart_types::{BatchHeader, ServerIndex, ServerSet};
 use rand::RngExt;
 use std::{rc::Rc, time::Duration};
 
 /// The longest time, in round intervals, for which the adversarial scheduler postpones a message.
 const MAX_POSTPONED_ROUND_COUNT: u32 = 6;
 
-/// Returns `message` as its recipient decodes it, or a copy if `is_shared`, and its encoded size.
-fn transcode_message(message: &Message, is_shared: bool) -> std::io::Result<(Message, usize)> {
-    if is_shared {
-        return Ok((message.clone(), borsh::object_length(message)?));
-    }
-    let bytes = encode(message);
-    Ok((borsh::from_slice(&bytes)?, bytes.len()))
+/// Returns `message` as its recipient decodes it, or a copy if `is_shared`, and its size on a link.
+fn transcode_message(
+    message: &Message,
+    is_shared: bool,
+    is_compact: bool,
+) -> std::io::Result<(Message, usize)> {
+    let is_vertex = matches!(message.get_consensus_message(), Some(ConsensusMessage::Vertex(_)));
+    let byte_count = match is_compact && is_vertex {
+        true => encode_message(message).len(),
+        false => borsh::object_length(message)?,
+    };
+    let copy = if is_shared { message.clone() } else { decode_message(&encode_message(message))? };
+    Ok((copy, byte_count))
+}
+
+/// Returns whether `segments` hold a vertex and a whole batch that can replace its header. Equal sizes
+/// stand for equal digests.
+fn has_proposal(segments: &[Segment<Rc<Message>>]) -> bool {
+    let get_message = |index: usize| segments.get(index)?.message.payload.get_consensus_message();
+    let messages = (0..segments.len()).filter(|it| segments[*it].is_last()).filter_map(get_message);
+    messages.clone().any(|message| {
+        let ConsensusMessage::Batch(Payload(bytes)) = message else { return false };
+        let has_size = |batch: BatchHeader| batch.size as usize == bytes.len();
+        bytes.len() <= MAX_PROPOSAL_BATCH_BYTES
+            && (messages.clone()).any(
+                |it| matches!(it, ConsensusMessage::Vertex(it) if it.batch.is_some_and(has_size)),
+            )
+    })
 }
 
 impl Simulation {
@@ -79,9 +103,11 @@ impl Simulation {
         for message in &envelope.messages {
             let class = envelope.get_class(message);
             let is_shared = self.scenario.shares_data && class > TrafficClass::OwnBatch;
-            let (payload, byte_count) = transcode_message(message, is_shared).map_err(|error| {
-                Violation::InvalidMessage { sender, reason: format!("{message:?}: {error}") }
-            })?;
+            let is_compact = self.scenario.has_compact_vertices;
+            let (payload, byte_count) =
+                transcode_message(message, is_shared, is_compact).map_err(|error| {
+                    Violation::InvalidMessage { sender, reason: format!("{message:?}: {error}") }
+                })?;
             if !self.scenario.liars.contains_key(&sender) {
                 self.traffic.add_message(message, byte_count, recipients.len());
             }
@@ -116,11 +142,15 @@ impl Simulation {
         while let Some(process) = &mut self.servers[server.as_usize()].process {
             match process.uplink.poll_turn(now) {
                 Some(Turn::Write { peer, segments }) => {
-                    let byte_count = segments.iter().map(|segment| segment.range.len()).sum();
+                    let mut byte_count = segments.iter().map(|segment| segment.range.len()).sum();
+                    let is_honest = !self.scenario.liars.contains_key(&server);
+                    if self.scenario.has_compact_vertices && has_proposal(segments) {
+                        byte_count -= BATCH_HEADER_BYTES;
+                        self.traffic.proposal_count += u64::from(is_honest);
+                    }
                     let last_segments = segments.iter().filter(|segment| segment.is_last());
                     let messages = last_segments.map(|segment| segment.message.clone()).collect();
-                    self.traffic.write_count +=
-                        u64::from(!self.scenario.liars.contains_key(&server));
+                    self.traffic.write_count += u64::from(is_honest);
                     self.add_work(server, Work::Transfer { byte_count });
                     self.write_messages(server, peer, messages, byte_count);
                 }

@@ -139,6 +139,10 @@ pub struct WideAreaArguments {
     /// The pacing interval without load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     idle_round_interval_ms: Option<u64>,
+    /// Counts each vertex with its canonical size. That of a few dozen servers is about as large as a
+    /// compact one of 400.
+    #[arg(long)]
+    canonical_vertices: bool,
     /// The genesis parameter `round_payload_bytes`. By default it scales with the uplink.
     #[arg(long)]
     round_payload_bytes: Option<u64>,
@@ -234,6 +238,7 @@ impl WideAreaArguments {
             ..LedgerConfig::default()
         };
         scenario.shares_data = true;
+        scenario.has_compact_vertices = !self.canonical_vertices;
         let poll_delay_ms =
             self.poll_delay_ms.unwrap_or((committee.get_size() as u64 * 3 / 100).max(4));
         let cpu_cost_factor = 100.0 / f64::from(self.cpu_percent);

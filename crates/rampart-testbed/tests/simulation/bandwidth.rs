@@ -6,7 +6,8 @@ use std::time::Duration;
 
 /// With these, batches have the sizes that they have at 400 servers and 200 Mbit/s, where the peak
 /// load corresponds to `--rate 900`.
-const COMMON_ARGUMENTS: &str = "--servers 13 --round-interval-ms 200 --uplink-mbit 6 --seconds 5";
+const COMMON_ARGUMENTS: &str =
+    "--servers 13 --round-interval-ms 200 --uplink-mbit 6 --seconds 5 --canonical-vertices";
 pub const MAX_LATENCY: Duration = Duration::from_secs(5);
 
 pub fn run_model(arguments: &str) -> LatencyReport {

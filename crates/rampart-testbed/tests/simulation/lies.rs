@@ -23,8 +23,8 @@ impl Signer for SmallOrderSigner {
     }
 
     fn sign_coin_share(&self, certifying_round: Round) -> SignatureShare {
-        let share =
-            min_sig::Signature::deserialize(&self.0.sign_coin_share(certifying_round).0).unwrap();
+        let share = self.0.sign_coin_share(certifying_round).0;
+        let share = min_sig::Signature::uncompress(&share[..48]).unwrap();
         let point =
             min_sig::Signature::uncompress(&hex::decode(SMALL_ORDER_POINT).unwrap()).unwrap();
         let sum = [share, point].add().to_signature();

@@ -1,7 +1,9 @@
 //! BLS12-381 with signatures in G1, in the IETF proof-of-possession ciphersuite.
 
 use super::{InvalidShares, search::find_invalid_indexes};
-use crate::{BlsPublicKey, BlsSignature, ServerIndex, ServerSet, SignatureShare};
+use crate::{
+    BlsPublicKey, BlsSignature, COMPRESSED_SHARE_BYTES, ServerIndex, ServerSet, SignatureShare,
+};
 use blst::{
     BLST_ERROR, MultiPoint,
     min_sig::{PublicKey, SecretKey, Signature},
@@ -9,6 +11,8 @@ use blst::{
 use std::ops::Range;
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+/// The bit in the first byte of a compressed point.
+const COMPRESSION_FLAG: u8 = 0x80;
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 pub(super) fn derive_public_key(key: &SecretKey) -> BlsPublicKey {
@@ -17,6 +21,13 @@ pub(super) fn derive_public_key(key: &SecretKey) -> BlsPublicKey {
 
 pub(super) fn sign_share(key: &SecretKey, message: &[u8]) -> SignatureShare {
     SignatureShare(key.sign(message, SIGNATURE_TAG, &[]).serialize())
+}
+
+/// Only the few servers that combine a coin then pay for the square roots.
+pub(super) fn sign_compressed_share(key: &SecretKey, message: &[u8]) -> SignatureShare {
+    let mut share = SignatureShare::default();
+    share.0[..COMPRESSED_SHARE_BYTES].copy_from_slice(&sign_compressed(key, message).0);
+    share
 }
 
 pub(super) fn prove_possession(key: &SecretKey) -> BlsSignature {
@@ -59,11 +70,14 @@ pub(super) fn verify_share(share: &SignatureShare, message: &[u8], key: &BlsPubl
         .is_ok_and(|point| verify_compressed(&BlsSignature(point.compress()), message, key))
 }
 
-/// Decodes `shares`, checking only that each is on the curve.
+/// Decodes compressed or uncompressed `shares`, checking only that each is on the curve.
 pub(super) fn decode_shares(
     shares: &[(ServerIndex, SignatureShare)],
 ) -> Result<Vec<Signature>, InvalidShares> {
-    decode_each(shares, |_, share| Signature::deserialize(&share.0))
+    decode_each(shares, |_, share| match share.0[0] & COMPRESSION_FLAG {
+        0 => Signature::deserialize(&share.0),
+        _ => Signature::uncompress(&share.0[..COMPRESSED_SHARE_BYTES]),
+    })
 }
 
 /// Decodes one point for each share, or names every server for which `decode` fails.

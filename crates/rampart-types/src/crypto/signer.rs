@@ -76,7 +76,7 @@ impl Signer for ServerSigner {
 
     fn sign_coin_share(&self, certifying_round: Round) -> SignatureShare {
         let message = build_coin_message(&self.federation_id, self.epoch, certifying_round);
-        bls::sign_share(&self.coin_share.0, &message)
+        bls::sign_compressed_share(&self.coin_share.0, &message)
     }
 
     fn sign_statement(&self, statement: &Statement) -> SignatureShare {

@@ -157,8 +157,8 @@ fn parse_metrics(text: &str, server: ServerIndex, time_ms: TimeMs) -> Result<Met
         received_bytes: get_integer("peer_received_bytes")?,
         sent_bytes: get_integer("peer_sent_bytes")?,
         round: get_integer("round")?,
-        vertex_count: get_integer("proposed_vertices")?,
-        vertex_bytes: get_integer("proposed_vertex_bytes")?,
+        vertex_count: get_integer("peer_received_vertices").unwrap_or(0),
+        vertex_bytes: get_integer("peer_received_vertex_bytes")?,
         equivocator_count: get_integer("equivocators")?,
         counters: COUNTER_NAMES.iter().map(|name| get_integer(name).unwrap_or(0)).collect(),
     })
