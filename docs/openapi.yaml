@@ -54,6 +54,11 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/ReceiptReply" } }
         "202": { $ref: "#/components/responses/Pending" }
+        "451":
+          description: Saved, but this server withholds the body. The reply also has code, message and id
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ReceiptReply" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/entries:
     get:
@@ -186,6 +191,7 @@ paths:
           required: true
           explode: false
           schema: { type: array, minItems: 1, maxItems: 64, items: { $ref: "#/components/schemas/Hex32" } }
+        - { name: from, in: query, description: The first covered position. With it the statement has epoch and from, schema: { type: integer, minimum: 1 } }
       responses:
         "200":
           description: The result
@@ -378,7 +384,7 @@ components:
     ErrorCode:
       enum: [invalid_request, invalid_event, invalid_signature, expiry_too_far, too_large, expired,
         overloaded, unavailable, not_found, method_not_allowed, request_timeout, storage_error,
-        unauthorized]
+        body_withheld, unauthorized]
     Event:
       type: object
       additionalProperties: false
@@ -389,7 +395,10 @@ components:
         kind: { enum: [registration, vote, post, moderation, control] }
         expiry_position: { $ref: "#/components/schemas/Count" }
         nonce: { $ref: "#/components/schemas/Hex8" }
-        body: { $ref: "#/components/schemas/Hex" }
+        body:
+          description: Null only in the stub of an entry
+          oneOf: [{ $ref: "#/components/schemas/Hex" }, { type: "null" }]
+        body_length: { $ref: "#/components/schemas/Count", description: Only a stub has it }
         body_hash: { $ref: "#/components/schemas/Hex32" }
         signature: { $ref: "#/components/schemas/Hex64" }
     Entry:
@@ -518,6 +527,8 @@ components:
       allOf: [{ $ref: "#/components/schemas/Label" }]
       required: [server_index, log_size, signature]
       properties:
+        epoch: { $ref: "#/components/schemas/Count" }
+        from: { $ref: "#/components/schemas/Count" }
         server_index: { $ref: "#/components/schemas/Count" }
         log_size: { $ref: "#/components/schemas/Count" }
         signature: { $ref: "#/components/schemas/Hex64" }
@@ -669,6 +680,7 @@ components:
         verified_day: { $ref: "#/components/schemas/Count" }
         staleness_ms: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         suggested_expiry_position: { $ref: "#/components/schemas/Count" }
+        registration_work_bits: { $ref: "#/components/schemas/Count" }
         is_accepting_events: { type: boolean }
         is_recovering: { type: boolean }
         is_follower: { type: boolean }
@@ -736,6 +748,12 @@ components:
         segment_bytes: { $ref: "#/components/schemas/Count" }
         stripe_entry_count: { $ref: "#/components/schemas/Count" }
         min_member_count: { $ref: "#/components/schemas/Count" }
+        drop_rejected_bodies: { type: boolean }
+        max_body_bytes.registration: { $ref: "#/components/schemas/Count" }
+        max_body_bytes.vote: { $ref: "#/components/schemas/Count" }
+        max_body_bytes.post: { $ref: "#/components/schemas/Count" }
+        max_body_bytes.moderation: { $ref: "#/components/schemas/Count" }
+        registration_step: { $ref: "#/components/schemas/Count" }
     Member:
       type: object
       required: [name, identity_key, certificate_key, proof_of_possession, coin_key]
@@ -799,6 +817,7 @@ components:
         max_pending_event_count, max_connection_count, max_subscriber_count]
       properties:
         max_body_bytes: { $ref: "#/components/schemas/Count" }
+        max_body_bytes_by_kind: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
         max_json_request_bytes: { $ref: "#/components/schemas/Count" }
         max_bulk_request_bytes: { $ref: "#/components/schemas/Count" }
         max_bulk_event_count: { $ref: "#/components/schemas/Count" }

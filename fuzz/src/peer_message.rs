@@ -19,7 +19,9 @@ pub fn check_input(input: &[u8]) -> bool {
         }
         Message::Ledger(LedgerMessage::Entries { range, chunk }) => {
             let bytes = chunk.entries.0;
-            if let Ok(entries) = Entry::decode_all(&federation.id, range.first, bytes.clone()) {
+            if let Ok(entries) =
+                Entry::decode_all_with_stubs(&federation.id, range.first, bytes.clone())
+            {
                 let mut encoding = Vec::new();
                 entries.iter().for_each(|entry| entry.encode_into(&mut encoding));
                 assert_eq!(encoding, bytes);

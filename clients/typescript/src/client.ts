@@ -1,12 +1,14 @@
+import { createWithheldError, StubSenders } from "./bodies.js";
 import { defineHex, parseObject, U32, U64 } from "./codec.js";
 import { DeliveredLog, getEpoch } from "./continuity.js";
 import { ApiError, describeValue, requireCondition } from "./errors.js";
-import { type Account, type EventContent, verifyEvent } from "./event.js";
+import { type Account, countWorkBits, type EventContent, findNonce, verifyEvent } from "./event.js";
 import type { Federation } from "./federation.js";
 import { FeedReader } from "./feed.js";
 import { CERTIFICATE, EVIDENCE_OUTCOME } from "./formats.js";
 import type { Certificate, DayEndEntry, Entry, EventEntry, EvidenceOutcome, Receipt, SignedEvent } from "./formats.js";
 import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
+import { HEDGE_DELAY_MS } from "./policy.js";
 import { PositionTracker } from "./position.js";
 import { type AccountStatus, findValue, type ServerStatus } from "./reads.js";
 import { ServerList } from "./servers.js";
@@ -15,6 +17,9 @@ import { Submission, type SubmitOutcome } from "./submission.js";
 import { sleepFor } from "./timers.js";
 
 export type { SubmitOutcome };
+
+/** The limit on the work of one registration. It takes hours. */
+const MAX_WORK_BITS = 32;
 
 export interface FeedOptions {
   /** Ends the feed. */
@@ -62,12 +67,43 @@ export class Client {
     this.positionTracker = new PositionTracker(federation, this.servers);
   }
 
-  /** Signs an event with a fresh expiry position. Each call makes a different event. Throws if all servers fail or are behind. */
-  async signEvent(account: Account, content: EventContent): Promise<SignedEvent> {
+  /**
+   * Signs an event with a fresh expiry position. Each call makes a different event. Throws if all servers fail or are behind.
+   * A registration gets the work that the servers report; see `register`.
+   */
+  signEvent(account: Account, content: EventContent): Promise<SignedEvent> {
+    return this.signWithWork(account, content, 0);
+  }
+
+  /** Signs and submits a registration, and signs it again with more work after the verdict `insufficient_work`. A retry needs the returned `event`. */
+  async register(account: Account, { body = "", ...options }: Omit<EventContent, "kind"> & { timeoutMs?: number } = {}): Promise<SubmitOutcome & { event: SignedEvent }> {
+    for (let minWorkBits = 0; ; ) {
+      const event = await this.signWithWork(account, { kind: "registration", body }, minWorkBits);
+      const result = await this.submitEvent(event, options);
+      if (result.outcome !== "saved" || result.receipt.entry.verdict !== "insufficient_work") return { ...result, event };
+      // The certified verdict raises the work, whatever the servers report.
+      minWorkBits = countWorkBits(result.receipt.entry.id) + 1;
+    }
+  }
+
+  private async signWithWork(account: Account, content: EventContent, minWorkBits: number): Promise<SignedEvent> {
     // A server's own suggestion would let it fail every event.
     const position = await this.positionTracker.fetchPosition();
-    const expiryPosition = position + Math.ceil(this.federation.genesis.parameters.replay_window / 2);
-    return timeSlicer.runStep(() => account.signEvent(this.federation, { ...content, expiryPosition }));
+    const options = { ...content, expiryPosition: position + Math.ceil(this.federation.genesis.parameters.replay_window / 2) };
+    const workBits = content.kind === "registration" ? Math.max(minWorkBits, await this.fetchWorkBits()) : 0;
+    if (workBits > MAX_WORK_BITS) throw new RangeError(`a registration needs ${workBits} bits of work today; the limit is ${MAX_WORK_BITS}`);
+    let nonce: string | undefined;
+    // Each step is queued anew, so that the search delays no receipt.
+    while (workBits > 0 && !nonce) nonce = await timeSlicer.runStep(() => findNonce(this.federation, account.key, options, workBits));
+    return timeSlicer.runStep(() => account.signEvent(this.federation, nonce ? { ...options, nonce } : options));
+  }
+
+  /** Returns the highest work that `f + 1` servers, or all listed ones, report within the hedge delay. A liar cannot raise it, and too low a result costs only a rejected event. */
+  private async fetchWorkBits(): Promise<number> {
+    const witnessCount = Math.min(this.federation.maxFaultyCount + 1, this.servers.urls.length);
+    const fetchValue = async (url: string) => U32.parse((await this.positionTracker.fetchStatus(url, AbortSignal.timeout(HEDGE_DELAY_MS))).registration_work_bits, "registration_work_bits");
+    const values = await Promise.all(this.servers.urls.slice(0, 2 * witnessCount - 1).map((url) => fetchValue(url).catch(() => 0)));
+    return values.sort((left, right) => right - left)[witnessCount - 1]!;
   }
 
   /**
@@ -129,7 +165,10 @@ export class Client {
     return this.positionTracker.getKnownCursor();
   }
 
-  /** Returns the verified receipt of an event. Undefined has no proof, and includes a pending event, so it never makes it safe to sign the event anew. */
+  /**
+   * Returns the verified receipt of an event. Undefined has no proof, and includes a pending event, so it never makes it safe to sign the event anew.
+   * Its entry may be a stub. That of a withheld body needs `f + 1` servers, or all listed ones.
+   */
   async fetchEvent(id: string): Promise<Receipt<EventEntry> | undefined> {
     const expectedId = defineHex(32).parse(id, "id");
     return this.findReceipt((entry): entry is EventEntry => entry.id === expectedId && "event" in entry, async (url, signal) => {
@@ -191,14 +230,19 @@ export class Client {
     isExpected: (entry: Entry) => entry is E,
     request: (url: string, signal: AbortSignal) => Promise<{ state: string | undefined; json: unknown }>,
   ): Promise<Receipt<E> | undefined> {
-    const { positionTracker } = this;
+    const [{ positionTracker }, stubSenders] = [this, new StubSenders(this.federation, this.servers.urls.length)];
+    let withheldError: Error | undefined;
     const result = await this.findValue(async (url, signal) => {
       const { state, json } = await request(url, signal);
       const { entry, proof, certificate } = await positionTracker.verifyReceipt(url, json, signal);
       requireCondition(isExpected(entry), "id", "the receipt is for another entry");
       runSteps(positionTracker.recordCertificate(certificate));
+      await positionTracker.updateBodyPolicy(url, [entry], signal);
+      if (stubSenders.findUnconfirmedStub(url, [entry])) throw (withheldError = createWithheldError(entry));
       return { state, receipt: { entry, proof, certificate } };
     });
+    // The stub has proven that the event is saved.
+    if (!result && withheldError) throw withheldError;
     if (!result) return undefined;
     // This poll follows the race, in which a false absence would outlast it.
     await positionTracker.confirmEpoch(result.state);

@@ -13,6 +13,7 @@ export type VerificationReason =
   | "verdict"
   | "day"
   | "inclusion"
+  | "withheld"
   | "bitmap_size"
   | "unknown_signer"
   | "too_few_signers"

@@ -7,7 +7,7 @@ import { bytesToHex, ByteWriter, computeHash, hashBytes, nodeProcess } from "./b
 import { U16 } from "./codec.js";
 import { requireCondition } from "./errors.js";
 import type { Federation } from "./federation.js";
-import { EVENT, EVENT_HEADER, type EventKind, MAX_BODY_BYTES, type SignedEvent } from "./formats.js";
+import { EVENT, EVENT_HEADER, type EventKind, type LoggedEvent, MAX_BODY_BYTES, type SignedEvent } from "./formats.js";
 
 /** Its Ed25519 is over ten times as fast as the portable one. */
 const nodeCrypto = nodeProcess?.getBuiltinModule?.("node:crypto");
@@ -47,13 +47,7 @@ export class Account {
 
   /** Signs an event without a network. */
   signEvent(federation: Federation, options: SigningOptions): SignedEvent {
-    const { kind, expiryPosition, nonce = bytesToHex(randomBytes(8)), body: content = "" } = options;
-    const isBodyValid = typeof content === "string" || content instanceof Uint8Array;
-    requireCondition(isBodyValid, "malformed", "body must be a string or a Uint8Array");
-    const body = typeof content === "string" ? utf8ToBytes(content) : content;
-    checkBodySize(body.length);
-    const fields = { version: 1, account: this.key, kind, expiry_position: expiryPosition, nonce };
-    const unsigned = { ...EVENT_HEADER.parse(fields, "event"), body: bytesToHex(body), body_hash: hashBytes(body) };
+    const unsigned = buildUnsignedEvent(this.key, options);
     const message = writeSignedBytes(new ByteWriter(), federation, unsigned).getBytes();
     this.#nativeKey ??= nodeCrypto?.createPrivateKey({ format: "jwk", key: { ...buildJsonWebKey(this.key), d: encodeBase64Url(this.exportSecretSeed()) } });
     const signature = nodeCrypto?.sign(null, message, this.#nativeKey!) ?? ed25519.sign(message, this.#secretSeed);
@@ -61,9 +55,34 @@ export class Account {
   }
 }
 
+function buildUnsignedEvent(account: string, options: SigningOptions): Omit<SignedEvent, "signature"> {
+  const { kind, expiryPosition, nonce = bytesToHex(randomBytes(8)), body: content = "" } = options;
+  const isBodyValid = typeof content === "string" || content instanceof Uint8Array;
+  requireCondition(isBodyValid, "malformed", "body must be a string or a Uint8Array");
+  const body = typeof content === "string" ? utf8ToBytes(content) : content;
+  checkBodySize(body.length);
+  const fields = { version: 1, account, kind, expiry_position: expiryPosition, nonce };
+  return { ...EVENT_HEADER.parse(fields, "event"), body: bytesToHex(body), body_hash: hashBytes(body) };
+}
+
 /** Returns the ID of a well-formed event. */
-export function computeEventId(federation: Federation, event: SignedEvent): string {
+export function computeEventId(federation: Federation, event: LoggedEvent): string {
   return computeHash((writer) => writeSignedBytes(writer, federation, event));
+}
+
+/** Returns the number of leading zero bits of an event's ID. */
+export function countWorkBits(id: string): number {
+  return 256 - BigInt(`0x${id}`).toString(2).length;
+}
+
+/** Tries 256 random nonces, and returns one with which the event's ID has `workBits`. An ID omits the signature, so this needs no secret key. */
+export function findNonce(federation: Federation, account: string, options: SigningOptions, workBits: number): string | undefined {
+  const event = { ...buildUnsignedEvent(account, options), signature: "" };
+  for (let lastByte = 0; lastByte < 256; lastByte++) {
+    event.nonce = event.nonce.slice(0, 14) + lastByte.toString(16).padStart(2, "0");
+    if (countWorkBits(computeEventId(federation, event)) >= workBits) return event.nonce;
+  }
+  return undefined;
 }
 
 /** Checks the JSON of an event as a server does, and returns the event. */
@@ -75,13 +94,14 @@ export function verifyEvent(federation: Federation, json: unknown): SignedEvent 
 }
 
 /** Checks the version, the body's size and the body's hash. */
-export function checkEventContent({ version, body, body_hash: bodyHash }: SignedEvent): void {
-  requireCondition(version === 1, "malformed", `event version is ${version}; expected 1`);
-  checkBodySize(body.length / 2);
-  requireCondition(hashBytes(hexToBytes(body)) === bodyHash, "body_hash", "body_hash is not the hash of body");
+export function checkEventContent(event: LoggedEvent): void {
+  requireCondition(event.version === 1, "malformed", `event version is ${event.version}; expected 1`);
+  checkBodySize(getBodyLength(event));
+  if (event.body === null) return requireCondition(event.body_length > 0, "malformed", "an event with an empty body cannot be a stub");
+  requireCondition(hashBytes(hexToBytes(event.body)) === event.body_hash, "body_hash", "body_hash is not the hash of body");
 }
 
-export function verifyEventSignature(federation: Federation, event: SignedEvent): void {
+export function verifyEventSignature(federation: Federation, event: LoggedEvent): void {
   const key = hexToBytes(event.account);
   const message = writeSignedBytes(new ByteWriter(), federation, event).getBytes();
   const signature = hexToBytes(event.signature);
@@ -98,7 +118,11 @@ function checkBodySize(byteCount: number): void {
   requireCondition(byteCount <= MAX_BODY_BYTES, "malformed", message);
 }
 
-function writeSignedBytes(writer: ByteWriter, federation: Federation, event: Omit<SignedEvent, "signature">) {
+type EventFields = Omit<SignedEvent, "signature"> | LoggedEvent;
+
+const getBodyLength = (event: EventFields) => (event.body === null ? event.body_length : event.body.length / 2);
+
+function writeSignedBytes(writer: ByteWriter, federation: Federation, event: EventFields) {
   EVENT_HEADER.encode(writer.writeAscii("\x10rampart/event/v1").writeHex(federation.id), event);
-  return U16.encode(writer, event.body.length / 2).writeHex(event.body_hash);
+  return U16.encode(writer, getBodyLength(event)).writeHex(event.body_hash);
 }

@@ -1,6 +1,7 @@
 // Reads pages by the policy of docs/clients.md. A server whose page is mostly new is asked again at once. After each hedge
 // delay without such a page that is full, further servers are asked in turn, up to `f + 1` at a time.
 
+import { createWithheldError, hasUnexplainedStub, StubSenders } from "./bodies.js";
 import { ByteReader } from "./codec.js";
 import { type DeliveredLog, isEpochStart } from "./continuity.js";
 import { ApiError, hasReason } from "./errors.js";
@@ -27,6 +28,8 @@ interface PageRequest {
   maxBytes: number;
   controller: AbortController;
   startTime: number;
+  /** Whether the server's chain has been fetched for the stubs of this page. */
+  hasFetchedChain?: boolean;
   result?: { reply: Reply } | { error: unknown };
 }
 
@@ -46,6 +49,7 @@ export class FeedReader {
   isCaughtUp = false;
   private readonly controller = createSharedController();
   private readonly slots: ServerSlot[];
+  private readonly stubSenders: StubSenders;
   private nextSlotIndex = 0;
   private hedgeTime?: number;
   /** Ends the current sleep of `readPage`. */
@@ -67,6 +71,7 @@ export class FeedReader {
     private readonly onError?: (error: Error, url: string) => void,
   ) {
     this.position = log.firstPosition;
+    this.stubSenders = new StubSenders(federation, servers.urls.length);
     this.slots = servers.urls.map((url) => ({ url, pageBytes: 0, consecutiveFailureCount: 0, retryTime: 0 }));
   }
 
@@ -126,9 +131,20 @@ export class FeedReader {
     const headers = { Accept: "application/vnd.rampart.entries.v1" };
     // The proof and the entry that reaches `maxBytes` fit `MAX_JSON_BYTES`.
     const options = { signal: request.controller.signal, headers, waitMs, maxBytes: maxBytes + MAX_JSON_BYTES };
+    const fetchPage = async () => {
+      const reply = await this.servers.sendRequest(slot.url, `/v1/entries?from=${this.position}&limit=${limit}&max_bytes=${maxBytes}&wait_ms=${waitMs}`, options);
+      const { certificate } = PAGE_HEADER.decode(new ByteReader(reply.body));
+      if (certificate) await this.positionTracker.checkCommittee(slot.url, certificate, options.signal);
+      return reply;
+    };
+    this.awaitReply(slot, request, fetchPage());
+  }
+
+  /** Keeps `request` open until `pendingReply` settles. Every wait for one server goes through here, so none delays the replies of others. */
+  private awaitReply(slot: ServerSlot, request: PageRequest, pendingReply: Promise<Reply>): void {
     slot.request = request;
-    void this.servers
-      .sendRequest(slot.url, `/v1/entries?from=${this.position}&limit=${limit}&max_bytes=${maxBytes}&wait_ms=${waitMs}`, options)
+    request.result = undefined;
+    void pendingReply
       .then((reply) => (request.result = { reply }), (error: unknown) => (request.result = { error }))
       .then(() => this.wakeController.abort());
   }
@@ -151,7 +167,17 @@ export class FeedReader {
     if (!this.slots.some((other) => other.request)) this.hedgeTime = Math.min(previousHedgeTime, startTime + RETRY_DELAY_MS);
     if ("error" in result) throw result.error;
     const { body, bodyDurationMs, state, isCurrent } = result.reply;
-    const page = await this.verifyPage(slot.url, request, body);
+    const page = await this.verifyPage(request, body);
+    if (!request.hasFetchedChain && hasUnexplainedStub(this.federation, page.entries)) {
+      request.hasFetchedChain = true;
+      this.awaitReply(slot, request, this.positionTracker.updateBodyPolicy(slot.url, page.entries, request.controller.signal).then(() => result.reply));
+      return [];
+    }
+    // A page ends before the first body that other servers may have.
+    this.stubSenders.removeBefore(this.position);
+    const stub = this.stubSenders.findUnconfirmedStub(slot.url, page.entries.slice(this.position - firstPosition));
+    if (stub?.position === this.position) throw createWithheldError(stub);
+    if (stub) page.entries.length = stub.position - firstPosition;
     const boundedEntries = page.entries.slice(0, this.lastPosition - firstPosition + 1);
     const entries = boundedEntries.slice(this.position - firstPosition);
     this.log.recordPage({ ...page, entries: boundedEntries });
@@ -160,7 +186,7 @@ export class FeedReader {
     if (state && !isCurrent && page.byteCount === 0) throw new ApiError(503, "unavailable", `${slot.url} is ${state}, so its log may be incomplete`);
     this.failures.clear();
     slot.consecutiveFailureCount = 0;
-    const isFull = page.byteCount >= maxBytes || page.entries.length >= MAX_PAGE_ENTRY_COUNT;
+    const isFull = !stub && (page.byteCount >= maxBytes || page.entries.length >= MAX_PAGE_ENTRY_COUNT);
     const isSlow = bodyDurationMs >= 2 * HEDGE_DELAY_MS;
     if (isFull) slot.pageBytes = isSlow ? maxBytes >> 1 : Math.min(MAX_PAGE_BYTES, Math.max(slot.pageBytes, 2 * maxBytes));
     // Of two servers with overlapping pages, at most one continues.
@@ -173,10 +199,9 @@ export class FeedReader {
   }
 
   /** Returns a page that extends the delivered log. It omits entries that can change nothing, which saves a pairing check for each server. */
-  private async verifyPage(url: string, { firstPosition, maxBytes }: PageRequest, body: Uint8Array): Promise<Page & { byteCount: number }> {
+  private async verifyPage({ firstPosition, maxBytes }: PageRequest, body: Uint8Array): Promise<Page & { byteCount: number }> {
     const [{ signal }, { federation, positionTracker }] = [this.controller, this];
     const { certificate, entries_length: byteCount } = PAGE_HEADER.decode(new ByteReader(body));
-    if (certificate) await positionTracker.checkCommittee(url, certificate, signal);
     const logSize = certificate?.checkpoint.log_size ?? Infinity;
     const isObsolete = firstPosition < this.position && (logSize < this.position || (maxBytes === 1 && this.hasBacklog()));
     const page: Page = isObsolete ? { entries: [], certificate } : await timeSlicer.runSteps(verifyPageInSteps(federation, body, firstPosition), signal);

@@ -1,10 +1,13 @@
 // The structures of docs/formats.md. Field names are those of the JSON forms.
 
-import { defineEnum, defineHex, defineList, defineOption, defineStruct, TEXT, U8, U32, U64 } from "./codec.js";
-import type { ValueOf } from "./codec.js";
+import { defineEnum, defineHex, defineList, defineOption, defineStruct, parseObject, TEXT, U8, U16, U32, U64 } from "./codec.js";
+import type { Codec, ValueOf } from "./codec.js";
+import { requireCondition } from "./errors.js";
 
 export const MAX_BODY_BYTES = 16_384;
 export const DAY_END_TAG = 255;
+/** Is set in the binary tag of a stub. */
+export const STUB_TAG_BIT = 64;
 
 const BYTES_32 = defineHex(32);
 const BLS_KEY = defineHex(96);
@@ -34,6 +37,17 @@ const HEADER_FIELDS = {
 export const EVENT_HEADER = defineStruct(HEADER_FIELDS);
 /** The JSON form only. */
 export const EVENT = defineStruct({ ...HEADER_FIELDS, body: defineHex(), body_hash: BYTES_32, signature: SIGNATURE });
+const NULL: Codec<null> = {
+  parse(value, path) {
+    requireCondition(value === null, "malformed", `${path} must be null`);
+    return null;
+  },
+  encode: (writer) => writer,
+  decode: () => null,
+};
+/** The JSON forms only. */
+const STUB = defineStruct({ ...HEADER_FIELDS, body: NULL, body_length: U16, body_hash: BYTES_32, signature: SIGNATURE });
+const LOGGED_EVENT: Codec<LoggedEvent> = { ...EVENT, parse: (value, path) => (parseObject(value, path).body === null ? STUB : EVENT).parse(value, path) };
 
 const QUORUM = defineStruct({ signers: defineHex(), signature: BLS_SIGNATURE });
 export const CHECKPOINT = defineStruct({
@@ -66,7 +80,7 @@ export const VERDICTS = [
 export const VERDICT = defineEnum(VERDICTS);
 const ENTRY_FIELDS = { position: U64, day: U32, kind: defineEnum([...EVENT_KINDS, "day_end"]), id: BYTES_32 };
 /** The JSON forms only. */
-export const EVENT_ENTRY = defineStruct({ ...ENTRY_FIELDS, event: EVENT, verdict: VERDICT });
+export const EVENT_ENTRY = defineStruct({ ...ENTRY_FIELDS, event: LOGGED_EVENT, verdict: VERDICT });
 export const DAY_END_ENTRY = defineStruct({ ...ENTRY_FIELDS, day_end: DAY_END });
 /** What precedes the entries of a binary page. */
 export const PAGE_HEADER = defineStruct({
@@ -85,6 +99,10 @@ export type EventKind = (typeof EVENT_KINDS)[number];
 export type Verdict = (typeof VERDICTS)[number];
 /** A signed event: the body of `POST /v1/events`. `body` is hex. */
 export type SignedEvent = ValueOf<typeof EVENT>;
+/** An event whose body a server does not have. `classifyBody` tells why. */
+export type EventStub = ValueOf<typeof STUB>;
+/** `event.body === null` tells the two forms apart. */
+export type LoggedEvent = SignedEvent | EventStub;
 export type Quorum = ValueOf<typeof QUORUM>;
 export type Checkpoint = ValueOf<typeof CHECKPOINT>;
 export type Certificate = ValueOf<typeof CERTIFICATE>;

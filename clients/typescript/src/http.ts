@@ -56,7 +56,8 @@ export async function sendRequest(url: string, options: RequestOptions): Promise
     restartTimer(waitMs + replyTimeoutMs);
     const response = await openResponse(url, { ...request, onLookup }, controller.signal);
     onHeaders?.();
-    const isSuccess = response.status >= 200 && response.status < 300;
+    // A reply about a withheld body has the receipt of its stub.
+    const isSuccess = (response.status >= 200 && response.status < 300) || (response.status === 451 && response.getHeader("Rampart-State") !== undefined);
     const headersTime = performance.now();
     const body = await readBody(response, isSuccess ? maxBytes : MAX_JSON_BYTES, (bytes) => {
       const lagMs = performance.now() - headersTime - bytes.length / MIN_BYTES_PER_MS;

@@ -1,9 +1,10 @@
+export { type BodyStatus, classifyBody } from "./bodies.js";
 export { Client, type EvidenceResult, type Feed, type FeedOptions, type FeedPage, type SubmitOutcome } from "./client.js";
 export type { Configuration, Member, Transition } from "./configuration.js";
 export { ApiError, RollbackError, VerificationError, type VerificationReason } from "./errors.js";
 export { Account, computeEventId, type EventContent, type SigningOptions, verifyEvent } from "./event.js";
 export { Federation } from "./federation.js";
-export type { Certificate, Checkpoint, DayEndEntry, Entry, EventEntry, EventKind } from "./formats.js";
+export type { Certificate, Checkpoint, DayEndEntry, Entry, EventEntry, EventKind, EventStub, LoggedEvent } from "./formats.js";
 export type { Genesis } from "./genesis.js";
 export type { EvidenceOutcome, Receipt, ServerState, SignedEvent, Verdict } from "./formats.js";
 export type { AccountStatus, ServerStatus } from "./reads.js";

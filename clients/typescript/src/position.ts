@@ -1,10 +1,11 @@
 // The end of the log, found without trusting any one server.
 
+import { hasUnexplainedStub } from "./bodies.js";
 import { hashBytes } from "./bytes.js";
 import { formatCursor, getEpoch, requireEpoch } from "./continuity.js";
 import { ApiError, hasReason, requireCondition } from "./errors.js";
 import { type Federation, parseTransitions } from "./federation.js";
-import { CERTIFICATE, type Certificate, type Receipt } from "./formats.js";
+import { CERTIFICATE, type Certificate, type Entry, type Receipt } from "./formats.js";
 import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
 import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEOUT_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
 import type { ServerList } from "./servers.js";
@@ -93,13 +94,19 @@ export class PositionTracker {
     this.federation.checkCommittee(certificate);
   }
 
-  /** Verifies the JSON of a receipt, if necessary with the chain of its server. */
+  /** Verifies the JSON of a receipt, if necessary with the chain of its server. Its body may be withheld. */
   async verifyReceipt(url: string, json: unknown, signal: AbortSignal, isUrgent = false): Promise<Receipt> {
     const verify = () => timeSlicer.runSteps(verifyReceiptInSteps(this.federation, json), signal, { isUrgent });
     return verify().catch((error: unknown) => {
       if (!hasReason(error, "committee_digest")) throw error;
       return this.checkCommittee(url, parseReceipt(json).certificate, signal).then(verify);
     });
+  }
+
+  /** Fetches the chain of a server if that may explain one of its stubs. After a failure they count as withheld. */
+  async updateBodyPolicy(url: string, entries: Entry[], signal: AbortSignal): Promise<void> {
+    if (!hasUnexplainedStub(this.federation, entries)) return;
+    await this.downloadChain(url, this.federation.configurationNumber, signal).catch(() => undefined);
   }
 
   /** Imports the transitions of one server that follow configuration `number`. */

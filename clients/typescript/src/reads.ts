@@ -26,6 +26,7 @@ export interface ServerStatus extends Record<string, unknown> {
   server_index: number;
   server_count: number;
   is_accepting_events: boolean;
+  registration_work_bits: number;
   causes: { code: string; severity: "error" | "warning" | "info"; message: string; age_ms: number }[];
 }
 

@@ -1,7 +1,7 @@
 // The submission of events that fit one request: concurrent requests to a growing number of servers, of which the first receipt wins.
 
+import { dropBody } from "./bodies.js";
 import { countEventBytes, encodeEvents, type Frame, FrameDecoder, type IdentifiedEvent, verifyGroupInSteps } from "./bulk.js";
-import { getEpoch } from "./continuity.js";
 import { ApiError, hasReason, requireCondition } from "./errors.js";
 import { computeEventId } from "./event.js";
 import type { Federation } from "./federation.js";
@@ -174,7 +174,9 @@ export class Submission {
     await this.recordReceipts(url, state, async (isUrgent) => {
       const receipt = await this.positionTracker.verifyReceipt(url, parseReply(body).receipt, this.signal, isUrgent);
       requireCondition(receipt.entry.id === id, "id", "the receipt is for another entry");
-      return [receipt as Receipt<EventEntry>];
+      // The ID covers the body, so a stub in the reply needs no further check.
+      const entry = receipt.entry as EventEntry;
+      return [{ ...receipt, entry: dropBody(this.federation, { ...entry, event: { ...event, signature: entry.event.signature } }) }];
     });
   }
 
@@ -236,28 +238,31 @@ export class Submission {
       if ([400, 401, 403, 413].includes(error.status)) progress.finalUrls.add(url);
     }
     if (expiredEvents.length === 0) return;
-    // A statement names no epoch, so the server's earlier checkpoint gives a lower bound.
     const { certificate } = await fetchCheckpoint(this.servers, url, this.signal);
     await this.positionTracker.checkCommittee(url, certificate, this.signal);
     await timeSlicer.runSteps(this.positionTracker.recordCertificate(certificate), this.signal);
-    while (expiredEvents.length > 0) await this.recordExpiry(url, getEpoch(certificate.checkpoint), expiredEvents.splice(0, MAX_ABSENCE_ID_COUNT));
+    while (expiredEvents.length > 0) await this.recordExpiry(url, expiredEvents.splice(0, MAX_ABSENCE_ID_COUNT));
   }
 
   /** Counts the signer of the server's statement as a witness of those `events` whose expiry position it covers. */
-  private async recordExpiry(url: string, epoch: number, events: EventProgress[]): Promise<void> {
+  private async recordExpiry(url: string, events: EventProgress[]): Promise<void> {
     const [{ federation, positionTracker, signal }, ids] = [this, events.map(({ id }) => id)];
-    const formatScope = (scopeEpoch: number) => `${scopeEpoch}/${federation.configurationNumber}`;
-    const reply = await this.servers.sendRequest(url, `/v1/proofs/absence?ids=${ids.join()}`, { signal });
+    const from = Math.max(1, Math.min(...events.map(({ event }) => event.expiry_position)) - federation.genesis.parameters.replay_window);
+    const formatScope = (epoch: number) => `${epoch}/${federation.configurationNumber}`;
+    const reply = await this.servers.sendRequest(url, `/v1/proofs/absence?ids=${ids.join()}&from=${from}`, { signal });
     await this.confirmEpoch(reply.state);
-    const scope = formatScope(epoch);
+    const verifyStatement = () => {
+      const verified = verifyAbsenceStatement(federation, parseReply(reply.body), from, ids);
+      return { ...verified, scope: formatScope(verified.epoch) };
+    };
     // An invalid statement is the server's final answer.
-    const statement = await timeSlicer.runStep(() => verifyAbsenceStatement(federation, parseReply(reply.body), ids), signal).catch(() => undefined);
+    const statement = await timeSlicer.runStep(verifyStatement, signal).catch(() => undefined);
     const knownScope = formatScope(positionTracker.getKnownEpoch());
     for (const progress of events) {
       progress.finalUrls.add(url);
       // Retired members can sign statements, so a certificate must reach the expiry too.
       if (!statement || Math.min(statement.logSize, positionTracker.getKnownPosition()) < progress.event.expiry_position) continue;
-      const witnessCount = [...progress.witnessScopes.set(statement.serverIndex, scope).values()].filter((other) => other === knownScope).length;
+      const witnessCount = [...progress.witnessScopes.set(statement.serverIndex, statement.scope).values()].filter((other) => other === knownScope).length;
       if (witnessCount > federation.maxFaultyCount) this.finishEvent(progress, { outcome: "expired" });
     }
   }

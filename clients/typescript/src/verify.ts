@@ -2,6 +2,7 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { checkBodies, dropBody, isRejected } from "./bodies.js";
 import { bytesToHex, ByteWriter, computeHash, hashBytes } from "./bytes.js";
 import { ByteReader, parseObject, rejectUnknownFields, U8, U16, U32, U64 } from "./codec.js";
 import { requireCondition, VerificationError } from "./errors.js";
@@ -24,10 +25,13 @@ const POSSIBLE_VERDICTS: Record<EventKind, Verdict[]> = {
 };
 
 /** Checks every field of a receipt's JSON, alone or in an API reply, and returns the receipt. Throws a `VerificationError`. */
-export function verifyReceipt(federation: Federation, json: unknown): Receipt {
-  return runSteps(verifyReceiptInSteps(federation, json));
+export function verifyReceipt(federation: Federation, json: unknown, { allowsWithheldBody = false } = {}): Receipt {
+  const receipt = runSteps(verifyReceiptInSteps(federation, json));
+  if (!allowsWithheldBody) checkBodies(federation, [receipt.entry]);
+  return receipt;
 }
 
+/** The entry's body may be withheld. */
 export function* verifyReceiptInSteps(federation: Federation, json: unknown): Steps<Receipt> {
   const receipt = parseReceipt(json);
   const { entry, proof, certificate } = receipt;
@@ -39,12 +43,14 @@ export function* verifyReceiptInSteps(federation: Federation, json: unknown): St
   return receipt;
 }
 
-/** Checks a binary page that must start at `firstPosition`, and returns its entries. */
+/** Checks a binary page that must start at `firstPosition` and withhold no body, and returns its entries. */
 export function verifyPage(federation: Federation, page: Uint8Array, firstPosition: number): Entry[] {
-  return runSteps(verifyPageInSteps(federation, page, firstPosition)).entries;
+  const { entries } = runSteps(verifyPageInSteps(federation, page, firstPosition));
+  checkBodies(federation, entries);
+  return entries;
 }
 
-/** A page of this federation. If it is empty, it has no `computeRoot`, and its certificate is unverified. */
+/** A page of this federation, whose bodies may be withheld. If it is empty, it has no `computeRoot`, and its certificate is unverified. */
 export interface Page {
   entries: Entry[];
   certificate: Certificate | null;
@@ -77,17 +83,18 @@ export function* verifyPageInSteps(federation: Federation, page: Uint8Array, fir
   return { entries, certificate, computeRoot };
 }
 
-/** Checks a statement that the log lacks the events `ids`, and returns its signer and log size. Throws if it is invalid. */
-export function verifyAbsenceStatement(federation: Federation, reply: Record<string, unknown>, ids: string[]) {
+/** Checks a statement that the log lacks the events `ids` from position `from` on, and returns its signer, epoch and log size. Throws if it is invalid. */
+export function verifyAbsenceStatement(federation: Federation, reply: Record<string, unknown>, from: number, ids: string[]) {
   const serverIndex = U16.parse(reply.server_index, "server_index");
-  const logSize = U64.parse(reply.log_size, "log_size");
+  const [epoch, logSize] = [U64.parse(reply.epoch, "epoch"), U64.parse(reply.log_size, "log_size")];
   const signature = hexToBytes(formats.SIGNATURE.parse(reply.signature, "signature"));
-  const prefix = U64.encode(new ByteWriter().writeAscii("\x12rampart/absence/v1").writeHex(federation.id), 0);
-  const message = U32.encode(U64.encode(prefix, logSize), ids.length).writeHex(ids.join("")).getBytes();
+  const writer = new ByteWriter().writeAscii("\x12rampart/absence/v2").writeHex(federation.id);
+  for (const value of [epoch, from, logSize]) U64.encode(writer, value);
+  const message = U32.encode(writer, ids.length).writeHex(ids.join("")).getBytes();
   const key = federation.findConfiguration().members[serverIndex]?.identity_key;
   requireCondition(key, "unknown_signer", `server_index ${serverIndex} is not in the federation`);
   if (!ed25519.verify(signature, message, hexToBytes(key), { zip215: true })) throw new Error("the signature of the statement is invalid");
-  return { serverIndex, logSize };
+  return { serverIndex, epoch, logSize };
 }
 
 /** Returns the hash of the entry's Merkle leaf. */
@@ -124,13 +131,17 @@ function decodeEntry(federation: Federation, reader: ByteReader, position: numbe
     const dayEnd = formats.DAY_END.decode(reader);
     return { position, day, kind: "day_end", id: computeDayEndId(dayEnd), day_end: dayEnd };
   }
-  const verdict = formats.VERDICT.parse(formats.VERDICTS[tag], "verdict");
+  const verdict = formats.VERDICT.parse(formats.VERDICTS[tag & ~formats.STUB_TAG_BIT], "verdict");
   const header = formats.EVENT_HEADER.decode(reader);
   const bodyLength = U16.decode(reader);
   const signature = formats.SIGNATURE.decode(reader);
-  const body = reader.readBytes(bodyLength);
-  const event = Object.assign(header, { body: bytesToHex(body), body_hash: hashBytes(body), signature });
-  return { position, day, kind: event.kind, id: computeEventId(federation, event), event, verdict };
+  const bytes = reader.readBytes(tag & formats.STUB_TAG_BIT ? 32 : bodyLength);
+  const event =
+    tag & formats.STUB_TAG_BIT
+      ? Object.assign(header, { body: null, body_length: bodyLength, body_hash: bytesToHex(bytes), signature })
+      : Object.assign(header, { body: bytesToHex(bytes), body_hash: hashBytes(bytes), signature });
+  if (event.body === null) checkEventContent(event);
+  return dropBody(federation, { position, day, kind: event.kind, id: computeEventId(federation, event), event, verdict });
 }
 
 function computeDayEndId(dayEnd: DayEndEntry["day_end"]): string {
@@ -167,6 +178,7 @@ export function checkPlacement(entry: Entry, { checkpoint }: Certificate): void 
     const { kind, expiry_position: expiryPosition } = entry.event;
     const isPossible = POSSIBLE_VERDICTS[kind].includes(entry.verdict);
     requireCondition(isPossible, "verdict", `verdict ${entry.verdict} is impossible for a ${kind}`);
+    requireCondition(kind !== "control" || entry.event.body !== null || isRejected(entry), "malformed", "an authorized control event lacks its body");
     requireCondition(position <= expiryPosition, "position", `position ${position} is after expiry_position`);
     requireCondition(day <= checkpoint.day, "day", `day ${day} is after the checkpoint's day ${checkpoint.day}`);
   } else {

@@ -6,7 +6,7 @@ import http, { type RequestListener, type ServerResponse } from "node:http";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Account, Client, type EventEntry, Federation, type Receipt } from "../src/index.js";
+import { Account, Client, type EventEntry, Federation, type Receipt, verifyEvent } from "../src/index.js";
 import { timeSlicer } from "../src/steps.js";
 import { REPOSITORY_DIRECTORY, startHttpServer, TEST_OPTIONS } from "./support.js";
 
@@ -15,7 +15,7 @@ const federation = new Federation(readVectors("genesis.json"));
 const { receipt } = (readVectors("receipts.json") as { valid: { receipt: Receipt<EventEntry> }[] }).valid.find(
   (vector) => "event" in vector.receipt.entry,
 )!;
-const { event } = receipt.entry;
+const event = verifyEvent(federation, receipt.entry.event);
 const LONG_TIMEOUT = { timeoutMs: TEST_OPTIONS.timeout / 2 };
 const waitForTurn = () => new Promise((resolve) => setImmediate(resolve));
 const serveReceipt: RequestListener = (_, response) => response.end(JSON.stringify({ receipt, certificate: receipt.certificate }));

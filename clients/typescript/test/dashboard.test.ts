@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import type { EventEntry } from "../src/index.js";
-import { openPage, startCluster, startTlsProxy, submitEvent, TEST_OPTIONS } from "./support.js";
+import { openPage, runOnHome, startCluster, startTlsProxy, submitEvent, TEST_OPTIONS } from "./support.js";
 
 const MARKUP = `<img src=x onerror="document.title='injected'"><script>document.title='injected'</script> é`;
 const RIGHT_TO_LEFT_TEXT = `התחלה ${"של טקסט ארוך ".repeat(40)}סוף`;
@@ -81,6 +81,7 @@ test("dashboard shows 400 servers and a proof of misbehaviour", TEST_OPTIONS, as
   const authors = servers.filter((server) => server.is_connected).map((server) => server.index);
   const diagnostics = {
     servers,
+    upstreams: [],
     recent_rounds: [{ round: 9, authors, committed_leaders: [5, 399] }],
     equivocations: [{ author: 7, round: 8, digests: ["aa", "bb"], vertices: ["0c", "0d"] }],
   };
@@ -282,4 +283,17 @@ test("dashboard limits a long body, keeps a selection, and shows a query as it w
   await submitLookup(page, "né 100%41");
   await readLookup(page, /expected a position from 1/);
   assert.equal(await page.getByRole("searchbox").inputValue(), "né 100%41");
+});
+
+test("dashboard describes dropped and withheld bodies", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const { id } = await submitEvent(cluster, 0, "post", "erased");
+  await submitEvent(cluster, 1, "post", "rejected");
+  await runOnHome(cluster, 0, "erase", "--position", "1");
+  const page = await openPage(context);
+  await page.goto(`${cluster.urls[0]}/#${id}`);
+  const fields = await readLookup(page, /^Entry/);
+  assert.deepEqual([fields.Body, fields["Body size"]], ["(6 bytes, withheld by this server)", "6 bytes"]);
+  await page.locator("#entries td.body").nth(1).waitFor();
+  assert.deepEqual(await page.locator("#entries td.body").allTextContents(), ["(8 bytes, not stored)", fields.Body]);
 });

@@ -90,7 +90,7 @@ test("the declaration files have exact types, and kind narrows an entry", TEST_O
     import type { Client, Entry, Genesis, Receipt } from "rampart-client";
     type HasAny<T> = 0 extends 1 & T ? true : T extends (infer Item)[] ? HasAny<Item> : T extends object ? { [Name in keyof T]: HasAny<T[Name]> }[keyof T] : never;
     export const isExact: [HasAny<Receipt | Genesis | Awaited<ReturnType<Client["signEvent"]>>>] extends [never] ? true : false = true;
-    export const readContent = (entry: Entry): string => (entry.kind === "day_end" ? entry.day_end.coin : entry.event.body);`;
+    export const readContent = (entry: Entry): string | null => (entry.kind === "day_end" ? entry.day_end.coin : entry.event.body);`;
   await writeFile(join(PACKAGE_DIRECTORY, "dist/consumer.ts"), consumer);
   const compilation = promisify(execFile)("npx", "tsc --ignoreConfig --strict --noEmit --module nodenext dist/consumer.ts".split(" "), { cwd: PACKAGE_DIRECTORY });
   await compilation.catch((error: unknown) => assert.fail(inspect(error)));

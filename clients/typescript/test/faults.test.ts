@@ -10,7 +10,7 @@ import { runInNewContext } from "node:vm";
 import { gzipSync } from "node:zlib";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sendRequest } from "../src/http.js";
-import { Account, Client, type EventEntry, Federation, type Receipt } from "../src/index.js";
+import { Account, Client, type EventEntry, Federation, type Receipt, verifyEvent } from "../src/index.js";
 import { timeSlicer } from "../src/steps.js";
 import { computeHedgeSize } from "../src/submission.js";
 import { installTickClock, log, readFeedUntil, readQueryNumber, repeatUntilClose, sendJson, serveLog, startServers } from "./mock-servers.js";
@@ -22,7 +22,7 @@ const federation = new Federation(readVectors("genesis.json"));
 const { receipt } = (readVectors("receipts.json") as { valid: { receipt: Receipt<EventEntry> }[] }).valid.find(
   (vector) => "event" in vector.receipt.entry,
 )!;
-const { event } = receipt.entry;
+const event = verifyEvent(federation, receipt.entry.event);
 const LONG_TIMEOUT = { timeoutMs: TEST_OPTIONS.timeout / 2 };
 
 const serveReceipt: RequestListener = (_, response) => sendJson(response, 200, { receipt });
@@ -40,15 +40,15 @@ const signerLog = new SyntheticLog(4, 5);
 const signerFederation = signerLog.federation;
 
 /** Returns a server that answers every submission with 410, and signs the absence from a log of `logSize`. `fields` override its statement. */
-function createExpirySigner(signerIndex: number, logSize: number, fields: object = {}, otherId?: string): RequestListener {
+function createExpirySigner(signerIndex: number, logSize: number, fields: object = {}, otherId?: string, from?: number): RequestListener {
   return (request, response) => {
     if (request.method === "POST") return sendJson(response, 410, { code: "expired" });
     if (request.url === "/v1/checkpoint") return sendJson(response, 200, signerLog.buildCheckpointReply());
-    const id = otherId ?? request.url!.split("?ids=")[1]!;
-    const content = [Buffer.alloc(8), Buffer.from(BigUint64Array.of(BigInt(logSize)).buffer), Buffer.from(`01000000${id}`, "hex")];
-    const message = Buffer.concat([Buffer.from("\x12rampart/absence/v1"), Buffer.from(signerFederation.id, "hex"), ...content]);
+    const id = otherId ?? new URL(request.url!, "http://127.0.0.1").searchParams.get("ids")!;
+    const content = [Buffer.from(BigUint64Array.of(0n, BigInt(from ?? readQueryNumber(request, "from")), BigInt(logSize)).buffer), Buffer.from(`01000000${id}`, "hex")];
+    const message = Buffer.concat([Buffer.from("\x12rampart/absence/v2"), Buffer.from(signerFederation.id, "hex"), ...content]);
     const signature = Buffer.from(ed25519.sign(message, Buffer.alloc(32, signerIndex))).toString("hex");
-    sendJson(response, 200, { server_index: signerIndex, log_size: logSize, signature, ...fields });
+    sendJson(response, 200, { server_index: signerIndex, epoch: 0, log_size: logSize, signature, ...fields });
   };
 }
 
@@ -296,6 +296,21 @@ test("one liar with two URLs cannot prove an expiry", TEST_OPTIONS, async (conte
   }
   const urls = await startServers(context, [...[2, 3].map(createExpiryLiar), serveReceipt]);
   assert.equal((await new Client(federation, urls).submitEvent(event, LONG_TIMEOUT)).outcome, "saved");
+});
+
+test("a statement of a later first position or of another epoch proves no expiry", TEST_OPTIONS, async (context) => {
+  for (const signer of [createExpirySigner(1, 5, { from: 2 }, undefined, 2), createExpirySigner(1, 5, { epoch: 1 })]) {
+    assert.equal(await submitToSigners(context, [createExpirySigner(0, 5), signer]), "refused");
+  }
+});
+
+test("a server that names unknown signers and withholds its chain delays no other server's page", TEST_OPTIONS, async (context) => {
+  installTickClock(context);
+  const [otherLog, startTime] = [new SyntheticLog(4, 3), performance.now()];
+  const withholdChain: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? serveLog(request, response) : request.url!.includes("entries") && otherLog.servePage(request, response);
+  await readFeedUntil(new Client(log.federation, await startServers(context, [withholdChain, serveLog])), 1);
+  assert.ok(performance.now() - startTime < 10_000, "the feed has waited for the inactivity timeout");
 });
 
 test("statements prove no expiry that no certificate reaches", TEST_OPTIONS, async (context) => {

@@ -34,9 +34,10 @@ export async function runRampart(...commandArguments: string[]): Promise<string>
 }
 
 /** Starts four servers with one test account. They stop when the test ends. */
-export async function startCluster(context: TestContext, daySeconds: number): Promise<TestCluster> {
+export async function startCluster(context: TestContext, daySeconds: number, parameters: string[] = []): Promise<TestCluster> {
   const directory = await mkdtemp(join(tmpdir(), "rampart-test-"));
   const options = ["--servers", "4", "--accounts", "1", "--day-seconds", String(daySeconds), "--day-iterations", "10000"];
+  options.push(...parameters.flatMap((parameter) => ["--parameter", parameter]));
   const output = await runRampart("cluster", "up", "--dir", directory, ...options, "--detach", "--json");
   context.after(async () => {
     await runRampart("cluster", "down", "--dir", directory);
@@ -49,6 +50,12 @@ export async function startCluster(context: TestContext, daySeconds: number): Pr
     urls: servers.map((server) => server.api_url) as TestCluster["urls"],
     sendSignal: (serverIndex, signal) => process.kill(servers[serverIndex]!.pid, signal),
   };
+}
+
+/** Runs an operator's command on the home of one server. */
+export async function runOnHome(cluster: TestCluster, serverIndex: number, ...commandArguments: string[]): Promise<string> {
+  const { servers } = JSON.parse(await readFile(join(cluster.directory, "cluster.json"), "utf8")) as { servers: { home: string }[] };
+  return runRampart(...commandArguments, "--home", servers[serverIndex]!.home);
 }
 
 /** Saves an event of a test account through the first server. Only account 0 is preloaded. */

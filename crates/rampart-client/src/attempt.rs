@@ -21,10 +21,8 @@ pub(crate) struct Attempt {
     pub deferred_indexes: Vec<usize>,
     /// The indexes in `events` from all `expired` frames so far.
     expired_indexes: Vec<u16>,
-    /// For each expired event, the server that has signed its absence at its expiry position.
-    pub expiry_witnesses: HashMap<EventId, ServerIndex>,
-    /// The server's epoch before it has signed `expiry_witnesses`, whose statements name no epoch.
-    pub witness_epoch: Epoch,
+    /// For each expired event, the epoch and the server that has signed its absence.
+    pub expiry_witnesses: HashMap<EventId, (Epoch, ServerIndex)>,
     /// The configuration whose members have signed `expiry_witnesses`.
     pub witness_configuration: ConfigurationNumber,
     wait: Duration,
@@ -46,7 +44,6 @@ impl Attempt {
             deferred_indexes,
             expired_indexes: Vec::new(),
             expiry_witnesses: HashMap::new(),
-            witness_epoch: Epoch(0),
             witness_configuration: ConfigurationNumber(0),
             wait,
             reply: None,
@@ -124,7 +121,6 @@ impl Attempt {
             && client.verify_reply(server, verify).await.is_ok()
             && client.record_checkpoint(&reply.body.checkpoint).is_ok()
         {
-            self.witness_epoch = reply.body.checkpoint.commit_index.get_epoch();
             certified_size = reply.body.checkpoint.log_size;
         }
         self.witness_configuration = client.get_configuration_number();
@@ -132,16 +128,19 @@ impl Attempt {
             let events: Vec<_> =
                 indexes.iter().map(|index| &self.events[usize::from(*index)]).collect();
             let ids: Vec<_> = events.iter().map(|event| event.get_id()).collect();
-            let statement = server.get_absence_statement(&ids).await.ok()?.body;
+            let window = client.get_federation().get_parameters().replay_window;
+            let expiry_position = events.iter().map(|it| it.get_header().expiry_position).min()?;
+            let from = (expiry_position - window).max(Position(1));
+            let statement = server.get_absence_statement(from, &ids).await.ok()?.body;
+            let epoch = statement.scope.filter(|scope| scope.from <= from)?.epoch;
             let has_expired = |event: &&Event| {
                 event.get_header().expiry_position <= statement.log_size.min(certified_size)
             };
             let witnesses = (events.into_iter().filter(has_expired))
-                .map(|event| (event.get_id(), statement.server_index));
+                .map(|event| (event.get_id(), (epoch, statement.server_index)));
             let chain = client.get_verifier().get_chain();
             let members = &chain.get_latest_configuration().members;
-            let is_valid =
-                statement.is_signed_by_member(&client.get_federation().id, members, &ids);
+            let is_valid = statement.is_valid(&client.get_federation().id, members, &ids);
             is_valid.then(|| witnesses.collect::<Vec<_>>())
         };
         let requests: Vec<_> =

@@ -63,7 +63,7 @@ impl FederationClient {
     }
 
     /// Imports the transitions of `server` that follow configuration `number`.
-    async fn download_chain(
+    pub(crate) async fn download_chain(
         &self,
         server: &ServerClient,
         mut number: ConfigurationNumber,

@@ -55,6 +55,9 @@ pub enum ClientError {
     /// More than `f` members are faulty, or their retired keys are stolen. The client has stopped.
     #[error("a quorum has certified two different transitions to configuration {0}")]
     ConflictingChains(ConfigurationNumber),
+    /// The requirement falls to 0 at the start of each day.
+    #[error("a registration needs {0} bits of work today; the limit is {limit}", limit = crate::registration::MAX_WORK_BITS)]
+    ExcessiveWork(u64),
     /// A request to the server at `url` failed.
     #[error("{url}: {cause}")]
     Server { url: String, cause: ErrorCause },

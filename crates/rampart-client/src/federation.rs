@@ -7,9 +7,7 @@ use crate::{ClientError, ErrorCause, Feed, ServerClient, SubmitOutcome};
 use futures::StreamExt;
 use rampart_types::api::{FeedCursor, Labelled, ReceiptVerifier, Status};
 use rampart_types::crypto::AccountSigner;
-use rampart_types::{
-    Checkpoint, ConfigurationNumber, Event, EventKind, Federation, Nonce, Position,
-};
+use rampart_types::{Checkpoint, ConfigurationNumber, Event, EventKind, Federation, Position};
 use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -114,6 +112,11 @@ impl FederationClient {
         self
     }
 
+    /// Returns the settings of submissions.
+    pub fn get_retry_config(&self) -> RetryConfig {
+        self.retry_config
+    }
+
     /// Returns the federation.
     pub fn get_federation(&self) -> &Arc<Federation> {
         self.verifier.get_federation()
@@ -131,7 +134,8 @@ impl FederationClient {
         Ok(self.fetch_current_position().await? + replay_window.div_ceil(2))
     }
 
-    /// Signs an event with a random nonce and a fresh expiry position.
+    /// Signs an event with a random nonce and a fresh expiry position. A registration gets the work
+    /// that the servers report; see [`Self::register`].
     ///
     /// Each call makes a different event. To retry, submit the same event again.
     pub async fn sign_event(
@@ -140,10 +144,7 @@ impl FederationClient {
         kind: EventKind,
         body: &[u8],
     ) -> Result<Event, ClientError> {
-        let expiry_position = self.fetch_expiry_position().await?;
-        let nonce = getrandom::u64().expect("the operating system provides randomness");
-        let nonce = Nonce(nonce.to_le_bytes());
-        Ok(account.sign_event(&self.get_federation().id, kind, expiry_position, nonce, body)?)
+        self.sign_with_work(account, kind, body, 0).await
     }
 
     /// Submits `event`, to several servers if needed. It takes at most one position, however often

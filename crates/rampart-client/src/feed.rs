@@ -2,6 +2,7 @@
 
 use crate::continuity::{DeliveredLog, check_epoch};
 use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES, compute_backoff};
+use crate::withheld::StubSenders;
 use crate::{ClientError, ErrorCause, FederationClient, Rollback};
 use rampart_types::api::{
     FeedCursor, Label, Labelled, MAX_PAGE_ENTRY_COUNT, PageTree, ServerState,
@@ -51,7 +52,8 @@ struct PageReply {
 }
 
 /// A reader of the log. Its entries are consecutive and proven by certificates, whichever servers
-/// fail, lag or lie. Each page is proven to extend the log of all earlier ones.
+/// fail, lag or lie. Each page is proven to extend the log of all earlier ones. An entry may be a
+/// stub; see [`FederationClient::classify_body`].
 ///
 /// A server whose page is mostly new is asked again at once. After each hedge delay without such
 /// a page that is full, further servers are asked in turn, up to `f + 1` at a time.
@@ -66,6 +68,7 @@ pub struct Feed {
     /// The poll of all servers that precedes the first delivery and the report of a rollback.
     epoch_poll: JoinSet<()>,
     has_ended: bool,
+    stub_senders: StubSenders,
     slots: Vec<ServerSlot>,
     /// The requests in flight. They outlive a cancelled read, and end with the feed.
     requests: JoinSet<PageReply>,
@@ -87,6 +90,7 @@ impl Feed {
             rollback: None,
             epoch_poll: JoinSet::new(),
             has_ended: false,
+            stub_senders: StubSenders::default(),
             last_position: Position(u64::MAX),
             is_caught_up: false,
             slots: client.servers.iter().map(|_| ServerSlot::default()).collect(),
@@ -108,6 +112,11 @@ impl Feed {
     /// certificate that the client had verified by then.
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up
+    }
+
+    /// Returns the client that this feed reads through.
+    pub fn get_client(&self) -> &FederationClient {
+        &self.client
     }
 
     /// Returns the position of the next entry.
@@ -227,6 +236,25 @@ impl Feed {
         Err(ErrorCause::InvalidReply(format!("its log differs at or before position {position}")))
     }
 
+    /// Ends `page` before the first body that other servers may have. Fails if that is the next one.
+    fn check_bodies(&mut self, server_index: usize, page: &mut Page) -> Result<(), ErrorCause> {
+        self.stub_senders.remove_before(self.next_position);
+        let old_count = page.entries.partition_point(|entry| entry.position < self.next_position);
+        match self.stub_senders.check_entries(
+            &self.client,
+            server_index,
+            &page.entries[old_count..],
+        ) {
+            Ok(()) => {}
+            Err((0, error)) => return Err(error.into()),
+            Err((new_count, _)) => {
+                page.entries.truncate(old_count + new_count);
+                page.is_full = false;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the entries of a checked page that are new, and moves the cursor past them.
     fn take_new_entries(&mut self, page: Page) -> Vec<Entry> {
         let Page { mut entries, certificate, tree, .. } = page;
@@ -293,8 +321,9 @@ impl Feed {
                 (&client.servers[server_index], format!("limit={limit}&max_bytes={max_bytes}"));
             let (Labelled { label, body }, body_duration) =
                 server.get_timed_page(first_position, &limits, wait).await?;
-            let verify = || client.get_verifier().verify_page_with_tree(&body);
+            let verify = || client.get_verifier().verify_page_with_stubs(&body);
             let (entries, tree) = client.verify_reply(server, verify).await?;
+            client.update_body_policy(server, &entries).await;
             let is_full = body.encoded_entries.len() >= max_bytes
                 || entries.len() as u64 >= MAX_PAGE_ENTRY_COUNT;
             let page =
@@ -316,8 +345,10 @@ impl Feed {
             let delay = MIN_POLL_INTERVAL.saturating_sub(duration);
             self.hedge_time = self.hedge_time.min(Some(now + delay));
         }
-        let result = result.and_then(|page| {
-            let result = self.check_page(&page.body).map(|()| page);
+        let result = result.and_then(|mut page| {
+            let result = self.check_page(&page.body);
+            let result = result.and_then(|()| self.check_bodies(server_index, &mut page.body));
+            let result = result.map(|()| page);
             self.client.servers[server_index].attribute_error(result)
         });
         let Labelled { label, body: page } = match result {

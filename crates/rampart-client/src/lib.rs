@@ -19,12 +19,14 @@ mod lookup;
 mod membership;
 mod policy;
 mod position;
+mod registration;
 mod request_size;
 mod server;
 mod stream;
 mod submission;
 mod sync;
 mod transport;
+mod withheld;
 
 pub use continuity::Rollback;
 pub use credentials::redact_credentials;

@@ -1,6 +1,7 @@
 //! Point reads with failover, and the presentation of evidence.
 
 use crate::policy::{POLL_TIMEOUT, race_requests};
+use crate::withheld::StubSenders;
 use crate::{ClientError, ErrorCause, EventStatus, FederationClient};
 use futures::future::{Either, join_all, select};
 use futures::{StreamExt, channel::mpsc};
@@ -9,18 +10,34 @@ use rampart_types::api::{
 };
 use rampart_types::{AccountKey, CommitCertificate, Day, Entry, EntryContent, EventId};
 use std::pin::pin;
+use std::sync::{Mutex, OnceLock};
 use tokio::time::{sleep, timeout};
 
 impl FederationClient {
     /// Returns the verified receipt of an event. `None` has no proof, and includes a pending event,
     /// so it never makes it safe to sign the event anew.
+    ///
+    /// Its entry may be a stub. That of a withheld body needs `f + 1` servers, or all listed ones.
     pub async fn fetch_event(&self, id: &EventId) -> Result<Option<Receipt>, ClientError> {
-        self.find_receipt(|index| async move {
-            let Labelled { label, body } = self.servers[index].get_event(id).await?;
+        let (senders, withheld_error) = (&Mutex::new(StubSenders::default()), &OnceLock::new());
+        let request = |index: usize| async move {
+            let server = &self.servers[index];
+            let Labelled { label, body } = server.get_event(id).await?;
             let Some(EventStatus::Saved(receipt)) = body else { return Ok(Err(label)) };
-            self.check_receipt(index, label, *receipt, |entry| entry.get_id() == *id).await.map(Ok)
-        })
-        .await
+            let entries = [self.check_receipt(index, &receipt, |it| it.get_id() == *id).await?];
+            self.update_body_policy(server, &entries).await;
+            let mut senders = senders.lock().expect("no holder of the lock panics");
+            let result = senders.check_entries(self, index, &entries).map_err(|(_, error)| {
+                withheld_error.get_or_init(|| (server, error.clone()));
+                error
+            });
+            server.attribute_error(result.map(|()| Ok(Labelled { label, body: *receipt })))
+        };
+        match (self.find_receipt(request).await, withheld_error.get()) {
+            // The stub has proven that the event is saved.
+            (Ok(None), Some((server, error))) => server.attribute_error(Err(error.clone())),
+            (result, _) => result,
+        }
     }
 
     /// Returns the verified receipt of the `day_end` entry of `day`, or `None` until it has ended.
@@ -42,7 +59,8 @@ impl FederationClient {
             let is_expected = |entry: &Entry| {
                 entry.day == day && matches!(entry.content, EntryContent::DayEnd(_))
             };
-            self.check_receipt(index, label, receipt, is_expected).await.map(Ok)
+            self.check_receipt(index, &receipt, is_expected).await?;
+            Ok(Ok(Labelled { label, body: receipt }))
         })
         .await
     }
@@ -143,21 +161,21 @@ impl FederationClient {
         Ok(None)
     }
 
-    /// Returns `receipt` if it is valid, of the latest epoch and for the requested entry.
+    /// Returns the entry of `receipt` if that is valid, of the latest epoch and the requested one.
     async fn check_receipt(
         &self,
         server_index: usize,
-        label: Label,
-        receipt: Receipt,
+        receipt: &Receipt,
         is_expected: impl Fn(&Entry) -> bool,
-    ) -> Result<Labelled<Receipt>, ClientError> {
+    ) -> Result<Entry, ClientError> {
         let server = &self.servers[server_index];
-        let verify = || self.get_verifier().verify_receipt(&receipt);
-        if !is_expected(&self.verify_reply(server, verify).await?) {
+        let verify = || self.get_verifier().verify_receipt_with_stubs(receipt);
+        let entry = self.verify_reply(server, verify).await?;
+        if !is_expected(&entry) {
             let error = ErrorCause::from_invalid_reply("the receipt is for another entry");
             return server.attribute_error(Err(error));
         }
         server.attribute_error(self.record_checkpoint(&receipt.certificate.checkpoint))?;
-        Ok(Labelled { label, body: receipt })
+        Ok(entry)
     }
 }

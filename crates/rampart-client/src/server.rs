@@ -135,11 +135,15 @@ impl ServerClient {
             .await
     }
 
-    /// Returns the server's unverified statement that its log has none of `ids`, of which there
-    /// are 1 to `MAX_ABSENCE_ID_COUNT`. The code is `not_found` if it has one.
-    pub async fn get_absence_statement(&self, ids: &[EventId]) -> Reply<AbsenceStatement> {
+    /// Returns the server's unverified statement that its log has none of `ids` from position `from`
+    /// on. There are 1 to `MAX_ABSENCE_ID_COUNT`. The code is `not_found` if it has one.
+    pub async fn get_absence_statement(
+        &self,
+        from: Position,
+        ids: &[EventId],
+    ) -> Reply<AbsenceStatement> {
         let ids: Vec<_> = ids.iter().map(EventId::to_string).collect();
-        self.get_json(&format!("/v1/proofs/absence?ids={}", ids.join(","))).await
+        self.get_json(&format!("/v1/proofs/absence?ids={}&from={from}", ids.join(","))).await
     }
 
     /// Returns the proof and certificate of a day that has ended.

@@ -425,11 +425,13 @@ impl<'a> Submission<'a> {
             }
             if code == ErrorCode::Expired {
                 // Witnesses exist only at the end of a reply. Without one, the next pass asks again.
-                let Some(witness) = attempt.expiry_witnesses.get(&event.get_id()) else { continue };
-                if (attempt.witness_epoch, attempt.witness_configuration) != scope {
+                let Some(&(epoch, witness)) = attempt.expiry_witnesses.get(&event.get_id()) else {
+                    continue;
+                };
+                if (epoch, attempt.witness_configuration) != scope {
                     continue;
                 }
-                progress.expiry_witnesses.insert((scope, *witness));
+                progress.expiry_witnesses.insert((scope, witness));
             }
             progress.refusing_servers.insert(attempt.server_index);
             let refusal_count = progress.refusing_servers.len();

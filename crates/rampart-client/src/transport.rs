@@ -135,7 +135,8 @@ pub(crate) async fn check_response(response: Response) -> Result<(Label, Respons
             _ => ErrorCause::InvalidReply(reason),
         }
     })?;
-    if status.is_success() {
+    // A reply about a withheld body has the receipt of its stub.
+    if status.is_success() || status == reqwest::StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS {
         return Ok((label, response));
     }
     let error: ErrorReply =

@@ -313,9 +313,11 @@ impl Drivers {
 
     /// Does the log's background work until the server stops. It runs at normal priority, because
     /// it holds locks that the ledger may wait for.
-    pub fn run_maintenance(&self, maintenance: &LogMaintenance) -> Result<()> {
+    pub fn run_maintenance(&self, maintenance: &LogMaintenance, home: crate::Home) -> Result<()> {
+        let mut erasure_watcher = crate::home::ErasureWatcher::new(home);
         let mut scrubber = maintenance.create_scrubber();
         while !self.is_stopped.load(Relaxed) {
+            erasure_watcher.apply_changes(maintenance)?;
             let has_scrubbed = scrubber.run_due_step(read_clock()).unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot verify a stripe of the log");
                 false

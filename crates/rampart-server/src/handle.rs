@@ -165,6 +165,14 @@ impl ServerHandle {
         self.0.parameters.lock().clone()
     }
 
+    /// Returns the policy of the served log, or that of the genesis until its state is restored.
+    pub fn get_body_policy(&self) -> rampart_types::BodyPolicy {
+        match self.get_control_state() {
+            Some(state) => state.get_body_policy(),
+            None => self.get_federation().genesis.get_body_policy(),
+        }
+    }
+
     /// Returns the parameters of the served log's current day.
     pub fn get_day_parameters(&self) -> DayParameters {
         let genesis_parameters = self.get_federation().get_parameters();

@@ -7,11 +7,15 @@
 //! | `accounts.bin` | the imported accounts, if the genesis file names any |
 //! | `configurations.json` | the chain that a mirror's operator trusts, if any |
 //! | `epoch.json` | [`EpochState`], after a resume |
+//! | `erased.json` | the bodies that the operator has erased |
 //! | `stamp.json` | the generation that `data/` has reached |
 //! | `keys/server.json` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
+mod erased;
 mod migration;
+
+pub(crate) use erased::ErasureWatcher;
 mod mirror;
 
 use crate::{Config, EpochState, RollbackDetector, data_owner, files};
@@ -175,6 +179,7 @@ impl Home {
             config.build_storage_config(),
         )
         .with_context(context)?;
+        storage.maintenance.set_erased_events(self.read_erased_events()?).with_context(context)?;
         // The write-ahead log of another member looks like a lost one.
         if !is_used || !storage.wal_contents.get_signing_state().1 {
             data_owner::write_owner(&path, &federation, own_index);

@@ -71,7 +71,7 @@ impl Metrics {
         for entry in entries {
             if let EntryContent::Event { event, .. } = &entry.content {
                 event_count += 1;
-                byte_count += event.as_bytes().len() as u64;
+                byte_count += event.get_submitted_length() as u64;
             }
         }
         self.served_events.inc_by(event_count);

@@ -124,8 +124,15 @@ async fn serve_until_signal(
     let signer = ServerSigner::new(handle.get_federation(), &secrets)?;
     let is_disk_copy = !detector.is_confirmed();
     let renewer = StampRenewer::new(detector, handle.clone());
-    let (drivers, threads) =
-        start_threads(&handle, secrets, storage, is_disk_copy, peer_listener, extensions)?;
+    let (drivers, threads) = start_threads(
+        home.clone(),
+        &handle,
+        secrets,
+        storage,
+        is_disk_copy,
+        peer_listener,
+        extensions,
+    )?;
     let result = tokio::select! {
         result = crate::api::serve(api_listeners, handle.clone(), Some(signer), home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed")
@@ -237,6 +244,7 @@ fn bind_listener(config_key: &str, address: SocketAddr) -> Result<TcpListener> {
 /// Returns the threads to join at the stop. Each machine is built on its own thread, so that the
 /// API serves the stored log meanwhile.
 fn start_threads(
+    home: Home,
     handle: &ServerHandle,
     secrets: ServerSecrets,
     storage: Storage,
@@ -301,7 +309,7 @@ fn start_threads(
         Ok(())
     };
     let ledger_thread =
-        start_ledger(&drivers, handle, log_store, maintenance, application, wrap_ledger)?;
+        start_ledger(&drivers, handle, home, log_store, maintenance, application, wrap_ledger)?;
     let threads = vec![
         drivers.spawn_thread("network", |_| {
             run_network().map_err(|error| anyhow!("cannot poll peer links: {error}"))
@@ -317,6 +325,7 @@ fn start_threads(
 fn start_ledger(
     drivers: &Arc<Drivers>,
     handle: &ServerHandle,
+    home: Home,
     log_store: LogStore,
     maintenance: LogMaintenance,
     application: Option<Box<dyn Application>>,
@@ -348,7 +357,8 @@ fn start_ledger(
     };
 
     // Maintenance is not joined: a step may be long, and the log tolerates its interruption.
-    drivers.spawn_thread("maintenance", move |drivers| drivers.run_maintenance(&maintenance))?;
+    drivers
+        .spawn_thread("maintenance", move |drivers| drivers.run_maintenance(&maintenance, home))?;
     drivers.spawn_thread("ledger", run_ledger)
 }
 

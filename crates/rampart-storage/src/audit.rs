@@ -72,6 +72,10 @@ pub struct AuditReport {
     pub recomputed_day_count: u64,
     /// Bytes of torn or corrupt records that the log does not need, such as those that are repaired.
     pub discarded_bytes: u64,
+    /// Stubs of rejected events, whose bodies no server keeps.
+    pub dropped_body_count: u64,
+    /// Other stubs: bodies that the operator has erased, or that the server still requests.
+    pub withheld_body_count: u64,
     pub log_root: Digest,
 }
 
@@ -109,6 +113,8 @@ struct Replay<I: Iterator> {
     matched_states: Vec<CertifiedState>,
     state_count: u64,
     day_ends: Vec<DayEnd>,
+    dropped_body_count: u64,
+    withheld_body_count: u64,
 }
 
 impl Audit<'_> {
@@ -125,6 +131,8 @@ impl Audit<'_> {
             matched_states: Vec::new(),
             state_count: 0,
             day_ends: Vec::new(),
+            dropped_body_count: 0,
+            withheld_body_count: 0,
         };
         let mut next_position = Position(1);
         let mut batch = Vec::new();
@@ -167,6 +175,8 @@ impl Audit<'_> {
             day_count: replay.day_ends.len() as u64,
             recomputed_day_count: self.verify_days(&replay.day_ends, control_state)?,
             discarded_bytes: self.log.count_invalid_bytes()?,
+            dropped_body_count: replay.dropped_body_count,
+            withheld_body_count: replay.withheld_body_count,
             log_root: replay.frontier.compute_root(),
         })
     }
@@ -187,7 +197,7 @@ impl Audit<'_> {
     }
 
     fn verify_chunk(&self, first: Position, bytes: Bytes) -> Result<VerifiedChunk, AuditError> {
-        let entries = Entry::decode_all(&self.federation.id, first, bytes)?;
+        let entries = Entry::decode_all_with_stubs(&self.federation.id, first, bytes)?;
         let (positions, events): (Vec<_>, Vec<_>) = (entries.iter())
             .filter_map(|entry| match &entry.content {
                 EntryContent::Event { event, .. } => Some((entry.position, event)),
@@ -357,6 +367,16 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
                 return Ok(());
             }
         };
+        if event.is_stub() {
+            let state = self.executor.get_control_state();
+            if actual == Verdict::Unauthorized && state.is_authorized(&event.get_header().account) {
+                return Err(EntryError::Stub(position).into());
+            }
+            match state.get_body_policy().is_withheld(entry) {
+                true => self.withheld_body_count += 1,
+                false => self.dropped_body_count += 1,
+            }
+        }
         // The executor keeps all registrations, so the store's account index is not trusted.
         let get_imported_day = |account: &_| {
             let is_author = *account == event.get_header().account;

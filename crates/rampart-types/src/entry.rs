@@ -250,7 +250,11 @@ impl Entry {
                 EntryContent::Event { event, verdict }
             }
         };
-        Ok(Self { position, day, content })
+        let entry = Self { position, day, content };
+        if ALLOWS_STUBS && entry.is_stub() && entry.is_control_record() {
+            return Err(EntryError::Stub(position));
+        }
+        Ok(entry)
     }
 
     /// Decodes a concatenation of consecutive entries that starts at `first_position`.
@@ -264,7 +268,8 @@ impl Entry {
         Self::decode_entries::<false>(federation_id, first_position, buffer)
     }
 
-    /// Like [`Self::decode_all`], but the caller must check that each stub may lack its body.
+    /// Like [`Self::decode_all`], but only the stub of an authorized control event is an error. The
+    /// caller must classify the stubs from another server by a [`crate::BodyPolicy`].
     pub fn decode_all_with_stubs(
         federation_id: &FederationId,
         first_position: Position,

@@ -274,6 +274,12 @@ impl Event {
         read_body_length(&self.bytes)
     }
 
+    /// Returns the size of the encoding with the body, also for a stub.
+    #[inline]
+    pub fn get_submitted_length(&self) -> usize {
+        EVENT_OVERHEAD_BYTES + self.get_body_length()
+    }
+
     /// Returns a copy without the body that shares no memory. It is a stub unless the body is empty.
     pub fn to_stub(&self) -> Self {
         Self { bytes: Bytes::copy_from_slice(&self.bytes[..EVENT_OVERHEAD_BYTES]), ..*self }

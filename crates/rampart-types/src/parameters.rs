@@ -1,6 +1,6 @@
 //! The protocol parameters: as files list them, and as this release interprets them.
 
-use crate::{AccountKey, MAX_JSON_INTEGER, MAX_SERVER_COUNT, encode};
+use crate::{AccountKey, EventKind, MAX_BODY_BYTES, MAX_JSON_INTEGER, MAX_SERVER_COUNT, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
@@ -83,6 +83,29 @@ pub struct Parameters {
     /// No change may leave fewer members. `None` selects nine tenths of the founders, rounded up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_member_count: Option<u64>,
+    /// Whether a rejected event is a stub from its execution on (E1). No change can unset it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drop_rejected_bodies: bool,
+    /// A longer body of that kind gets the verdict `body_too_large`. `None` admits 16 KiB.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        rename = "max_body_bytes.registration"
+    )]
+    pub max_registration_body_bytes: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "max_body_bytes.vote")]
+    pub max_vote_body_bytes: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "max_body_bytes.post")]
+    pub max_post_body_bytes: Option<u64>,
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        rename = "max_body_bytes.moderation"
+    )]
+    pub max_moderation_body_bytes: Option<u64>,
+    /// The accepted registrations of one day after which the next needs one more bit of work (N4).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registration_step: Option<u64>,
 }
 
 fn get_constant<const VALUE: u64>() -> u64 {
@@ -104,6 +127,12 @@ impl Default for Parameters {
             segment_bytes: 256 << 20,
             stripe_entry_count: 4096,
             min_member_count: None,
+            drop_rejected_bodies: true,
+            max_registration_body_bytes: Some(256),
+            max_vote_body_bytes: Some(256),
+            max_post_body_bytes: Some(16 << 10),
+            max_moderation_body_bytes: Some(4 << 10),
+            registration_step: Some(65_536),
         }
     }
 }
@@ -129,6 +158,33 @@ impl Parameters {
         map
     }
 
+    /// Returns these parameters without E1 and N4, which an upgraded federation lacks.
+    #[must_use]
+    pub const fn without_content_rules(self) -> Self {
+        Self {
+            drop_rejected_bodies: false,
+            max_registration_body_bytes: None,
+            max_vote_body_bytes: None,
+            max_post_body_bytes: None,
+            max_moderation_body_bytes: None,
+            registration_step: None,
+            ..self
+        }
+    }
+
+    /// Returns the size limit of an accepted body of `kind`.
+    #[inline]
+    pub fn get_max_body_bytes(&self, kind: EventKind) -> usize {
+        let limit = match kind {
+            EventKind::Registration => self.max_registration_body_bytes,
+            EventKind::Vote => self.max_vote_body_bytes,
+            EventKind::Post => self.max_post_body_bytes,
+            EventKind::Moderation => self.max_moderation_body_bytes,
+            EventKind::Control => None,
+        };
+        limit.map_or(MAX_BODY_BYTES, |limit| limit as usize)
+    }
+
     /// Returns whether an acknowledgement in an edge of `depth` is an endorsement (B6).
     pub fn is_endorsement_depth(&self, depth: u16) -> bool {
         u64::from(depth) >= self.gc_depth * 3 / 4
@@ -136,6 +192,8 @@ impl Parameters {
 
     /// Checks that every parameter is within its supported range.
     pub fn validate(&self) -> Result<(), ParameterError> {
+        let limit_body =
+            |name, limit: Option<u64>| (name, limit.unwrap_or(0), 0..=MAX_BODY_BYTES as u64);
         let limits = [
             ("wave_length", self.wave_length, 4..=8),
             ("leader_slot_count", self.leader_slot_count, 1..=16),
@@ -147,6 +205,11 @@ impl Parameters {
             // A segment and one more stripe of the largest entries stay below 2 GiB.
             ("segment_bytes", self.segment_bytes, 1 << 10..=1 << 30),
             ("stripe_entry_count", self.stripe_entry_count, 1..=1 << 14),
+            limit_body("max_body_bytes.registration", self.max_registration_body_bytes),
+            limit_body("max_body_bytes.vote", self.max_vote_body_bytes),
+            limit_body("max_body_bytes.post", self.max_post_body_bytes),
+            limit_body("max_body_bytes.moderation", self.max_moderation_body_bytes),
+            ("registration_step", self.registration_step.unwrap_or(1), 1..=MAX_JSON_INTEGER),
         ];
         limits.into_iter().try_for_each(|(name, value, range)| check_range(name, value, range))?;
         if !self.stripe_entry_count.is_power_of_two() {

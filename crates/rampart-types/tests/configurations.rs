@@ -61,10 +61,11 @@ fn assert_disjoint_shards(configuration: &Configuration) {
 fn version_1_genesis_has_the_values_of_upgraded_federations_and_refuses_new_names() {
     let mut genesis = Genesis { version: 1, ..build_genesis(400) };
     let error = Federation::new(genesis.clone()).unwrap_err().to_string();
-    assert_eq!(error, "genesis parameter \"segment_bytes\" does not exist in version 1");
+    assert_eq!(error, "genesis parameter \"drop_rejected_bodies\" does not exist in version 1");
     genesis.parameters = Parameters::default().to_version_1_map();
-    let Parameters { segment_bytes, stripe_entry_count, min_member_count, .. } =
-        Federation::new(genesis).unwrap().parameters;
+    let parameters = Federation::new(genesis).unwrap().parameters;
+    assert_eq!(parameters, parameters.clone().without_content_rules());
+    let Parameters { segment_bytes, stripe_entry_count, min_member_count, .. } = parameters;
     assert_eq!((segment_bytes, stripe_entry_count, min_member_count), (1 << 28, 4096, Some(360)));
 }
 

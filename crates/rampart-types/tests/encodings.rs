@@ -57,6 +57,7 @@ fn build_federation(version: u32) -> Federation {
         segment_bytes: 1 << 20,
         stripe_entry_count: 64,
         min_member_count: Some(3),
+        ..Parameters::default().without_content_rules()
     };
     Federation::new(Genesis {
         version,

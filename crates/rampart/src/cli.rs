@@ -2,8 +2,8 @@
 
 use crate::ceremony;
 use crate::commands::{
-    audit, cluster, confirm_intact, demo, keygen, member, migrate, present, proposal, sign, status,
-    submit, tail, verify,
+    audit, cluster, confirm_intact, demo, erase, keygen, member, migrate, present, proposal, sign,
+    status, submit, tail, verify,
 };
 use crate::output::{Output, parse_arguments};
 use crate::resume;
@@ -59,6 +59,8 @@ enum Command {
     ConfirmIntact(confirm_intact::ConfirmIntactArguments),
     /// Convert the data/ of an earlier release ahead of the first start, which otherwise does it
     Migrate(migrate::MigrateArguments),
+    /// Remove the bodies of events from one server
+    Erase(erase::EraseArguments),
     /// Make an account key
     Keygen(keygen::KeygenArguments),
     /// Print a signed event as JSON
@@ -113,6 +115,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Run { home } => run_daemon(&Home::new(home), output)?,
         Command::ConfirmIntact(arguments) => confirm_intact::run_confirm_intact(arguments, output)?,
         Command::Migrate(arguments) => migrate::run_migrate(arguments, output)?,
+        Command::Erase(arguments) => erase::run_erase(arguments, output)?,
         Command::Keygen(arguments) => keygen::run_keygen(&arguments, output)?,
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,
         Command::Submit(arguments) => return block_on(submit::run_submit(arguments, output)),

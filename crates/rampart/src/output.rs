@@ -111,6 +111,7 @@ pub fn describe_entry(entry: &Entry) -> String {
     let EventHeader { kind, account, .. } = event.get_header();
     let account_prefix = &account.to_string()[..12];
     let body = match event.get_body() {
+        [] if event.is_stub() => format!(" without its body of {} B", event.get_body_length()),
         [] => String::new(),
         body => format!(" {:?}", String::from_utf8_lossy(body)),
     };

@@ -11,7 +11,7 @@ use log::TestLog;
 use mock_server::{build_reply, start_mock_server};
 use rampart_client::{ClientError, FederationClient, Feed, RetryConfig, SubmitOutcome};
 use rampart_types::api::*;
-use rampart_types::crypto::{AbsenceStatement, ServerSigner};
+use rampart_types::crypto::{AbsenceScope, AbsenceStatement, ServerSigner};
 use rampart_types::*;
 use serde_json::{Value, json};
 use std::sync::{Arc, Mutex};
@@ -65,11 +65,14 @@ fn build_outcomes(log: &TestLog) -> BulkOutcomes {
 fn build_body(log: &TestLog, server_index: usize, request_line: &str) -> Vec<u8> {
     let read_parameter = |name| request_line.split(name).nth(1)?.split(['&', ' ']).next();
     let log_size = Position(log.entries.len() as u64);
-    if let Some(from) = read_parameter("from=") {
+    if let Some(from) = read_parameter("entries?from=") {
         encode(&log.build_page(from.parse().unwrap()..u64::MAX))
     } else if let Some(id) = read_parameter("ids=") {
         let signer = ServerSigner::new(&log.federation, &log.secrets[server_index]).unwrap();
-        json!(AbsenceStatement::sign(&signer, log_size, &[id.parse().unwrap()])).to_string().into()
+        let scope = Some(AbsenceScope { epoch: log.commit_index.get_epoch(), from: Position(1) });
+        json!(AbsenceStatement::sign(&signer, scope, log_size, &[id.parse().unwrap()]))
+            .to_string()
+            .into()
     } else if request_line.starts_with("POST") {
         let is_liar = log.commit_index == CommitIndex(LIAR_COMMIT_INDEX);
         let state = if is_liar { ServerState::Current } else { ServerState::NoQuorum };

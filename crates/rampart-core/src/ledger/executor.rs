@@ -6,7 +6,7 @@ use super::{Application, RegistrationLookup, StoreError};
 use foldhash::quality::FixedState;
 use rampart_types::{
     AccountKey, ConfigurationNumber, Day, DayEnd, Entry, EntryContent, Event, EventKind,
-    Federation, Position, Verdict,
+    Federation, Parameters, Position, Verdict,
 };
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -28,8 +28,11 @@ pub const PREFETCHED_EVENT_COUNT: usize = 128;
 /// The deterministic state that decides the next entry. The ledger and the audit share it.
 pub struct Executor {
     application: Box<dyn Application>,
-    /// The configuration whose parameters `application` has.
-    application_number: ConfigurationNumber,
+    /// The configuration that has `parameters`, which `application` has too.
+    configuration_number: ConfigurationNumber,
+    parameters: Parameters,
+    /// The accepted registrations of `day`.
+    day_registration_count: u64,
     replay_window: u64,
     log_size: Position,
     day: Day,
@@ -45,13 +48,16 @@ impl Executor {
     /// Returns the executor of an empty log. `hash_seed` must be secret; it never affects results.
     pub fn new(federation: &Federation, application: Box<dyn Application>, hash_seed: u64) -> Self {
         let (parameters, hasher) = (federation.get_parameters(), FixedState::with_seed(hash_seed));
+        let control_state = ControlState::new(&federation.genesis);
         Self {
             application,
-            application_number: ConfigurationNumber(0),
+            configuration_number: ConfigurationNumber(0),
+            parameters: control_state.build_parameters(),
+            day_registration_count: 0,
             replay_window: parameters.replay_window,
             log_size: Position(0),
             day: Day(0),
-            control_state: ControlState::new(&federation.genesis),
+            control_state,
             replay_set: ReplaySet::new(parameters.replay_window, Position(0), hasher.clone()),
             new_registrations: HashMap::with_hasher(hasher),
             registration_positions: VecDeque::new(),
@@ -78,9 +84,9 @@ impl Executor {
         &self.control_state
     }
 
-    /// Sets the control state after [`Self::advance_to`].
-    pub(super) fn set_control_state(&mut self, state: Arc<ControlState>) {
-        self.control_state = state;
+    /// Sets what the skipped entries have changed, after [`Self::advance_to`].
+    pub(super) fn restore_state(&mut self, state: Arc<ControlState>, day_registration_count: u64) {
+        (self.control_state, self.day_registration_count) = (state, day_registration_count);
     }
 
     /// Loads into the CPU cache what executing `events` reads in the replay set.
@@ -102,24 +108,38 @@ impl Executor {
             return Ok(EventOutcome::Duplicate);
         }
         let number = self.control_state.get_configuration().number;
-        if std::mem::replace(&mut self.application_number, number) != number {
-            self.application.set_parameters(&self.control_state.build_parameters());
+        if std::mem::replace(&mut self.configuration_number, number) != number {
+            self.parameters = self.control_state.build_parameters();
+            self.application.set_parameters(&self.parameters);
         }
         let get_day = |account: &_| match self.new_registrations.get(account) {
             Some(day) => Ok(Some(i64::from(day.0))),
             None => get_registration_day(account),
         };
-        let verdict = match header.kind {
+        let mut verdict = match header.kind {
             EventKind::Control => {
                 self.control_state.execute_event(event, LogTime { position, day: self.day })
+            }
+            kind if event.get_body_length() > self.parameters.get_max_body_bytes(kind) => {
+                Verdict::BodyTooLarge
             }
             _ => self.application.decide_verdict(&header, self.day, &get_day)?,
         };
         if (header.kind, verdict) == (EventKind::Registration, Verdict::Accepted) {
-            self.new_registrations.entry(header.account).or_insert(self.day);
-            self.registration_positions.push_back((position, header.account));
+            let count = self.day_registration_count;
+            if event.get_id().count_work_bits()
+                < self.parameters.compute_registration_work_bits(count)
+            {
+                verdict = Verdict::InsufficientWork;
+            } else {
+                self.day_registration_count += 1;
+                self.new_registrations.entry(header.account).or_insert(self.day);
+                self.registration_positions.push_back((position, header.account));
+            }
         }
-        let content = EntryContent::Event { event: event.clone(), verdict };
+        let is_dropped = verdict.is_rejection() && self.parameters.drop_rejected_bodies;
+        let event = if is_dropped { event.to_stub() } else { event.clone() };
+        let content = EntryContent::Event { event, verdict };
         self.advance_to(position, self.day);
         Ok(EventOutcome::Appended(Entry { position, day: self.day, content }))
     }
@@ -129,6 +149,7 @@ impl Executor {
         let content = EntryContent::DayEnd(Box::new(day_end));
         let entry = Entry { position: self.log_size + 1, day: self.day, content };
         self.advance_to(entry.position, self.day + 1);
+        self.day_registration_count = 0;
         self.control_state.apply_entry(&entry);
         entry
     }

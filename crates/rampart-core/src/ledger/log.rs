@@ -14,8 +14,8 @@ use crate::protocol::{Commit, ForkProof, LedgerReport, MAX_CHUNK_BYTES, Position
 use crate::{Context, Timestamp};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, ConfigurationNumber, Day, DayEnd,
-    Digest, Entry, Epoch, Event, Position, ResumeState, Round,
+    BodyPolicy, CertifiedState, Checkpoint, CommitCertificate, CommitIndex, ConfigurationNumber,
+    Day, DayEnd, Digest, Entry, Epoch, Event, Position, ResumeState, Round,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -127,6 +127,16 @@ impl Log {
         self.head
     }
 
+    /// Returns the quorum arithmetic of the stored log, or of the genesis until its state is restored.
+    pub fn get_committee(&self) -> rampart_types::Committee {
+        let configuration = self.control.get_state().map(|state| state.get_configuration());
+        configuration.map_or(self.context.federation.committee, |it| it.get_committee())
+    }
+
+    pub fn get_federation_id(&self) -> rampart_types::FederationId {
+        self.context.federation.id
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.context.federation.epoch
     }
@@ -134,6 +144,22 @@ impl Log {
     /// Returns whether the stored log includes the start of this server's epoch.
     pub fn has_reached_epoch(&self) -> bool {
         self.head.commit_index >= self.get_epoch().get_start_index()
+    }
+
+    /// Returns the policy of the stored log, or that of the genesis until its state is restored.
+    pub fn get_body_policy(&self) -> BodyPolicy {
+        match self.control.get_state() {
+            Some(state) => state.get_body_policy(),
+            None => self.context.federation.genesis.get_body_policy(),
+        }
+    }
+
+    /// Applies E1 to `entries` from peers, and records the bodies to request. It precedes their write.
+    pub fn admit_entries(&mut self, entries: &mut [Entry]) -> Result<(), StoreError> {
+        let policy = self.get_body_policy();
+        policy.drop_bodies(entries);
+        let stubs = entries.iter().filter(|entry| policy.is_withheld(entry));
+        self.store.set_bodies_missing(&stubs.map(|it| it.position).collect::<Vec<_>>(), true)
     }
 
     pub fn get_served_day(&self) -> Day {
@@ -208,7 +234,7 @@ impl Log {
         // A corrupt range is read again at a later poll, after its repair.
         let result = self.store.read_encoded_entries(first..=last.min(span_end), MAX_CHUNK_BYTES);
         let Some((bytes, _)) = ignore_corruption(result)? else { return Ok(()) };
-        let entries = Entry::decode_all(&federation.id, first, bytes)
+        let entries = Entry::decode_all_with_stubs(&federation.id, first, bytes)
             .map_err(|error| StoreError::Io(format!("stored {error}")))?;
         self.executor.record_certified(&entries);
         self.unstored_spans.extend(self.span_collectors[1].add_entries(self.spans, &entries));
@@ -234,7 +260,8 @@ impl Log {
         while self.queued_commits.pop_front_if(|commit| commit.index <= executed_index).is_some() {}
         let Some(stored_control_state) = self.control.get_state() else { return Ok(()) };
         if self.executed_commits.is_empty() {
-            self.executor.set_control_state(stored_control_state.clone());
+            self.executor
+                .restore_state(stored_control_state.clone(), self.store.count_day_registrations());
         }
         let mut event_count = 0;
         while !self.is_rebuilding_replay_set()
@@ -405,6 +432,7 @@ impl Log {
             }
         }
         self.control.apply_block(&block, None)?;
+        self.admit_entries(&mut block.entries)?;
         if !self.is_executing {
             return Ok(self.append_block(block, None)?);
         }

@@ -8,7 +8,7 @@ use super::fork_detector::ForkDetector;
 use super::job::WorkResult;
 use super::log::Log;
 use super::sealing::Sealer;
-use super::sync::{CatchUp, Repair, Serving, Sources};
+use super::sync::{BodyFetcher, CatchUp, EntryReply, Repair, Serving, Sources};
 use super::{
     Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
     LedgerStore, StoreError,
@@ -37,6 +37,7 @@ pub struct Ledger {
     catch_up: CatchUp,
     chain: ChainFetcher,
     repair: Repair,
+    body_fetcher: BodyFetcher,
     fork_detector: ForkDetector,
     evidence: EvidenceTracker,
     serving: Serving,
@@ -85,6 +86,7 @@ impl Ledger {
             record_writer: RecordWriter::default(),
             sources: Sources::new(peers, &config, source_seed),
             repair: Repair::new(context.clone(), &config, source_seed),
+            body_fetcher: BodyFetcher::default(),
             fork_detector: ForkDetector::new(context.clone()),
             serving: Serving::new(&config),
             catch_up: CatchUp::new(context.clone(), config),
@@ -202,7 +204,7 @@ impl Ledger {
                 self.catch_up.handle_chunk(sender, range, chunk, effects);
             }
             LedgerMessage::UnverifiedEntries { range, runs } => {
-                self.repair.handle_reply(sender, range, runs, sources, effects);
+                self.route_entry_reply(&EntryReply { sender, range, runs });
             }
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
@@ -231,13 +233,22 @@ impl Ledger {
                 self.evidence.handle_message(&self.log, sender, *certificate, effects)?;
             }
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
+                sources.handle_refusal(request, sender, effects.now);
                 if let DataRequest::UnverifiedEntries(range) = request {
-                    self.repair.handle_reply(sender, range, Vec::new(), sources, effects);
+                    self.route_entry_reply(&EntryReply { sender, range, runs: Vec::new() });
                 }
-                sources.handle_refusal(request, sender, effects.now)
             }
         }
         Ok(())
+    }
+
+    /// Each of these components ignores a reply that it has not requested.
+    fn route_entry_reply(&mut self, reply: &EntryReply) {
+        let Self { log, sources, effects, .. } = self;
+        self.repair.handle_reply(log, reply, sources, effects);
+        self.catch_up.handle_entry_reply(reply, sources, effects);
+        self.body_fetcher.handle_reply(reply, sources, effects);
+        self.sealer.handle_reply(reply, sources, effects);
     }
 
     fn poll_components(&mut self) -> Result<(), HaltReason> {
@@ -264,6 +275,8 @@ impl Ledger {
             )?;
         }
         self.repair.poll(log, sources, effects)?;
+        self.body_fetcher.poll(log, sources, effects)?;
+        self.sealer.fetch_bodies(log, sources, effects);
         log.rebuild_replay_set(effects)?;
         log.control.restore_state(&*log.store, effects)?;
         log.control.publish_state(record_writer, effects);

@@ -2,7 +2,7 @@
 
 use super::sealing::HistoryStores;
 use bytes::Bytes;
-use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Position};
+use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EventId, Position};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// The reason that a storage operation failed.
@@ -93,6 +93,22 @@ pub trait LedgerStore: Send {
     /// Returns the day of the accepted registration of each of `accounts`, from memory. An account that
     /// genesis imports with age `a` has day `-a`.
     fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>>;
+
+    /// Returns the number of accepted registrations after the last `day_end` entry.
+    fn count_day_registrations(&self) -> u64;
+
+    /// Returns whether the operator has erased the body of `id` (E6). No write stores such a body.
+    fn is_erased(&self, id: &EventId) -> bool;
+
+    /// Returns the first position from `first_position` on that may hold a provisional stub.
+    fn find_missing_body(&self, first_position: Position) -> Option<Position>;
+
+    /// Durably adds `positions` to those of [`LedgerStore::find_missing_body`], or removes them.
+    fn set_bodies_missing(
+        &mut self,
+        positions: &[Position],
+        is_missing: bool,
+    ) -> Result<(), StoreError>;
 
     /// Returns the entries of `positions` in the encoding of [`Entry::encode_into`], and their
     /// count. Stops early at the end of the log, or after the entry that reaches `max_bytes`.

@@ -249,7 +249,7 @@ fn register_events(
 ) -> Vec<LookupKey> {
     let (now, timestamp) = (Instant::now(), read_clock());
     let (mut registered_events, mut new_events) = (Vec::new(), Vec::new());
-    let status = api.handle.get_consensus_status();
+    let (status, parameters) = (api.handle.get_consensus_status(), api.handle.get_parameters());
     let (mut pending, mut quotas) = (api.pending.lock(), api.quotas.lock());
     let mut submitted_bytes = api.submitted_bytes.lock();
     for CheckedSubmission { submission, checks } in submissions {
@@ -274,6 +274,10 @@ fn register_events(
             let is_congested = status.is_queue_half_full || pending.is_half_full();
             if is_new && admission == Admission::Unavailable {
                 waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
+            } else if is_new
+                && event.get_body_length() > parameters.get_max_body_bytes(event.get_kind())
+            {
+                waiter.notify(Outcome::Refused(ErrorCode::TooLarge));
             } else if is_new && !(has_room && pending.has_room(submission.uses_reserve)) {
                 waiter.notify(Outcome::Refused(ErrorCode::Overloaded));
             } else if is_new

@@ -35,6 +35,8 @@ struct ChunkList(Mutex<VecDeque<(Position, Arc<OnceCell<Chunk>>)>>);
 pub(super) struct ChunkCache {
     live: ChunkList,
     history: ChunkList,
+    /// The [`rampart_storage::LogReader::get_body_revision`] that no cached chunk precedes.
+    body_revision: Mutex<u64>,
 }
 
 impl ChunkCache {
@@ -46,6 +48,15 @@ impl ChunkCache {
         cache
     }
 
+    /// Drops all chunks after an erasure or a repair, because they may have other bodies.
+    fn drop_outdated_chunks(&self, revision: u64) {
+        let mut known_revision = self.body_revision.lock();
+        if *known_revision < revision {
+            *known_revision = revision;
+            [&self.live, &self.history].iter().for_each(|chunks| chunks.0.lock().clear());
+        }
+    }
+
     /// Returns the events of at least one entry from the served `position`, and the next position.
     pub async fn read_events(
         &self,
@@ -53,6 +64,7 @@ impl ChunkCache {
         lease: &Arc<Lease>,
         position: Position,
     ) -> Result<(Bytes, Position), ErrorReply> {
+        self.drop_outdated_chunks(api.handle.get_log_reader().get_body_revision());
         let (chunks, class, chunk_bytes) = match api.live_window.lock().is_live(position) {
             true => (&self.live, RequestClass::Stream, LIVE_CHUNK_BYTES),
             false => (&self.history, RequestClass::History, HISTORY_CHUNK_BYTES),

@@ -185,7 +185,11 @@ async fn reply_in_json(
         reply::build_error(label, ErrorReply { code, message, id: Some(id) })
     };
     match outcome {
-        Some((_, Outcome::Saved(SavedFields { position, day, verdict, signature }))) => {
+        Some((
+            _,
+            Outcome::Saved(SavedFields { position, day, verdict, signature, is_body_dropped }),
+        )) => {
+            let event = if is_body_dropped { event.to_stub() } else { event };
             let entry = Entry { position, day, content: EntryContent::Event { event, verdict } };
             let mut entry = JsonEntry::from(&entry);
             entry.event.iter_mut().for_each(|event| event.signature = signature);
@@ -238,6 +242,11 @@ fn describe_refusal(api: &Api, label: Label, event: &Event, code: ErrorCode) -> 
         ErrorCode::Expired => format!("{description}: {positions}"),
         ErrorCode::ExpiryTooFar => {
             format!("{description}: {positions}, replay_window is {replay_window}")
+        }
+        ErrorCode::TooLarge => {
+            let (length, kind) = (event.get_body_length(), event.get_kind());
+            let limit = api.handle.get_parameters().get_max_body_bytes(kind);
+            format!("event body has {length} bytes; max_body_bytes.{kind} is {limit}")
         }
         ErrorCode::Unavailable => status::describe_state(api, label.state),
         _ => description.to_owned(),
@@ -304,6 +313,14 @@ fn list_proof_jobs(
 fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Reply {
     let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot) };
     snapshot.build_json(ReceiptReply { receipt })
+}
+
+/// Returns an error reply that also has the receipt of the stub `entry` (E6).
+fn build_withheld_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Reply {
+    let (code, id) = (ErrorCode::BodyWithheld, entry.id);
+    let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot) };
+    let body = serde_json::json!({ "code": code, "message": code.get_description(), "id": id, "receipt": receipt });
+    reply::build_json(snapshot.get_label(), StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS, body)
 }
 
 fn reply_in_bulk(
@@ -422,7 +439,7 @@ async fn build_frames(
     for (event_index, outcome) in outcomes {
         match outcome.into_result() {
             Err(code) => refusals.entry(code).or_default().push(event_index),
-            Ok(SavedFields { position, day, verdict, signature }) => {
+            Ok(SavedFields { position, day, verdict, signature, .. }) => {
                 let is_different = signature != signatures[usize::from(event_index)];
                 let logged_signature = is_different.then(|| Box::new(signature));
                 placements.push(Placement {
@@ -458,8 +475,12 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
     // In this order, an event that leaves the table meanwhile is within the snapshot.
     let is_pending = api.pending.lock().get_event(&id).is_some();
     let snapshot = Snapshot::capture(&api.handle);
+    let policy = api.handle.get_body_policy();
     let build_reply = move |log: &LogReader| {
         Ok(match log.find_entry_with_proof(&id, snapshot.position)? {
+            Some((entry, proof)) if policy.is_withheld(&entry) => {
+                build_withheld_reply(&snapshot, (&entry).into(), proof)
+            }
             Some((entry, proof)) => build_receipt_reply(&snapshot, (&entry).into(), proof),
             None if is_pending => build_pending_reply(&snapshot, id),
             None => {

@@ -27,6 +27,8 @@ pub(super) struct SavedFields {
     pub day: Day,
     pub verdict: Verdict,
     pub signature: Signature,
+    /// Whether the event is rejected, and the log has only its stub.
+    pub is_body_dropped: bool,
 }
 
 impl SavedFields {
@@ -34,7 +36,14 @@ impl SavedFields {
     pub fn from_entry(entry: &Entry) -> Option<Self> {
         let EntryContent::Event { event, verdict } = &entry.content else { return None };
         let (position, day) = (entry.position, entry.day);
-        Some(Self { position, day, verdict: *verdict, signature: event.get_signature() })
+        let is_body_dropped = verdict.is_rejection() && event.is_stub();
+        Some(Self {
+            position,
+            day,
+            verdict: *verdict,
+            signature: event.get_signature(),
+            is_body_dropped,
+        })
     }
 }
 

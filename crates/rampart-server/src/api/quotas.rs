@@ -198,11 +198,11 @@ impl Quotas {
     fn is_exempt(&self, event: &Event) -> bool {
         // Control events have their own quotas.
         event.get_kind() == rampart_types::EventKind::Control
-            || Some(event.get_body().len() as u64) <= self.max_exempt_body_bytes
+            || Some(event.get_body_length() as u64) <= self.max_exempt_body_bytes
     }
 
     fn get_young_quota(&mut self, event: &Event) -> &mut YoungQuota {
-        &mut self.young[usize::from(event.get_body().len() > MAX_SHORT_BODY_BYTES)]
+        &mut self.young[usize::from(event.get_body_length() > MAX_SHORT_BODY_BYTES)]
     }
 
     fn get_account_quota(&mut self, event: &Event, now: Timestamp) -> &mut AccountQuota {
@@ -233,7 +233,7 @@ impl Quotas {
         is_congested: bool,
         now: Timestamp,
     ) -> Result<(), QuotaError> {
-        let (byte_count, is_exempt) = (event.as_bytes().len(), self.is_exempt(event));
+        let (byte_count, is_exempt) = (event.get_submitted_length(), self.is_exempt(event));
         let mut is_heavy = false;
         if !is_exempt {
             let account = *self.get_account_quota(event, now);
@@ -273,8 +273,8 @@ impl Quotas {
         is_congested: bool,
         now: Timestamp,
     ) -> Result<(), QuotaError> {
-        let byte_count = event.as_bytes().len();
-        if event.get_body().len() <= MAX_SHORT_BODY_BYTES && self.earned_bytes >= byte_count {
+        let byte_count = event.get_submitted_length();
+        if event.get_body_length() <= MAX_SHORT_BODY_BYTES && self.earned_bytes >= byte_count {
             self.earned_bytes -= byte_count;
         } else if is_congested && now < self.aged_priority_until {
             return Err(QuotaError::Priority);
@@ -330,7 +330,12 @@ impl Quotas {
     /// Counts the exact size of a saved `event` against its account.
     fn count_saved_event(&mut self, event: &Event, ordered_at: Timestamp, now: Timestamp) {
         // `Young` leaves `sustained` to the samples, for which the age is looked up.
-        self.count_for_account((event, AccountAge::Young), event.as_bytes().len(), ordered_at, now);
+        self.count_for_account(
+            (event, AccountAge::Young),
+            event.get_submitted_length(),
+            ordered_at,
+            now,
+        );
     }
 
     /// Counts `byte_count` bytes that were saved between the stored debts and this start against the

@@ -10,7 +10,7 @@ use rampart_types::api::{
     EntriesReply, EntryPage, ErrorCode, ErrorReply, InclusionReply, JsonEntry, Label,
     MAX_PAGE_ENTRY_COUNT, ServerState, UnlockDays, list_multiproof_ranges,
 };
-use rampart_types::crypto::{AbsenceStatement, MAX_ABSENCE_ID_COUNT};
+use rampart_types::crypto::{AbsenceScope, AbsenceStatement, MAX_ABSENCE_ID_COUNT};
 use rampart_types::day_proof::DayProof;
 use rampart_types::{
     AccountKey, Day, Entry, EventId, MAX_EVENT_BYTES, MAX_JSON_INTEGER, Position, encode,
@@ -202,6 +202,7 @@ pub(super) async fn get_consistency_proof(api: &Arc<Api>, request: &Request) -> 
 #[serde(deny_unknown_fields)]
 struct AbsenceParameters {
     ids: String,
+    from: Option<u64>,
 }
 
 pub(super) async fn get_absence_statement(api: &Arc<Api>, request: &Request) -> ApiResult {
@@ -211,12 +212,14 @@ pub(super) async fn get_absence_statement(api: &Arc<Api>, request: &Request) -> 
     request::check_range("the length of ids", ids.len() as u64, 1..=MAX_ABSENCE_ID_COUNT as u64)?;
     let message = "this server is no member, and signs no statement of absence";
     let signer = api.signer.clone().ok_or(ErrorReply::new(ErrorCode::Unavailable, message))?;
+    let from = parameters.from.map(|from| request::check_position("from", from)).transpose()?;
     // The lookups follow the snapshot, so they cover at least its entries.
     let snapshot = Snapshot::capture(&api.handle);
     let (lease, cost) = (&request.lease, ids.len() * LOOKUP_COST);
     let build_reply = move |log: &LogReader| {
         for id in &ids {
-            if log.find_entry(id)?.is_some_and(|entry| entry.position <= snapshot.position) {
+            if log.find_entry_among(id, from.unwrap_or(Position(1))..=snapshot.position)?.is_some()
+            {
                 return Ok(snapshot.build_not_found(format!("event {id} is in the log")));
             }
         }
@@ -226,7 +229,10 @@ pub(super) async fn get_absence_statement(api: &Arc<Api>, request: &Request) -> 
             let message = "this server is halted, and signs no statement of absence";
             return Ok(reply::build_error(label, ErrorReply::new(ErrorCode::Unavailable, message)));
         }
-        Ok(snapshot.build_json(AbsenceStatement::sign(&signer, snapshot.position, &ids)))
+        let commit_index = snapshot.certificate.as_ref().map(|it| it.checkpoint.commit_index);
+        let epoch = commit_index.unwrap_or_default().get_epoch();
+        let scope = from.map(|from| AbsenceScope { epoch, from });
+        Ok(snapshot.build_json(AbsenceStatement::sign(&signer, scope, snapshot.position, &ids)))
     };
     api.read_entries(lease.class, lease, cost, build_reply).await
 }

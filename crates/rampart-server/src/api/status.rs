@@ -12,7 +12,7 @@ use rampart_types::api::{
     MAX_JSON_REQUEST_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, RoundDiagnostics, ServerDiagnostics,
     ServerState, Status,
 };
-use rampart_types::{MAX_BODY_BYTES, ServerSet, encode};
+use rampart_types::{EventKind, MAX_BODY_BYTES, ServerSet, encode};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The limit on the proofs in one reply. `equivocators` in the status names all authors.
@@ -52,6 +52,8 @@ pub(super) fn get_status(api: &Api) -> Reply {
         verified_day: ledger.verified_day.min(snapshot.day),
         staleness_ms: snapshot.get_staleness().map(|staleness| staleness.as_millis() as u64),
         suggested_expiry_position: snapshot.position + parameters.replay_window.div_ceil(2),
+        registration_work_bits: (handle.get_parameters())
+            .compute_registration_work_bits(handle.get_log_reader().count_day_registrations()),
         is_accepting_events: admissions == [Admission::Open; 2] && !pending.is_full(),
         is_recovering: consensus.is_recovering,
         is_follower: consensus.is_follower,
@@ -90,8 +92,11 @@ fn get_history_status(api: &Api) -> HistoryStatus {
 }
 
 fn get_limits(api: &Api) -> Limits {
+    let parameters = api.handle.get_parameters();
+    let limit_kind = |kind: EventKind| (kind.to_string(), parameters.get_max_body_bytes(kind));
     Limits {
         max_body_bytes: MAX_BODY_BYTES,
+        max_body_bytes_by_kind: EventKind::ALL.map(limit_kind).into(),
         max_json_request_bytes: MAX_JSON_REQUEST_BYTES,
         max_bulk_request_bytes: MAX_BULK_REQUEST_BYTES,
         max_bulk_event_count: MAX_BULK_EVENT_COUNT,

@@ -37,7 +37,10 @@ impl Home {
                  a copy, delete its file `{OWNER_FILE_NAME}`"
             );
             let (seed, config) = (generate_seed()?, config.build_storage_config());
-            Ok(open_storage(disk, federation, accounts, &seed, MIRROR_MEMBER_ID, config)?)
+            let storage =
+                open_storage(disk, federation, accounts, &seed, MIRROR_MEMBER_ID, config)?;
+            storage.maintenance.set_erased_events(self.read_erased_events()?)?;
+            Ok(storage)
         };
         open().with_context(|| format!("cannot open the data directory {}", path.display()))
     }

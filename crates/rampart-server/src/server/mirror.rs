@@ -51,7 +51,8 @@ pub(super) async fn serve_until_signal(
     if let Some(reason) = HaltReason::read_record(&log_store, federation.epoch)? {
         drivers.handle_ledger_halt(reason);
     }
-    let ledger_thread = start_ledger(&drivers, &handle, log_store, maintenance, None, None)?;
+    let ledger_thread =
+        start_ledger(&drivers, &handle, home.clone(), log_store, maintenance, None, None)?;
     let result = tokio::select! {
         result = crate::api::serve(listeners, handle.clone(), None, home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed").map(|()| None)

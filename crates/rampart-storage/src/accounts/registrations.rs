@@ -178,6 +178,11 @@ impl Registrations {
         fingerprints.iter().map(|fingerprint| table.find_row(fingerprint)).collect()
     }
 
+    pub fn count_rows(&self, positions: Range<Position>) -> u64 {
+        let table = self.table.read();
+        (table.count_rows_before(positions.end) - table.count_rows_before(positions.start)) as u64
+    }
+
     pub fn sync_file(&self) -> io::Result<()> {
         self.file.sync()
     }

@@ -232,7 +232,7 @@ impl DetachedRecords {
             {
                 segment.copy_tail(find_tail_offset(&segment, tip)?, name_prefix)?;
                 let is_kept = |rows: &[_], index: usize| is_kept(&rows[index]);
-                segment.rewrite_file(log_size.min(segment_end), is_kept, false)?;
+                segment.rewrite_file(Some(log_size.min(segment_end)), is_kept, false)?;
             } else {
                 continue;
             }

@@ -69,6 +69,7 @@ impl LogMaintenance {
         let (log, state) = (&*self.0, &mut *self.0.flush_queue.state.lock());
         log.guard_write(|| {
             Ok(log.flush_pending_tip(state)?
+                || log.remove_erased_bodies()?
                 || log.compact_index(state)?
                 || log.day_records.sync_next_file()?
                 || log.compact_segment(state)?)
@@ -203,7 +204,7 @@ impl Log {
         if (redundant_bytes > max_redundant_bytes || has_imported_records)
             && segment.rebuild_tables(0)? < state.flushed_tip.get_log_size()
         {
-            segment.rewrite_file(last_position, is_kept, true)?;
+            segment.rewrite_file(Some(last_position), is_kept, true)?;
             segment.flush_tables()?;
         }
         Ok(true)

@@ -13,12 +13,14 @@ mod reader;
 mod recovery;
 mod scrubber;
 mod store;
+mod withheld;
 
 pub use maintenance::LogMaintenance;
 pub use reader::LogReader;
 pub(crate) use recovery::{LogOptions, recover_log};
 pub use scrubber::Scrubber;
 pub use store::LogStore;
+pub use withheld::{ErasedEvents, is_erasure_complete};
 
 use crate::accounts::Registrations;
 use crate::error::{LogError, LogResult};
@@ -50,6 +52,7 @@ struct Log {
     /// By day.
     day_ends: RwLock<Vec<(Position, DayEnd)>>,
     day_records: DayRecords,
+    withheld: withheld::WithheldBodies,
     /// The synced part of the log. All components may run ahead of it.
     served_tip: RwLock<Arc<LogTip>>,
     flush_queue: FlushQueue,
@@ -139,6 +142,12 @@ impl Log {
         Ok((state.map_err(convert_io_error)?)
             .filter(|it| it.certificate.checkpoint.commit_index <= tip.get_commit_index())
             .or_else(|| tip.head.as_deref().cloned()))
+    }
+
+    fn count_day_registrations(&self, tip: &LogTip) -> u64 {
+        let day = tip.head.as_ref().map_or(0, |head| head.certificate.checkpoint.day.0);
+        let day_end = day.checked_sub(1).map(|it| self.day_ends.read()[it as usize].0);
+        self.registrations.count_rows(day_end.unwrap_or_default()..tip.get_log_size() + 1)
     }
 
     fn get_day_end(&self, tip: &LogTip, day: Day) -> Option<(Position, DayEnd)> {

@@ -81,7 +81,8 @@ impl LogReader {
         self.find_entry_among(&event.get_id(), positions)
     }
 
-    pub(super) fn find_entry_among(
+    /// Returns the entry with `id`, if it is at one of `positions`.
+    pub fn find_entry_among(
         &self,
         id: &EventId,
         positions: RangeInclusive<Position>,
@@ -196,6 +197,16 @@ impl LogReader {
     /// Returns that day for `account`, and the position from which the account exists.
     pub fn find_registration(&self, account: &AccountKey) -> Option<(i64, Position)> {
         self.log.find_registrations(&self.log.get_served_tip(), &[*account]).next()?
+    }
+
+    /// Returns the number of accepted registrations on the current day.
+    pub fn count_day_registrations(&self) -> u64 {
+        self.log.count_day_registrations(&self.log.get_served_tip())
+    }
+
+    /// Returns a number that grows whenever a served entry may have lost or regained its body.
+    pub fn get_body_revision(&self) -> u64 {
+        self.log.withheld.get_revision()
     }
 
     /// Returns the position of the entry that ended `day`.

@@ -19,7 +19,7 @@ use rampart_core::ledger::{
 };
 use rampart_types::{
     AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch,
-    Position,
+    EventId, Position,
 };
 use std::ops::{Range, RangeInclusive};
 use std::{collections::BTreeMap, sync::Arc};
@@ -211,10 +211,10 @@ impl LogStore {
         leaf_hashes: &[Digest],
         state: Option<&CertifiedState>,
     ) -> LogResult<()> {
-        let (segment, old_length) = (&self.segment, self.segment.get_file_length());
+        let (segment, withheld) = (&self.segment, &self.log.withheld);
         let stored_end = self.detached.get_last_position(segment);
-        segment.append_records(entries, leaf_hashes, state, stored_end)?;
-        self.has_unsynced_records |= segment.get_file_length() > old_length;
+        let append = |it: &_| segment.append_records(it, leaf_hashes, state, stored_end);
+        self.has_unsynced_records |= withheld.write_without_erased_bodies(entries, append)?;
         Ok(())
     }
 
@@ -323,6 +323,26 @@ impl LedgerStore for LogStore {
 
     fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>> {
         self.log.get_registration_days(&self.tip, accounts)
+    }
+
+    fn count_day_registrations(&self) -> u64 {
+        self.log.count_day_registrations(&self.tip)
+    }
+
+    fn is_erased(&self, id: &EventId) -> bool {
+        self.log.withheld.is_erased(id)
+    }
+
+    fn find_missing_body(&self, first_position: Position) -> Option<Position> {
+        self.log.withheld.find_missing_body(first_position)
+    }
+
+    fn set_bodies_missing(
+        &mut self,
+        positions: &[Position],
+        is_missing: bool,
+    ) -> Result<(), StoreError> {
+        self.log.guard_write(|| Ok(self.log.withheld.set_bodies_missing(positions, is_missing)?))
     }
 
     fn read_encoded_entries(

@@ -160,16 +160,16 @@ impl Segment {
     }
 
     /// Appends `entries`, which ascend, and `state`, without a sync. It repeats no listed state,
-    /// and no intact entry up to `stored_end`.
+    /// and no intact entry up to `stored_end`. Returns whether it has written a record.
     pub fn append_records(
         &self,
         entries: &[Entry],
         leaf_hashes: &[Digest],
         state: Option<&CertifiedState>,
         stored_end: Position,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         if entries.is_empty() && state.is_none() {
-            return Ok(());
+            return Ok(false);
         }
         let (mut file_length, files) = (self.file_length.lock(), self.get_files());
         let mut writer = RecordWriter::new(self.codec, &*files.entries, *file_length);
@@ -213,7 +213,7 @@ impl Segment {
         }
         new_state.into_iter().for_each(|(index, row)| files.states.write().insert(index, row));
         self.mark_dirty();
-        Ok(())
+        Ok(*file_length > old_length)
     }
 
     /// Returns the slot of each of the consecutive `entries`, or an empty one unless its record is
@@ -278,7 +278,12 @@ impl Segment {
     /// Corrects both tables from the records at or after `start_offset`. Returns the highest position
     /// of those entries, or 0.
     pub fn rebuild_tables(&self, start_offset: u64) -> io::Result<Position> {
-        let (file_length, files) = (self.file_length.lock(), self.get_files());
+        self.rebuild_locked_tables(&self.file_length.lock(), start_offset)
+    }
+
+    /// Like [`Self::rebuild_tables`], for a caller that holds the lock of `file_length`.
+    fn rebuild_locked_tables(&self, file_length: &u64, start_offset: u64) -> io::Result<Position> {
+        let files = self.get_files();
         let start_offset = start_offset.min(self.unlisted_offset.load(Ordering::SeqCst));
         let (mut locations, mut states) = (Vec::new(), files.states.read().clone());
         states.retain(|row| row.get_offsets().start < start_offset);

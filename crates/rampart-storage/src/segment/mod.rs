@@ -280,7 +280,8 @@ impl SegmentSet {
     }
 
     pub fn decode_entries(&self, first_position: Position, bytes: Bytes) -> io::Result<Vec<Entry>> {
-        Entry::decode_all(&self.federation_id, first_position, bytes).map_err(io::Error::other)
+        Entry::decode_all_with_stubs(&self.federation_id, first_position, bytes)
+            .map_err(io::Error::other)
     }
 
     /// Visits all entries of `positions` in chunks.

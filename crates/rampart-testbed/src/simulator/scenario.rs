@@ -194,7 +194,7 @@ impl Scenario {
                 day_min_duration_ms: (ROUND_INTERVAL * 20).as_millis() as u64,
                 post_min_age: 1,
                 moderation_min_age: 2,
-                ..Parameters::default()
+                ..Parameters::default().without_content_rules()
             },
             consensus_config: ConsensusConfig {
                 round_interval: ROUND_INTERVAL,

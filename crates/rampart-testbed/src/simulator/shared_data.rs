@@ -170,6 +170,28 @@ impl LedgerStore for LogPrefix {
         accounts.iter().map(get_day).collect()
     }
 
+    fn count_day_registrations(&self) -> u64 {
+        let day = self.states.last().map(|head| head.certificate.checkpoint.day);
+        let (log_size, log) = (self.get_size(), self.log.lock());
+        log.registrations.values().filter(|it| it.0 <= log_size && Some(it.1) == day).count() as u64
+    }
+
+    fn is_erased(&self, id: &rampart_types::EventId) -> bool {
+        self.own_store.is_erased(id)
+    }
+
+    fn find_missing_body(&self, first_position: Position) -> Option<Position> {
+        self.own_store.find_missing_body(first_position)
+    }
+
+    fn set_bodies_missing(
+        &mut self,
+        positions: &[Position],
+        is_missing: bool,
+    ) -> Result<(), StoreError> {
+        self.own_store.set_bodies_missing(positions, is_missing)
+    }
+
     fn read_encoded_entries(
         &self,
         positions: RangeInclusive<Position>,

@@ -214,7 +214,7 @@ impl WideAreaArguments {
             day_iterations: scenario.parameters.day_iterations,
             day_min_duration_ms: 20_000,
             round_payload_bytes: self.round_payload_bytes.unwrap_or(scaled_payload_bytes as u64),
-            ..Parameters::default()
+            ..Parameters::default().without_content_rules()
         };
         scenario.parameters.validate()?;
         let uplink_bytes_per_second = (self.uplink_mbit * 125_000.0) as u64;

@@ -15,7 +15,7 @@ use rampart_types::{
 };
 use std::sync::Arc;
 
-fn run_audit(test: &TestFederation, server: usize) -> Result<AuditReport, AuditError> {
+pub fn run_audit(test: &TestFederation, server: usize) -> Result<AuditReport, AuditError> {
     let (federation, accounts) = (&*test.federation, &test.network.accounts);
     let server = &test.network.servers[server];
     let log =
@@ -90,6 +90,8 @@ fn valid_log_passes_and_a_flipped_bit_fails() {
     federation.commit_votes(3, 900);
     federation.finish_day();
     let expected = AuditReport {
+        dropped_body_count: 2,
+        withheld_body_count: 0,
         discarded_bytes: 0,
         entry_count: federation.get_log_size().0,
         // The second commit has no entries.

@@ -197,7 +197,8 @@ fn source_that_sends_only_distant_states_cannot_enlarge_blocks() {
     let (log, id) = (federation.network.get_process(0).log.clone(), federation.federation.id);
     federation.network.link_model = Box::new(move |sender, _, message| {
         if let (1, LedgerMessage::Entries { range, chunk }) = (sender, message) {
-            let entries = Entry::decode_all(&id, range.first, chunk.entries.0.clone()).unwrap();
+            let entries =
+                Entry::decode_all_with_stubs(&id, range.first, chunk.entries.0.clone()).unwrap();
             let last = entries.last().unwrap().position;
             chunk.state = CertifiedState::clone(&log.get_head().unwrap());
             chunk.consistency_proof = log.prove_consistency(last, log.get_log_size()).unwrap();

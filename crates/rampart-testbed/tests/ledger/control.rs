@@ -12,7 +12,7 @@ use rampart_types::{
 };
 use std::{sync::Arc, time::Duration};
 
-fn sign_record(federation: &TestFederation, server: usize, record: &Record) -> Event {
+pub fn sign_record(federation: &TestFederation, server: usize, record: &Record) -> Event {
     let (id, expiry) = (&federation.federation.id, federation.get_log_size() + REPLAY_WINDOW);
     let signer = &federation.identity_signers[server];
     signer.sign_event(id, EventKind::Control, expiry, Nonce::default(), &encode(record)).unwrap()

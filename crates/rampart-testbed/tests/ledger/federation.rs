@@ -44,19 +44,32 @@ impl TestFederation {
         running_count: usize,
         stripe_entry_count: u64,
     ) -> Self {
+        Self::start_with(server_count, running_count, |it| {
+            it.stripe_entry_count = stripe_entry_count
+        })
+    }
+
+    pub fn start_with(
+        server_count: usize,
+        running_count: usize,
+        customize: impl FnOnce(&mut Parameters),
+    ) -> Self {
         let account_key = AccountSigner::for_test_account(IMPORTED_ACCOUNT).get_account_key();
         let (account_bytes, imported) = encode_account_file(vec![(account_key, 90)]).unwrap();
         let accounts = AccountFile::from_bytes(account_bytes, &imported).unwrap();
-        let parameters = Parameters {
+        let mut parameters = Parameters {
             replay_window: REPLAY_WINDOW,
             day_iterations: DAY_ITERATIONS,
             day_min_duration_ms: DAY_DURATION.as_millis() as u64,
             segment_bytes: 16 << 10,
-            stripe_entry_count,
+            stripe_entry_count: 64,
             post_min_age: 1,
             moderation_min_age: 2,
+            // Tests fill segments with large votes.
+            max_vote_body_bytes: None,
             ..Parameters::default()
         };
+        customize(&mut parameters);
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (genesis, secrets) =
             deal_federation(server_count, parameters, Some(imported), &mut rng);
@@ -77,6 +90,7 @@ impl TestFederation {
                 },
                 storage_config: StorageConfig::small(),
                 disk,
+                erased_events: Default::default(),
                 process: None,
                 chain_step_duration: CHAIN_DURATION / DAY_ITERATIONS as u32,
                 clock_rate: 1,

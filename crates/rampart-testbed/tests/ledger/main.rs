@@ -3,6 +3,7 @@
 mod audit;
 mod catch_up;
 mod congestion;
+mod content_rules;
 mod control;
 mod day_proofs;
 mod days;
@@ -16,4 +17,5 @@ mod network;
 mod repair;
 mod replay_keys;
 mod serving;
+mod withheld_bodies;
 mod zeroed_sectors;

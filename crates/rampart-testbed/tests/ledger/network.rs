@@ -49,7 +49,7 @@ impl Bottleneck {
 /// A running process, and what its ledger has output.
 pub struct Process {
     ledger: Ledger,
-    maintenance: LogMaintenance,
+    pub maintenance: LogMaintenance,
     pub log: LogReader,
     pub checkpoints: Vec<Checkpoint>,
     pub served_blocks: Vec<ServedBlock>,
@@ -64,6 +64,8 @@ pub struct Server {
     pub config: LedgerConfig,
     pub storage_config: StorageConfig,
     pub disk: MemoryDisk,
+    /// Stands for the list in the home.
+    pub erased_events: rampart_storage::ErasedEvents,
     pub process: Option<Process>,
     pub chain_step_duration: Duration,
     /// How many times too fast the server's clock runs.
@@ -118,6 +120,7 @@ impl Network {
         let (federation, accounts) = (&context.federation, self.accounts.clone());
         let storage = open_storage(disk, federation, accounts, &[1; 32], 0, server.storage_config);
         let storage = storage.unwrap();
+        storage.maintenance.set_erased_events(server.erased_events.clone()).unwrap();
         let application = Box::new(AccountRules::new(federation.get_parameters()));
         let (config, store) = (server.config.clone(), Box::new(storage.log_store));
         let now = self.now * server.clock_rate;

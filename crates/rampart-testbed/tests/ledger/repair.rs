@@ -43,7 +43,8 @@ fn alter_runs(
     alter: impl Fn(&mut Vec<Entry>),
 ) {
     for (first_position, payload) in runs {
-        let mut entries = Entry::decode_all(id, *first_position, payload.0.clone()).unwrap();
+        let mut entries =
+            Entry::decode_all_with_stubs(id, *first_position, payload.0.clone()).unwrap();
         alter(&mut entries);
         let mut bytes = Vec::new();
         entries.iter().for_each(|entry| entry.encode_into(&mut bytes));

@@ -25,7 +25,8 @@ pub fn create_nearby_scenario(
     let mut scenario = create_scenario(server_count);
     let liars = scenario.committee.iter().skip(server_count - liar_count);
     scenario.liars = liars.map(|liar| (liar, behaviours.to_vec())).collect();
-    scenario.parameters = Parameters { day_iterations: 64, ..Parameters::default() };
+    scenario.parameters =
+        Parameters { day_iterations: 64, ..Parameters::default().without_content_rules() };
     scenario.consensus_config = ConsensusConfig::for_committee(scenario.committee);
     // The shortest rounds are the hardest for a distant server.
     scenario.consensus_config.light_round_interval = scenario.consensus_config.round_interval;

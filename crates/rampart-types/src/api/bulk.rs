@@ -181,6 +181,11 @@ impl Placement {
 }
 
 impl IncludedGroup {
+    /// Makes the entries equal to those of the log.
+    pub(super) fn drop_bodies(&mut self, policy: &crate::BodyPolicy) {
+        policy.drop_bodies(&mut self.entries);
+    }
+
     /// Returns the certificate whose root covers the entries.
     pub fn get_certificate(&self) -> &CommitCertificate {
         &self.group.certificate

@@ -146,7 +146,7 @@ impl JsonEntry {
             .ok_or(FieldError::Stub)
     }
 
-    /// Like [`Self::to_entry`], but the caller must check that a stub may lack its body.
+    /// Like [`Self::to_entry`], but the caller must classify a stub by a [`crate::BodyPolicy`].
     pub fn to_entry_or_stub(&self, federation_id: &FederationId) -> Result<Entry, FieldError> {
         let content = match (&self.event, self.verdict, &self.day_end) {
             (Some(event), Some(verdict), None) => {
@@ -157,7 +157,9 @@ impl JsonEntry {
         };
         let entry = Entry { position: self.position, day: self.day, content };
         let (actual, computed) = (EntryKind::from(&entry.content), entry.get_id());
-        if actual != self.kind {
+        if entry.is_stub() && entry.is_control_record() {
+            Err(FieldError::Stub)
+        } else if actual != self.kind {
             Err(FieldError::Kind { stated: self.kind, actual })
         } else if computed != self.id {
             Err(FieldError::Id { stated: self.id, computed })

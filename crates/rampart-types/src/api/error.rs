@@ -52,6 +52,7 @@ define_error_codes! {
     RequestTimeout = 11, "request_timeout", 408, "the request body did not arrive in time";
     StorageError = 12, "storage_error", 503, "this server cannot read the data from its disk";
     Unauthorized = 13, "unauthorized", 400, "the account may sign no control event";
+    BodyWithheld = 15, "body_withheld", 451, "the event is saved, but this server withholds its body";
 }
 
 impl ErrorCode {

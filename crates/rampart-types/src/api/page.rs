@@ -19,15 +19,19 @@ pub struct EntryPage {
 }
 
 impl EntryPage {
-    /// Decodes the entries without verifying them.
+    /// Decodes the entries without verifying them. They may be stubs.
     pub fn decode_entries(&self, federation_id: &FederationId) -> Result<Vec<Entry>, EntryError> {
-        Entry::decode_all(federation_id, self.first_position, self.encoded_entries.clone())
+        Entry::decode_all_with_stubs(
+            federation_id,
+            self.first_position,
+            self.encoded_entries.clone(),
+        )
     }
 
     /// Decodes the entries and checks that the certificate's root covers them. An empty page has no
     /// tree.
     ///
-    /// [`super::ReceiptVerifier::verify_page`] checks the certificate too.
+    /// [`super::ReceiptVerifier::verify_page`] checks the certificate and the stubs too.
     pub fn verify_inclusion(
         &self,
         federation_id: &FederationId,

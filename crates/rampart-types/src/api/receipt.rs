@@ -3,8 +3,9 @@
 use super::{EntryKind, EntryPage, FieldError, IncludedGroup, JsonEntry, PageTree, SavedGroup};
 use crate::crypto::{FederationVerifier, GenesisKeyError, QuorumError, QuorumVerifier, Verifier};
 use crate::{
-    CertificateError, ChainError, Checkpoint, CommitCertificate, ConfigurationChain, Day, Digest,
-    Entry, EntryContent, Event, Federation, Position, Transition, Verdict, encode, merkle,
+    BodyPolicy, CertificateError, ChainError, Checkpoint, CommitCertificate, ConfigurationChain,
+    Day, Digest, Entry, EntryContent, Event, Federation, Position, Transition, Verdict, encode,
+    merkle,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -97,6 +98,11 @@ pub enum ReceiptError {
     EventIndex(u16),
     #[error("placements are not in ascending position, or two events share a position")]
     PlacementOrder,
+    #[error(
+        "the body at position {0} is withheld: the entry is saved, but no known rule of the \
+         federation drops its body"
+    )]
+    Withheld(Position),
 }
 
 impl ReceiptError {
@@ -121,6 +127,7 @@ impl ReceiptError {
             Self::Day { .. } | Self::DayEndDay { .. } => "day",
             Self::DayCertificate(_) => "day_certificate",
             Self::Inclusion => "inclusion",
+            Self::Withheld(_) => "withheld",
             Self::CommitteeDigest { .. } => "committee_digest",
             Self::Certificate(error) => error.get_reason(),
         }
@@ -187,12 +194,23 @@ impl ReceiptVerifier {
         &self.federation
     }
 
-    /// Checks every field of `receipt` and returns its entry.
+    /// Returns the policy that tells a dropped body from a withheld one.
+    pub fn get_body_policy(&self) -> BodyPolicy {
+        self.get_chain().get_body_policy()
+    }
+
+    /// Checks every field of `receipt` and returns its entry, which is complete or a final stub.
     pub fn verify_receipt(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
+        let entry = self.verify_receipt_with_stubs(receipt)?;
+        self.check_bodies(std::slice::from_ref(&entry)).map(|()| entry)
+    }
+
+    /// Like [`Self::verify_receipt`], but the entry's body may be withheld.
+    pub fn verify_receipt_with_stubs(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
         let checkpoint = &receipt.certificate.checkpoint;
         // First, so that another federation's receipt is reported as such and not as a wrong ID.
         self.get_chain().check_committee(checkpoint)?;
-        let entry = receipt.entry.to_entry(&self.federation.id)?;
+        let entry = receipt.entry.to_entry_or_stub(&self.federation.id)?;
         match &entry.content {
             EntryContent::Event { event, .. } => self.verify_event(event)?,
             EntryContent::DayEnd(day_end) => {
@@ -222,26 +240,37 @@ impl ReceiptVerifier {
         group: SavedGroup,
         events: &[Event],
     ) -> Result<IncludedGroup, ReceiptError> {
-        let group = group.verify_inclusion(&self.federation.id, events)?;
+        let mut group = group.verify_inclusion(&self.federation.id, events)?;
         self.verify_certificate(group.get_certificate())?;
+        group.drop_bodies(&self.get_body_policy());
         Ok(group)
     }
 
-    /// Checks that a page is certified history, and returns its entries.
+    /// Checks that a page is certified history without a withheld body, and returns its entries.
     ///
     /// Event signatures are not verified again: the quorum has vouched for them.
     pub fn verify_page(&self, page: &EntryPage) -> Result<Vec<Entry>, ReceiptError> {
-        Ok(self.verify_page_with_tree(page)?.0)
+        let (entries, _) = self.verify_page_with_stubs(page)?;
+        self.check_bodies(&entries).map(|()| entries)
     }
 
-    /// Like [`Self::verify_page`], but also returns the tree of a page that has entries.
-    pub fn verify_page_with_tree(
+    /// Like [`Self::verify_page`], but bodies may be withheld. Also returns the tree of a page that
+    /// has entries.
+    pub fn verify_page_with_stubs(
         &self,
         page: &EntryPage,
     ) -> Result<(Vec<Entry>, Option<PageTree>), ReceiptError> {
         // First, so that another federation's page is reported as such and not as a wrong proof.
         page.certificate.iter().try_for_each(|certificate| self.verify_certificate(certificate))?;
-        page.verify_inclusion(&self.federation.id)
+        let (mut entries, tree) = page.verify_inclusion(&self.federation.id)?;
+        self.get_body_policy().drop_bodies(&mut entries);
+        Ok((entries, tree))
+    }
+
+    fn check_bodies(&self, entries: &[Entry]) -> Result<(), ReceiptError> {
+        let policy = self.get_body_policy();
+        let entry = entries.iter().find(|entry| policy.is_withheld(entry));
+        entry.map_or(Ok(()), |entry| Err(ReceiptError::Withheld(entry.position)))
     }
 
     /// Checks that a quorum of this federation signed the checkpoint.

@@ -41,6 +41,9 @@ pub struct Status {
     pub staleness_ms: Option<u64>,
     /// Half a replay window after `committed_position`.
     pub suggested_expiry_position: Position,
+    /// The leading zero bits that the ID of the next registration needs (N4).
+    #[serde(default)]
+    pub registration_work_bits: u64,
     /// Whether a new event would be admitted.
     pub is_accepting_events: bool,
     /// Whether the server is rebuilding a lost or stale disk.
@@ -141,9 +144,12 @@ pub struct LatencyQuantiles {
 }
 
 /// The limits in force.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     pub max_body_bytes: usize,
+    /// The parameters `max_body_bytes.KIND`, by the name of each kind.
+    #[serde(default)]
+    pub max_body_bytes_by_kind: std::collections::BTreeMap<String, usize>,
     pub max_json_request_bytes: usize,
     pub max_bulk_request_bytes: usize,
     pub max_bulk_event_count: usize,

@@ -1,51 +1,73 @@
 //! A server's signed statement that its log lacks some events.
 
 use super::{ServerSigner, ed25519::SignedMessage};
-use crate::{EventId, Federation, FederationId, Position, ServerIndex, Signature};
+use crate::{Epoch, EventId, FederationId, Member, Position, ServerIndex, Signature};
 use serde::{Deserialize, Serialize};
 
-const ABSENCE_TAG: &[u8] = b"rampart/absence/v1";
+const WHOLE_LOG_TAG: &[u8] = b"rampart/absence/v1";
+const RANGE_TAG: &[u8] = b"rampart/absence/v2";
 /// The limit on the event IDs of one statement. Its request line then fits a proxy's 8 KiB.
 pub const MAX_ABSENCE_ID_COUNT: usize = 64;
 
-/// The reply of `GET /v1/proofs/absence`: the first `log_size` entries have none of the requested
+/// What a statement of absence covers (N3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbsenceScope {
+    /// The epoch of the signer's log. A resume can void the statements of an earlier one.
+    pub epoch: Epoch,
+    /// The first covered position.
+    pub from: Position,
+}
+
+/// The reply of `GET /v1/proofs/absence`: the entries up to `log_size` have none of the requested
 /// IDs. It is true if its signer is honest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AbsenceStatement {
     pub server_index: ServerIndex,
+    /// `None` for a request without `from`. The statement then covers the whole log, in no epoch.
+    #[serde(flatten)]
+    pub scope: Option<AbsenceScope>,
     pub log_size: Position,
     pub signature: Signature,
 }
 
 impl AbsenceStatement {
-    /// Signs with the identity key that the first `log_size` entries have none of `ids`.
-    pub fn sign(signer: &ServerSigner, log_size: Position, ids: &[EventId]) -> Self {
-        let message = build_message(&signer.federation_id, log_size, ids);
-        let signature = signer.identity_key.sign(ABSENCE_TAG, &message);
-        Self { server_index: signer.get_server_index(), log_size, signature }
+    /// Signs with the identity key that the entries of `scope` up to `log_size` have none of `ids`.
+    pub fn sign(
+        signer: &ServerSigner,
+        scope: Option<AbsenceScope>,
+        log_size: Position,
+        ids: &[EventId],
+    ) -> Self {
+        let (tag, message) = build_message(&signer.federation_id, scope, log_size, ids);
+        let signature = signer.identity_key.sign(tag, &message);
+        Self { server_index: signer.get_server_index(), scope, log_size, signature }
     }
 
-    /// Returns whether server `server_index` of `federation` has signed this statement for `ids`.
-    pub fn is_valid(&self, federation: &Federation, ids: &[EventId]) -> bool {
-        self.is_signed_by_member(&federation.id, &federation.configuration.members, ids)
-    }
-
-    /// Like [`Self::is_valid`], for the `members` of any configuration.
-    pub fn is_signed_by_member(
+    /// Returns whether the one of `members` at `server_index` has signed this statement for `ids`.
+    pub fn is_valid(
         &self,
         federation_id: &FederationId,
-        members: &[crate::Member],
+        members: &[Member],
         ids: &[EventId],
     ) -> bool {
-        let message = build_message(federation_id, self.log_size, ids);
+        let (tag, message) = build_message(federation_id, self.scope, self.log_size, ids);
         members.get(self.server_index.as_usize()).is_some_and(|member| {
-            SignedMessage::new(member.identity_key.0, self.signature, message).is_valid(ABSENCE_TAG)
+            SignedMessage::new(member.identity_key.0, self.signature, message).is_valid(tag)
         })
     }
 }
 
-/// Returns the server message without its prefix `len(tag) || tag`, which signing restores.
-fn build_message(federation_id: &FederationId, log_size: Position, ids: &[EventId]) -> Vec<u8> {
-    crate::build_server_message(ABSENCE_TAG, federation_id, &(log_size, ids))
-        .split_off(1 + ABSENCE_TAG.len())
+/// Returns the tag, and the server message without its prefix `len(tag) || tag`, which signing restores.
+fn build_message(
+    federation_id: &FederationId,
+    scope: Option<AbsenceScope>,
+    log_size: Position,
+    ids: &[EventId],
+) -> (&'static [u8], Vec<u8>) {
+    match scope {
+        Some(AbsenceScope { epoch, from }) => {
+            (RANGE_TAG, crate::encode(&(federation_id, epoch, from, log_size, ids)))
+        }
+        None => (WHOLE_LOG_TAG, crate::encode(&(federation_id, Epoch(0), log_size, ids))),
+    }
 }

@@ -18,7 +18,7 @@ mod secrets;
 mod signer;
 mod verifier;
 
-pub use absence::{AbsenceStatement, MAX_ABSENCE_ID_COUNT};
+pub use absence::{AbsenceScope, AbsenceStatement, MAX_ABSENCE_ID_COUNT};
 pub use account::AccountSigner;
 pub use dealer::deal_federation;
 pub use ed25519::{BackendName, SignatureBackend, UnsupportedBackend, is_strong_key};

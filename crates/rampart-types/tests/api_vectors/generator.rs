@@ -22,6 +22,12 @@ pub const PARAMETERS: Parameters = Parameters {
     segment_bytes: 256 << 20,
     stripe_entry_count: 4096,
     min_member_count: None,
+    drop_rejected_bodies: false,
+    max_registration_body_bytes: None,
+    max_vote_body_bytes: None,
+    max_post_body_bytes: None,
+    max_moderation_body_bytes: None,
+    registration_step: None,
 };
 
 /// Returns the name and contents of each file.

@@ -145,7 +145,7 @@ fn altering_any_byte_of_a_page_invalidates_it() {
 fn cursor_vectors_follow_from_the_page_and_fail_if_altered() {
     let verifier = create_verifier();
     let page = borsh::from_slice(&decode_hex(&VECTORS[3]["page"])).unwrap();
-    let tree = verifier.verify_page_with_tree(&page).unwrap().1.unwrap();
+    let tree = verifier.verify_page_with_stubs(&page).unwrap().1.unwrap();
     let verify_cursor = |text: &str| {
         let cursor: FeedCursor = text.parse()?;
         cursor.verify_checksum(&verifier.get_federation().id).map(|()| cursor)

@@ -141,7 +141,7 @@ fn copy_blocks(id: &FederationId, source: &LogStore, destination: &mut LogStore)
         let (last, mut entries) = (state.certificate.checkpoint.log_size, Vec::new());
         if first <= last {
             let (bytes, _) = source.read_encoded_entries(first..=last, usize::MAX)?;
-            entries = Entry::decode_all(id, first, bytes)?;
+            entries = Entry::decode_all_with_stubs(id, first, bytes)?;
         }
         let leaf_hashes = Entry::compute_leaf_hashes(&entries);
         destination.append(&CertifiedBlock { entries, leaf_hashes, state })?;

@@ -61,6 +61,16 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
         report.recomputed_day_count,
         report.log_root
     );
+    if report.dropped_body_count > 0 {
+        text +=
+            &format!("\n  dropped       {} bodies of rejected events", report.dropped_body_count);
+    }
+    if report.withheld_body_count > 0 {
+        text += &format!(
+            "\n  withheld      {} bodies, which are erased here or not fetched yet",
+            report.withheld_body_count
+        );
+    }
     if report.discarded_bytes > 0 {
         text += &format!(
             "\n  discarded     {} B of torn or corrupt records, which the log does not need",

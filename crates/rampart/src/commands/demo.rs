@@ -88,7 +88,7 @@ async fn run_steps(directory: &Path, output: Output) -> Result<DemoReport> {
     )?;
     let receipt_path = directory.join("receipt.json");
     fs::write(&receipt_path, serde_json::to_vec(&accepted_post)?)?;
-    let (receipt, entry) = verify_receipt_file(&cluster.genesis, &[], &receipt_path)?;
+    let (receipt, entry, _) = verify_receipt_file(&cluster.genesis, &[], &receipt_path)?;
     let signer_count = receipt.certificate.quorum.decode_signers(federation.committee)?.len();
     output
         .print_note(format!("   {}; signed by {signer_count} servers", describe_entry(&entry)))?;

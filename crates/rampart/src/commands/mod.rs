@@ -6,6 +6,7 @@ pub mod confirm_intact;
 mod connection;
 mod control_session;
 pub mod demo;
+pub mod erase;
 pub mod init_mirror;
 pub mod keygen;
 pub mod member;

@@ -13,6 +13,7 @@ use rampart_client::{ClientError, FederationClient, Refusal, RetryConfig, Submit
 use rampart_types::{
     Event, EventError, EventKind,
     api::{ErrorCode, FieldError, JsonEvent},
+    crypto::AccountSigner,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -47,15 +48,15 @@ pub struct SubmitArguments {
 
 /// Submits an event, prints its outcome, and returns the outcome's exit code.
 pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<ExitCode> {
-    let (client, event) = match prepare_event(arguments).await {
+    let (client, account, mut event) = match prepare_event(arguments).await {
         Ok(prepared) => prepared,
         Err(error) => {
             let Some(code) = classify_refusal(&error) else { return Err(error) };
             return report_refusal(output, code, error);
         }
     };
-    let outcome =
-        ShutdownSignals::install_unless_ignored()?.run_until_signal(client.submit(&event)).await;
+    let submission = submit_with_enough_work(&client, account.as_ref(), &mut event);
+    let outcome = ShutdownSignals::install_unless_ignored()?.run_until_signal(submission).await;
     let interruption = Refusal { code: None, message: "a signal interrupted the wait".into() };
     match outcome.unwrap_or(SubmitOutcome::Unknown(interruption)) {
         SubmitOutcome::Saved(saved) => {
@@ -79,6 +80,14 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
             );
             report_refusal(output, ErrorCode::Unavailable, message)
         }
+        SubmitOutcome::Refused(refusal) if refusal.code == Some(ErrorCode::TooLarge) => {
+            let (length, kind) = (event.get_body_length(), event.get_kind());
+            let message = format!(
+                "{refusal}; the body has {length} bytes, and limits.max_body_bytes_by_kind.{kind} \
+                 of /v1/status has the limit"
+            );
+            report_refusal(output, ErrorCode::TooLarge, message)
+        }
         SubmitOutcome::Refused(refusal) => {
             report_refusal(output, refusal.code.unwrap_or(ErrorCode::Unavailable), refusal)
         }
@@ -99,6 +108,25 @@ pub async fn run_submit(arguments: SubmitArguments, output: Output) -> Result<Ex
     }
 }
 
+/// Submits `event`. With its `account`, replaces it after each verdict `insufficient_work`.
+async fn submit_with_enough_work(
+    client: &FederationClient,
+    account: Option<&AccountSigner>,
+    event: &mut Event,
+) -> SubmitOutcome {
+    let deadline = Instant::now() + client.get_retry_config().submit_timeout;
+    let mut outcome = client.submit(event).await;
+    while let Some(account) = account.filter(|_| outcome.has_insufficient_work())
+        && let Ok(Ok(next)) = timeout_at(deadline, client.sign_with_more_work(account, event)).await
+    {
+        *event = next;
+        let config =
+            RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
+        outcome = client.clone().with_retry_config(config).submit(event).await;
+    }
+    outcome
+}
+
 /// Prints the event on stderr, because the caller has not received an outcome that may be "saved".
 fn report_lost_result(event: &Event, error: anyhow::Error) -> Result<ExitCode> {
     print_diagnostic(format_args!(
@@ -109,8 +137,10 @@ fn report_lost_result(event: &Event, error: anyhow::Error) -> Result<ExitCode> {
     Ok(UNKNOWN_EXIT_CODE.into())
 }
 
-/// Returns the event, and a client whose submit timeout is what remains of `--timeout-seconds`.
-async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, Event)> {
+/// Returns a client whose submit timeout is what remains of `--timeout-seconds`, the key and the event.
+async fn prepare_event(
+    arguments: SubmitArguments,
+) -> Result<(FederationClient, Option<AccountSigner>, Event)> {
     let signed_event: Option<JsonEvent> = arguments
         .event_path
         .map(|path| parse_saved_output(&path, "signed event", parse_event))
@@ -136,7 +166,7 @@ async fn prepare_event(arguments: SubmitArguments) -> Result<(FederationClient, 
             (None, Some(account), Some(kind)) => client.sign_event(account, kind, &body).await?,
             _ => unreachable!("the parser requires --key and --kind without --event"),
         };
-        Ok((client.with_retry_config(create_retry_config()), event))
+        Ok((client.with_retry_config(create_retry_config()), account.clone(), event))
     };
     let preparation = retry_transient_failures(total_timeout, prepare);
     timeout_at(deadline, preparation)

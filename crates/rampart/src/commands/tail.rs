@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use rampart_client::{ClientError, Feed, FeedCursor, RetryConfig};
 use rampart_types::api::{ErrorCode, JsonEntry};
-use rampart_types::{Entry, MAX_JSON_INTEGER, Position};
+use rampart_types::{BodyStatus, Entry, MAX_JSON_INTEGER, Position};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::Serialize;
 use std::{
@@ -43,6 +43,9 @@ pub struct TailArguments {
 struct JsonLine {
     #[serde(flatten)]
     entry: JsonEntry,
+    /// Only a stub has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    body_status: Option<BodyStatus>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<FeedCursor>,
 }
@@ -99,7 +102,7 @@ async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCod
         };
         entries.truncate(remaining_count);
         remaining_count -= entries.len();
-        match print_entries(&entries, arguments.is_printing_cursors.then_some(&feed), output) {
+        match print_entries(&entries, &feed, arguments.is_printing_cursors, output) {
             // The reader has all that it needs, as with `rampart tail | head`.
             Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
             result => result?,
@@ -128,19 +131,29 @@ fn warn_of_retry(error: &ClientError) {
     print_diagnostic(format_args!("warning: {error}; retrying"));
 }
 
-/// Prints `entries`, with their cursors if `feed` is given.
-fn print_entries(entries: &[Entry], feed: Option<&Feed>, output: Output) -> io::Result<()> {
+/// Prints the `entries` of the last read of `feed`.
+fn print_entries(
+    entries: &[Entry],
+    feed: &Feed,
+    has_cursors: bool,
+    output: Output,
+) -> io::Result<()> {
     let mut writer = io::BufWriter::with_capacity(1 << 16, io::stdout().lock());
     for entry in entries {
-        let cursor = feed.and_then(|feed| feed.get_cursor_after(entry.position));
+        let cursor = has_cursors.then(|| feed.get_cursor_after(entry.position)).flatten();
+        let body_status = entry.is_stub().then(|| feed.get_client().classify_body(entry));
         if output.is_json {
-            serde_json::to_writer(&mut writer, &JsonLine { entry: entry.into(), cursor })?;
-            writeln!(writer)?;
-        } else if let Some(cursor) = cursor {
-            writeln!(writer, "{cursor} {}", describe_entry(entry))?;
+            serde_json::to_writer(
+                &mut writer,
+                &JsonLine { entry: entry.into(), body_status, cursor },
+            )?;
         } else {
-            writeln!(writer, "{}", describe_entry(entry))?;
+            cursor.iter().try_for_each(|cursor| write!(writer, "{cursor} "))?;
+            let suffix =
+                if body_status == Some(BodyStatus::Withheld) { ", body withheld" } else { "" };
+            write!(writer, "{}{suffix}", describe_entry(entry))?;
         }
+        writeln!(writer)?;
     }
     writer.flush()
 }

@@ -8,8 +8,11 @@ use crate::{
 use anyhow::{Result, ensure};
 use clap::Args;
 use rampart_types::{
-    Entry,
-    api::{ConfigurationsReply, InclusionReply, Label, Receipt, ReceiptReply, ReceiptVerifier},
+    BodyStatus, Entry,
+    api::{
+        ConfigurationsReply, InclusionReply, Label, Receipt, ReceiptError, ReceiptReply,
+        ReceiptVerifier,
+    },
 };
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value};
@@ -27,6 +30,9 @@ pub struct VerifyArguments {
     /// A saved reply of GET /v1/configurations, from any source; may be repeated for its pages
     #[arg(long = "configurations", value_name = "FILE")]
     chain_paths: Vec<PathBuf>,
+    /// Accept the receipt of an entry whose body a server withholds
+    #[arg(long = "allow-withheld")]
+    allows_withheld: bool,
     /// A receipt, or a saved API reply that holds one; - for standard input
     #[arg(value_name = "RECEIPT_FILE")]
     receipt_path: PathBuf,
@@ -34,12 +40,18 @@ pub struct VerifyArguments {
 
 /// Checks a receipt offline and prints what it proves.
 pub fn run_verify(arguments: &VerifyArguments, output: Output) -> Result<()> {
-    let (receipt, entry) = verify_receipt_file(
+    let (receipt, entry, body_status) = verify_receipt_file(
         &arguments.genesis_path,
         &arguments.chain_paths,
         &arguments.receipt_path,
     )?;
-    let result = serde_json::json!({ "is_valid": true, "entry": receipt.entry });
+    ensure!(
+        body_status != BodyStatus::Withheld || arguments.allows_withheld,
+        "{}; get the receipt from another server, or pass a newer --configurations or --allow-withheld",
+        ReceiptError::Withheld(entry.position)
+    );
+    let result =
+        serde_json::json!({ "is_valid": true, "entry": receipt.entry, "body_status": body_status });
     output.print_result(&result, format!("Valid: {}", describe_entry(&entry)))
 }
 
@@ -48,15 +60,16 @@ pub(super) fn verify_receipt_file(
     genesis_path: &Path,
     chain_paths: &[PathBuf],
     receipt_path: &Path,
-) -> Result<(Receipt, Entry)> {
+) -> Result<(Receipt, Entry, BodyStatus)> {
     let verifier = ReceiptVerifier::new(Arc::new(read_federation(genesis_path)?))?;
     for path in chain_paths {
         parse_saved_output(path, "chain of configurations", |text| extend_chain(&verifier, text))?;
     }
     parse_saved_output(receipt_path, "receipt", |text| {
         let receipt = parse_receipt(text)?;
-        let entry = verifier.verify_receipt(&receipt)?;
-        anyhow::Ok((receipt, entry))
+        let entry = verifier.verify_receipt_with_stubs(&receipt)?;
+        let body_status = verifier.get_body_policy().classify_body(&entry);
+        anyhow::Ok((receipt, entry, body_status))
     })
 }
 

@@ -15,7 +15,7 @@ use rampart_types::api::{
     BulkFrame, BulkOutcomes, ErrorCode, JsonEvent, Label, Labelled, MAX_BULK_EVENT_COUNT,
     ServerState,
 };
-use rampart_types::crypto::{AbsenceStatement, ServerSigner};
+use rampart_types::crypto::{AbsenceScope, AbsenceStatement, ServerSigner};
 use rampart_types::{Day, Event, EventId, Position, ServerIndex, encode};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -109,7 +109,7 @@ fn build_expiry_handler<F: Fn(&ServerSigner, &[EventId]) -> Option<AbsenceStatem
         let Some(query) = request.strip_prefix("GET /v1/proofs/absence?ids=") else {
             return Some(build_expired_reply(event_count));
         };
-        let ids: Vec<_> = query.split([',', ' ']).filter_map(|id| id.parse().ok()).collect();
+        let ids: Vec<_> = query.split([',', '&']).filter_map(|id| id.parse().ok()).collect();
         Some(match build_statement(&signer, &ids) {
             Some(body) => {
                 build_reply(200, "current", json!(Labelled { label, body }).to_string().as_bytes())
@@ -119,8 +119,11 @@ fn build_expiry_handler<F: Fn(&ServerSigner, &[EventId]) -> Option<AbsenceStatem
     }
 }
 
+const WHOLE_LOG: Option<AbsenceScope> =
+    Some(AbsenceScope { epoch: rampart_types::Epoch(0), from: Position(1) });
+
 fn sign_absence(signer: &ServerSigner, ids: &[EventId]) -> Option<AbsenceStatement> {
-    Some(AbsenceStatement::sign(signer, Position(1), ids))
+    Some(AbsenceStatement::sign(signer, WHOLE_LOG, Position(1), ids))
 }
 
 /// Starts a cluster whose log has one event, which has `expiry_position` 1.
@@ -758,7 +761,12 @@ async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position()
             let handle_request =
                 build_expiry_handler(&cluster, signer_index, event_count, move |signer, ids| {
                     statement_count.fetch_add(1, Ordering::SeqCst);
-                    Some(AbsenceStatement::sign(signer, *signed_log_size.lock().unwrap(), ids))
+                    Some(AbsenceStatement::sign(
+                        signer,
+                        WHOLE_LOG,
+                        *signed_log_size.lock().unwrap(),
+                        ids,
+                    ))
                 });
             // The log grows just before the last frame is complete, so an earlier statement is stale.
             start_streaming_server(move |request, mut stream| {
@@ -829,7 +837,7 @@ async fn statements_prove_no_expiry_that_no_certificate_reaches() {
     let (cluster, _) = start_cluster_with_event(4).await;
     let urls = [0, 1].map(|index| {
         start_expiry_signer(&cluster, index, 1, |signer, ids| {
-            Some(AbsenceStatement::sign(signer, Position(9), ids))
+            Some(AbsenceStatement::sign(signer, WHOLE_LOG, Position(9), ids))
         })
     });
     let client = connect_without_timeouts(&cluster, &urls, TIMEOUT);
@@ -862,11 +870,27 @@ async fn a_full_request_expires_beside_a_faulty_server_in_any_order() {
 async fn a_server_signs_the_absence_only_of_events_that_its_log_lacks() {
     let (cluster, saved_event) = start_cluster_with_event(1).await;
     let (server, absent_id) = (cluster.connect_server(0), cluster.sign_vote(0).get_id());
-    let statement = server.get_absence_statement(&[absent_id; 64]).await.unwrap().body;
+    let statement = server.get_absence_statement(Position(1), &[absent_id; 64]).await.unwrap().body;
     assert_eq!(statement.log_size, Position(1));
-    assert!(statement.is_valid(&cluster.federation, &[absent_id; 64]));
-    let error = server.get_absence_statement(&[absent_id, saved_event.get_id()]).await.unwrap_err();
+    assert!(statement.is_valid(
+        &cluster.federation.id,
+        &cluster.federation.configuration.members,
+        &[absent_id; 64]
+    ));
+    let error = server
+        .get_absence_statement(Position(1), &[absent_id, saved_event.get_id()])
+        .await
+        .unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
+    assert_eq!(statement.scope, WHOLE_LOG);
+    let ids = [saved_event.get_id()];
+    let statement = server.get_absence_statement(Position(2), &ids).await.unwrap().body;
+    assert_eq!(statement.scope.unwrap().from, Position(2));
+    for scope in [WHOLE_LOG, None] {
+        let (statement, federation) =
+            (AbsenceStatement { scope, ..statement }, &cluster.federation);
+        assert!(!statement.is_valid(&federation.id, &federation.configuration.members, &ids));
+    }
 }
 
 #[tokio::test]
@@ -886,11 +910,16 @@ async fn expiry_needs_valid_statements_of_distinct_servers() {
         start_alias(ServerIndex(999)),
         start_expiry_signer(&cluster, 0, 1, move |signer, _| sign_absence(signer, &[other_id])),
         start_expiry_signer(&cluster, 0, 1, |signer, ids| {
-            Some(AbsenceStatement::sign(signer, Position(0), ids))
+            Some(AbsenceStatement::sign(signer, WHOLE_LOG, Position(0), ids))
         }),
         start_expiry_signer(&cluster, 0, 1, |signer, ids| {
-            let statement = AbsenceStatement::sign(signer, Position(0), ids);
+            let statement = AbsenceStatement::sign(signer, WHOLE_LOG, Position(0), ids);
             Some(AbsenceStatement { log_size: Position(1), ..statement })
+        }),
+        // This statement is true, but starts after the event's position.
+        start_expiry_signer(&cluster, 0, 1, |signer, ids| {
+            let scope = WHOLE_LOG.map(|scope| AbsenceScope { from: Position(2), ..scope });
+            Some(AbsenceStatement::sign(signer, scope, Position(1), ids))
         }),
     ];
     let submit = async |urls: &[String]| {

@@ -16,6 +16,7 @@ mod reads;
 mod retries;
 mod signatures;
 mod streams;
+mod stubs;
 #[path = "../support/mod.rs"]
 mod support;
 

@@ -79,7 +79,8 @@ async fn malformed_messages_are_refused_and_a_mirror_signs_nothing() {
         let result = client.exchange_sync_message(Position(1), Duration::ZERO, body).await;
         assert_eq!(get_code(result.unwrap_err()), expected);
     }
-    let result = client.get_absence_statement(&[EventId([0; 32])]).await;
+    let result =
+        client.get_absence_statement(rampart_types::Position(1), &[EventId([0; 32])]).await;
     assert_eq!(get_code(result.unwrap_err()), ErrorCode::Unavailable);
     let metrics = client.get_metrics().await.unwrap().body;
     assert!(metrics.contains("rampart_role{role=\"mirror\"} 1"), "{metrics}");

@@ -51,6 +51,8 @@ impl TestCluster {
         let mut spec =
             FederationSpec::for_loopback(server_count, ports.base_port, day_duration).unwrap();
         spec.parameters.day_iterations = 10_000;
+        // Tests fill requests and pages with large votes.
+        spec.parameters.max_vote_body_bytes = None;
         customize(&mut spec);
         let directory = TempDir::new().unwrap();
         let cluster = create_federation(directory.path(), &spec).unwrap();

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::{
-    AccountKey, Action, Configuration, ConfigurationChange, IdentityKey, MAX_SERVER_COUNT,
-    MIN_MEMBER_COUNT_NAME, Member, MemberId, ParameterValue, Parameters, RequestAction,
-    compute_min_member_count,
+    AccountKey, Action, BodyPolicy, Configuration, ConfigurationChange, DROP_REJECTED_BODIES_NAME,
+    IdentityKey, MAX_SERVER_COUNT, MIN_MEMBER_COUNT_NAME, Member, MemberId, ParameterValue,
+    Parameters, RequestAction, compute_min_member_count,
 };
 use std::collections::BTreeSet;
 
@@ -82,7 +82,7 @@ pub fn plan_proposal<'a>(
                 builder.change.removed_members.push(*member_id);
                 is_repeated
             }
-            Action::SetParameter { name, .. } if IMMUTABLE_PARAMETER_NAMES.contains(&&**name) => {
+            Action::SetParameter { name, .. } if is_immutable(configuration, name) => {
                 return Err(ChangeError::ImmutableParameter(name.clone()));
             }
             Action::SetParameter { name, value } => {
@@ -110,6 +110,12 @@ pub fn plan_proposal<'a>(
     } else {
         Ok(change)
     }
+}
+
+/// If `drop_rejected_bodies` could be unset, a liar could drop bodies for a client that missed that.
+fn is_immutable(configuration: &Configuration, name: &str) -> bool {
+    IMMUTABLE_PARAMETER_NAMES.contains(&name)
+        || name == DROP_REJECTED_BODIES_NAME && BodyPolicy::is_enabled(&configuration.parameters)
 }
 
 fn check_new_names(

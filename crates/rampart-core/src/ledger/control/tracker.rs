@@ -13,7 +13,7 @@ use crate::ledger::{
 };
 use crate::protocol::MAX_CHUNK_BYTES;
 use rampart_types::{
-    CertifiedState, ControlSummary, Entry, Federation, FederationId, Position, encode,
+    BodyPolicy, CertifiedState, ControlSummary, Entry, Federation, FederationId, Position, encode,
 };
 use std::sync::Arc;
 
@@ -98,7 +98,7 @@ impl ControlTracker {
             // A corrupt range is read again at a later poll, after its repair.
             let result = store.read_encoded_entries(first..=last, MAX_CHUNK_BYTES);
             let Some((bytes, _)) = ignore_corruption(result)? else { return Ok(()) };
-            let entries = Entry::decode_all(&self.federation_id, first, bytes)
+            let entries = Entry::decode_all_with_stubs(&self.federation_id, first, bytes)
                 .map_err(|error| StoreError::Io(format!("stored {error}")))?;
             self.apply_entries(&entries);
         }
@@ -167,6 +167,14 @@ impl ControlTracker {
                 Err(HaltReason::CheckpointMismatch(certified.certificate.checkpoint.commit_index))
             }
         }
+    }
+}
+
+impl ControlState {
+    /// Returns the bodies that the federation drops, up to this state's position and after it.
+    pub fn get_body_policy(&self) -> BodyPolicy {
+        let changes = self.activated_changes.iter().map(|it| (it.final_time.position, &it.change));
+        BodyPolicy::new(&self.get_configuration().parameters, changes)
     }
 }
 

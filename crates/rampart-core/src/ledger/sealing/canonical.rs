@@ -8,15 +8,17 @@ use rampart_types::{Entry, Position};
 #[error("the body of the entry at position {0} is missing")]
 pub(super) struct MissingBody(pub Position);
 
-/// Appends the canonical form of `entry`, which follows the log of `_control_state`, to `buffer`.
+/// Appends the canonical form of `entry`, which follows the log of `control_state`, to `buffer`. It is
+/// a stub exactly if the federation drops its body.
 pub(super) fn encode_canonical_entry(
     entry: &Entry,
-    _control_state: &ControlState,
+    control_state: &ControlState,
     buffer: &mut Vec<u8>,
 ) -> Result<(), MissingBody> {
-    if entry.is_stub() {
-        return Err(MissingBody(entry.position));
+    match (entry.is_stub(), control_state.get_body_policy().drops_body(entry)) {
+        (true, false) => return Err(MissingBody(entry.position)),
+        (false, true) => entry.to_stub().encode_into(buffer),
+        _ => entry.encode_into(buffer),
     }
-    entry.encode_into(buffer);
     Ok(())
 }

@@ -5,9 +5,10 @@ use super::worker::{Goal, SealingError, SealingWorker};
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::log::Log;
+use crate::ledger::sync::{BodyPoll, EntryReply, Sources};
 use crate::ledger::{HaltReason, JobKind};
 use crate::{Context, Timestamp};
-use rampart_types::{ConfigurationNumber, MemberId, Position, Seal};
+use rampart_types::{ConfigurationNumber, MemberId, Position, Seal, ServerSet};
 use std::{fmt, time::Duration};
 
 /// The wait after a failed step. It doubles until the encoding gets further than before.
@@ -73,6 +74,8 @@ pub(in crate::ledger) struct Sealer {
     retry_delay: Duration,
     /// Since when a job has always been due.
     busy_since: Option<Timestamp>,
+    /// Fetches the bodies for which the worker waits.
+    body_poll: Option<BodyPoll>,
 }
 
 impl Sealer {
@@ -87,6 +90,7 @@ impl Sealer {
             retry_at: Timestamp::ZERO,
             retry_delay: MIN_RETRY_DELAY,
             busy_since: None,
+            body_poll: None,
         }
     }
 
@@ -128,6 +132,35 @@ impl Sealer {
             }
         }
         Ok(has_new_seal)
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        reply: &EntryReply,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        self.body_poll.iter_mut().for_each(|poll| poll.handle_reply(reply, sources, effects));
+    }
+
+    /// Asks the peers once after each step that a withheld body has stopped.
+    pub fn fetch_bodies(&mut self, log: &Log, sources: &mut Sources, effects: &mut Effects) {
+        let Some(worker) = &mut self.worker else { return };
+        if self.body_poll.is_none() && !worker.blocking_stubs.is_empty() {
+            let (mut stubs, policy) =
+                (std::mem::take(&mut worker.blocking_stubs), log.get_body_policy());
+            stubs.retain(|stub| policy.is_withheld(stub));
+            let timeout = sources.get_request_timeout();
+            self.body_poll =
+                Some(BodyPoll::new(log.get_federation_id(), timeout, stubs, ServerSet::EMPTY));
+        }
+        self.body_poll.take_if(|poll| {
+            for entry in poll.take_found_entries() {
+                worker.fetched_entries.insert(entry.position, entry);
+                self.retry_at = effects.now;
+            }
+            poll.poll(sources, effects)
+        });
     }
 
     /// Starts the next job, if one is due. A dormant federation seals nothing (M12).

@@ -9,7 +9,7 @@ use crate::ledger::snapshot::{SnapshotBuilder, SnapshotList};
 use bytes::Bytes;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{ConfigurationNumber, Entry, EntryError, Federation, MemberId, Position, Seal};
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 /// The number of sealed segments whose snapshots are kept, so that a download can outlast a seal.
 pub(in crate::ledger) const KEPT_SNAPSHOT_COUNT: u64 = 16;
@@ -81,6 +81,10 @@ pub(super) struct SealingWorker {
     checked_segment: Option<(ConfigurationNumber, u64)>,
     /// The seal of `checked_segment`, if this server is a member and stores what it attests to.
     pub attested_seal: Option<(ConfigurationNumber, Seal)>,
+    /// The stubs of the last input that is not encoded yet.
+    pub blocking_stubs: Vec<Entry>,
+    /// The complete entries that peers have sent for such stubs. No file gets them (E6).
+    pub fetched_entries: BTreeMap<Position, Entry>,
 }
 
 impl SealingWorker {
@@ -92,6 +96,8 @@ impl SealingWorker {
             damaged_index: None,
             checked_segment: None,
             attested_seal: None,
+            blocking_stubs: Vec::new(),
+            fetched_entries: BTreeMap::new(),
         }
     }
 
@@ -139,10 +145,18 @@ impl SealingWorker {
     pub fn encode_input(&mut self) -> Result<(), SealingError> {
         let progress = self.progress.as_mut().expect("a transfer has read the input");
         let (bytes, encoder) = (progress.input.take().unwrap_or_default(), &mut progress.encoder);
-        let entries =
+        let mut entries =
             Entry::decode_all_with_stubs(&self.federation.id, encoder.get_log_size() + 1, bytes)?;
+        for entry in entries.iter_mut().filter(|entry| entry.is_stub()) {
+            self.fetched_entries.get(&entry.position).inspect(|it| entry.clone_from(it));
+        }
         let indexes = progress.shard.as_ref().map_or(&[][..], ShardWriter::get_indexes);
-        progress.output = encoder.add_entries(&entries, indexes)?;
+        let result = encoder.add_entries(&entries, indexes);
+        let log_size = encoder.get_log_size();
+        self.fetched_entries.retain(|position, _| *position > log_size);
+        entries.retain(|entry| entry.position > log_size && entry.is_stub());
+        self.blocking_stubs = entries;
+        progress.output = result?;
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use super::chunk::{CertificateCheck, VerifiedCertificates};
 use super::download::Download;
-use super::{ChunkJob, ChunkResult, Sources};
+use super::{ChunkJob, ChunkResult, EntryReply, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, MAX_CHUNKS_PER_SYNC};
 use crate::ledger::{HaltReason, LedgerConfig, StoreError};
@@ -143,6 +143,15 @@ impl CatchUp {
         }
     }
 
+    pub fn handle_entry_reply(
+        &mut self,
+        reply: &EntryReply,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        self.download.iter_mut().for_each(|it| it.handle_entry_reply(reply, sources, effects));
+    }
+
     /// Records a peer's head. Any certified state at or above the target completes catch-up.
     pub fn handle_head(
         &mut self,
@@ -208,8 +217,9 @@ impl CatchUp {
         }
         while self.unsynced_chunk_count < MAX_CHUNKS_PER_SYNC {
             let Some(download) = &mut self.download else { return Ok(()) };
+            download.complete_chunks(sources, effects);
             while let Some(entry) = self.states.first_entry()
-                && LogHead::from(entry.get()).log_size <= download.get_verified_size()
+                && LogHead::from(entry.get()).log_size <= download.get_complete_size()
             {
                 let state = entry.remove();
                 if can_end_block(log, &state)? {
@@ -224,7 +234,7 @@ impl CatchUp {
                 }
             }
             let Some(state) =
-                download.verify_next_chunks(&self.verified_certificates, sources, effects)
+                download.verify_next_chunks(log, &self.verified_certificates, sources, effects)
             else {
                 return Ok(());
             };

@@ -189,7 +189,7 @@ pub(super) fn decode_entries(
     if bytes.len() > MAX_CHUNK_BYTES + 2 * MAX_EVENT_BYTES {
         return Err(ReplyError::ChunkTooLarge(bytes.len()));
     }
-    let entries = Entry::decode_all(federation_id, range.first, bytes.clone())?;
+    let entries = Entry::decode_all_with_stubs(federation_id, range.first, bytes.clone())?;
     let (expected, actual) = (range.get_entry_count(), entries.len() as u64);
     if !(1..=expected).contains(&actual) {
         return Err(ReplyError::EntryCount { expected, actual });

@@ -33,7 +33,7 @@ impl Copies {
     pub fn iter_missing(
         &self,
         first_position: Position,
-    ) -> impl DoubleEndedIterator<Item = Position> {
+    ) -> impl DoubleEndedIterator<Item = Position> + Clone {
         self.by_position.range(first_position..).map(|(position, _)| *position)
     }
 
@@ -67,11 +67,27 @@ impl Copies {
         byte_counts.into_iter().max_by_key(|(_, byte_count)| *byte_count).map(|(sender, _)| sender)
     }
 
-    /// Ends the search for `position`, whose entry is `bytes`. Returns the senders of other copies.
-    pub fn remove_position(&mut self, position: Position, bytes: &[u8]) -> ServerSet {
+    /// Removes and returns the copies that at least `min_sender_count` peers have sent.
+    pub fn take_copies(&mut self, min_sender_count: usize) -> Vec<(Position, Bytes, ServerSet)> {
+        let mut taken_copies = Vec::new();
+        for (position, copies) in &mut self.by_position {
+            for copy in copies.extract_if(.., |copy| copy.senders.len() >= min_sender_count) {
+                self.byte_count -= copy.bytes.len();
+                taken_copies.push((*position, copy.bytes, copy.senders));
+            }
+        }
+        taken_copies
+    }
+
+    /// Ends the search for `position`. Returns the senders of the copies that fail `is_correct`.
+    pub fn remove_position(
+        &mut self,
+        position: Position,
+        is_correct: impl Fn(&Bytes) -> bool,
+    ) -> ServerSet {
         let copies = self.by_position.remove(&position).unwrap_or_default();
         self.byte_count -= copies.iter().map(|copy| copy.bytes.len()).sum::<usize>();
-        let wrong_copies = copies.iter().filter(|copy| copy.bytes != bytes);
+        let wrong_copies = copies.iter().filter(|copy| !is_correct(&copy.bytes));
         wrong_copies.fold(ServerSet::EMPTY, |peers, copy| peers | copy.senders)
     }
 

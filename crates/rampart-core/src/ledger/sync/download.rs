@@ -1,10 +1,12 @@
 //! Downloads consecutive chunks from several peers at once and verifies them in order.
 
+use super::bodies::ChunkCompletion;
 use super::chunk::{DecodedChunk, VerifiedCertificates};
-use super::{ChunkJob, ChunkResult, Sources};
+use super::{ChunkJob, ChunkResult, EntryReply, Sources};
 use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
+use crate::ledger::log::Log;
 use crate::ledger::{CertifiedBlock, LedgerConfig};
 use crate::protocol::{DataRequest, MAX_CHUNK_BYTES, PositionRange};
 use rampart_types::merkle::MerkleFrontier;
@@ -18,6 +20,8 @@ const HEDGING_MARGIN: usize = 8;
 const MAX_DECODING_COUNT: usize = 64;
 /// The chunks that one signature check covers at most: about a window of requests.
 const MAX_UNPROVEN_COUNT: usize = 24;
+/// The limit on the chunks that ask peers for withheld bodies at once.
+const MAX_INCOMPLETE_COUNT: usize = 4;
 
 enum Stage {
     Requested,
@@ -38,6 +42,8 @@ struct Slot {
 struct VerifiedChunk {
     entries: vec::IntoIter<Entry>,
     leaf_hashes: vec::IntoIter<Digest>,
+    /// Is set while the chunk lacks bodies that other peers may have.
+    completion: Option<ChunkCompletion>,
     byte_count: usize,
 }
 
@@ -93,6 +99,34 @@ impl Download {
 
     pub fn get_verified_size(&self) -> Position {
         Position(self.frontier.get_size())
+    }
+
+    /// Returns the position up to which the verified entries can be stored.
+    pub fn get_complete_size(&self) -> Position {
+        let chunk = self.verified_chunks.iter().find(|chunk| chunk.completion.is_some());
+        chunk.map_or(self.get_verified_size(), |chunk| chunk.entries.as_slice()[0].position - 1)
+    }
+
+    pub fn handle_entry_reply(
+        &mut self,
+        reply: &EntryReply,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        let completions = self.verified_chunks.iter_mut().filter_map(|it| it.completion.as_mut());
+        completions.for_each(|completion| completion.handle_reply(reply, sources, effects));
+    }
+
+    /// Inserts the withheld bodies that have arrived, and asks for the others.
+    pub fn complete_chunks(&mut self, sources: &mut Sources, effects: &mut Effects) {
+        let mut incomplete_count = 0;
+        for chunk in &mut self.verified_chunks {
+            chunk.completion.take_if(|completion| {
+                chunk.byte_count += completion.insert_bodies(chunk.entries.as_mut_slice(), sources);
+                incomplete_count < MAX_INCOMPLETE_COUNT && completion.poll(sources, effects)
+            });
+            incomplete_count += usize::from(chunk.completion.is_some());
+        }
     }
 
     /// Returns the last position that is requested or verified.
@@ -230,10 +264,17 @@ impl Download {
     /// After a failed proof of several, they are verified one by one.
     pub fn verify_next_chunks(
         &mut self,
+        log: &Log,
         certificates: &VerifiedCertificates,
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Option<CertifiedState> {
+        // The next chunk is always requested, so only this keeps a wait for bodies within the window.
+        if self.get_complete_size() < self.get_verified_size()
+            && self.count_verified_bytes() > self.window_bytes
+        {
+            return None;
+        }
         let start = self.get_verified_size() + 1;
         let first = self.find_proving_chunk()?;
         let mut frontier = self.frontier.clone();
@@ -247,7 +288,7 @@ impl Download {
         let result = chunk.verify_after(&frontier);
         if result.is_err() && first > start {
             self.suspect_end = slot.last;
-            return self.verify_next_chunks(certificates, sources, effects);
+            return self.verify_next_chunks(log, certificates, sources, effects);
         }
         let result = result.and_then(|frontier| match chunk.has_verified_state {
             true => Ok(frontier),
@@ -265,21 +306,27 @@ impl Download {
         let later_slots = self.slots.split_off(&(first + 1));
         let mut last_state = None;
         for slot in std::mem::replace(&mut self.slots, later_slots).into_values() {
-            let Stage::Decoded { chunk, .. } = slot.stage else { continue };
+            let Stage::Decoded { sender, chunk } = slot.stage else { continue };
             let DecodedChunk { entries, leaf_hashes, byte_count, state, .. } = *chunk;
             effects.counters.downloaded_entry_count += entries.len() as u64;
             effects.counters.downloaded_bytes += byte_count as u64;
             let entry_bytes = byte_count.div_ceil(entries.len());
             self.mean_entry_bytes =
                 Some(self.mean_entry_bytes.unwrap_or(entry_bytes).midpoint(entry_bytes));
+            let completion = ChunkCompletion::start(log, &entries, sender, sources);
             let (entries, leaf_hashes) = (entries.into_iter(), leaf_hashes.into_iter());
-            self.verified_chunks.push_back(VerifiedChunk { entries, leaf_hashes, byte_count });
+            self.verified_chunks.push_back(VerifiedChunk {
+                entries,
+                leaf_hashes,
+                completion,
+                byte_count,
+            });
             last_state = Some(state);
         }
         last_state
     }
 
-    /// Removes the entries up to `state`, whose log size must be at most the verified size.
+    /// Removes the entries up to `state`, whose log size must be at most the complete size.
     pub fn take_block(&mut self, state: CertifiedState) -> CertifiedBlock {
         let log_size = state.certificate.checkpoint.log_size;
         let count_entries = |chunk: &VerifiedChunk| {

@@ -4,17 +4,18 @@
 //! store takes an entry that has its stored fingerprint, and others only together with the certified root.
 
 use super::Sources;
-use super::chunk::{ReplyError, decode_entries};
+use super::chunk::ReplyError;
 use super::copies::Copies;
+use super::peer_poll::{EntryReply, PeerPoll};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
 use crate::ledger::{LedgerConfig, StoreError, UnrepairedRange};
 use crate::link::Backoff;
-use crate::protocol::{DataRequest, LedgerMessage, MIN_FULL_REPLY_BYTES, Payload, PositionRange};
+use crate::protocol::PositionRange;
 use crate::{Context, Timestamp};
 use bytes::Bytes;
-use rampart_types::{Entry, FederationId, Position, ServerIndex, ServerSet};
-use rand::{SeedableRng, seq::IteratorRandom};
+use rampart_types::{Entry, Position, ServerIndex, ServerSet};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,19 +25,14 @@ use std::time::Duration;
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on concurrent attempts, each of which has one request at a time at each peer.
 const MAX_ATTEMPT_COUNT: usize = 4;
-/// An attempt triples the number of asked peers this often within one timeout.
-const EXPANSIONS_PER_TIMEOUT: u32 = 2;
 
-/// Asks one peer for the missing entries of a range, and then ever more, until it has asked all.
+/// Polls the peers for the missing entries of a range.
 struct Attempt {
-    federation_id: FederationId,
     range: PositionRange,
+    peers: PeerPoll,
     copies: Copies,
-    timeout: Duration,
-    asked_peers: ServerSet,
-    /// The outstanding request of each peer, and its deadline. A late reply counts.
-    requests: BTreeMap<ServerIndex, (PositionRange, Timestamp)>,
-    next_expansion_at: Timestamp,
+    /// The stubs with a withheld body, until too many peers have sent them to be liars (E2).
+    withheld_copies: Copies,
     /// For each reply since the last poll, its sender and the copies that no earlier one had.
     new_replies: Vec<(ServerIndex, Vec<(Position, Bytes)>)>,
 }
@@ -46,46 +42,41 @@ impl Attempt {
         self.copies.iter_missing(Position(0)).next()
     }
 
-    /// Asks `peer` for the missing entries from `first_position` on.
-    fn send_request(&mut self, peer: ServerIndex, first_position: Position, effects: &mut Effects) {
-        let mut positions = self.copies.iter_missing(first_position);
-        let Some(first) = positions.next() else { return };
-        let range = PositionRange { first, last: positions.next_back().unwrap_or(first) };
-        self.requests.insert(peer, (range, effects.now + self.timeout));
-        effects.send(peer, LedgerMessage::Request(DataRequest::UnverifiedEntries(range)));
-    }
-
     fn handle_reply(
         &mut self,
-        sender: ServerIndex,
-        mut range: PositionRange,
-        runs: Vec<(Position, Payload)>,
+        log: &Log,
+        reply: &EntryReply,
         effects: &mut Effects,
     ) -> Result<(), ReplyError> {
-        self.requests.remove(&sender);
-        let (mut entries, mut byte_count, mut new_copies) = (Vec::new(), 0, Vec::new());
-        for (first, payload) in runs {
-            if first < range.first {
-                return Err(ReplyError::RunPosition { actual: first, minimum: range.first });
-            }
-            let run =
-                decode_entries(&self.federation_id, PositionRange { first, ..range }, &payload)?;
-            (range.first, byte_count) = (first + run.len() as u64, byte_count + payload.0.len());
-            entries.extend(run);
-        }
+        let (mut entries, next_position) = self.peers.accept_reply(reply)?;
+        let (policy, mut new_copies) = (log.get_body_policy(), Vec::new());
+        policy.drop_bodies(&mut entries);
         for entry in entries {
             let mut bytes = Vec::new();
             entry.encode_into(&mut bytes);
-            if self.copies.insert_copy(sender, entry.position, &bytes) {
+            if policy.is_withheld(&entry) && !log.store.is_erased(&entry.get_id()) {
+                self.withheld_copies.insert_copy(reply.sender, entry.position, &bytes);
+            } else if self.copies.insert_copy(reply.sender, entry.position, &bytes) {
                 new_copies.push((entry.position, bytes.into()));
             }
         }
-        self.new_replies.push((sender, new_copies));
-        // A peer cannot prolong the attempt with small replies.
-        if byte_count >= MIN_FULL_REPLY_BYTES {
-            self.send_request(sender, range.first, effects);
+        self.new_replies.push((reply.sender, new_copies));
+        if let Some(first) = next_position {
+            self.peers.send_request(reply.sender, self.copies.iter_missing(first), effects);
         }
         Ok(())
+    }
+
+    /// Makes candidates of the withheld copies that at least `min_sender_count` peers have sent.
+    fn admit_withheld_copies(&mut self, min_sender_count: usize) {
+        let mut new_copies = BTreeMap::<_, Vec<_>>::new();
+        for (position, bytes, senders) in self.withheld_copies.take_copies(min_sender_count) {
+            for sender in senders.iter().filter(|it| self.copies.insert_copy(*it, position, &bytes))
+            {
+                new_copies.entry(sender).or_default().push((position, bytes.clone()));
+            }
+        }
+        self.new_replies.extend(new_copies);
     }
 
     /// Offers `candidates` to the store, and drops the peers that contradict what it has taken.
@@ -99,13 +90,19 @@ impl Attempt {
         let candidates: BTreeMap<_, _> =
             candidates.into_iter().filter(|it| is_missing(it.0)).collect();
         let decode = |(position, bytes): (&Position, &Bytes)| {
-            Entry::decode_next(&self.federation_id, *position, &mut bytes.clone())
+            Entry::decode_all_with_stubs(self.peers.get_federation_id(), *position, bytes.clone())
                 .expect("a copy is the encoding of an entry")
+                .remove(0)
         };
-        let entries: Vec<_> = candidates.iter().map(decode).collect();
+        let mut entries: Vec<_> = candidates.iter().map(decode).collect();
+        log.admit_entries(&mut entries)?;
         let mut wrong_peers = ServerSet::EMPTY;
         for position in log.store.repair_entries(&entries)? {
-            wrong_peers |= self.copies.remove_position(position, &candidates[&position]);
+            let (stored, to_stub) =
+                (&candidates[&position], |it| decode((&position, &it)).to_stub());
+            let is_correct =
+                |it: &Bytes| it == stored || to_stub(it.clone()) == to_stub(stored.clone());
+            wrong_peers |= self.copies.remove_position(position, is_correct);
         }
         if !wrong_peers.is_empty() {
             effects.counters.invalid_reply_count += wrong_peers.len() as u64;
@@ -118,24 +115,30 @@ impl Attempt {
     fn poll(
         &mut self,
         log: &mut Log,
-        reachable_peers: ServerSet,
+        sources: &Sources,
         random: &mut ChaCha8Rng,
         effects: &mut Effects,
     ) -> Result<bool, StoreError> {
-        let mut voter_sets = Vec::new();
+        let (committee, reachable_peers) = (log.get_committee(), sources.get_reachable());
+        let has_asked_all = self.peers.has_ended(reachable_peers, effects);
+        // If a quorum lacks a body, its stub is better than a gap, and the requests for it continue.
+        if has_asked_all
+            && self.peers.answered_peers.len()
+                >= sources.limit_source_count(committee.get_quorum() - 1)
+        {
+            self.admit_withheld_copies(1);
+        } else if !self.new_replies.is_empty() {
+            self.admit_withheld_copies(sources.limit_source_count(committee.get_weak_quorum()));
+        }
+        let (asked_peers, mut voter_sets) = (self.peers.asked_peers, Vec::new());
         for (sender, new_copies) in std::mem::take(&mut self.new_replies) {
             self.store_candidates(new_copies, log, effects)?;
-            voter_sets.extend([ServerSet::from_iter([sender]), self.asked_peers]);
+            voter_sets.extend([ServerSet::from_iter([sender]), asked_peers]);
         }
         let mut selections: BTreeSet<_> =
             voter_sets.into_iter().filter_map(|it| self.copies.select_by_plurality(it)).collect();
-        self.requests.retain(|peer, _| reachable_peers.contains(*peer));
-        let last_deadline = self.requests.values().map(|(_, deadline)| *deadline).max();
-        let is_idle = last_deadline.is_none_or(|deadline| effects.check_deadline(deadline));
-        let unasked_peers = reachable_peers - self.asked_peers;
-        let has_asked_all = is_idle && unasked_peers.is_empty();
         if has_asked_all {
-            selections.extend(self.copies.select_without_each(self.asked_peers));
+            selections.extend(self.copies.select_without_each(asked_peers));
         }
         let selections = selections.iter().map(|it| self.copies.list_selected_copies(it));
         for candidates in selections.collect::<Vec<_>>() {
@@ -144,15 +147,8 @@ impl Attempt {
         if has_asked_all || self.find_missing_position().is_none() {
             return Ok(true);
         }
-        if !unasked_peers.is_empty() && (is_idle || effects.check_deadline(self.next_expansion_at))
-        {
-            for peer in unasked_peers.iter().sample(random, (2 * self.asked_peers.len()).max(1)) {
-                self.asked_peers.insert(peer);
-                self.send_request(peer, Position(0), effects);
-            }
-            self.next_expansion_at = effects.now + self.timeout / EXPANSIONS_PER_TIMEOUT;
-            effects.schedule_poll(self.next_expansion_at);
-        }
+        let positions = self.copies.iter_missing(Position(0));
+        self.peers.ask_next_peers(positions, reachable_peers, random, effects);
         Ok(false)
     }
 }
@@ -193,21 +189,18 @@ impl Repair {
         self.failures.values().find_map(|failure| failure.result)
     }
 
-    /// Takes the reply to a request for `range`, unless it is unsolicited. A refusal has no `runs`.
+    /// Takes `reply`, unless it is unsolicited.
     pub fn handle_reply(
         &mut self,
-        sender: ServerIndex,
-        range: PositionRange,
-        runs: Vec<(Position, Payload)>,
+        log: &Log,
+        reply: &EntryReply,
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
-        let has_asked =
-            |it: &&mut Attempt| it.requests.get(&sender).is_some_and(|it| it.0 == range);
-        if let Some(attempt) = self.attempts.iter_mut().find(has_asked)
-            && let Err(error) = attempt.handle_reply(sender, range, runs, effects)
+        if let Some(attempt) = self.attempts.iter_mut().find(|it| it.peers.has_requested(reply))
+            && let Err(error) = attempt.handle_reply(log, reply, effects)
         {
-            sources.exclude_peer(sender, &error, effects);
+            sources.exclude_peer(reply.sender, &error, effects);
         }
     }
 
@@ -241,7 +234,7 @@ impl Repair {
             }
         }
         for mut attempt in std::mem::take(&mut self.attempts) {
-            match attempt.poll(log, peers, &mut self.random, effects)? {
+            match attempt.poll(log, sources, &mut self.random, effects)? {
                 true => self.end_attempt(attempt, effects),
                 false => self.attempts.push(attempt),
             }
@@ -265,20 +258,20 @@ impl Repair {
             ignore_read_error(log.store.find_missing_positions(range.first..=range.last))?;
         let backoff = self.failures.get(&range).map(|it| it.backoff).unwrap_or_default();
         Some(Attempt {
-            federation_id: self.context.federation.id,
             range,
+            peers: PeerPoll::new(
+                self.context.federation.id,
+                backoff.get_delay(self.request_timeout),
+            ),
+            withheld_copies: Copies::new(positions.clone()),
             copies: Copies::new(positions),
-            timeout: backoff.get_delay(self.request_timeout),
-            asked_peers: ServerSet::EMPTY,
-            requests: BTreeMap::new(),
-            next_expansion_at: Timestamp::ZERO,
             new_replies: Vec::new(),
         })
     }
 
     fn end_attempt(&mut self, attempt: Attempt, effects: &mut Effects) {
         effects.schedule_poll(effects.now);
-        let Attempt { range, asked_peers, .. } = attempt;
+        let (range, asked_peers) = (attempt.range, attempt.peers.asked_peers);
         let missing_position = attempt.find_missing_position();
         if missing_position.is_none() && !asked_peers.is_empty() {
             tracing::info!(first_position = %range.first, last_position = %range.last, "repaired corrupt entries");

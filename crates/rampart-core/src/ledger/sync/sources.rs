@@ -53,6 +53,7 @@ pub(in crate::ledger) struct Sources {
     max_chunk_bytes: usize,
     chunks_per_window: usize,
     peers: PeerTable,
+    source_count: usize,
     max_faulty_count: usize,
     /// By [`RequestClass`].
     trackers: [RequestTracker<DataRequest>; 2],
@@ -66,6 +67,8 @@ pub(in crate::ledger) struct Sources {
     newly_excluded_peers: ServerSet,
     /// Whether the download uses [`FOLLOWER_HEDGE_DELAY`]. The first source's late reply still counts.
     pub(super) hedges_early: bool,
+    /// Selects the peers that are asked for withheld bodies.
+    pub random: rand_chacha::ChaCha8Rng,
 }
 
 impl Sources {
@@ -76,6 +79,7 @@ impl Sources {
             chunks_per_window: (MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()))
                 .min(MAX_REQUESTS_PER_SOURCE * committee.get_size()),
             peers: PeerTable::new(committee),
+            source_count: committee.get_size(),
             max_faulty_count: committee.get_max_faulty(),
             trackers: [seed, seed ^ 1].map(|seed| RequestTracker::new(committee, seed)),
             needed: Default::default(),
@@ -84,6 +88,7 @@ impl Sources {
             recent_replies: VecDeque::new(),
             newly_excluded_peers: ServerSet::EMPTY,
             hedges_early: false,
+            random: rand::SeedableRng::seed_from_u64(seed ^ 2),
         }
     }
 
@@ -97,6 +102,15 @@ impl Sources {
     /// Returns the connected peers that are not excluded.
     pub fn get_reachable(&self) -> ServerSet {
         self.peers.get_reachable()
+    }
+
+    pub fn get_request_timeout(&self) -> Duration {
+        self.request_timeout
+    }
+
+    /// Returns `count`, or the number of all sources if that is less, as it can be for a mirror.
+    pub fn limit_source_count(&self, count: usize) -> usize {
+        count.min(self.source_count)
     }
 
     /// Starts the window of a new download at one full chunk.

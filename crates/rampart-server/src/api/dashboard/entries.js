@@ -25,6 +25,11 @@ export function decodeBody(hex, maxByteCount = Infinity) {
   }
 }
 
+/** Describes the body of a stub. */
+export function describeAbsentBody({ body_length: byteCount }, verdict) {
+  return `(${formatNumber(byteCount)} bytes, ${verdict === "accepted" ? "withheld by this server" : "not stored"})`;
+}
+
 function createRow({ position, day, kind, id, event, verdict = "" }) {
   const createPrefixLink = (hex) => createLookupLink(hex, `${hex.slice(0, PREFIX_LENGTH)}…`);
   const body = event?.body ?? "";
@@ -35,7 +40,7 @@ function createRow({ position, day, kind, id, event, verdict = "" }) {
     verdict,
     id: createPrefixLink(id),
     account: event ? createPrefixLink(event.account) : "",
-    body: decodeBody(body, MAX_PREVIEW_BYTES) ?? `(${formatNumber(body.length / 2)} bytes of binary data)`,
+    body: event?.body === null ? describeAbsentBody(event, verdict) : decodeBody(body, MAX_PREVIEW_BYTES) ?? `(${formatNumber(body.length / 2)} bytes of binary data)`,
   };
   const createCell = ([className, content]) => createElement("td", { className, dir: "auto" }, content ? [content] : []);
   const row = createElement("tr", {}, Object.entries(cells).map(createCell));

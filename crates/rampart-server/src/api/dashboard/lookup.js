@@ -2,7 +2,7 @@
 
 import { fetchJson } from "./api.js";
 import { createElement, formatNumber, getElement, setText } from "./dom.js";
-import { createLookupLink, decodeBody } from "./entries.js";
+import { createLookupLink, decodeBody, describeAbsentBody } from "./entries.js";
 import { Poller } from "./poller.js";
 
 /** Repeats the open lookup. It is undefined without a query. */
@@ -16,13 +16,13 @@ function listEntryFields({ position, day, kind, id, event, verdict, day_end: day
     const { proof_digest: proofDigest, quorum } = dayEnd.certificate;
     return { ...fields, "Proof digest": proofDigest, Signers: quorum.signers, Signature: quorum.signature, Coin: dayEnd.coin };
   }
-  const text = decodeBody(event.body);
+  const text = event.body === null ? describeAbsentBody(event, verdict) : decodeBody(event.body);
   return {
     ...fields,
     Verdict: verdict,
     Account: createLookupLink(event.account),
     [text === undefined ? "Body (hex)" : "Body"]: text ?? event.body,
-    "Body size": `${formatNumber(event.body.length / 2)} bytes`,
+    "Body size": `${formatNumber(event.body_length ?? event.body.length / 2)} bytes`,
     "Body hash": event.body_hash,
     "Expiry position": formatNumber(event.expiry_position),
     Nonce: event.nonce,
@@ -43,10 +43,10 @@ function listAccountFields({ account, day }) {
   };
 }
 
-/** Returns the reply of `path`, also if it is a 404, whose label says at which position that is true. */
+/** Returns the reply of `path`, also if it is a 404, whose label says at which position that is true, or a 451 with a stub. */
 function fetchOptional(path) {
   return fetchJson(path).catch((error) => {
-    if (error.reply?.code === "not_found") return error.reply;
+    if (["not_found", "body_withheld"].includes(error.reply?.code)) return error.reply;
     throw error;
   });
 }

@@ -55,7 +55,7 @@ pub(super) struct Sample {
 impl LogSampler {
     /// Returns the number of bytes that `event` stands for. Its mean is the event's size.
     fn draw_weight(&mut self, event: &Event) -> usize {
-        let (byte_count, mut weight) = (event.as_bytes().len(), 0);
+        let (byte_count, mut weight) = (event.get_submitted_length(), 0);
         while self.bytes_until_sample < byte_count {
             self.bytes_until_sample += rand::random_range(1..2 * SAMPLE_INTERVAL_BYTES);
             weight += SAMPLE_INTERVAL_BYTES;
@@ -69,7 +69,7 @@ impl LogSampler {
         if self.dropped_ids.len() == MAX_DROPPED_ID_COUNT {
             self.dropped_ids.clear();
         }
-        let (id, byte_count) = (event.get_id(), event.as_bytes().len());
+        let (id, byte_count) = (event.get_id(), event.get_submitted_length());
         let is_drawn = (self.id_hasher.hash_one(id) as usize) % SAMPLE_INTERVAL_BYTES < byte_count;
         if is_drawn && self.dropped_ids.insert(id) {
             byte_count.max(SAMPLE_INTERVAL_BYTES)
@@ -223,7 +223,7 @@ pub(in crate::api) async fn measure_log(
         let new_entries = &block.entries[block.entries.partition_point(is_counted)..];
         let Some(ordered_at) = current_at else {
             count_entries(&api.quotas, new_entries, |quotas, event, now| {
-                quotas.count_downloaded_event(event, event.as_bytes().len(), now);
+                quotas.count_downloaded_event(event, event.get_submitted_length(), now);
             });
             continue;
         };
@@ -297,7 +297,7 @@ fn recount_entries(
         };
         position = entries.last().map_or(log_size, |entry| entry.position);
         count_entries(quotas, &entries, |quotas, event, now| {
-            quotas.count_for_downtime(event, event.as_bytes().len(), now);
+            quotas.count_for_downtime(event, event.get_submitted_length(), now);
         });
     }
 }

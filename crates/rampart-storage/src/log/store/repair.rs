@@ -111,7 +111,9 @@ impl LogStore {
         }
         let (log_size, mut stored_positions) = (self.tip.get_log_size(), Vec::new());
         for (segment, entries, hashes) in writes.values() {
-            segment.append_records(entries, hashes, None, Position(u64::MAX))?;
+            let append = |it: &_| segment.append_records(it, hashes, None, Position(u64::MAX));
+            self.log.withheld.write_without_erased_bodies(entries, append)?;
+            self.log.withheld.increment_revision();
             self.syncer.sync_segment(segment)?;
             stored_positions.extend(entries.iter().map(|entry| entry.position));
             let (first, last) = (entries[0].position, entries[entries.len() - 1].position);

@@ -16,15 +16,19 @@ impl Segment {
     /// Durably replaces the file by one with the intact entries up to `last_position` and the states
     /// that `is_kept` selects by their index in the table, in order. A damaged entry keeps its
     /// fingerprint, but with `is_optional` it cancels the rewrite: it may be unreadable only for now.
+    /// Without `last_position`, all intact records stay. Returns whether the file is replaced.
     pub fn rewrite_file(
         &self,
-        last_position: Position,
+        last_position: Option<Position>,
         is_kept: impl Fn(&[StateRow], usize) -> bool,
         is_optional: bool,
-    ) -> io::Result<()> {
-        // A wrong slot must not drop an intact record.
-        self.rebuild_tables(0)?;
+    ) -> io::Result<bool> {
         let (mut file_length, old_files) = (self.file_length.lock(), self.get_files());
+        // A wrong slot must not drop an intact record.
+        let last_entry_position = self.rebuild_locked_tables(&file_length, 0)?;
+        let last_state_size = old_files.states.read().last().map(|row| row.log_size);
+        let last_position =
+            last_position.unwrap_or(last_entry_position.max(last_state_size.unwrap_or_default()));
         let [entries, offsets] = TEMPORARY_NAMES.map(|name| self.disk.create_file(name));
         let (entries, first_position) = (entries?, self.first_position);
         let offsets = OffsetTable { file: offsets?, first_position };
@@ -59,7 +63,8 @@ impl Segment {
             })?;
             let slots = slots.into_iter().collect::<io::Result<Vec<_>>>()?;
             if is_optional && slots.iter().any(|slot| slot.location == Location::default()) {
-                return TEMPORARY_NAMES.iter().try_for_each(|name| self.disk.remove_file(name));
+                TEMPORARY_NAMES.iter().try_for_each(|name| self.disk.remove_file(name))?;
+                return Ok(false);
             }
             offsets.write_slots(next_position, &slots)?;
             next_position = next_position + slots.len() as u64;
@@ -78,7 +83,7 @@ impl Segment {
         *self.files.write() = Arc::new(SegmentFiles { entries, offsets, states: states.into() });
         *file_length = new_length;
         self.mark_dirty();
-        Ok(())
+        Ok(true)
     }
 
     /// Durably copies the file's header and its bytes from `start_offset` on to a file whose name

@@ -107,6 +107,10 @@ impl PrepareArguments {
         let parameters = Parameters {
             day_min_duration_ms: DEFAULT_DAY_MIN_DURATION_MS,
             day_iterations: DEFAULT_DAY_ITERATIONS,
+            // A trace may have bodies of any size.
+            max_registration_body_bytes: None,
+            max_vote_body_bytes: None,
+            max_moderation_body_bytes: None,
             ..Parameters::default()
         };
         let default_cache = self.directory.dir.join(CACHE_DIRECTORY_NAME);

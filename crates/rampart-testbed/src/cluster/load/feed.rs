@@ -142,7 +142,7 @@ impl<'a> Reader<'a> {
         if position > Position(0) {
             let client = self.session.get_client(self.server);
             let mut reply = client.get_inclusion_proof(position, Some(position)).await?.body;
-            let entry = reply.entry.to_entry(&self.session.get_federation().id)?;
+            let entry = reply.entry.to_entry_or_stub(&self.session.get_federation().id)?;
             reply.proof.reverse();
             self.frontier = MerkleFrontier::new(position.0 - 1, reply.proof)?;
             (self.position, self.days) = (position - 1, (entry.day, entry.day));
@@ -190,7 +190,13 @@ impl<'a> Reader<'a> {
             .get_page(self.position + 1, MAX_PAGE_ENTRY_COUNT, PAGE_WAIT)
             .await?
             .body;
-        let entries = page.decode_entries(&session.get_federation().id);
+        let entries = page.decode_entries(&session.get_federation().id).and_then(|entries| {
+            let is_withheld = |entry: &&Entry| {
+                matches!(entry.content, EntryContent::Event { verdict, .. } if entry.is_stub() && !verdict.is_rejection())
+            };
+            let stub_position = entries.iter().find(is_withheld).map(|entry| entry.position);
+            stub_position.map_or(Ok(entries), |it| Err(rampart_types::EntryError::Stub(it)))
+        });
         self.add_entries(
             &entries.inspect_err(|error| session.recorder.add_invalid_answer(server, error))?,
         );

@@ -4,8 +4,7 @@ use super::Session;
 use crate::cluster::history::{Comparison, ComparisonKind, Differences, Record};
 use anyhow::{Result, ensure};
 use rampart_client::EventStatus;
-use rampart_types::api::JsonEntry;
-use rampart_types::{EntryContent, EventKind, ServerIndex, Verdict};
+use rampart_types::{Entry, EntryContent, EventKind, ServerIndex, Verdict};
 
 /// Records the comparison for `server`.
 pub(super) async fn compare_lookups(session: &Session, server: ServerIndex) {
@@ -25,10 +24,11 @@ async fn find_differences(session: &Session, server: ServerIndex) -> Result<Diff
         match client.get_event(&event.get_id()).await?.body {
             Some(EventStatus::Saved(receipt)) => {
                 // One proof for each server keeps the check quick on 1,000 servers.
-                let is_proven =
-                    index > 0 || session.certificates.verifier.verify_receipt(&receipt).is_ok();
-                differences.altered_count +=
-                    u64::from(!is_proven || receipt.entry != JsonEntry::from(entry));
+                let is_proven = index > 0
+                    || session.certificates.verifier.verify_receipt_with_stubs(&receipt).is_ok();
+                let served_entry = receipt.entry.to_entry_or_stub(&session.get_federation().id);
+                let is_equal = served_entry.is_ok_and(|it| is_same_entry(&it, entry));
+                differences.altered_count += u64::from(!is_proven || !is_equal);
             }
             Some(EventStatus::Pending) | None => differences.missing_count += 1,
         }
@@ -48,4 +48,11 @@ async fn find_differences(session: &Session, server: ServerIndex) -> Result<Diff
         }
     }
     Ok(differences)
+}
+
+/// Returns whether `served` is `submitted`, or its stub after a rejection (E1).
+pub(super) fn is_same_entry(served: &Entry, submitted: &Entry) -> bool {
+    let is_rejected =
+        matches!(submitted.content, EntryContent::Event { verdict, .. } if verdict.is_rejection());
+    served == submitted || is_rejected && *served == submitted.to_stub()
 }

@@ -118,8 +118,11 @@ impl PublicClients {
         else {
             anyhow::bail!("saved event {id} has no receipt");
         };
-        let served_entry = session.certificates.verifier.verify_receipt(&receipt)?;
-        ensure!(served_entry == *entry, "the receipts of event {id} differ");
+        let served_entry = session.certificates.verifier.verify_receipt_with_stubs(&receipt)?;
+        ensure!(
+            super::lookup::is_same_entry(&served_entry, entry),
+            "the receipts of event {id} differ"
+        );
         Ok(())
     }
 
@@ -195,7 +198,9 @@ impl PublicClients {
 fn check_entry(session: &Session, entry: &JsonEntry, next_position: &mut Position) -> Result<()> {
     let position = entry.position;
     ensure!(position == *next_position, "read position {position}; expected {next_position}");
-    entry.to_entry(&session.get_federation().id).with_context(|| format!("position {position}"))?;
+    entry
+        .to_entry_or_stub(&session.get_federation().id)
+        .with_context(|| format!("position {position}"))?;
     *next_position = position + 1;
     Ok(())
 }

@@ -174,7 +174,7 @@ impl Submission<'_> {
     }
 
     fn handle_receipt(&self, server: ServerIndex, receipt: &Receipt) -> anyhow::Result<()> {
-        let entry = self.session.certificates.verifier.verify_receipt(receipt)?;
+        let entry = self.session.certificates.verifier.verify_receipt_with_stubs(receipt)?;
         anyhow::ensure!(entry.get_id() == self.events[0].event.get_id(), "it is for another event");
         self.record_receipts(server, &receipt.certificate.checkpoint, [(0, &entry)]);
         if let Some(clients) = self.session.get_public_clients(server) {
@@ -217,7 +217,11 @@ impl Submission<'_> {
             let SignedEvent { sequence, send_time_ms, registration, ref event } =
                 self.events[index];
             let kind = event.get_header().kind;
+            // The generator does no work, and fewer registrations than positions precede an event.
+            let may_lack_work = event.get_id().count_work_bits()
+                < parameters.compute_registration_work_bits(entry.position.0);
             if let EntryContent::Event { verdict, .. } = entry.content
+                && !(may_lack_work && verdict == rampart_types::Verdict::InsufficientWork)
                 && !registration.allows_verdict(parameters, kind, entry.day, verdict)
             {
                 let position = entry.position;
@@ -247,7 +251,14 @@ impl Submission<'_> {
         }
         // A server that is behind can find the expiry position too far ahead.
         let is_unavailable = code.get_http_status() == 503 || code == ErrorCode::ExpiryTooFar;
-        if !is_unavailable && !code.is_transient() && code != ErrorCode::Expired {
+        let is_too_large = |index: &usize| {
+            let (event, parameters) =
+                (&self.events[*index].event, self.session.get_federation().get_parameters());
+            event.get_body_length() > parameters.get_max_body_bytes(event.get_kind())
+        };
+        let is_justified = code == ErrorCode::Expired
+            || code == ErrorCode::TooLarge && indexes.iter().all(is_too_large);
+        if !is_unavailable && !code.is_transient() && !is_justified {
             self.session
                 .recorder
                 .add_invalid_answer(server, format!("a valid event was refused as {code}"));

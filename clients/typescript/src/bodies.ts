@@ -1,0 +1,69 @@
+// Which entries may lack their bodies. A stub has the leaf of its entry, so no proof shows that.
+
+import { VerificationError } from "./errors.js";
+import type { Federation } from "./federation.js";
+import type { Entry, EventEntry } from "./formats.js";
+
+/** `dropped`: by the federation's rules no server keeps the body. `withheld`: other servers may have it. */
+export type BodyStatus = "present" | "dropped" | "withheld";
+
+export const isRejected = (entry: Entry) => "event" in entry && !["accepted", "approved", "enacted"].includes(entry.verdict);
+
+/** The only definition of a final stub. The parameter is never switched off, so an outdated chain errs only toward `withheld`. */
+function dropsBody(federation: Federation, entry: Entry): boolean {
+  return isRejected(entry) && federation.findConfiguration(entry.position).parameters.drop_rejected_bodies === true;
+}
+
+/** Returns whether a verified entry has its body, or why it has none. */
+export function classifyBody(federation: Federation, entry: Entry): BodyStatus {
+  if (!("event" in entry) || entry.event.body !== null) return "present";
+  return dropsBody(federation, entry) ? "dropped" : "withheld";
+}
+
+/** Returns `entry` as the log has it, which is without a body that the federation drops. */
+export function dropBody(federation: Federation, entry: EventEntry): EventEntry {
+  const { event } = entry;
+  return event.body && dropsBody(federation, entry) ? { ...entry, event: { ...event, body: null, body_length: event.body.length / 2 } } : entry;
+}
+
+/** Returns whether an unknown change of parameters may have dropped a body that `entries` lack. */
+export function hasUnexplainedStub(federation: Federation, entries: Entry[]): boolean {
+  return entries.some((entry) => classifyBody(federation, entry) === "withheld" && isRejected(entry));
+}
+
+export function createWithheldError({ position }: Entry): VerificationError {
+  return new VerificationError("withheld", `the body at position ${position} is withheld: the entry is saved, but no known rule of the federation drops its body`);
+}
+
+/** Throws if the body of one of `entries` is withheld. */
+export function checkBodies(federation: Federation, entries: Entry[]): void {
+  const entry = entries.find((candidate) => classifyBody(federation, candidate) === "withheld");
+  if (entry) throw createWithheldError(entry);
+}
+
+/** Counts the listed servers that have sent the stub of each withheld body. */
+export class StubSenders {
+  private readonly stubs = new Map<string, { position: number; urls: Set<string> }>();
+
+  constructor(
+    private readonly federation: Federation,
+    private readonly serverCount: number,
+  ) {}
+
+  /** Records the verified `entries` of one server. Returns the first whose withheld body neither `f + 1` servers nor all listed ones lack. */
+  findUnconfirmedStub(url: string, entries: Entry[]): Entry | undefined {
+    const minSenderCount = Math.min(this.federation.maxFaultyCount + 1, this.serverCount);
+    let unconfirmedStub: Entry | undefined;
+    for (const entry of entries) {
+      if (classifyBody(this.federation, entry) !== "withheld") continue;
+      const stub = this.stubs.get(entry.id) ?? { position: entry.position, urls: new Set<string>() };
+      this.stubs.set(entry.id, stub);
+      if (stub.urls.add(url).size < minSenderCount) unconfirmedStub ??= entry;
+    }
+    return unconfirmedStub;
+  }
+
+  removeBefore(position: number): void {
+    for (const [id, stub] of this.stubs) if (stub.position < position) this.stubs.delete(id);
+  }
+}

@@ -1,0 +1,246 @@
+//! Asks peers for the bodies of stubs that are not final (E2).
+
+use super::Sources;
+use super::peer_poll::{EntryReply, PeerPoll};
+use crate::Timestamp;
+use crate::ledger::StoreError;
+use crate::ledger::effects::Effects;
+use crate::ledger::log::{Log, ignore_read_error};
+use crate::link::Backoff;
+use rampart_types::{Entry, FederationId, Position, ServerIndex, ServerSet};
+use std::{collections::BTreeMap, time::Duration};
+
+/// One poll for stored stubs covers this many positions, because a reply has all entries between them.
+const MAX_POLLED_POSITION_COUNT: u64 = 64;
+/// The first pause after a pass that leaves bodies missing, in request timeouts. It doubles five times.
+const FIRST_PAUSE_TIMEOUT_COUNT: u32 = 4;
+
+/// Fetches the bodies of verified stubs into memory.
+pub(in crate::ledger) struct BodyPoll {
+    peers: PeerPoll,
+    /// Each stub without a body so far, and the peers that have sent it.
+    stubs: BTreeMap<Position, (Entry, ServerSet)>,
+    found_entries: Vec<Entry>,
+}
+
+impl BodyPoll {
+    /// `senders` have sent `stubs`, and are not asked.
+    pub fn new(
+        federation_id: FederationId,
+        timeout: Duration,
+        stubs: Vec<Entry>,
+        senders: ServerSet,
+    ) -> Self {
+        let mut peers = PeerPoll::new(federation_id, timeout);
+        peers.asked_peers = senders;
+        let stubs = stubs.into_iter().map(|stub| (stub.position, (stub, senders))).collect();
+        Self { peers, stubs, found_entries: Vec::new() }
+    }
+
+    /// Takes `reply` if this poll has requested it.
+    pub fn handle_reply(
+        &mut self,
+        reply: &EntryReply,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        if !self.peers.has_requested(reply) {
+            return;
+        }
+        let (entries, next_position) = match self.peers.accept_reply(reply) {
+            Ok(result) => result,
+            Err(error) => return sources.exclude_peer(reply.sender, &error, effects),
+        };
+        for entry in entries {
+            // An ID omits the signature, so all fields are compared.
+            match self.stubs.get_mut(&entry.position).filter(|(it, _)| *it == entry.to_stub()) {
+                Some((_, senders)) if entry.is_stub() => _ = senders.insert(reply.sender),
+                Some(_) => {
+                    self.stubs.remove(&entry.position);
+                    self.found_entries.push(entry);
+                }
+                None => {}
+            }
+        }
+        if let Some(first) = next_position {
+            self.peers.send_request(
+                reply.sender,
+                self.stubs.range(first..).map(|it| *it.0),
+                effects,
+            );
+        }
+    }
+
+    /// Removes the complete entries that have arrived.
+    pub fn take_found_entries(&mut self) -> Vec<Entry> {
+        std::mem::take(&mut self.found_entries)
+    }
+
+    /// Asks further peers. Returns whether all bodies are found, or all peers have been asked.
+    pub fn poll(&mut self, sources: &mut Sources, effects: &mut Effects) -> bool {
+        let peers = sources.get_reachable();
+        if self.stubs.is_empty() || self.peers.has_ended(peers, effects) {
+            return true;
+        }
+        self.peers.ask_next_peers(self.stubs.keys().copied(), peers, &mut sources.random, effects);
+        false
+    }
+}
+
+/// Holds back a downloaded chunk until each of its withheld bodies has arrived, or `f + 1` peers
+/// have sent its stub. Liars alone can thus deprive no server of a body.
+pub(super) struct ChunkCompletion {
+    sender: ServerIndex,
+    /// `f + 1`, or all upstream servers of a mirror.
+    min_sender_count: usize,
+    poll: BodyPoll,
+    /// When a poll that has asked all peers starts again.
+    retry_at: Option<Timestamp>,
+}
+
+impl ChunkCompletion {
+    /// Returns `None` if the verified `entries` from `sender` can be stored as they are.
+    pub fn start(
+        log: &Log,
+        entries: &[Entry],
+        sender: ServerIndex,
+        sources: &Sources,
+    ) -> Option<Self> {
+        let policy = log.get_body_policy();
+        let is_missing = |it: &&Entry| policy.is_withheld(it) && !log.store.is_erased(&it.get_id());
+        let stubs: Vec<_> = entries.iter().filter(is_missing).cloned().collect();
+        (!stubs.is_empty()).then(|| {
+            let senders = ServerSet::from_iter([sender]);
+            let poll = BodyPoll::new(
+                log.get_federation_id(),
+                sources.get_request_timeout(),
+                stubs,
+                senders,
+            );
+            let min_sender_count =
+                sources.limit_source_count(log.get_committee().get_weak_quorum());
+            Self { sender, min_sender_count, poll, retry_at: None }
+        })
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        reply: &EntryReply,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        self.poll.handle_reply(reply, sources, effects);
+    }
+
+    /// Puts the bodies that have arrived into the chunk's `entries`, and returns their size.
+    pub fn insert_bodies(&mut self, entries: &mut [Entry], sources: &mut Sources) -> usize {
+        let (first_position, mut byte_count) = (entries[0].position, 0);
+        for entry in self.poll.take_found_entries() {
+            let index = (entry.position.0 - first_position.0) as usize;
+            byte_count += entry.get_encoded_length();
+            entries[index] = entry;
+        }
+        if byte_count > 0 {
+            sources.record_failure(self.sender);
+        }
+        byte_count
+    }
+
+    /// Asks further peers, and returns whether the chunk can be stored.
+    pub fn poll(&mut self, sources: &mut Sources, effects: &mut Effects) -> bool {
+        let (poll, timeout) = (&mut self.poll, sources.get_request_timeout());
+        poll.stubs.retain(|_, (_, senders)| senders.len() < self.min_sender_count);
+        if self.retry_at.take_if(|time| effects.check_deadline(*time)).is_some() {
+            poll.peers = PeerPoll::new(*poll.peers.get_federation_id(), timeout);
+        }
+        if poll.poll(sources, effects) && !poll.stubs.is_empty() {
+            let retry_at = *self.retry_at.get_or_insert(effects.now + timeout);
+            effects.schedule_poll(retry_at);
+        }
+        poll.stubs.is_empty()
+    }
+}
+
+/// Keeps requesting the bodies of the stored provisional stubs, in passes over their positions.
+#[derive(Default)]
+pub(in crate::ledger) struct BodyFetcher {
+    poll: Option<BodyPoll>,
+    /// Where the pass continues.
+    next_position: Position,
+    has_pass_failed: bool,
+    backoff: Backoff,
+    next_pass_at: Timestamp,
+}
+
+impl BodyFetcher {
+    pub fn handle_reply(
+        &mut self,
+        reply: &EntryReply,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        self.poll.iter_mut().for_each(|poll| poll.handle_reply(reply, sources, effects));
+    }
+
+    pub fn poll(
+        &mut self,
+        log: &mut Log,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        // The ledger polls at least once a second, so a pause needs no timer.
+        if self.poll.is_none() && effects.now >= self.next_pass_at {
+            self.start_poll(log, sources.get_request_timeout(), effects)?;
+        }
+        let Some(poll) = &mut self.poll else { return Ok(()) };
+        let mut entries = poll.take_found_entries();
+        if !entries.is_empty() {
+            entries.sort_by_key(|entry| entry.position);
+            let positions = log.store.repair_entries(&entries)?;
+            log.store.set_bodies_missing(&positions, false)?;
+        }
+        if poll.poll(sources, effects) {
+            self.has_pass_failed |= !poll.stubs.is_empty();
+            self.poll = None;
+            effects.schedule_poll(effects.now);
+        }
+        Ok(())
+    }
+
+    /// Starts the poll for the next positions, or ends the pass.
+    fn start_poll(
+        &mut self,
+        log: &mut Log,
+        timeout: Duration,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        let first = log.store.find_missing_body(self.next_position);
+        let Some(first) = first.filter(|_| log.control.get_state().is_some()) else {
+            let pause = match std::mem::take(&mut self.has_pass_failed) {
+                true => self.backoff.take_delay(FIRST_PAUSE_TIMEOUT_COUNT * timeout),
+                false => {
+                    self.backoff = Backoff::default();
+                    timeout
+                }
+            };
+            (self.next_position, self.next_pass_at) = (Position(0), effects.now + pause);
+            return Ok(());
+        };
+        self.next_position = first + MAX_POLLED_POSITION_COUNT;
+        let (policy, federation_id) = (log.get_body_policy(), log.get_federation_id());
+        let positions =
+            std::iter::successors(Some(first), |it| log.store.find_missing_body(*it + 1));
+        let read_entry = |position| {
+            let (bytes, _) =
+                ignore_read_error(log.store.read_encoded_entries(position..=position, 1))?;
+            Entry::decode_all_with_stubs(&federation_id, position, bytes).ok()?.pop()
+        };
+        let entries = positions.take_while(|it| *it < self.next_position).filter_map(read_entry);
+        let (mut stubs, others): (Vec<_>, Vec<_>) = entries.partition(|it| policy.is_withheld(it));
+        log.store
+            .set_bodies_missing(&others.iter().map(|it| it.position).collect::<Vec<_>>(), false)?;
+        stubs.retain(|stub| !log.store.is_erased(&stub.get_id()));
+        self.poll = Some(BodyPoll::new(federation_id, timeout, stubs, ServerSet::EMPTY));
+        Ok(())
+    }
+}

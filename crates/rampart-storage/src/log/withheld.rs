@@ -1,0 +1,188 @@
+//! The bodies that the operator has erased (E6), and the stubs whose bodies are still missing (E2).
+//!
+//! An erasure appends the entry's stub, which readers see at once because the last record of a
+//! position counts. A rewrite of the segment then drops the earlier record.
+
+use super::{Log, LogMaintenance};
+use crate::Disk;
+use crate::checksum::{read_sealed_file, write_sealed_file};
+use crate::error::{LogResult, ignore_corruption};
+use parking_lot::{Mutex, RwLock};
+use rampart_core::ledger::StoreError;
+use rampart_types::{CommitIndex, Entry, EventId, Position};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, sync::Arc};
+
+const FILE_NAME: &str = "withheld";
+
+/// The events whose bodies a server must not store, each with its position.
+pub type ErasedEvents = BTreeMap<EventId, Position>;
+
+/// Has each position whose entry may be a stub that is not final, from before that stub is written.
+/// The value is the event whose erasure is complete there.
+type StubTable = BTreeMap<Position, Option<EventId>>;
+
+pub(super) struct WithheldBodies {
+    disk: Arc<dyn Disk>,
+    /// Every write of entries holds the read lock, so no body is written after its erasure.
+    erased_events: RwLock<ErasedEvents>,
+    stubs: Mutex<StubTable>,
+    /// The served commit at which damage has last cancelled a rewrite.
+    cancelled_at: Mutex<Option<CommitIndex>>,
+    revision: AtomicU64,
+}
+
+/// Returns whether no segment of `disk` has the body of `id` any more. A server may be running.
+pub fn is_erasure_complete(disk: &dyn Disk, id: &EventId, position: Position) -> io::Result<bool> {
+    let stubs: StubTable = read_sealed_file(disk, FILE_NAME)?.unwrap_or_default();
+    Ok(stubs.get(&position) == Some(&Some(*id)))
+}
+
+impl WithheldBodies {
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        Ok(Self {
+            stubs: Mutex::new(read_sealed_file(&*disk, FILE_NAME)?.unwrap_or_default()),
+            disk,
+            erased_events: RwLock::default(),
+            cancelled_at: Mutex::default(),
+            revision: AtomicU64::new(0),
+        })
+    }
+
+    pub fn is_erased(&self, id: &EventId) -> bool {
+        self.erased_events.read().contains_key(id)
+    }
+
+    pub fn get_revision(&self) -> u64 {
+        self.revision.load(Ordering::SeqCst)
+    }
+
+    /// Follows a write that may have removed or restored the body of a served entry.
+    pub fn increment_revision(&self) {
+        self.revision.fetch_add(1, Ordering::SeqCst);
+    }
+
+    pub fn find_missing_body(&self, first_position: Position) -> Option<Position> {
+        self.stubs.lock().range(first_position..).find(|(_, id)| id.is_none()).map(|it| *it.0)
+    }
+
+    pub fn set_bodies_missing(&self, positions: &[Position], is_missing: bool) -> io::Result<()> {
+        if positions.is_empty() {
+            return Ok(());
+        }
+        self.update_stubs(|stubs| {
+            for position in positions {
+                if stubs.entry(*position).or_default().is_none() && !is_missing {
+                    stubs.remove(position);
+                }
+            }
+        })
+    }
+
+    /// Applies `update` to the table, and stores it if it has changed.
+    fn update_stubs(&self, update: impl FnOnce(&mut StubTable)) -> io::Result<()> {
+        let mut stubs = self.stubs.lock();
+        let mut new_stubs = stubs.clone();
+        update(&mut new_stubs);
+        if new_stubs != *stubs {
+            write_sealed_file(&*self.disk, FILE_NAME, &new_stubs)?;
+            *stubs = new_stubs;
+        }
+        Ok(())
+    }
+
+    /// Calls `write` with `entries`, of which the erased ones are stubs.
+    pub fn write_without_erased_bodies<T>(
+        &self,
+        entries: &[Entry],
+        write: impl FnOnce(&[Entry]) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let erased_events = self.erased_events.read();
+        let is_erased = |entry: &Entry| erased_events.contains_key(&entry.get_id());
+        if erased_events.is_empty() || !entries.iter().any(is_erased) {
+            return write(entries);
+        }
+        let (mut entries, mut positions) = (entries.to_vec(), Vec::new());
+        for entry in entries.iter_mut().filter(|it| is_erased(it) && !it.is_control_record()) {
+            entry.remove_body();
+            positions.push(entry.position);
+        }
+        self.set_bodies_missing(&positions, true)?;
+        write(&entries)
+    }
+}
+
+impl LogMaintenance {
+    /// Replaces the list of erased events. Readers get their stubs when this returns, and
+    /// [`Self::run_step`] removes their bodies from the disk. The ledger fetches all others again.
+    pub fn set_erased_events(&self, events: ErasedEvents) -> Result<(), StoreError> {
+        let (log, withheld) = (&*self.0, &self.0.withheld);
+        log.guard_write(|| {
+            let mut erased_events = withheld.erased_events.write();
+            withheld.update_stubs(|stubs| {
+                stubs.values_mut().for_each(|it| _ = it.take_if(|id| !events.contains_key(id)))
+            })?;
+            *erased_events = events;
+            drop(erased_events);
+            log.append_erased_stubs().map(drop)
+        })
+    }
+}
+
+impl Log {
+    /// Appends the stub of each served entry whose erasure is incomplete, and returns those erasures.
+    /// A damaged entry waits for its repair.
+    fn append_erased_stubs(&self) -> LogResult<Vec<(EventId, Position)>> {
+        let (withheld, log_size) = (&self.withheld, self.get_served_tip().get_log_size());
+        let mut candidates = withheld.erased_events.read().clone();
+        let stubs = withheld.stubs.lock();
+        candidates.retain(|id, it| *it <= log_size && stubs.get(it) != Some(&Some(*id)));
+        drop(stubs);
+        let mut erasures = Vec::new();
+        for (id, position) in candidates {
+            let entries = ignore_corruption(self.segments.read_entries(position..=position, 1))?;
+            // A resume may have given the position to another event.
+            let Some(entries) = entries.filter(|it| it[0].get_id() == id) else { continue };
+            if !entries[0].is_stub() {
+                let (segment, _) = self.segments.find_segment(position)?;
+                let hashes = Entry::compute_leaf_hashes(&entries);
+                // It needs no sync, because a start repeats it before the first read.
+                let append = |it: &_| segment.append_records(it, &hashes, None, position);
+                withheld.write_without_erased_bodies(&entries, append)?;
+                withheld.increment_revision();
+            }
+            erasures.push((id, position));
+        }
+        Ok(erasures)
+    }
+
+    /// Rewrites one segment that may have erased bodies, and returns whether there was one.
+    pub(super) fn remove_erased_bodies(&self) -> LogResult<bool> {
+        let (mut erasures, tip) = (self.append_erased_stubs()?, self.get_served_tip());
+        let mut cancelled_at = self.withheld.cancelled_at.lock();
+        if erasures.is_empty() || *cancelled_at == Some(tip.get_commit_index()) {
+            return Ok(false);
+        }
+        let damaged_ranges = self.segments.list_damaged_ranges();
+        for (_, position) in erasures.clone() {
+            let (segment, last_position) = self.segments.find_segment(position)?;
+            let positions = segment.get_first_position()..=last_position.min(tip.get_log_size());
+            if damaged_ranges.iter().any(|range| positions.contains(range.start())) {
+                continue;
+            }
+            // The read starts the repair of any damage, whose record a rewrite could drop.
+            let is_intact =
+                ignore_corruption(self.segments.visit_entries(positions.clone(), |_| {}))?;
+            if is_intact.is_some() && segment.rewrite_file(None, |_, _| true, true)? {
+                segment.flush_tables()?;
+                erasures.retain(|(_, position)| positions.contains(position));
+                let rows = erasures.into_iter().map(|(id, position)| (position, Some(id)));
+                self.withheld.update_stubs(|stubs| stubs.extend(rows))?;
+                return Ok(true);
+            }
+            *cancelled_at = is_intact.map(|()| tip.get_commit_index());
+        }
+        Ok(false)
+    }
+}
