@@ -27,8 +27,8 @@ The checksum covers the federation ID, because a mistyped cursor would otherwise
 ## Other cached state
 
 The known checkpoint is the one with the highest commit index. The caches of verified certificates stay, because they record only that a signature is valid,
-and the epoch check follows them. A statement of absence names no epoch, and signing one would break released clients. So a witness counts with the epoch of a
-checkpoint that its server has sent just before. A receipt or statement of a `no_quorum` or `halted` server starts the poll.
+and the epoch check follows them. A statement of absence named no epoch, so a witness counted with the epoch of a
+checkpoint that its server had sent just before; one with `from` now signs it. A receipt or statement of a `no_quorum` or `halted` server starts the poll.
 
 **Limits.** A client that reaches no server of the new epoch within the poll cannot know it. A submission did not poll if its server claimed to be `current`, so a liar could give a new client
 a void receipt, until the [failover policy](client-failover.md) added that poll. After a fork within one epoch, a stored cursor fails only once the other branch has reached its position.

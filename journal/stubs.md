@@ -37,10 +37,22 @@ A feed needs no poll: it ends the page before the stub and counts that server as
 The command and the server share only files: the list in the home, and the completed erasures in `data/`. The newest segment can now shrink under
 its writer, which had inferred unsynced records from a longer file; the append now reports them.
 
+One of four servers on loopback, debug build, on a shared machine of 32 cores with a load of 170 to 360; one run each. The command includes a poll of up to 1 s:
+
+| Segment | `rampart erase` |
+|---|---|
+| Three entries | 1.3 s |
+| The newest, of 248 MB | 2.0 s |
+| The same under 2,000 events a second | 1.8 s. All 20,060 events were saved, the slowest in 1.2 s |
+
+**Missed at first.** Quotas counted the bytes of logged events, so the stubs of a flood by unknown keys counted too little, and it saved 19.5 MB instead of at most 9.9.
+An existing test found that. They now count the signed length. The TypeScript feed awaited a server's chain inside its loop, so one liar could delay all pages by 15 s.
+
 ## Registrations
 
 The day's count derives from the table of accounts and the last `day_end`, so no stored state has it. A client takes the `(f + 1)`-th highest reported work,
-which a liar cannot raise, and adds a bit after each certified `insufficient_work`. The simulator's default scenarios keep the rules of an upgraded federation,
+which a liar cannot raise, and adds a bit after each certified `insufficient_work`. A nonce takes 3.4 µs in TypeScript, so 15 bits take 0.1 s on average.
+With 15 to 20 bits, `rampart submit` took 0.15 to 0.42 s. The simulator's default scenarios keep the rules of an upgraded federation,
 because its seeds depend on the federation ID.
 
 ## Orders

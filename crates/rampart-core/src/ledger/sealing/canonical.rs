@@ -15,7 +15,7 @@ pub(super) fn encode_canonical_entry(
     control_state: &ControlState,
     buffer: &mut Vec<u8>,
 ) -> Result<(), MissingBody> {
-    match (entry.is_stub(), control_state.get_body_policy().drops_body(entry)) {
+    match (entry.is_stub(), control_state.get_next_body_policy().drops_body(entry)) {
         (true, false) => return Err(MissingBody(entry.position)),
         (false, true) => entry.to_stub().encode_into(buffer),
         _ => entry.encode_into(buffer),
